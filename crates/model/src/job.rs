@@ -1,0 +1,53 @@
+//! What a job is, and how its threads end.
+
+use crate::{CpuNeed, Digest, JobId, TenantId};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// What a user asked to run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// The program's file name, and its `argv[0]`.
+    pub name: String,
+    pub program: Digest,
+    pub args: Vec<String>,
+    pub env: Vec<(String, String)>,
+    pub inputs: Vec<Input>,
+    pub ranks: u64,
+    /// Caps each thread and reserves nothing.
+    pub memory_cap_bytes: Option<u64>,
+    /// `None` still allows the checkpoints that trim logs.
+    pub checkpoint_every: Option<Duration>,
+}
+
+/// An immutable file that the job's threads can read at the relative path `name`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    pub name: String,
+    pub digest: Digest,
+    pub bytes: u64,
+}
+
+/// An admitted job: all that a node needs to give birth to any of its threads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    pub id: JobId,
+    pub tenant: TenantId,
+    pub spec: JobSpec,
+    /// With a thread's id, seeds that thread's randomness.
+    pub seed: [u8; 32],
+    pub cpu: CpuNeed,
+    /// The memory that a thread is charged from its birth.
+    pub birth_bytes: u64,
+    /// The size of a thread's first extent.
+    pub home_bytes: u64,
+}
+
+/// How a thread ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exit {
+    /// As a shell would report it: the exit code, or 128 plus the signal.
+    pub status: u8,
+    /// Why, if the thread did not choose to end: "stack overflow", say.
+    pub reason: Option<String>,
+}

@@ -1,0 +1,17 @@
+//! The words that every part of Tidewater shares: ids, amounts, page sets and specs.
+
+mod amount;
+mod ids;
+mod job;
+mod memory;
+mod node;
+mod page_set;
+
+pub use amount::Amount;
+pub use ids::{
+    Digest, Epoch, JobId, NodeId, ParseIdError, SessionId, TenantId, ThreadId, ThreadKey,
+};
+pub use job::{Exit, Input, Job, JobSpec};
+pub use memory::{EXTENT_SPACE, Extent, INPUT_SPACE, MIN_EXTENT_BYTES, PAGE_BYTES};
+pub use node::{Cpu, CpuNeed, Member, NodeSpec};
+pub use page_set::PageSet;

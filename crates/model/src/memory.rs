@@ -1,0 +1,34 @@
+//! The address space that each job has to itself, the same in all its workers.
+//!
+//! ```text
+//! 0        1 TiB          4 TiB                              84 TiB         128 TiB
+//! │ gate … │ input files  │ extents, each owned by one thread │ the worker's own │
+//! ```
+
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+pub const PAGE_BYTES: u64 = 4096;
+pub const INPUT_SPACE: Range<u64> = 1 << 40..4 << 40;
+pub const EXTENT_SPACE: Range<u64> = 4 << 40..84 << 40;
+
+/// The smallest size class. Every class is a power of two.
+pub const MIN_EXTENT_BYTES: u64 = 64 << 20;
+
+/// Addresses reserved for one thread on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub base: u64,
+    pub len: u64,
+}
+
+impl Extent {
+    /// The size class that holds `bytes`, if any can.
+    pub fn class_for(bytes: u64) -> Option<u64> {
+        bytes.max(MIN_EXTENT_BYTES).checked_next_power_of_two()
+    }
+
+    pub fn range(self) -> Range<u64> {
+        self.base..self.base + self.len
+    }
+}

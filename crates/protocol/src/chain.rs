@@ -1,0 +1,132 @@
+//! What a holder keeps of one thread, and which writes it accepts.
+//!
+//! A chain is the thread's newest checkpoint and the log of nondeterministic answers since.
+//! Log offsets count bytes from the thread's birth. Each recovery starts a new *lineage*, named by
+//! its epoch, because the restored thread may part ways with whatever was never confirmed.
+//!
+//! Invariant: once sealed at an epoch, a chain accepts no write from an earlier one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_model::Epoch;
+
+/// Names a checkpoint. Number 0 is the thread's birth, which has no record and no pages.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Stamp {
+    pub lineage: Epoch,
+    pub number: u64,
+}
+
+impl Stamp {
+    pub fn is_birth(self) -> bool {
+        self.number == 0
+    }
+
+    /// Whether this checkpoint, overlaid with every page written since `base`, is the thread's
+    /// memory in `lineage`. It is if it is `base`, or was taken after `base` by the same copy.
+    pub fn serves_as(self, base: Stamp, lineage: Epoch) -> bool {
+        !self.is_birth() && (self == base || (self.lineage == lineage && self > base))
+    }
+}
+
+/// The head of a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Save {
+    pub epoch: Epoch,
+    pub stamp: Stamp,
+    /// Only pages written since this checkpoint come with it. `None`: all of them do.
+    pub base: Option<Stamp>,
+    /// The length of the log at the capture. The checkpoint makes what is before it needless.
+    pub log_from: u64,
+}
+
+/// More log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    pub epoch: Epoch,
+    pub lineage: Epoch,
+    /// The thread has no checkpoint, so at offset 0 this may start a chain.
+    pub since_birth: bool,
+    pub from: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the holder has seen a later epoch")]
+    Fenced,
+    #[error("the holder lacks what this write builds on")]
+    Gap,
+    #[error("the holder has restarted since it was chosen")]
+    Restarted,
+    #[error("the holder's copy is corrupt")]
+    Corrupt,
+    #[error("the holder's disk failed: {0}")]
+    Disk(String),
+}
+
+/// All of a chain but its pages and record. The default is a chain that was never written.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Chain {
+    pub sealed: Epoch,
+    pub stamp: Stamp,
+    pub log_from: u64,
+    pub log: Vec<u8>,
+}
+
+impl Chain {
+    pub fn log_end(&self) -> u64 {
+        self.log_from + self.log.len() as u64
+    }
+
+    pub fn seal(&mut self, epoch: Epoch) -> Result<(), Refusal> {
+        if epoch < self.sealed {
+            return Err(Refusal::Fenced);
+        }
+        self.sealed = epoch;
+        Ok(())
+    }
+
+    /// Takes what is new in `append`. Repeats and overlaps are normal.
+    pub fn append(&mut self, append: &Append) -> Result<(), Refusal> {
+        if append.epoch < self.sealed {
+            return Err(Refusal::Fenced);
+        }
+        if append.since_birth && append.from == 0 && append.lineage > self.stamp.lineage {
+            let stamp = Stamp { lineage: append.lineage, number: 0 };
+            *self = Self { sealed: append.epoch, stamp, ..Self::default() };
+        }
+        if append.lineage != self.stamp.lineage || append.from > self.log_end() {
+            return Err(Refusal::Gap);
+        }
+        self.sealed = append.epoch;
+        let known = (self.log_end() - append.from) as usize;
+        self.log.extend_from_slice(append.bytes.get(known..).unwrap_or_default());
+        Ok(())
+    }
+
+    /// Whether [`Chain::save`] would succeed.
+    pub fn admits(&self, save: &Save) -> Result<(), Refusal> {
+        if save.epoch < self.sealed || save.stamp <= self.stamp {
+            return Err(Refusal::Fenced);
+        }
+        match save.base {
+            Some(base) if !self.stamp.serves_as(base, save.stamp.lineage) => Err(Refusal::Gap),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn save(&mut self, save: &Save) -> Result<(), Refusal> {
+        self.admits(save)?;
+        // Appends go on while a checkpoint is written, and those that follow it must stay.
+        let continues = save.stamp.lineage == self.stamp.lineage
+            && (self.log_from..self.log_end()).contains(&save.log_from);
+        let needless =
+            if continues { (save.log_from - self.log_from) as usize } else { self.log.len() };
+        self.log.drain(..needless);
+        (self.sealed, self.stamp, self.log_from) = (save.epoch, save.stamp, save.log_from);
+        Ok(())
+    }
+}

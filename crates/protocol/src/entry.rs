@@ -1,0 +1,90 @@
+//! The directory's record of one thread, and the changes that a node may ask for.
+//!
+//! Invariant: only `owner` at `epoch`, or `intent` at `epoch.moved()` once the owner has released
+//! the thread to it, may run the thread.
+//!
+//! Every [`Op`] is idempotent and has no result: the node is shown the entry as it stands
+//! afterwards, and acts on that. An op whose conditions fail changes nothing.
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Epoch, Exit, Extent, NodeId, SessionId, ThreadId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// `None` while the thread waits for a node to be born or restored on.
+    pub owner: Option<Seat>,
+    pub epoch: Epoch,
+    /// Where the owner has said that it may release the thread to.
+    pub intent: Option<Seat>,
+    /// Set when the decision that made `epoch` knew that nobody else had run the thread since
+    /// the given epoch, so the owner may resume a copy that it had released then.
+    pub unbroken_since: Option<Epoch>,
+    /// Empty until the thread first needs something saved: until then its birth is its checkpoint.
+    pub holders: Vec<Holder>,
+    /// Counts changes of `holders`.
+    pub holders_version: u64,
+    /// The first is the thread's home. Emptied at exit.
+    pub extents: Vec<Extent>,
+    /// Counts changes of `extents`.
+    pub extents_version: u64,
+    pub parent: Option<ThreadId>,
+    /// How many threads this one has spawned.
+    pub spawned: u64,
+    pub moves: u64,
+    /// An exited thread keeps its entry while it holds mail that a receiver may yet need.
+    pub exited: bool,
+}
+
+/// A node, for as long as one lease lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat {
+    pub node: NodeId,
+    pub session: SessionId,
+}
+
+/// A node that keeps a thread's checkpoint and log, as it was when it took them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    pub node: NodeId,
+    pub disk: u64,
+    pub boot: u64,
+}
+
+/// Sent with the epoch that the asker knows, which must be the entry's. For `Commit` and
+/// `Decline` that is the source's epoch. All but those two must come from the owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Only shows the entry, to anyone and at any epoch.
+    Ask,
+    /// Sets `intent`. If `to` is not a live session, acts as `Abort`.
+    Intend { to: Seat },
+    /// The owner has not released the thread and never will at this epoch.
+    /// Advances to `epoch.settled()`, clears `intent`, sets `unbroken_since`.
+    Abort,
+    /// From `intent`: it holds the release. It becomes the owner at `epoch.moved()`.
+    Commit,
+    /// From a destination: it has not run the thread and never will from this epoch. Acts as
+    /// `Abort` if `intent` is the asker or is not yet set, since `Intend` may still be on its way.
+    Decline,
+    /// The owner's worker died with the thread in it, and the thread is not restored anywhere.
+    /// The directory treats the thread as it would if the owner's lease had ended.
+    Lost,
+    /// The owner has the restored thread in memory, and its charge in `Sync::leased`.
+    Restored,
+    /// Replaces `holders`, if `version` is `holders_version`.
+    Hold { version: u64, holders: Vec<Holder> },
+    /// Adds an extent of this class, if `version` is `extents_version`. If addresses have run
+    /// out, only the version advances.
+    Grow { version: u64, len: u64 },
+    /// Frees extents that no checkpoint or log names, if `version` is `extents_version`.
+    Shrink { version: u64, extents: Vec<Extent> },
+    /// Gives birth to a child, if `ordinal` is `spawned`. Its quota was taken from the node's lease.
+    Spawn { ordinal: u64, child: ThreadId },
+    /// Records the exit, once, and frees the extents. A rank's failure fails the job, and the
+    /// last rank's exit ends it.
+    Exit(Exit),
+    /// Removes an exited thread's entry.
+    Retire,
+    /// Ends the job with an error, because going on could give a wrong answer.
+    FailJob { reason: String },
+}

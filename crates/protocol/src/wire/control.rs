@@ -1,0 +1,219 @@
+//! What a node asks of the leading controller.
+//!
+//! Two conversations run side by side. [`Heartbeat`] renews the lease and never waits for a disk.
+//! [`Sync`] changes the directory; a node has one in flight at a time, which batches its ops and
+//! means that it sees each entry's states in order. A controller with news sends
+//! [`Poke`](super::peer::Notice::Poke), and the node asks at once.
+
+use crate::entry::{Entry, Op, Seat};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_model::{
+    Amount, Digest, Epoch, Job, JobId, Member, NodeId, NodeSpec, TenantId, ThreadKey,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    Join(NodeSpec),
+    Heartbeat(Heartbeat),
+    Sync(Sync),
+    /// The node has ended its workers, so its lease need not be waited out.
+    Leave(Seat),
+    Locate(Vec<ThreadKey>),
+    Output(Vec<(ThreadKey, Epoch, OutputChunk)>),
+    /// Up to `len` bytes of a program or input. Any controller that has them answers.
+    ReadBlob {
+        digest: Digest,
+        offset: u64,
+        len: u32,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The lease runs from when the request was *sent*.
+    Joined {
+        seat: Seat,
+        lease: Duration,
+    },
+    Heartbeat(Advice),
+    Sync(Synced),
+    Left,
+    /// In the order asked.
+    Located(Vec<Location>),
+    /// For each chunk, how far that thread's output is now safely stored. It falls short of the
+    /// chunk's end if the chunk left a gap or came from a stale copy.
+    Stored(Vec<u64>),
+    /// The bytes asked for, and the size of the whole.
+    Blob {
+        bytes: Bytes,
+        total: u64,
+    },
+    /// Try another controller: the one named, if any.
+    NotLeader(Option<String>),
+    /// The session is over, and its threads belong to others. The node must end them and join anew.
+    Expired,
+    /// Not now: ask again.
+    Busy(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub seat: Seat,
+    /// From the last [`Advice`], or 0.
+    pub members_version: u64,
+    pub report: Report,
+    /// Other jobs to check for having ended, such as those whose checkpoints lie on this node.
+    pub also_jobs: Vec<JobId>,
+}
+
+/// A node's load. Counters run from the start of the session.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub jobs: Vec<JobLoad>,
+    /// CPU delivered to each tenant by the kernel's accounting, ended workers included.
+    pub cpu_used: Vec<(TenantId, Duration)>,
+    /// Charged to threads here, or reserved for ones on their way.
+    pub memory_bytes: u64,
+    /// What threads here are waiting for because this node is full.
+    pub memory_wanted_bytes: u64,
+    /// Orders in the last advice that the node has finished or given up on.
+    pub orders_done: Vec<u64>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobLoad {
+    pub job: JobId,
+    /// Living threads whose memory is here.
+    pub threads: u64,
+    /// How many of them wanted a CPU, on average, lately.
+    pub runnable: f64,
+    /// Their charge.
+    pub memory_bytes: u64,
+    pub largest_thread_bytes: u64,
+    /// The sum of their `progress` calls.
+    pub progress: u64,
+    /// For each other node, how many of them have a checkpoint there.
+    pub warm: Vec<(NodeId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    pub threads_moved: u64,
+    pub bytes_moved: u64,
+    pub bytes_replicated: u64,
+    pub checkpoints: u64,
+    pub threads_restored: u64,
+}
+
+/// Renews the lease, and says all that the planner now wants of this node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Advice {
+    pub members_version: u64,
+    /// The members that changed since the version that the node had.
+    pub members: Vec<Member>,
+    /// How to divide this node's CPUs among tenants that contend for them.
+    pub weights: Vec<(TenantId, f64)>,
+    pub jobs: Vec<JobAdvice>,
+    /// Of the jobs in the heartbeat, those whose end is durable, or that never were.
+    pub ended: Vec<JobId>,
+    /// An order that is no longer listed is cancelled.
+    pub orders: Vec<Order>,
+    /// Tenants whose unused lease should come back now, because another node needs it.
+    pub recall: Vec<TenantId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct JobAdvice {
+    pub job: JobId,
+    /// Rises whenever threads of the job are given up for lost. Durable.
+    pub recoveries: u64,
+    /// Where this node's threads would go if the tenant had to shrink, and so where their second
+    /// copies belong, each node with the fraction that it would take.
+    pub retreat: Vec<(NodeId, f64)>,
+}
+
+/// Move threads of a job, of the node's choosing, until either limit is reached.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub id: u64,
+    pub job: JobId,
+    pub to: NodeId,
+    pub threads: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sync {
+    pub seat: Seat,
+    /// Counts up. A request older than one already seen is refused.
+    pub sequence: u64,
+    /// The last reply was lost: show every entry that names this session.
+    pub everything: bool,
+    pub ops: Vec<(ThreadKey, Epoch, Op)>,
+    /// All the quota that the node holds, used or not, after these ops: memory beyond its threads'
+    /// `birth_bytes`, and threads (with their `birth_bytes`) promised but not yet in the directory.
+    /// It may have grown without a grant, since a thread brings its charge along.
+    pub leased: Vec<(TenantId, Amount)>,
+    pub wants: Vec<Want>,
+}
+
+/// Asks for more quota: at least `need`, and up to `extra` more if there is plenty.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Want {
+    pub tenant: TenantId,
+    pub need: Amount,
+    pub extra: Amount,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Grant {
+    Granted(Amount),
+    /// Other nodes may hold enough unused, and have been asked for it. Ask again.
+    Later,
+    /// With the numbers and the next step.
+    Refused(String),
+}
+
+/// Everything in it is durable.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Synced {
+    /// Each entry that an op named, and each that has changed since the last reply while naming
+    /// this session before or after. A controller that has newly taken over shows every entry
+    /// that names the session, and sets `everything`. `None`: the thread is gone for good.
+    pub entries: Vec<(ThreadKey, Option<Entry>)>,
+    /// Changes may have been missed, so the node should `Ask` about threads that are not shown.
+    pub everything: bool,
+    /// The job of each entry that this session owns.
+    pub jobs: Vec<Job>,
+    /// One for each want.
+    pub grants: Vec<Grant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Location {
+    At(NodeId, Epoch),
+    /// Waiting for an owner.
+    Nowhere,
+    /// Durably retired, or never born.
+    Gone,
+}
+
+/// Part of what a thread wrote. All its streams share one count of bytes, so a replayed chunk
+/// is recognised whatever its boundaries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputChunk {
+    pub offset: u64,
+    pub stream: Stream,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stream {
+    Stdout,
+    Stderr,
+    /// The next bytes of a file that the thread leaves behind, by its relative path.
+    File(String),
+}

@@ -1,0 +1,5 @@
+//! What the parts say to one another, one module for each conversation.
+
+pub mod control;
+pub mod peer;
+pub mod worker;

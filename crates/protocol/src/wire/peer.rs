@@ -1,0 +1,80 @@
+//! What a node is told or asked by other nodes and by controllers, apart from bulk streams.
+
+use super::worker::Packet;
+use crate::chain::{Append, Chain, Refusal};
+use crate::entry::Holder;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
+
+/// One-way, and may be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// From a controller: there is news in a heartbeat's reply, a sync's, or both.
+    Poke { heartbeat: bool, sync: bool },
+    /// `origin` is where the packets' senders are. `hops` counts forwardings.
+    Mail { job: JobId, origin: NodeId, hops: u8, packets: Vec<Packet> },
+    /// Mail for this thread came to `wrong`. It is at `better`, if that is known.
+    Misdirected { key: ThreadKey, wrong: NodeId, better: Option<(NodeId, Epoch)> },
+    /// The directory no longer names the receiver as a holder of these threads.
+    Forget(Vec<(ThreadKey, Epoch)>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// From a controller: move these threads, if they are here, and answer when that is settled.
+    Move { job: JobId, threads: Vec<ThreadId>, to: NodeId },
+    /// From a controller: describe the job's threads here.
+    Inspect(JobId),
+    /// From a controller: the moves that landed here, from this serial on. The newest are kept.
+    Arrivals { from_serial: u64 },
+    /// Sync these appends, if you are still this holder.
+    Append(Holder, Vec<(ThreadKey, Append)>),
+    /// Seal these chains durably, then show them.
+    Seal(Vec<(ThreadKey, Epoch)>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// An error is one that trying again will not cure, such as a full destination.
+    Moved(Result<(), String>),
+    Threads(Vec<ThreadStatus>),
+    Arrivals(Vec<Arrival>),
+    Appended(Vec<Result<(), Refusal>>),
+    /// Who the holder is now, and each chain.
+    Sealed(Holder, Vec<Result<Chain, Refusal>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ThreadStatus {
+    pub thread: ThreadId,
+    pub epoch: Epoch,
+    pub state: ThreadState,
+    pub memory_bytes: u64,
+    pub checkpoint_age: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ThreadState {
+    Starting,
+    Running,
+    Moving,
+    Restoring,
+    Exited,
+}
+
+/// One finished move.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub serial: u64,
+    pub key: ThreadKey,
+    pub from: NodeId,
+    /// When the thread could run again, since the Unix epoch.
+    pub at: Duration,
+    /// The pages that the thread had.
+    pub size_bytes: u64,
+    pub sent_bytes: u64,
+    /// How long the move kept it from running.
+    pub pause: Duration,
+}

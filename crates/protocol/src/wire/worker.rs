@@ -1,0 +1,160 @@
+//! What a node and one of its workers say to each other, in order, over a socket pair.
+//!
+//! The node believes none of it beyond the worker's own job. Requests are level-triggered: after
+//! `Land`, and after a `Thaw` from a move, the worker repeats all that the thread still waits for,
+//! because the node that it asked may be gone or may have forgotten. Either side ignores a message
+//! about a thread that it no longer has.
+
+use super::control::OutputChunk;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Epoch, Exit, Extent, PageSet, ThreadId};
+
+/// Mail between two threads of a job. Nodes route it, and may drop, repeat or reorder it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packet {
+    pub from: ThreadId,
+    pub epoch: Epoch,
+    pub to: ThreadId,
+    /// Read only by the two mailboxes. At most about 64 KiB.
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    Thread(ThreadId, Command),
+    Mail(Vec<Packet>),
+    /// This thread has retired: whoever holds mail for it may let go.
+    Gone(ThreadId),
+    /// The job's count of recoveries. When it changes, some receiver may have rolled back.
+    Recoveries(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Starts the thread from `main`. With `replay`, it had been born before and is being
+    /// restored. Answered by `Started`.
+    Birth {
+        epoch: Epoch,
+        extents: Vec<Extent>,
+        parent: Option<ThreadId>,
+        replay: Option<Bytes>,
+    },
+    /// Makes the extents ready for the node to write pages into. Answered by `Prepared`.
+    Prepare {
+        extents: Vec<Extent>,
+    },
+    /// Resumes a prepared thread. Pages that were written but are not in `present` are discarded.
+    /// With `replay` the record is a checkpoint: the thread takes its answers from that log, and
+    /// nothing that it does may leave until the next `Saved`. Answered by `Started`.
+    Land {
+        epoch: Epoch,
+        extents: Vec<Extent>,
+        record: Bytes,
+        present: PageSet,
+        replay: Option<Bytes>,
+    },
+    /// Stops the thread and every write to its memory. Answered by `Frozen`.
+    Freeze(Purpose),
+    Thaw,
+    /// Forgets the thread, in whatever state, and frees its memory. Answered by `Dropped`.
+    Drop,
+    /// A move was called off.
+    Epoch(Epoch),
+    /// The log is safe up to this offset.
+    Logged(u64),
+    /// The newest capture for a checkpoint is safe.
+    Saved,
+    /// The directory has this many of the thread's children.
+    Spawned(u64),
+    /// Output is safe up to this offset.
+    Stored(u64),
+    /// Answers `Need::Memory`.
+    Memory(Result<(), String>),
+    /// Answers `Need::Child`.
+    Child(Result<ThreadId, String>),
+    /// Answers `Need::Extent` with all that the thread may now use. If none fits, there are no more.
+    Extents(Vec<Extent>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The mailbox stays alive.
+    Checkpoint,
+    /// Nothing about the thread changes until `Thaw`, and commands that answer its requests are
+    /// ignored. Packets for it go to the node, as for a thread that is not here.
+    Move,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromWorker {
+    Thread(ThreadId, Event),
+    Mail(Vec<Packet>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    Prepared,
+    /// `charge_bytes` includes `birth_bytes`, and all that a replay will be granted.
+    Started {
+        charge_bytes: u64,
+    },
+    Frozen(Capture),
+    Dropped,
+    /// Something waits for this to be safe. It follows on from the last `Log`, or after `Land` or
+    /// `Thaw` from what is known to be safe.
+    Log {
+        from: u64,
+        bytes: Bytes,
+    },
+    /// A checkpoint is wanted. `urgent`: a thread is blocked until there is one.
+    WantSave {
+        urgent: bool,
+    },
+    /// The thread blocks until it is answered. One at a time.
+    Need(Need),
+    /// The thread's charge has fallen to this.
+    Shrunk {
+        charge_bytes: u64,
+    },
+    /// Record this child. The log that grants it is safe.
+    Spawn {
+        ordinal: u64,
+        child: ThreadId,
+    },
+    /// The log that led to it is safe. The node retries until `Stored`.
+    Output(OutputChunk),
+    /// The thread has ended, its memory is freed, and its output and children are recorded. If it
+    /// `holds_mail` it lives on as a mailbox, which can be frozen, moved and restored.
+    Exited {
+        exit: Exit,
+        holds_mail: bool,
+    },
+    /// After `Exited`: no receiver can need anything more from this thread.
+    Drained,
+    /// Going on could give a wrong answer, as when a replay diverges, or the thread cannot start.
+    Broken(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// Raise the thread's charge to this. The worker has checked the thread's own cap.
+    Memory { charge_bytes: u64 },
+    /// Quota and an id for a child.
+    Child,
+    /// An extent of this class.
+    Extent { len: u64 },
+}
+
+/// All of a thread that is not in its pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Capture {
+    pub record: Bytes,
+    /// The length of the log. What a replay has yet to read is in the record, and counts.
+    pub log_end: u64,
+    /// For a checkpoint: extents that the thread has given up. It will not touch them again
+    /// unless they are listed to it anew, and they are free once the checkpoint is safe.
+    pub unused: Vec<Extent>,
+    /// The thread has exited, so it has no pages.
+    pub exited: bool,
+}
