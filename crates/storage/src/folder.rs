@@ -1,0 +1,31 @@
+//! Folder operations that survive a loss of power.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+};
+
+/// Creates `path` and any missing parents, and syncs the entry of each.
+pub fn create(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent() else { return Ok(()) };
+    if !parent.is_dir() {
+        create(parent)?;
+    }
+    fs::create_dir_all(&path)?;
+    sync(parent)
+}
+
+/// Makes the folder's entries durable.
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Removes a file, if it is there.
+pub fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(()),
+    }
+}
