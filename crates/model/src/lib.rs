@@ -1,5 +1,8 @@
 //! The words that every part of Tidewater shares: ids, amounts, page sets and specs.
 
+pub mod api;
+pub mod units;
+
 mod amount;
 mod ids;
 mod job;

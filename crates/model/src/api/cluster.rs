@@ -1,0 +1,127 @@
+//! Nodes, shares, and what the planner did with them.
+
+use crate::JobId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterInfo {
+    pub version: String,
+    /// The address at which nodes reach the leading controller.
+    pub leader: String,
+    /// The token's tenant, or `None` for the administrator.
+    pub tenant: Option<String>,
+    /// The leader's clock.
+    pub now_at: f64,
+}
+
+/// A node, as of its last heartbeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub name: String,
+    pub state: NodeState,
+    pub pid: u32,
+    pub threads: u64,
+    /// Charged to its threads.
+    pub memory_bytes: u64,
+    pub memory_capacity_bytes: u64,
+    pub cpus: f64,
+    pub address: String,
+    pub machine: String,
+    pub rack: String,
+    pub link_bits_per_s: Option<u64>,
+    /// Changes with each new lease, when `cpu_s` and `counters` start again from zero.
+    pub session: Option<u32>,
+    /// When the load was reported.
+    pub reported_at: f64,
+    /// A tenant sees only its own.
+    pub jobs: Vec<NodeJob>,
+    /// CPU delivered to each tenant, by the kernel's accounting.
+    pub cpu_s: BTreeMap<String, f64>,
+    pub counters: NodeCounters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Up,
+    /// Takes no threads, and still has some.
+    Draining,
+    /// Takes no threads, and has none.
+    Drained,
+    Down,
+}
+
+/// One job's load on one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeJob {
+    #[serde(with = "super::hex")]
+    pub job: JobId,
+    pub tenant: String,
+    pub threads: u64,
+    /// How many of them wanted a CPU, on average, lately.
+    pub runnable: f64,
+    pub memory_bytes: u64,
+    pub largest_thread_bytes: u64,
+    pub progress: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounters {
+    pub threads_moved: u64,
+    pub bytes_moved: u64,
+    pub bytes_replicated: u64,
+    pub checkpoints: u64,
+    pub threads_restored: u64,
+}
+
+/// How far a drain has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drained {
+    pub threads_left: u64,
+    /// Set if the rest cannot leave, for want of room, say. The node stays draining.
+    pub stuck: Option<String>,
+}
+
+/// A tenant's CPU over the last 60 s.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShareInfo {
+    pub tenant: String,
+    pub weight: f64,
+    pub entitled_cpus: f64,
+    pub used_cpus: f64,
+}
+
+/// A move that landed on a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ArrivalInfo {
+    /// Counts up for as long as the node's process lives.
+    pub serial: u64,
+    #[serde(with = "super::hex")]
+    pub job: JobId,
+    pub thread: u64,
+    pub from: String,
+    pub to: String,
+    /// When the thread could run again, by the destination's clock.
+    pub landed_at: f64,
+    /// The pages that the thread had.
+    pub size_bytes: u64,
+    pub sent_bytes: u64,
+    /// How long the move kept it from running.
+    pub pause_ms: f64,
+}
+
+/// An order to move threads, and why it was given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Decision {
+    /// Counts up for as long as one controller leads.
+    pub serial: u64,
+    pub decided_at: f64,
+    #[serde(with = "super::hex")]
+    pub job: JobId,
+    pub tenant: String,
+    pub from: String,
+    pub to: String,
+    pub threads: u64,
+    pub reason: String,
+}

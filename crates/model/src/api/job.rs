@@ -1,0 +1,133 @@
+//! Jobs and their threads.
+
+use crate::{Digest, JobId};
+use serde::{Deserialize, Serialize};
+
+/// Asks for a job. Its program and inputs have been uploaded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Submit {
+    /// Drawn by the client. A repeat with the same key returns the job that the first one made.
+    pub key: String,
+    /// By default the token's tenant, or [`DEFAULT_TENANT`](super::DEFAULT_TENANT).
+    pub tenant: Option<String>,
+    /// The program's file name, and its `argv[0]`.
+    pub name: String,
+    #[serde(with = "super::hex")]
+    pub program: Digest,
+    #[serde(default)]
+    pub args: Vec<String>,
+    #[serde(default)]
+    pub env: Vec<(String, String)>,
+    #[serde(default)]
+    pub inputs: Vec<InputRef>,
+    pub ranks: u64,
+    /// Caps each thread and reserves nothing.
+    pub memory_cap_bytes: Option<u64>,
+    /// `None` means never.
+    pub checkpoint_every_s: Option<f64>,
+}
+
+/// An uploaded file that the job reads at the relative path `name`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputRef {
+    pub name: String,
+    #[serde(with = "super::hex")]
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobInfo {
+    #[serde(with = "super::hex")]
+    pub id: JobId,
+    pub tenant: String,
+    pub name: String,
+    pub state: JobState,
+    pub ranks: u64,
+    /// Living threads, spawned ones too.
+    pub threads: u64,
+    /// How many nodes they are on.
+    pub nodes: u64,
+    pub memory_bytes: u64,
+    /// The sum of the threads' `progress` calls.
+    pub progress: u64,
+    pub moves: u64,
+    /// Why some or all of its threads cannot run just now.
+    pub waiting: Option<String>,
+    /// Set once the job has ended, and all its output is stored.
+    pub exit_status: Option<u8>,
+    /// Why it failed: "rank 3: stack overflow", say.
+    pub reason: Option<String>,
+    pub submitted_at: f64,
+    pub ended_at: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum JobState {
+    /// Admitted, with no thread on a node.
+    Waiting,
+    Running,
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Waiting | Self::Running)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ThreadInfo {
+    pub id: u64,
+    /// `None` for a spawned thread.
+    pub rank: Option<u64>,
+    /// `None` while it waits for one.
+    pub node: Option<String>,
+    pub state: ThreadPhase,
+    pub moves: u64,
+    pub memory_bytes: u64,
+    pub epoch: u64,
+    /// The nodes that keep its checkpoint and log.
+    pub holders: Vec<String>,
+    pub checkpoint_age_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ThreadPhase {
+    /// It has no node.
+    Waiting,
+    Starting,
+    /// Alive on its node, whether computing, sleeping or blocked.
+    Running,
+    Moving,
+    Restoring,
+    Exited,
+    /// Its node did not answer.
+    Unreachable,
+}
+
+/// Moves a job's threads. Those already there stay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub to: String,
+    /// Thread ids; a rank's id is its rank. `None` means all.
+    pub threads: Option<Vec<u64>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moved {
+    /// How many of the threads had to move.
+    pub threads: u64,
+}
+
+/// A file that a thread wrote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputFile {
+    pub thread: u64,
+    /// A relative path, as the thread gave it. It comes from a tenant, so do not trust it.
+    pub name: String,
+    pub bytes: u64,
+}

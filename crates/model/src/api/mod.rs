@@ -1,0 +1,40 @@
+//! The bodies of the HTTPS API. `docs/API.md` lists the routes.
+//!
+//! Invariant: keys are added, and never renamed or removed, because scripts read them.
+//!
+//! Tenants and nodes go by name. Job ids and digests are hex strings. A key that ends in `_at` is
+//! seconds since the Unix epoch, and any other quantity has its unit in its name.
+
+mod cluster;
+mod hex;
+mod job;
+mod log;
+mod tenant;
+
+pub use cluster::{
+    ArrivalInfo, ClusterInfo, Decision, Drained, NodeCounters, NodeInfo, NodeJob, NodeState,
+    ShareInfo,
+};
+pub use job::{
+    InputRef, JobInfo, JobState, Move, Moved, OutputFile, Submit, ThreadInfo, ThreadPhase,
+};
+pub use log::{BadLogPage, LogPage, LogRecord, LogStream};
+pub use tenant::{TenantChange, TenantInfo, Token};
+
+use serde::{Deserialize, Serialize};
+
+/// The exit status that stands for Tidewater's own refusal or failure.
+pub const STATUS_TIDEWATER_FAILED: u8 = 125;
+
+/// The exit status of a cancelled job, as if it had been interrupted.
+pub const STATUS_CANCELLED: u8 = 130;
+
+/// The tenant that the administrator's jobs belong to unless they name another.
+pub const DEFAULT_TENANT: &str = "default";
+
+/// The body of every response whose status is not 2xx.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// A sentence for the user, with the numbers and the next step.
+    pub error: String,
+}

@@ -1,0 +1,35 @@
+//! Tenants and their tokens.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TenantInfo {
+    pub name: String,
+    pub weight: f64,
+    /// `None`: only the cluster's size limits it.
+    pub max_threads: Option<u64>,
+    pub max_memory_bytes: Option<u64>,
+    /// What counts against the quota now.
+    pub threads: u64,
+    pub memory_bytes: u64,
+}
+
+/// Adds or changes a tenant. What is left out stays as it is, or for a new tenant is the
+/// default: weight 1 and no limits.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TenantChange {
+    pub weight: Option<f64>,
+    pub max_threads: Option<u64>,
+    pub max_memory_bytes: Option<u64>,
+}
+
+impl TenantChange {
+    /// As a limit, lifts it.
+    pub const UNLIMITED: u64 = u64::MAX;
+}
+
+/// Shown once. The cluster keeps only its hash.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub token: String,
+}
