@@ -29,6 +29,9 @@ pub const STATUS_TIDEWATER_FAILED: u8 = 125;
 /// The exit status of a cancelled job, as if it had been interrupted.
 pub const STATUS_CANCELLED: u8 = 130;
 
+/// The DNS name in every controller's certificate, whatever its host is called.
+pub const CONTROLLER_NAME: &str = "controller.tidewater";
+
 /// The tenant that the administrator's jobs belong to unless they name another.
 pub const DEFAULT_TENANT: &str = "default";
 

@@ -1,0 +1,247 @@
+//! Gets one request answered by whichever controller leads.
+//!
+//! Invariant: a controller is believed only if the cluster's authority certified it as one. Its
+//! host name plays no part, so it can be reached by any address, or through a tunnel.
+
+use crate::{Config, Error};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{
+    fmt::Display,
+    sync::Arc,
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_model::api::{CONTROLLER_NAME, Problem};
+use ureq::{
+    Agent, AsSendBody, Body,
+    http::{Method, Request, Response, StatusCode, Uri, header},
+    tls::{Certificate, RootCerts, TlsConfig},
+    unversioned::{
+        resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver},
+        transport::{DefaultConnector, NextTimeout},
+    },
+};
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A controller that is silent for this long is taken to be paused or cut off.
+const SILENCE: Duration = Duration::from_secs(20);
+/// For requests that have real work behind them.
+pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(120);
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const LAST_BACKOFF: Duration = Duration::from_millis(500);
+
+/// Cheap to clone, and clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    controllers: Arc<[Controller]>,
+    /// The one that answered last.
+    leader: Arc<AtomicUsize>,
+    patience: Duration,
+}
+
+pub(crate) struct Controller {
+    url: String,
+    authorization: String,
+    agent: Agent,
+}
+
+/// Why one attempt failed.
+pub(crate) enum Failure {
+    /// Another controller, or a later attempt, may do better.
+    Passing(String),
+    Final(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Final(error)
+    }
+}
+
+impl From<ureq::Error> for Failure {
+    fn from(error: ureq::Error) -> Self {
+        match error {
+            ureq::Error::Io(error) => Self::Passing(error.to_string()),
+            error => Self::Passing(error.to_string()),
+        }
+    }
+}
+
+impl Client {
+    /// Makes no connection yet.
+    pub fn new(config: &Config) -> Result<Self, Error> {
+        if config.controllers.is_empty() {
+            return Err(Error::Config("the client config lists no controllers".into()));
+        }
+        let ca = Certificate::from_pem(config.ca.as_bytes()).map_err(|error| {
+            Error::Config(format!("the client config's `ca` is not a certificate: {error}"))
+        })?;
+        let controllers = config.controllers.iter().map(|url| Controller::new(url, &ca, config));
+        Ok(Self {
+            controllers: controllers.collect::<Result<_, _>>()?,
+            leader: Arc::default(),
+            patience: DEFAULT_PATIENCE,
+        })
+    }
+
+    /// A client that keeps trying for this long after a request first fails. With zero it asks
+    /// each controller once.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    pub(crate) fn retry<T>(
+        &self,
+        mut attempt: impl FnMut(&Controller) -> Result<T, Failure>,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        let mut failing_since = None;
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            let first = self.leader.load(Ordering::Relaxed);
+            let mut attempts = Vec::new();
+            for index in (0..self.controllers.len()).map(|n| (first + n) % self.controllers.len()) {
+                let controller = &self.controllers[index];
+                let outcome = match attempt(controller) {
+                    Ok(value) => Ok(value),
+                    Err(Failure::Final(error)) => Err(error),
+                    Err(Failure::Passing(why)) => {
+                        attempts.push(format!("{}: {why}", controller.url));
+                        continue;
+                    }
+                };
+                self.leader.store(index, Ordering::Relaxed);
+                return outcome;
+            }
+            if failing_since.get_or_insert_with(Instant::now).elapsed() >= self.patience {
+                let attempts = attempts.join("; ");
+                return Err(Error::Unreachable { waited: began.elapsed(), attempts });
+            }
+            thread::sleep(backoff);
+            backoff = LAST_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    /// Sends no body, and returns the reply's.
+    pub(crate) fn bytes(&self, method: Method, path: &str) -> Result<Vec<u8>, Error> {
+        self.retry(|controller| read(controller.send(method.clone(), path, &[], SILENCE)?))
+    }
+
+    pub(crate) fn get<R: DeserializeOwned>(&self, path: &str) -> Result<R, Error> {
+        parse(&self.bytes(Method::GET, path)?)
+    }
+
+    pub(crate) fn json<R: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<R, Error> {
+        let body = serde_json::to_vec(body).expect("the API's types always serialise");
+        let send = |to: &Controller| read(to.send(method.clone(), path, &body, LONG_SILENCE)?);
+        parse(&self.retry(send)?)
+    }
+}
+
+impl Controller {
+    fn new(url: &str, ca: &Certificate<'static>, config: &Config) -> Result<Self, Error> {
+        let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("https"));
+        let uri = uri.ok_or_else(|| {
+            Error::Config(format!("the controller `{url}` should read like https://host:port"))
+        })?;
+        #[allow(deprecated, reason = "ring is the provider that needs nothing but gcc to build")]
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::new_with_certs(std::slice::from_ref(ca)))
+            .unversioned_rustls_crypto_provider(rustls::crypto::ring::default_provider().into());
+        let settings = Agent::config_builder()
+            .tls_config(tls.build())
+            .http_status_as_error(false)
+            .proxy(None)
+            .max_redirects(0)
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .timeout_per_write(Some(LONG_SILENCE));
+        Ok(Self {
+            url: url.into(),
+            authorization: format!("Bearer {}", config.token.trim()),
+            agent: Agent::with_parts(settings.build(), DefaultConnector::new(), ConnectTo(uri)),
+        })
+    }
+
+    pub(crate) fn send(
+        &self,
+        method: Method,
+        path: &str,
+        json: &[u8],
+        silence: Duration,
+    ) -> Result<Response<Body>, Failure> {
+        let request = Request::builder().method(method);
+        match json {
+            [] => self.run(request, path, (), silence),
+            _ => {
+                let request = request.header(header::CONTENT_TYPE, "application/json");
+                self.run(request, path, json, silence)
+            }
+        }
+    }
+
+    /// Returns only a successful response.
+    pub(crate) fn run(
+        &self,
+        request: ureq::http::request::Builder,
+        path: &str,
+        body: impl AsSendBody,
+        silence: Duration,
+    ) -> Result<Response<Body>, Failure> {
+        let request = request
+            .uri(format!("https://{CONTROLLER_NAME}/v1/{path}"))
+            .header(header::AUTHORIZATION, &self.authorization)
+            .body(body)
+            .map_err(|error| Error::Invalid(format!("cannot make the request: {error}")))?;
+        let request = self.agent.configure_request(request).timeout_per_read(Some(silence));
+        let response = self.agent.run(request.build())?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = read(response)?;
+        let reason = match serde_json::from_slice::<Problem>(&body) {
+            Ok(problem) => problem.error,
+            Err(_) => format!("{status} {}", String::from_utf8_lossy(&body)).trim().into(),
+        };
+        Err(match status {
+            StatusCode::SERVICE_UNAVAILABLE => Failure::Passing(reason),
+            _ => Error::Refused { status: status.as_u16(), reason }.into(),
+        })
+    }
+}
+
+fn read(response: Response<Body>) -> Result<Vec<u8>, Failure> {
+    Ok(response.into_body().into_with_config().read_to_vec()?)
+}
+
+pub(crate) fn parse<R: DeserializeOwned>(body: &[u8]) -> Result<R, Error> {
+    serde_json::from_slice(body).map_err(|error| Error::BadReply(error.to_string()))
+}
+
+/// Makes a name safe to put in a path or a query.
+pub(crate) fn escape(name: impl Display) -> String {
+    percent_encoding::utf8_percent_encode(&name.to_string(), percent_encoding::NON_ALPHANUMERIC)
+        .to_string()
+}
+
+/// Sends every connection to one address, whatever name the request has.
+#[derive(Debug)]
+struct ConnectTo(Uri);
+
+impl Resolver for ConnectTo {
+    fn resolve(
+        &self,
+        _: &Uri,
+        config: &ureq::config::Config,
+        timeout: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+        DefaultResolver::default().resolve(&self.0, config, timeout)
+    }
+}

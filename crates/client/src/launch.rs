@@ -1,0 +1,216 @@
+//! From files on this machine to a running job. A file that the cluster has is not sent again.
+
+use crate::{Client, Error, http::LONG_SILENCE};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use tidewater_model::{
+    Digest,
+    api::{InputRef, JobInfo, Submit},
+};
+use ureq::{
+    SendBody,
+    http::{Method, Request, header},
+};
+
+/// Guards against a folder that links back to itself.
+const DEEPEST_FOLDER: usize = 32;
+
+/// A job as its user describes it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Launch {
+    pub program: PathBuf,
+    pub args: Vec<String>,
+    pub env: Vec<(String, String)>,
+    /// Files and folders. The job finds each under its base name.
+    pub inputs: Vec<PathBuf>,
+    pub ranks: u64,
+    pub tenant: Option<String>,
+    pub memory_cap_bytes: Option<u64>,
+    pub checkpoint_every: Option<Duration>,
+}
+
+/// How far the upload of one file has got.
+#[derive(Clone, Copy, Debug)]
+pub struct Upload<'a> {
+    pub path: &'a Path,
+    pub sent_bytes: u64,
+    pub total_bytes: u64,
+}
+
+impl Launch {
+    /// One thread, checkpointed each minute.
+    pub fn new(program: impl Into<PathBuf>) -> Self {
+        Self {
+            program: program.into(),
+            args: Vec::new(),
+            env: Vec::new(),
+            inputs: Vec::new(),
+            ranks: 1,
+            tenant: None,
+            memory_cap_bytes: None,
+            checkpoint_every: Some(Duration::from_secs(60)),
+        }
+    }
+
+    /// Each input file, by the name that the job will know it by.
+    fn input_files(&self) -> Result<BTreeMap<String, PathBuf>, Error> {
+        let mut files = BTreeMap::new();
+        for input in &self.inputs {
+            gather(input, base_name(input)?, &mut files)?;
+        }
+        Ok(files)
+    }
+}
+
+/// A key for [`Submit`] that no other submission has.
+pub fn fresh_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+impl Client {
+    /// Uploads what the job needs, and submits it.
+    pub fn start(&self, launch: &Launch) -> Result<JobInfo, Error> {
+        self.start_showing(launch, &mut |_| ())
+    }
+
+    pub fn start_showing(
+        &self,
+        launch: &Launch,
+        show: &mut dyn FnMut(Upload),
+    ) -> Result<JobInfo, Error> {
+        let first = self.prepare(launch, show)?;
+        match self.submit(&first) {
+            // A controller may have failed with the only copy of an upload.
+            Err(error) if error.is_not_found() => {
+                self.submit(&Submit { key: first.key, ..self.prepare(launch, show)? })
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Uploads what the job needs. The result can be submitted many times, under fresh keys.
+    pub fn prepare(&self, launch: &Launch, show: &mut dyn FnMut(Upload)) -> Result<Submit, Error> {
+        let files = launch.input_files()?;
+        let program = self.upload(&launch.program, show)?;
+        let inputs = files
+            .into_iter()
+            .map(|(name, path)| Ok(InputRef { name, digest: self.upload(&path, show)? }))
+            .collect::<Result<_, Error>>()?;
+        Ok(Submit {
+            key: fresh_key(),
+            tenant: launch.tenant.clone(),
+            name: base_name(&launch.program)?,
+            program,
+            args: launch.args.clone(),
+            env: launch.env.clone(),
+            inputs,
+            ranks: launch.ranks,
+            memory_cap_bytes: launch.memory_cap_bytes,
+            checkpoint_every_s: launch.checkpoint_every.map(|every| every.as_secs_f64()),
+        })
+    }
+
+    fn upload(&self, path: &Path, show: &mut dyn FnMut(Upload)) -> Result<Digest, Error> {
+        if !fs::metadata(path).map_err(Error::file(path))?.is_file() {
+            return Err(Error::Invalid(format!("{} is not an ordinary file", path.display())));
+        }
+        let open = || File::open(path).map_err(Error::file(path));
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(open()?).map_err(Error::file(path))?;
+        let (digest, total_bytes) = (Digest(hasher.finalize().into()), hasher.count());
+
+        let route = format!("blobs/{digest}");
+        match self.bytes(Method::HEAD, &route) {
+            Ok(_) => return Ok(digest),
+            Err(error) if error.is_not_found() => {}
+            // A reply to HEAD has no body to give the reason in.
+            Err(error @ Error::Refused { .. }) => {
+                return Err(self.cluster().err().unwrap_or(error));
+            }
+            Err(error) => return Err(error),
+        }
+        self.retry(|controller| {
+            let upload = Upload { path, sent_bytes: 0, total_bytes };
+            let mut file = Watched { file: open()?.take(total_bytes), upload, show };
+            let request = Request::put("/").header(header::CONTENT_LENGTH, total_bytes);
+            controller.run(request, &route, SendBody::from_reader(&mut file), LONG_SILENCE)
+        })?;
+        Ok(digest)
+    }
+}
+
+/// Reports on a file as it is read.
+struct Watched<'a> {
+    file: io::Take<File>,
+    upload: Upload<'a>,
+    show: &'a mut dyn FnMut(Upload),
+}
+
+impl Read for Watched<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = self.file.read(buffer)?;
+        self.upload.sent_bytes += len as u64;
+        (self.show)(self.upload);
+        Ok(len)
+    }
+}
+
+fn base_name(path: &Path) -> Result<String, Error> {
+    // A link keeps its own name. Only `.` and its like are resolved.
+    let named = match path.file_name() {
+        Some(_) => path.to_owned(),
+        None => path.canonicalize().map_err(Error::file(path))?,
+    };
+    let name = named.file_name().and_then(|name| name.to_str());
+    name.map(String::from)
+        .ok_or_else(|| Error::Invalid(format!("{} needs a name in UTF-8", path.display())))
+}
+
+fn gather(path: &Path, name: String, files: &mut BTreeMap<String, PathBuf>) -> Result<(), Error> {
+    if !fs::metadata(path).map_err(Error::file(path))?.is_dir() {
+        return match files.insert(name.clone(), path.into()) {
+            Some(other) if other != path => Err(Error::Invalid(format!(
+                "the inputs {} and {} would both be `{name}` to the job; rename one",
+                other.display(),
+                path.display()
+            ))),
+            _ => Ok(()),
+        };
+    }
+    if name.matches('/').count() >= DEEPEST_FOLDER {
+        let shown = path.display();
+        return Err(Error::Invalid(format!("{shown} is over {DEEPEST_FOLDER} folders deep")));
+    }
+    for entry in fs::read_dir(path).map_err(Error::file(path))? {
+        let inner = entry.map_err(Error::file(path))?.path();
+        gather(&inner, format!("{name}/{}", base_name(&inner)?), files)?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn names(root: &Path, inputs: &[&str]) -> Result<Vec<String>, Error> {
+        let inputs = inputs.iter().map(|input| root.join(input)).collect();
+        Ok(Launch { inputs, ..Launch::new("") }.input_files()?.into_keys().collect())
+    }
+
+    #[test]
+    fn inputs_go_by_base_name_and_may_not_collide() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir_all(root.path().join("data/deep")).unwrap();
+        for file in ["a", "data/a", "data/deep/b"] {
+            fs::write(root.path().join(file), file).unwrap();
+        }
+        assert_eq!(names(root.path(), &["a", "data"]).unwrap(), ["a", "data/a", "data/deep/b"]);
+        let clash = names(root.path(), &["a", "data/a"]).unwrap_err();
+        assert!(clash.to_string().contains("would both be `a`"), "{clash}");
+    }
+}

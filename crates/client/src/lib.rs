@@ -1,0 +1,25 @@
+//! A blocking client of the HTTPS API, which `docs/API.md` describes.
+//!
+//! Every request is safe to repeat, so the client repeats it, at each controller in turn, until
+//! one answers or its patience runs out.
+//!
+//! ```no_run
+//! use tidewater_client::{Client, Config, Launch};
+//!
+//! let client = Client::new(&Config::from_env()?)?;
+//! let job = client.start(&Launch { ranks: 8, ..Launch::new("./solver") })?;
+//! let status = client.wait(job.id)?.exit_status;
+//! # Ok::<(), tidewater_client::Error>(())
+//! ```
+
+mod config;
+mod error;
+mod http;
+mod launch;
+mod routes;
+
+pub use config::{CONFIG_VARIABLE, Config};
+pub use error::Error;
+pub use http::Client;
+pub use launch::{Launch, Upload, fresh_key};
+pub use routes::Output;

@@ -1,0 +1,203 @@
+//! One method for each route, and the loops that follow a job to its end.
+//!
+//! A `job` is its id, or any prefix of it that is unique.
+
+use crate::{
+    Client, Error,
+    http::{Failure, LONG_SILENCE, escape, parse},
+};
+use std::{
+    fmt::Display,
+    fs::File,
+    io::{self, Read, Write},
+    path::Path,
+    time::Duration,
+};
+use tidewater_model::api::{
+    ArrivalInfo, ClusterInfo, Decision, Drained, JobInfo, LogPage, LogRecord, LogStream, Move,
+    Moved, NodeInfo, OutputFile, ShareInfo, Submit, TenantChange, TenantInfo, ThreadInfo, Token,
+};
+use ureq::http::Method;
+
+/// How long a controller is asked to hold a request that has no answer yet.
+const POLL: Duration = Duration::from_secs(10);
+
+/// All that a job has printed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Output {
+    pub stdout: Vec<u8>,
+    pub stderr: Vec<u8>,
+}
+
+impl Client {
+    /// Submits a job whose files are uploaded. See [`Client::start`] for the whole procedure.
+    pub fn submit(&self, submit: &Submit) -> Result<JobInfo, Error> {
+        self.json(Method::POST, "jobs", submit)
+    }
+
+    pub fn jobs(&self) -> Result<Vec<JobInfo>, Error> {
+        self.get("jobs")
+    }
+
+    pub fn job(&self, job: impl Display) -> Result<JobInfo, Error> {
+        self.get(&format!("jobs/{}", escape(job)))
+    }
+
+    /// The job once it has ended, or as it stands after `at_most`, which is capped at 10 s.
+    pub fn wait_for(&self, job: impl Display, at_most: Duration) -> Result<JobInfo, Error> {
+        self.get(&format!("jobs/{}?{}", escape(job), wait(at_most)))
+    }
+
+    pub fn wait(&self, job: impl Display) -> Result<JobInfo, Error> {
+        loop {
+            let info = self.wait_for(&job, POLL)?;
+            if info.state.has_ended() {
+                return Ok(info);
+            }
+        }
+    }
+
+    pub fn cancel(&self, job: impl Display) -> Result<JobInfo, Error> {
+        parse(&self.bytes(Method::POST, &format!("jobs/{}/cancel", escape(job)))?)
+    }
+
+    /// The output after `offset`, waiting up to `at_most` if there is none yet.
+    pub fn log(&self, job: impl Display, offset: u64, at_most: Duration) -> Result<LogPage, Error> {
+        let path = format!("jobs/{}/log?offset={offset}&{}", escape(job), wait(at_most));
+        LogPage::decode(&self.bytes(Method::GET, &path)?)
+            .map_err(|error| Error::BadReply(error.to_string()))
+    }
+
+    /// Gives `sink` each record once, in order: those so far, or with `follow` all of them.
+    pub fn read_log(
+        &self,
+        job: impl Display,
+        follow: bool,
+        mut sink: impl FnMut(&LogRecord) -> io::Result<()>,
+    ) -> Result<(), Error> {
+        let mut offset = 0;
+        loop {
+            let page = self.log(&job, offset, if follow { POLL } else { Duration::ZERO })?;
+            page.records.iter().try_for_each(&mut sink).map_err(Error::Output)?;
+            if page.ended || (!follow && page.next_offset == offset) {
+                return Ok(());
+            }
+            offset = page.next_offset;
+        }
+    }
+
+    /// What the job has printed so far.
+    pub fn output(&self, job: impl Display) -> Result<Output, Error> {
+        let mut output = Output::default();
+        self.read_log(job, false, |record| match record.stream {
+            LogStream::Stdout => output.stdout.write_all(&record.bytes),
+            LogStream::Stderr => output.stderr.write_all(&record.bytes),
+        })?;
+        Ok(output)
+    }
+
+    pub fn files(&self, job: impl Display) -> Result<Vec<OutputFile>, Error> {
+        self.get(&format!("jobs/{}/files", escape(job)))
+    }
+
+    /// Copies one of [`Client::files`] to the path `to`.
+    pub fn download(&self, job: impl Display, file: &OutputFile, to: &Path) -> Result<(), Error> {
+        let path =
+            format!("jobs/{}/file?thread={}&name={}", escape(job), file.thread, escape(&file.name));
+        let mut buffer = vec![0; 1 << 18];
+        self.retry(|controller| {
+            let response = controller.send(Method::GET, &path, &[], LONG_SILENCE)?;
+            let mut from = response.into_body().into_reader();
+            let mut copy = File::create(to).map_err(Error::file(to))?;
+            loop {
+                match from.read(&mut buffer) {
+                    Ok(0) => return Ok(()),
+                    Ok(len) => copy.write_all(&buffer[..len]).map_err(Error::file(to))?,
+                    Err(error) => return Err(Failure::Passing(error.to_string())),
+                }
+            }
+        })
+    }
+
+    pub fn threads(&self, job: impl Display) -> Result<Vec<ThreadInfo>, Error> {
+        self.get(&format!("jobs/{}/threads", escape(job)))
+    }
+
+    /// Returns when the threads are on the node `to`. `None` stands for all the job's threads.
+    pub fn move_threads(
+        &self,
+        job: impl Display,
+        to: &str,
+        threads: Option<Vec<u64>>,
+    ) -> Result<Moved, Error> {
+        let path = format!("jobs/{}/move", escape(job));
+        let order = Move { to: to.into(), threads };
+        loop {
+            match self.json(Method::POST, &path, &order) {
+                // A move over a slow link can outlast any timeout.
+                Err(Error::Unreachable { waited, .. })
+                    if waited >= LONG_SILENCE && self.cluster().is_ok() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub fn cluster(&self) -> Result<ClusterInfo, Error> {
+        self.get("cluster")
+    }
+
+    pub fn nodes(&self) -> Result<Vec<NodeInfo>, Error> {
+        self.get("nodes")
+    }
+
+    /// Starts or continues a drain, and waits up to `at_most` for the node to be empty.
+    pub fn drain(&self, node: &str, at_most: Duration) -> Result<Drained, Error> {
+        let path = format!("nodes/{}/drain?{}", escape(node), wait(at_most));
+        parse(&self.bytes(Method::POST, &path)?)
+    }
+
+    pub fn undrain(&self, node: &str) -> Result<(), Error> {
+        self.bytes(Method::POST, &format!("nodes/{}/undrain", escape(node))).map(drop)
+    }
+
+    pub fn arrivals(&self, node: &str, from_serial: u64) -> Result<Vec<ArrivalInfo>, Error> {
+        self.get(&format!("nodes/{}/arrivals?from_serial={from_serial}", escape(node)))
+    }
+
+    pub fn share(&self) -> Result<Vec<ShareInfo>, Error> {
+        self.get("share")
+    }
+
+    pub fn decisions(&self, from_serial: u64) -> Result<Vec<Decision>, Error> {
+        self.get(&format!("decisions?from_serial={from_serial}"))
+    }
+
+    pub fn tenants(&self) -> Result<Vec<TenantInfo>, Error> {
+        self.get("tenants")
+    }
+
+    pub fn add_tenant(&self, name: &str, settings: &TenantChange) -> Result<TenantInfo, Error> {
+        self.json(Method::POST, &format!("tenants/{}", escape(name)), settings)
+    }
+
+    pub fn set_tenant(&self, name: &str, change: &TenantChange) -> Result<TenantInfo, Error> {
+        self.json(Method::PATCH, &format!("tenants/{}", escape(name)), change)
+    }
+
+    pub fn remove_tenant(&self, name: &str) -> Result<(), Error> {
+        self.bytes(Method::DELETE, &format!("tenants/{}", escape(name))).map(drop)
+    }
+
+    pub fn new_token(&self, tenant: &str) -> Result<String, Error> {
+        let reply = self.bytes(Method::POST, &format!("tenants/{}/tokens", escape(tenant)))?;
+        Ok(parse::<Token>(&reply)?.token)
+    }
+
+    pub fn revoke_tokens(&self, tenant: &str) -> Result<(), Error> {
+        self.bytes(Method::DELETE, &format!("tenants/{}/tokens", escape(tenant))).map(drop)
+    }
+}
+
+fn wait(at_most: Duration) -> String {
+    format!("wait_s={}", at_most.min(POLL).as_secs_f64())
+}
