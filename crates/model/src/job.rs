@@ -44,7 +44,7 @@ pub struct Job {
 }
 
 /// How a thread ended.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Exit {
     /// As a shell would report it: the exit code, or 128 plus the signal.
     pub status: u8,

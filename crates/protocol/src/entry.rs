@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, Exit, Extent, NodeId, SessionId, ThreadId};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// `None` while the thread waits for a node to be born or restored on.
     pub owner: Option<Seat>,
@@ -33,6 +33,9 @@ pub struct Entry {
     pub moves: u64,
     /// An exited thread keeps its entry while it holds mail that a receiver may yet need.
     pub exited: bool,
+    /// The thread was given up for lost while it had holders, so its charge may be in nobody's
+    /// lease. Its tenant gets no more quota until the owner says `Restored`.
+    pub restoring: bool,
 }
 
 /// A node, for as long as one lease lasts.
@@ -52,7 +55,7 @@ pub struct Holder {
 
 /// Sent with the epoch that the asker knows, which must be the entry's. For `Commit` and
 /// `Decline` that is the source's epoch. All but those two must come from the owner.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
     /// Only shows the entry, to anyone and at any epoch.
     Ask,

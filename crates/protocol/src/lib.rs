@@ -4,5 +4,8 @@
 //! actions go out as values. The simulator therefore runs the very code that ships.
 
 pub mod chain;
+pub mod directory;
 pub mod entry;
+pub mod leases;
+pub mod ledger;
 pub mod wire;

@@ -1,0 +1,337 @@
+//! Who owns each thread: the controller's half of P1.
+//!
+//! Invariants:
+//! - An entry names only live sessions, and every change of its owner raises its epoch.
+//! - A job's reserved addresses are exactly the extents that its entries list.
+//! - The indexes agree with the entries, because every write goes through `Directory::put`.
+//!
+//! The directory does not know what is durable. Its driver saves [`Directory::take_changes`], and
+//! shows nobody an answer until the changes made before it are saved.
+
+mod ops;
+#[cfg(test)]
+mod tests;
+
+use crate::entry::{Entry, Op, Seat};
+use crate::wire::control::Location;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use tidewater_address::{Addresses, NotFree, SPACE_BYTES};
+use tidewater_model::{Epoch, Exit, JobId, ThreadId, ThreadKey};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Directory {
+    jobs: BTreeMap<JobId, Threads>,
+    sessions: BTreeMap<Seat, Session>,
+    /// Entries with no owner.
+    unplaced: BTreeSet<ThreadKey>,
+    /// How often each thread's worker has died lately.
+    losses: BTreeMap<ThreadKey, u32>,
+    /// Sessions that have something unseen, and have not been told so.
+    news: BTreeSet<Seat>,
+    changed_entries: BTreeSet<ThreadKey>,
+    changed_jobs: BTreeSet<JobId>,
+    ended: Vec<(JobId, Outcome)>,
+}
+
+/// One running job's part of the directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Threads {
+    home_bytes: u64,
+    entries: BTreeMap<ThreadId, Entry>,
+    addresses: Addresses,
+    tally: Tally,
+}
+
+/// A job's counts. All but `recoveries` follow from its entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tally {
+    /// Threads that have not exited.
+    pub living: u64,
+    pub living_ranks: u64,
+    pub restoring: u64,
+    /// Living threads that have no owner.
+    pub unplaced: u64,
+    pub recoveries: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Session {
+    /// The entries that name it, as owner or intent.
+    named_in: BTreeSet<ThreadKey>,
+    unseen: BTreeSet<ThreadKey>,
+    /// False until this directory has shown it everything once.
+    caught_up: bool,
+}
+
+/// How a job ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Outcome {
+    Succeeded,
+    RankFailed {
+        rank: u64,
+        exit: Exit,
+    },
+    /// Tidewater could not go on with it.
+    Broken(String),
+    Cancelled,
+}
+
+/// What must be saved, all or nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Changes {
+    pub entries: Vec<(ThreadKey, Option<Entry>)>,
+    /// Running jobs whose counts changed.
+    pub tallies: Vec<(JobId, Tally)>,
+    pub ended: Vec<(JobId, Outcome)>,
+}
+
+/// The directory's part of a `Synced`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Shown {
+    pub entries: Vec<(ThreadKey, Option<Entry>)>,
+    pub everything: bool,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a job's addresses hold at most {most} threads of this program, not {ranks}; lower -n")]
+pub struct TooManyRanks {
+    ranks: u64,
+    most: u64,
+}
+
+impl Directory {
+    /// The epoch at which a thread first has an owner.
+    pub const BIRTH_EPOCH: Epoch = Epoch(2);
+
+    /// Gives each rank an entry with a home and no owner. `home_bytes` must be a class.
+    pub fn add_job(&mut self, job: JobId, ranks: u64, home_bytes: u64) -> Result<(), TooManyRanks> {
+        let most = SPACE_BYTES / home_bytes;
+        if ranks > most {
+            return Err(TooManyRanks { ranks, most });
+        }
+        let known = self.jobs.insert(job, Threads { home_bytes, ..Threads::default() });
+        assert!(known.is_none(), "job {job} was added twice");
+        for rank in 0..ranks {
+            let born = self.give_birth(ThreadKey { job, thread: ThreadId(rank) }, None);
+            assert!(born, "an empty space holds {most} homes");
+        }
+        Ok(())
+    }
+
+    /// Takes back a job as it was saved. Its sessions must have been opened first.
+    pub fn load_job(
+        &mut self,
+        job: JobId,
+        home_bytes: u64,
+        recoveries: u64,
+        entries: impl IntoIterator<Item = (ThreadId, Entry)>,
+    ) -> Result<(), NotFree> {
+        let tally = Tally { recoveries, ..Tally::default() };
+        self.jobs.insert(job, Threads { home_bytes, tally, ..Threads::default() });
+        for (thread, entry) in entries {
+            let addresses = &mut self.threads(job).addresses;
+            entry.extents.iter().try_for_each(|&extent| addresses.claim(extent))?;
+            let key = ThreadKey { job, thread };
+            self.put(key, Some(entry));
+            self.changed_entries.remove(&key);
+        }
+        Ok(())
+    }
+
+    /// Removes all of a running job. Its first outcome is its only one.
+    pub fn end_job(&mut self, job: JobId, outcome: Outcome) {
+        let Some(threads) = self.jobs.get(&job) else { return };
+        for thread in Vec::from_iter(threads.entries.keys().copied()) {
+            self.put(ThreadKey { job, thread }, None);
+        }
+        self.jobs.remove(&job);
+        self.changed_jobs.remove(&job);
+        self.ended.push((job, outcome));
+    }
+
+    pub fn open_session(&mut self, seat: Seat) {
+        self.sessions.entry(seat).or_default();
+    }
+
+    /// Gives up on a session whose lease is certainly over.
+    pub fn end_session(&mut self, seat: Seat) {
+        let Some(session) = self.sessions.get(&seat) else { return };
+        for key in session.named_in.clone() {
+            self.give_up(key, seat);
+        }
+        self.sessions.remove(&seat);
+        self.news.remove(&seat);
+    }
+
+    pub fn is_live(&self, seat: Seat) -> bool {
+        self.sessions.contains_key(&seat)
+    }
+
+    /// Gives a thread that has no owner to a live session. Otherwise does nothing.
+    pub fn place(&mut self, key: ThreadKey, seat: Seat) {
+        if let Some(entry) = self.entry(key).filter(|entry| entry.owner.is_none())
+            && self.is_live(seat)
+        {
+            let epoch = entry.epoch.settled();
+            self.put(key, Some(Entry { owner: Some(seat), epoch, ..entry.clone() }));
+        }
+    }
+
+    /// What `seat` has yet to see, or `None` if its session is over.
+    pub fn show(&mut self, seat: Seat, everything: bool) -> Option<Shown> {
+        let session = self.sessions.get_mut(&seat)?;
+        let everything = everything || !session.caught_up;
+        session.caught_up = true;
+        let mut keys = take(&mut session.unseen);
+        if everything {
+            keys.extend(&session.named_in);
+        }
+        self.news.remove(&seat);
+        let entries = keys.into_iter().map(|key| (key, self.entry(key).cloned())).collect();
+        Some(Shown { entries, everything })
+    }
+
+    /// Applies a session's ops in order, then shows it the result.
+    pub fn sync(
+        &mut self,
+        seat: Seat,
+        ops: &[(ThreadKey, Epoch, Op)],
+        everything: bool,
+    ) -> Option<Shown> {
+        for (key, epoch, op) in ops {
+            self.apply(seat, *key, *epoch, op);
+        }
+        self.show(seat, everything)
+    }
+
+    pub fn take_changes(&mut self) -> Changes {
+        let (keys, jobs) = (take(&mut self.changed_entries), take(&mut self.changed_jobs));
+        Changes {
+            entries: keys.into_iter().map(|key| (key, self.entry(key).cloned())).collect(),
+            tallies: jobs.into_iter().map(|job| (job, self.jobs[&job].tally)).collect(),
+            ended: take(&mut self.ended),
+        }
+    }
+
+    /// The sessions that should be poked to sync.
+    pub fn take_news(&mut self) -> BTreeSet<Seat> {
+        take(&mut self.news)
+    }
+
+    pub fn entry(&self, key: ThreadKey) -> Option<&Entry> {
+        self.jobs.get(&key.job)?.entries.get(&key.thread)
+    }
+
+    pub fn entries(&self, job: JobId) -> impl Iterator<Item = (ThreadId, &Entry)> {
+        let entries = self.jobs.get(&job).into_iter().flat_map(|threads| &threads.entries);
+        entries.map(|(&thread, entry)| (thread, entry))
+    }
+
+    /// `None` unless the job is running.
+    pub fn tally(&self, job: JobId) -> Option<Tally> {
+        self.jobs.get(&job).map(|threads| threads.tally)
+    }
+
+    pub fn locate(&self, key: ThreadKey) -> Location {
+        match self.entry(key) {
+            Some(Entry { owner: Some(seat), epoch, .. }) => Location::At(seat.node, *epoch),
+            Some(_) => Location::Nowhere,
+            None => Location::Gone,
+        }
+    }
+
+    /// The threads that wait for an owner, in order.
+    pub fn unplaced(&self) -> &BTreeSet<ThreadKey> {
+        &self.unplaced
+    }
+
+    /// The threads that `seat` owns, or that are on their way to it.
+    pub fn named_in(&self, seat: Seat) -> impl Iterator<Item = ThreadKey> {
+        self.sessions.get(&seat).into_iter().flat_map(|session| &session.named_in).copied()
+    }
+
+    fn threads(&mut self, job: JobId) -> &mut Threads {
+        self.jobs.get_mut(&job).expect("only a running job has entries")
+    }
+
+    /// False if the job has no addresses left for a home.
+    fn give_birth(&mut self, key: ThreadKey, parent: Option<ThreadId>) -> bool {
+        let threads = self.threads(key.job);
+        let Some(home) = threads.addresses.reserve(threads.home_bytes) else { return false };
+        self.put(key, Some(Entry { extents: vec![home], parent, ..Entry::default() }));
+        true
+    }
+
+    /// Decides for a thread whose copy at `lost`, if there was one, will never run again.
+    ///
+    /// The other party to an intent alone knows whether it has a live copy, so it gets the thread.
+    fn give_up(&mut self, key: ThreadKey, lost: Seat) {
+        let entry = self.entry(key).expect("the index lists only entries").clone();
+        let entry = Entry {
+            owner: seats(&entry).find(|&seat| seat != lost),
+            epoch: entry.epoch.settled(),
+            intent: None,
+            unbroken_since: None,
+            restoring: !entry.exited && !entry.holders.is_empty(),
+            ..entry
+        };
+        self.threads(key.job).tally.recoveries += 1;
+        self.put(key, Some(entry));
+        self.changed_jobs.insert(key.job);
+    }
+
+    /// Writes or removes an entry, and brings every index up to date.
+    fn put(&mut self, key: ThreadKey, new: Option<Entry>) {
+        let threads = self.jobs.get_mut(&key.job).expect("only a running job has entries");
+        let before = threads.tally;
+        if let Some(old) = threads.entries.remove(&key.thread) {
+            threads.tally.count(key.thread, &old, -1);
+            self.unplaced.remove(&key);
+            for seat in seats(&old) {
+                let session = self.sessions.get_mut(&seat).expect("entries name live sessions");
+                session.named_in.remove(&key);
+                session.unseen.insert(key);
+                self.news.insert(seat);
+            }
+        }
+        if let Some(new) = new {
+            threads.tally.count(key.thread, &new, 1);
+            if new.owner.is_none() {
+                self.unplaced.insert(key);
+            }
+            for seat in seats(&new) {
+                let session = self.sessions.get_mut(&seat).expect("entries name live sessions");
+                session.named_in.insert(key);
+                session.unseen.insert(key);
+                self.news.insert(seat);
+            }
+            threads.entries.insert(key.thread, new);
+        } else {
+            self.losses.remove(&key);
+        }
+        self.changed_entries.insert(key);
+        if threads.tally != before {
+            self.changed_jobs.insert(key.job);
+        }
+    }
+}
+
+impl Tally {
+    fn count(&mut self, thread: ThreadId, entry: &Entry, by: i64) {
+        let living = !entry.exited;
+        for (count, applies) in [
+            (&mut self.living, living),
+            (&mut self.living_ranks, living && thread.rank().is_some()),
+            (&mut self.restoring, entry.restoring),
+            (&mut self.unplaced, living && entry.owner.is_none()),
+        ] {
+            *count = count.strict_add_signed(if applies { by } else { 0 });
+        }
+    }
+}
+
+fn seats(entry: &Entry) -> impl Iterator<Item = Seat> + use<> {
+    entry.owner.into_iter().chain(entry.intent)
+}

@@ -1,0 +1,130 @@
+//! What each [`Op`] does to an entry.
+
+use super::{Directory, Outcome};
+use crate::entry::{Entry, Op, Seat};
+use tidewater_model::{Epoch, Exit, ThreadId, ThreadKey};
+
+/// A thread whose worker has died this often, less what has been forgiven, fails its job.
+pub(super) const MOST_LOSSES: u32 = 25;
+
+impl Directory {
+    /// Does what `asker` wants if the op's conditions hold. Either way it will be shown the entry.
+    pub fn apply(&mut self, asker: Seat, key: ThreadKey, epoch: Epoch, op: &Op) {
+        let Some(session) = self.sessions.get_mut(&asker) else { return };
+        session.unseen.insert(key);
+        let Some(entry) = self.entry(key).filter(|entry| entry.epoch == epoch) else { return };
+        let entitled = match op {
+            Op::Ask => false,
+            Op::Commit => entry.intent == Some(asker),
+            Op::Decline => {
+                entry.owner.is_some_and(|owner| owner != asker)
+                    && entry.intent.is_none_or(|intent| intent == asker)
+            }
+            _ => entry.owner == Some(asker),
+        };
+        if entitled {
+            self.carry_out(asker, key, entry.clone(), op);
+        }
+    }
+
+    /// Forgets one death of each thread's worker, so that only a run of them fails a long job.
+    pub fn forgive_losses(&mut self) {
+        self.losses.retain(|_, losses| {
+            *losses -= 1;
+            *losses > 0
+        });
+    }
+
+    fn carry_out(&mut self, asker: Seat, key: ThreadKey, mut entry: Entry, op: &Op) {
+        match op {
+            // The thread may have been released to the first destination, so that one stands.
+            Op::Intend { .. } if entry.intent.is_some() => return,
+            Op::Intend { to } if *to != asker && self.is_live(*to) => entry.intent = Some(*to),
+            Op::Intend { .. } | Op::Abort | Op::Decline => {
+                entry.unbroken_since = Some(entry.epoch);
+                entry.epoch = entry.epoch.settled();
+                entry.intent = None;
+            }
+            Op::Commit => {
+                entry.owner = entry.intent.take();
+                entry.epoch = entry.epoch.moved();
+                entry.unbroken_since = None;
+                entry.moves += 1;
+                entry.restoring = false;
+            }
+            Op::Restored if entry.restoring => entry.restoring = false,
+            Op::Hold { version, holders } if *version == entry.holders_version => {
+                entry.holders.clone_from(holders);
+                entry.holders_version += 1;
+            }
+            Op::Grow { version, len } if *version == entry.extents_version && !entry.exited => {
+                entry.extents.extend(self.threads(key.job).addresses.reserve(*len));
+                entry.extents_version += 1;
+            }
+            Op::Shrink { version, extents } if *version == entry.extents_version => {
+                let addresses = &mut self.threads(key.job).addresses;
+                let all_but_home = entry.extents.len().min(1)..;
+                entry
+                    .extents
+                    .extract_if(all_but_home, |extent| extents.contains(extent))
+                    .for_each(|extent| addresses.release(extent));
+                entry.extents_version += 1;
+            }
+            Op::Spawn { ordinal, child } if *ordinal == entry.spawned && !entry.exited => {
+                return self.spawn(key, entry, *child);
+            }
+            Op::Exit(exit) if !entry.exited => return self.exit(key, entry, exit),
+            Op::Lost => return self.lose(key, asker),
+            Op::Retire if entry.exited => return self.put(key, None),
+            Op::FailJob { reason } => {
+                return self.end_job(key.job, Outcome::Broken(reason.clone()));
+            }
+            // A repeat, or one that was overtaken.
+            _ => return,
+        }
+        self.put(key, Some(entry));
+    }
+
+    fn spawn(&mut self, parent: ThreadKey, entry: Entry, child: ThreadId) {
+        let key = ThreadKey { thread: child, ..parent };
+        let trouble = if child.rank().is_some() || self.entry(key).is_some() {
+            format!("thread {} spawned a child with the id {child}, which is taken", parent.thread)
+        } else if self.give_birth(key, Some(parent.thread)) {
+            return self.put(parent, Some(Entry { spawned: entry.spawned + 1, ..entry }));
+        } else {
+            let living = self.threads(key.job).tally.living;
+            format!(
+                "the job's {living} threads have reserved all of its addresses; split it into \
+                 several jobs, each of which gets addresses of its own"
+            )
+        };
+        self.end_job(key.job, Outcome::Broken(trouble));
+    }
+
+    fn exit(&mut self, key: ThreadKey, mut entry: Entry, exit: &Exit) {
+        let addresses = &mut self.threads(key.job).addresses;
+        entry.extents.drain(..).for_each(|extent| addresses.release(extent));
+        entry.extents_version += 1;
+        self.put(key, Some(Entry { exited: true, restoring: false, ..entry }));
+        let Some(rank) = key.thread.rank() else { return };
+        if exit.status != 0 {
+            self.end_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
+        } else if self.threads(key.job).tally.living_ranks == 0 {
+            self.end_job(key.job, Outcome::Succeeded);
+        }
+    }
+
+    fn lose(&mut self, key: ThreadKey, owner: Seat) {
+        let losses = self.losses.entry(key).or_default();
+        *losses += 1;
+        if *losses < MOST_LOSSES {
+            return self.give_up(key, owner);
+        }
+        let reason = format!(
+            "the worker that ran thread {} has died {MOST_LOSSES} times; the program may be \
+             writing over memory that is not its own, and the nodes' logs say how each one died",
+            key.thread
+        );
+        self.end_job(key.job, Outcome::Broken(reason));
+    }
+}

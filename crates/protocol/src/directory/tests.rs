@@ -1,0 +1,176 @@
+use super::*;
+use crate::entry::Holder;
+use tidewater_model::{MIN_EXTENT_BYTES, NodeId, SessionId};
+
+const JOB: JobId = JobId(7);
+const KEY: ThreadKey = ThreadKey { job: JOB, thread: ThreadId(0) };
+const BORN: Epoch = Directory::BIRTH_EPOCH;
+const A: Seat = seat(1);
+const B: Seat = seat(2);
+const C: Seat = seat(3);
+
+const fn seat(n: u32) -> Seat {
+    Seat { node: NodeId(n), session: SessionId(n) }
+}
+
+/// Three sessions that have seen everything, and a job whose ranks are on `A`.
+fn directory(ranks: u64) -> Directory {
+    let mut directory = Directory::default();
+    directory.add_job(JOB, ranks, MIN_EXTENT_BYTES).unwrap();
+    for seat in [A, B, C] {
+        directory.open_session(seat);
+        directory.unplaced().clone().into_iter().for_each(|key| directory.place(key, seat));
+        directory.show(seat, false);
+    }
+    directory
+}
+
+fn ownership(directory: &Directory) -> (Option<Seat>, Epoch, Option<Seat>, Option<Epoch>) {
+    let entry = directory.entry(KEY).unwrap();
+    (entry.owner, entry.epoch, entry.intent, entry.unbroken_since)
+}
+
+fn exit(status: u8) -> Op {
+    Op::Exit(Exit { status, reason: None })
+}
+
+#[test]
+fn only_the_intended_destination_can_commit_and_both_parties_are_told() {
+    let mut directory = directory(1);
+    directory.sync(A, &[(KEY, BORN, Op::Intend { to: B })], false);
+    for (asker, op) in
+        [(C, Op::Commit), (C, Op::Decline), (B, Op::Abort), (A, Op::Intend { to: C })]
+    {
+        directory.sync(asker, &[(KEY, BORN, op)], false);
+        assert_eq!(ownership(&directory), (Some(A), BORN, Some(B), None));
+    }
+    directory.sync(B, &[(KEY, BORN, Op::Commit), (KEY, BORN, Op::Commit)], false);
+    assert_eq!(ownership(&directory), (Some(B), BORN.moved(), None, None));
+    assert_eq!(directory.take_news(), [A].into());
+    assert_eq!(directory.show(A, false).unwrap().entries, [(KEY, directory.entry(KEY).cloned())]);
+    assert_eq!(directory.show(A, true).unwrap().entries, []);
+}
+
+#[test]
+fn a_decline_that_overtakes_the_intent_cancels_it() {
+    let mut directory = directory(1);
+    directory.apply(B, KEY, BORN, &Op::Decline);
+    directory.apply(A, KEY, BORN, &Op::Intend { to: B });
+    assert_eq!(ownership(&directory), (Some(A), BORN.settled(), None, Some(BORN)));
+}
+
+#[test]
+fn a_move_that_a_death_interrupts_goes_to_the_survivor() {
+    for (dead, survivor) in [(A, B), (B, A)] {
+        let mut directory = directory(1);
+        directory.apply(A, KEY, BORN, &Op::Intend { to: B });
+        directory.end_session(dead);
+        directory.apply(B, KEY, BORN, &Op::Commit);
+        assert_eq!(ownership(&directory), (Some(survivor), BORN.settled(), None, None));
+        assert_eq!(directory.tally(JOB).unwrap().recoveries, 1);
+        assert_eq!(directory.show(dead, false), None);
+    }
+}
+
+#[test]
+fn a_lost_thread_counts_as_restoring_until_its_new_owner_has_it() {
+    let mut directory = directory(1);
+    let holders = vec![Holder { node: B.node, disk: 1, boot: 1 }];
+    directory.apply(A, KEY, BORN, &Op::Hold { version: 0, holders });
+    directory.end_session(A);
+    assert_eq!(directory.locate(KEY), Location::Nowhere);
+    directory.place(KEY, C);
+    let epoch = BORN.settled().settled();
+    assert_eq!(directory.locate(KEY), Location::At(C.node, epoch));
+    assert_eq!(directory.tally(JOB).unwrap().restoring, 1);
+    directory.apply(C, KEY, epoch, &Op::Restored);
+    assert_eq!(directory.tally(JOB).unwrap().restoring, 0);
+}
+
+#[test]
+fn a_replayed_spawn_happens_once_even_after_the_child_has_retired() {
+    let mut directory = directory(1);
+    let child = ThreadKey { thread: ThreadId::spawned(A.session, 0), ..KEY };
+    let spawn = Op::Spawn { ordinal: 0, child: child.thread };
+    directory.apply(A, KEY, BORN, &spawn);
+    directory.place(child, B);
+    assert_eq!(directory.entry(child).unwrap().parent, Some(KEY.thread));
+    directory.sync(B, &[(child, BORN, exit(1)), (child, BORN, Op::Retire)], false);
+    directory.apply(A, KEY, BORN, &spawn);
+    assert_eq!(directory.locate(child), Location::Gone);
+    assert_eq!(directory.tally(JOB).unwrap().living, 1);
+}
+
+#[test]
+fn a_job_ends_with_its_last_rank_or_its_first_failure() {
+    let mut directory = directory(2);
+    let mut failing = directory.clone();
+    directory.sync(A, &[(KEY, BORN, exit(0)), (KEY, BORN, exit(0))], false);
+    assert_eq!(directory.take_changes().ended, []);
+    directory.apply(A, ThreadKey { thread: ThreadId(1), ..KEY }, BORN, &exit(0));
+    assert_eq!(directory.take_changes().ended, [(JOB, Outcome::Succeeded)]);
+
+    failing.apply(A, KEY, BORN, &exit(3));
+    failing.end_job(JOB, Outcome::Cancelled);
+    let exit = Exit { status: 3, reason: None };
+    assert_eq!(failing.take_changes().ended, [(JOB, Outcome::RankFailed { rank: 0, exit })]);
+    assert_eq!(failing.named_in(A).count(), 0);
+}
+
+#[test]
+fn a_thread_that_keeps_killing_its_worker_fails_its_job() {
+    let mut directory = directory(1);
+    for death in 0..=ops::MOST_LOSSES {
+        directory.apply(A, KEY, directory.entry(KEY).unwrap().epoch, &Op::Lost);
+        directory.place(KEY, A);
+        if death == 0 {
+            directory.forgive_losses();
+        }
+    }
+    assert!(matches!(directory.take_changes().ended[..], [(JOB, Outcome::Broken(_))]));
+}
+
+#[test]
+fn what_was_saved_rebuilds_the_same_addresses_and_indexes_after_any_churn() {
+    let mut directory = directory(4);
+    let (mut saved, mut seats) = (BTreeMap::new(), vec![A, B, C]);
+    let mut state = 1u64;
+    let mut below = |bound: usize| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) as usize % bound
+    };
+    for step in 0..5_000 {
+        let entries = Vec::from_iter(directory.entries(JOB));
+        let (thread, entry) = entries[below(entries.len())];
+        let (key, entry) = (ThreadKey { thread, ..KEY }, entry.clone());
+        let (version, other) = (entry.extents_version, seats[below(3)]);
+        let op = match below(8) {
+            0 => Op::Spawn { ordinal: entry.spawned, child: ThreadId::spawned(A.session, step) },
+            1 | 2 => Op::Grow { version, len: MIN_EXTENT_BYTES << below(6) },
+            3 => {
+                Op::Shrink { version, extents: entry.extents.iter().step_by(2).copied().collect() }
+            }
+            4 if thread.rank().is_none() => exit(0),
+            5 => Op::Retire,
+            _ => Op::Intend { to: other },
+        };
+        directory.place(key, other);
+        directory.apply(entry.owner.unwrap_or(other), key, entry.epoch, &op);
+        directory.apply(seats[below(3)], key, entry.epoch, &Op::Commit);
+        if step % 97 == 0 {
+            directory.end_session(seats.remove(0));
+            seats.push(seat(step as u32 + 10));
+            directory.open_session(seats[2]);
+        }
+        saved.extend(directory.take_changes().entries);
+
+        let mut rebuilt = Directory::default();
+        seats.iter().for_each(|&seat| rebuilt.open_session(seat));
+        saved.retain(|_, entry| entry.is_some());
+        let entries = saved.iter().map(|(key, entry)| (key.thread, entry.clone().unwrap()));
+        let recoveries = directory.tally(JOB).unwrap().recoveries;
+        rebuilt.load_job(JOB, MIN_EXTENT_BYTES, recoveries, entries).unwrap();
+        assert_eq!((&rebuilt.jobs, &rebuilt.unplaced), (&directory.jobs, &directory.unplaced));
+        assert!(seats.iter().all(|&seat| rebuilt.named_in(seat).eq(directory.named_in(seat))));
+    }
+}

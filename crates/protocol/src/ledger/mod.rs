@@ -1,0 +1,310 @@
+//! Quota: how many threads and how much memory each tenant holds, and whether it may have more.
+//!
+//! A tenant holds what its living entries count (one thread and `birth_bytes` each) and what nodes
+//! have leased for it. Every grant is made here, one at a time, and counts from that instant.
+//!
+//! Invariant: no grant takes a tenant past its quota or the cluster past its capacity. While a
+//! number may be too low, because a session has not reported to this leader or because the charge
+//! of a lost thread is in nobody's lease, the answer is `Later`.
+
+mod recall;
+#[cfg(test)]
+mod tests;
+
+use crate::wire::control::{Grant, Want};
+use recall::Recall;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewater_model::units::Size;
+use tidewater_model::{Amount, JobId, SessionId, TenantId};
+
+/// This part of the cluster's memory is never granted, so that moves have somewhere to go.
+const HEADROOM_DIVISOR: u64 = 16;
+/// An asker that has been silent for this long needs a new recall before it is refused.
+const TICKET_LIFE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Ledger {
+    accounts: BTreeMap<TenantId, Account>,
+    /// Each job's tenant, what its entries count, and how many of them are being restored.
+    jobs: BTreeMap<JobId, (TenantId, Amount, u64)>,
+    leases: BTreeMap<SessionId, BTreeMap<TenantId, Amount>>,
+    /// Sessions from before this leader that have yet to say what they hold.
+    unreported: BTreeSet<SessionId>,
+    capacity: Capacity,
+    recall: Recall,
+    /// Askers that did not fit: the recall that each waits for, and when it last asked.
+    tickets: BTreeMap<(Asker, TenantId), (u64, Duration)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Account {
+    name: String,
+    quota: Amount,
+    born: Amount,
+    leased: Amount,
+    restoring: u64,
+    /// What ended sessions had leased. The cluster keeps this free until restoring is over.
+    lost_bytes: u64,
+}
+
+/// The memory that nodes have declared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Capacity {
+    pub usable_bytes: u64,
+    /// On nodes that went down lately. What would fit with them waits instead of being refused.
+    pub absent_bytes: u64,
+    pub largest_node_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Asker {
+    Node(SessionId),
+    Submission(JobId),
+}
+
+/// Which limit a request is past, with the numbers and the next step.
+enum Shortfall {
+    Quota(String),
+    Cluster(String),
+}
+
+impl Ledger {
+    /// Adds a tenant or changes its quota. Lowering it takes nothing away.
+    pub fn set_tenant(&mut self, tenant: TenantId, name: &str, quota: Amount) {
+        let account = self.accounts.entry(tenant).or_default();
+        (account.name, account.quota) = (name.into(), quota);
+    }
+
+    /// The tenant must have no jobs.
+    pub fn remove_tenant(&mut self, tenant: TenantId) {
+        self.accounts.remove(&tenant);
+    }
+
+    pub fn set_capacity(&mut self, capacity: Capacity) {
+        self.capacity = capacity;
+    }
+
+    /// Records what a job's entries count, and how many of them are being restored.
+    pub fn set_job(&mut self, job: JobId, tenant: TenantId, born: Amount, restoring: u64) {
+        let (_, was_born, was_restoring) =
+            self.jobs.insert(job, (tenant, born, restoring)).unwrap_or_default();
+        if let Some(account) = self.accounts.get_mut(&tenant) {
+            account.born = account.born - was_born + born;
+            account.restoring = account.restoring - was_restoring + restoring;
+            if account.restoring == 0 {
+                account.lost_bytes = 0;
+            }
+        }
+    }
+
+    pub fn remove_job(&mut self, job: JobId) {
+        if let Some(&(tenant, ..)) = self.jobs.get(&job) {
+            self.set_job(job, tenant, Amount::ZERO, 0);
+            self.jobs.remove(&job);
+        }
+    }
+
+    /// Notes a session that an earlier leader may have granted anything to.
+    pub fn inherit(&mut self, session: SessionId) {
+        self.unreported.insert(session);
+    }
+
+    /// Call [`Ledger::set_job`] first for the jobs that lost threads with it.
+    pub fn end_session(&mut self, session: SessionId) {
+        for (tenant, amount) in self.leases.remove(&session).unwrap_or_default() {
+            if let Some(account) = self.accounts.get_mut(&tenant) {
+                account.leased -= amount;
+                account.lost_bytes += if account.restoring > 0 { amount.bytes } else { 0 };
+            }
+        }
+        self.unreported.remove(&session);
+        self.recall.forget(session);
+        self.start_recall();
+    }
+
+    /// Takes a session's word for what it holds, then answers its wants. Call
+    /// [`Ledger::set_job`] first for the jobs that the same request changed.
+    pub fn sync(
+        &mut self,
+        session: SessionId,
+        leased: &[(TenantId, Amount)],
+        wants: &[Want],
+        now: Duration,
+    ) -> Vec<Grant> {
+        for (tenant, amount) in self.leases.remove(&session).unwrap_or_default() {
+            self.accounts.entry(tenant).and_modify(|account| account.leased -= amount);
+        }
+        leased.iter().for_each(|&(tenant, amount)| self.lease(session, tenant, amount));
+        self.unreported.remove(&session);
+        self.recall.reported(session);
+        self.start_recall();
+
+        let asker = Asker::Node(session);
+        let mut grants = Vec::with_capacity(wants.len());
+        for want in wants {
+            let grant = self.decide(asker, want, want.need.bytes, now);
+            if let Grant::Granted(amount) = grant {
+                self.lease(session, want.tenant, amount);
+            }
+            grants.push(grant);
+        }
+        let answered = wants.iter().zip(&grants).filter(|(_, grant)| **grant != Grant::Later);
+        answered.for_each(|(want, _)| _ = self.tickets.remove(&(asker, want.tenant)));
+        grants
+    }
+
+    /// Whether a job may start. If it is granted, it counts from now.
+    pub fn admit(
+        &mut self,
+        job: JobId,
+        tenant: TenantId,
+        ranks: u64,
+        birth_bytes: u64,
+        now: Duration,
+    ) -> Grant {
+        let need = Amount { threads: ranks, bytes: ranks.saturating_mul(birth_bytes) };
+        let (asker, want) = (Asker::Submission(job), Want { tenant, need, extra: Amount::ZERO });
+        let grant = self.decide(asker, &want, birth_bytes, now);
+        if let Grant::Granted(_) = grant {
+            self.set_job(job, tenant, need, 0);
+        }
+        if grant != Grant::Later {
+            self.tickets.remove(&(asker, tenant));
+        }
+        grant
+    }
+
+    /// The tenants whose unused quota the reply to this heartbeat should recall.
+    pub fn heartbeat(&mut self, session: SessionId) -> Vec<TenantId> {
+        self.recall.heartbeat(session)
+    }
+
+    /// Whether the ledger is waiting for this session to sync.
+    pub fn awaits_report(&self, session: SessionId) -> bool {
+        self.unreported.contains(&session) || self.recall.awaits_report(session)
+    }
+
+    /// Sessions that a recall waits for: to sync if [`Ledger::awaits_report`], else to heartbeat.
+    pub fn take_pokes(&mut self) -> BTreeSet<SessionId> {
+        self.recall.take_pokes()
+    }
+
+    /// All that a tenant holds, with what nodes have leased for it and not used.
+    pub fn held(&self, tenant: TenantId) -> Amount {
+        self.accounts.get(&tenant).map_or(Amount::ZERO, |account| account.born + account.leased)
+    }
+
+    fn lease(&mut self, session: SessionId, tenant: TenantId, amount: Amount) {
+        if let Some(account) = self.accounts.get_mut(&tenant).filter(|_| amount != Amount::ZERO) {
+            account.leased += amount;
+            *self.leases.entry(session).or_default().entry(tenant).or_default() += amount;
+        }
+    }
+
+    /// `piece_bytes` is the part of the need that must lie on one node.
+    fn decide(&mut self, asker: Asker, want: &Want, piece_bytes: u64, now: Duration) -> Grant {
+        self.tickets.retain(|_, &mut (_, asked)| now < asked + TICKET_LIFE);
+        let Some(account) = self.accounts.get(&want.tenant) else {
+            return Grant::Refused("the tenant has been removed".into());
+        };
+        let Capacity { usable_bytes, absent_bytes, largest_node_bytes } = self.capacity;
+        if piece_bytes > largest_node_bytes {
+            return Grant::Refused(format!(
+                "a thread asked for {} but the largest node has {}; divide the work among more \
+                 threads, or add a larger node",
+                Size(piece_bytes),
+                Size(largest_node_bytes)
+            ));
+        }
+        if !self.unreported.is_empty() || account.restoring > 0 {
+            return Grant::Later;
+        }
+        let Some(shortfall) = self.shortfall(account, want.need, usable_bytes) else {
+            return Grant::Granted(want.need + self.spare(account, want));
+        };
+        let (hoarders, reason) = match shortfall {
+            Shortfall::Quota(reason) => (vec![want.tenant], reason),
+            Shortfall::Cluster(reason) => (self.accounts.keys().copied().collect(), reason),
+        };
+        let fits_in_time = self.accounts.values().any(|account| account.lost_bytes > 0)
+            || self.shortfall(account, want.need, usable_bytes + absent_bytes).is_none();
+
+        let ticket = self.tickets.entry((asker, want.tenant));
+        let (round, asked) = ticket.or_insert_with(|| (self.recall.request(hoarders), now));
+        *asked = now;
+        let round = *round;
+        self.start_recall();
+        if self.recall.is_complete(round) && !fits_in_time {
+            Grant::Refused(reason)
+        } else {
+            Grant::Later
+        }
+    }
+
+    fn shortfall(&self, account: &Account, need: Amount, cluster_bytes: u64) -> Option<Shortfall> {
+        let (name, quota) = (&account.name, account.quota);
+        let (left, free_bytes) = (account.left(), self.free_bytes(cluster_bytes));
+        let next = "see what is running with `tidewater jobs`";
+        if need.threads > left.threads {
+            Some(Shortfall::Quota(format!(
+                "tenant {name} asked for {} more threads but has quota left for {} of {}; ask for \
+                 fewer, {next}, or raise it with `tidewater tenant set {name} --max-threads N`",
+                need.threads, left.threads, quota.threads
+            )))
+        } else if need.bytes > left.bytes {
+            Some(Shortfall::Quota(format!(
+                "tenant {name} asked for {} more memory but has quota left for {} of {}; ask for \
+                 less, {next}, or raise it with `tidewater tenant set {name} --max-memory SIZE`",
+                Size(need.bytes),
+                Size(left.bytes),
+                Size(quota.bytes)
+            )))
+        } else if need.bytes > free_bytes {
+            Some(Shortfall::Cluster(format!(
+                "tenant {name} asked for {} more memory but the cluster has room for {} of {}; \
+                 ask for less, {next}, or add nodes",
+                Size(need.bytes),
+                Size(free_bytes),
+                Size(cluster_bytes)
+            )))
+        } else {
+            None
+        }
+    }
+
+    /// As much of `extra` as leaves plenty for every other node, unless somebody is short.
+    fn spare(&self, account: &Account, want: &Want) -> Amount {
+        if !self.tickets.is_empty() {
+            return Amount::ZERO;
+        }
+        let left = account.left();
+        let free_bytes = self.free_bytes(self.capacity.usable_bytes);
+        let left = Amount { bytes: left.bytes.min(free_bytes), ..left } - want.need;
+        let parts = 4 * (self.leases.len() as u64 + 1);
+        Amount {
+            threads: want.extra.threads.min(left.threads / parts),
+            bytes: want.extra.bytes.min(left.bytes / parts),
+        }
+    }
+
+    fn free_bytes(&self, cluster_bytes: u64) -> u64 {
+        let held = |account: &Account| account.born.bytes + account.leased.bytes;
+        let taken: u64 = self.accounts.values().map(|one| held(one) + one.lost_bytes).sum();
+        (cluster_bytes - cluster_bytes / HEADROOM_DIVISOR).saturating_sub(taken)
+    }
+
+    fn start_recall(&mut self) {
+        self.recall.start(|tenants| {
+            let holders = self.leases.iter();
+            let holders = holders.filter(|(_, held)| held.keys().any(|of| tenants.contains(of)));
+            holders.map(|(&session, _)| session).collect()
+        });
+    }
+}
+
+impl Account {
+    fn left(&self) -> Amount {
+        self.quota - self.born - self.leased
+    }
+}

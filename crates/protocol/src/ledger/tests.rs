@@ -1,0 +1,108 @@
+use super::*;
+
+const TENANT: TenantId = TenantId(1);
+const OTHER: TenantId = TenantId(2);
+const A: SessionId = SessionId(1);
+const B: SessionId = SessionId(2);
+const NOW: Duration = Duration::ZERO;
+/// 1,500 bytes of it can be granted.
+const CLUSTER: Capacity =
+    Capacity { usable_bytes: 1_600, absent_bytes: 0, largest_node_bytes: 800 };
+
+fn ledger() -> Ledger {
+    let mut ledger = Ledger::default();
+    ledger.set_capacity(CLUSTER);
+    ledger.set_tenant(TENANT, "marrow", Amount { threads: 10, bytes: 1_000 });
+    ledger.set_tenant(OTHER, "quillfield", Amount { threads: 10, bytes: 1_000 });
+    ledger
+}
+
+/// A session that holds `held` bytes asks for `need` more.
+fn ask(ledger: &mut Ledger, session: SessionId, held: u64, need: u64) -> Grant {
+    let want = Want { tenant: TENANT, need: Amount::bytes(need), extra: Amount::ZERO };
+    ledger.sync(session, &[(TENANT, Amount::bytes(held))], &[want], NOW).remove(0)
+}
+
+fn answer_recall(ledger: &mut Ledger, session: SessionId, kept: u64) {
+    assert_eq!(ledger.take_pokes(), [session].into());
+    assert!(ledger.heartbeat(session).contains(&TENANT));
+    ledger.heartbeat(session);
+    assert!(ledger.awaits_report(session));
+    ledger.sync(session, &[(TENANT, Amount::bytes(kept))], &[], NOW);
+}
+
+fn refusal(grant: Grant) -> String {
+    match grant {
+        Grant::Refused(reason) => reason,
+        other => panic!("{other:?} is not a refusal"),
+    }
+}
+
+#[test]
+fn a_job_past_quota_is_refused_with_the_numbers_and_fits_once_another_has_ended() {
+    let mut ledger = ledger();
+    assert!(matches!(ledger.admit(JobId(1), TENANT, 7, 1, NOW), Grant::Granted(_)));
+    let reason = refusal(ledger.admit(JobId(2), TENANT, 4, 1, NOW));
+    assert!(reason.contains("asked for 4 more threads but has quota left for 3 of 10"), "{reason}");
+    ledger.remove_job(JobId(1));
+    assert!(matches!(ledger.admit(JobId(2), TENANT, 4, 1, NOW), Grant::Granted(_)));
+}
+
+#[test]
+fn unused_quota_is_recalled_before_anyone_is_refused() {
+    for (kept, fits) in [(100, true), (700, false)] {
+        let mut ledger = ledger();
+        ask(&mut ledger, A, 0, 800);
+        assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
+        // A report sent before the node heard of the recall proves nothing.
+        ledger.sync(A, &[(TENANT, Amount::bytes(800))], &[], NOW);
+        assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
+        answer_recall(&mut ledger, A, kept);
+        match ask(&mut ledger, B, 0, 500) {
+            Grant::Granted(_) => assert!(fits),
+            other => assert!(!fits && refusal(other).contains("--max-memory")),
+        }
+    }
+}
+
+#[test]
+fn racing_nodes_never_get_more_than_the_quota_between_them() {
+    let (mut ledger, mut held) = (ledger(), [Amount::ZERO; 8]);
+    let (need, extra) = (Amount { threads: 1, bytes: 30 }, Amount { threads: 4, bytes: 400 });
+    for turn in 0..200 {
+        let (node, want) = (turn % held.len(), Want { tenant: TENANT, need, extra });
+        for grant in ledger.sync(SessionId(node as u32), &[(TENANT, held[node])], &[want; 2], NOW) {
+            if let Grant::Granted(amount) = grant {
+                held[node] += amount;
+            }
+        }
+    }
+    let total = held.into_iter().fold(Amount::ZERO, |total, one| total + one);
+    assert!(total.threads == 10 && total.bytes <= 1_000, "{total:?}");
+}
+
+#[test]
+fn nothing_is_granted_while_a_number_may_be_too_low() {
+    let mut ledger = ledger();
+    ledger.inherit(A);
+    assert_eq!(ask(&mut ledger, B, 0, 1), Grant::Later);
+    assert_eq!(ask(&mut ledger, A, 600, 1), Grant::Granted(Amount::bytes(1)));
+
+    ledger.set_job(JobId(1), TENANT, Amount { threads: 1, bytes: 10 }, 1);
+    ledger.end_session(A);
+    assert_eq!(ask(&mut ledger, B, 0, 1), Grant::Later);
+    // Nor may another tenant take the room that the lost thread needs.
+    assert_eq!(ledger.admit(JobId(2), OTHER, 10, 100, NOW), Grant::Later);
+    ledger.set_job(JobId(1), TENANT, Amount { threads: 1, bytes: 10 }, 0);
+    assert_eq!(ask(&mut ledger, B, 600, 1), Grant::Granted(Amount::bytes(1)));
+}
+
+#[test]
+fn a_full_cluster_refuses_but_one_that_is_short_of_a_node_waits() {
+    let mut ledger = ledger();
+    assert!(refusal(ask(&mut ledger, A, 0, 801)).contains("the largest node has"));
+    ledger.admit(JobId(1), OTHER, 10, 100, NOW);
+    assert!(refusal(ask(&mut ledger, A, 0, 501)).contains("the cluster has room for"));
+    ledger.set_capacity(Capacity { usable_bytes: 800, absent_bytes: 800, ..CLUSTER });
+    assert_eq!(ask(&mut ledger, A, 0, 500), Grant::Later);
+}
