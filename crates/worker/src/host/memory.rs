@@ -1,0 +1,192 @@
+//! Reads, writes and scans a worker's memory from outside, at no cost to the worker.
+//!
+//! Invariant: between two scans, a page whose contents changed is `written` or is not `present`.
+//! A worker never moves a mapping, and a page that is discarded and touched again is born
+//! unprotected, so the kernel's own record is exact.
+
+use crate::kernel::{check, descriptors, pagemap::Pagemap, userfault::Userfault};
+use parking_lot::Mutex;
+use rustix::process::Pid;
+use std::os::unix::{fs::FileExt, net::UnixDatagram};
+use std::sync::{Arc, OnceLock};
+use std::{fs::File, io, ops::Range};
+use tidewater_model::{EXTENT_SPACE, Extent, PAGE_BYTES, PageSet};
+
+const PAGE: usize = PAGE_BYTES as usize;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Scan {
+    /// The private pages that may hold anything but zeros.
+    pub present: PageSet,
+    /// Those of them that were written since the last scan.
+    pub written: PageSet,
+}
+
+/// Every call blocks, and fails if the worker has died or has not yet answered anything.
+#[derive(Clone, Debug)]
+pub struct Memory(Arc<Inner>);
+
+#[derive(Debug)]
+struct Inner {
+    pid: Pid,
+    /// Where the worker leaves its `Handles`.
+    hatch: Mutex<Option<UnixDatagram>>,
+    handles: OnceLock<Handles>,
+}
+
+/// Unlike a process id, these can never come to mean another process.
+#[derive(Debug)]
+struct Handles {
+    pagemap: Pagemap,
+    mem: File,
+    tracker: Option<Userfault>,
+}
+
+impl Memory {
+    pub(super) fn new(pid: Pid, hatch: UnixDatagram) -> Self {
+        Self(Arc::new(Inner { pid, hatch: Mutex::new(Some(hatch)), handles: OnceLock::new() }))
+    }
+
+    /// Lists the pages in `extents`, and starts counting writes afresh. Without dirty tracking,
+    /// all that are present count as written.
+    pub fn scan(&self, extents: &[Extent]) -> io::Result<Scan> {
+        let Handles { pagemap, tracker, .. } = self.handles()?;
+        let (mut present, mut written) = (Vec::new(), Vec::new());
+        for extent in extents {
+            let range = in_extent_space(extent.base..extent.base.saturating_add(extent.len))?;
+            let mut found = |run: Range<u64>, was_written| {
+                written.extend(Some(run.clone()).filter(|_| was_written));
+                present.push(run);
+            };
+            match pagemap.scan(range.clone(), tracker.is_some(), &mut found) {
+                Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => {
+                    pagemap.walk(range, |page| found(page, true))?;
+                }
+                other => other?,
+            }
+        }
+        pagemap.check_alive()?;
+        Ok(Scan { present: present.into(), written: written.into() })
+    }
+
+    /// Copies `pages`, in order, into `bytes`. The thread may be running: a page that it has
+    /// given up reads as zeros.
+    pub fn read(&self, pages: &PageSet, mut bytes: &mut [u8]) -> io::Result<()> {
+        const MOST_RUNS: usize = libc::UIO_MAXIOV as usize;
+        let handles = self.handles()?;
+        check_shape(pages, bytes.len())?;
+        for runs in pages.runs().chunks(MOST_RUNS) {
+            let len = runs.iter().map(run_bytes).sum();
+            let mut batch = bytes.split_off_mut(..len).expect("the shape was checked");
+            let mut done = self.read_directly(runs, batch);
+            for run in runs {
+                let into = batch.split_off_mut(..run_bytes(run)).expect("it is their sum");
+                let skip = done.min(into.len());
+                done -= skip;
+                handles.read_forcibly(run.start + skip as u64, &mut into[skip..])?;
+            }
+        }
+        // Also proves that the process id was still the worker's.
+        handles.pagemap.check_alive()
+    }
+
+    /// Puts `bytes` at `pages` of a prepared thread. They do not count as written.
+    pub fn fill(&self, pages: &PageSet, mut bytes: &[u8]) -> io::Result<()> {
+        let handles = self.handles()?;
+        check_shape(pages, bytes.len())?;
+        pages.runs().iter().try_for_each(|run| {
+            handles
+                .fill(run.start, bytes.split_off(..run_bytes(run)).expect("the shape was checked"))
+        })
+    }
+
+    /// One copy and one system call, but it stops at the first page that is not plainly readable.
+    fn read_directly(&self, runs: &[Range<u64>], into: &mut [u8]) -> usize {
+        let local = libc::iovec { iov_base: into.as_mut_ptr().cast(), iov_len: into.len() };
+        let remote: Vec<_> = runs
+            .iter()
+            .map(|run| libc::iovec { iov_base: run.start as *mut _, iov_len: run_bytes(run) })
+            .collect();
+        let (pid, count) = (self.0.pid.as_raw_pid(), remote.len() as u64);
+        // SAFETY: the kernel writes only `into`; the other addresses are in another process.
+        let done = unsafe { libc::process_vm_readv(pid, &local, 1, remote.as_ptr(), count, 0) };
+        check(done as i64).unwrap_or(0) as usize
+    }
+
+    fn handles(&self) -> io::Result<&Handles> {
+        if let Some(handles) = self.0.handles.get() {
+            return Ok(handles);
+        }
+        let mut hatch = self.0.hatch.lock();
+        if let Some(socket) = &*hatch {
+            let mut sent = descriptors::receive(socket)?.into_iter();
+            *hatch = None;
+            if let (Some(pagemap), Some(mem)) = (sent.next(), sent.next()) {
+                let (pagemap, tracker) = (Pagemap(pagemap.into()), sent.next().map(Userfault));
+                self.0.handles.get_or_init(|| Handles { pagemap, mem: mem.into(), tracker });
+            }
+        }
+        self.0.handles.get().ok_or_else(|| io::Error::other("the worker did not start"))
+    }
+}
+
+impl Handles {
+    /// Reads through any protection.
+    fn read_forcibly(&self, mut at: u64, mut into: &mut [u8]) -> io::Result<()> {
+        while !into.is_empty() {
+            let done = match self.mem.read_at(into, at) {
+                Ok(0) => return Err(io::Error::other("the worker has died")),
+                Ok(done) => done,
+                Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                    let unmapped = PAGE.min(into.len());
+                    into[..unmapped].fill(0);
+                    unmapped
+                }
+                Err(error) => return Err(error),
+            };
+            at += done as u64;
+            into = &mut into[done..];
+        }
+        Ok(())
+    }
+
+    fn fill(&self, mut at: u64, mut bytes: &[u8]) -> io::Result<()> {
+        const OVERWRITE_BYTES: usize = 64 * PAGE;
+        let Some(tracker) = &self.tracker else { return self.mem.write_all_at(bytes, at) };
+        while !bytes.is_empty() {
+            let mut done = tracker.create_pages(at, bytes);
+            if done == 0 {
+                // A page is there already, and so, most likely, are those after it.
+                done = bytes.len().min(OVERWRITE_BYTES);
+                self.mem.write_all_at(&bytes[..done], at)?;
+                tracker.mark(at..at + done as u64, false)?;
+            }
+            at += done as u64;
+            bytes = &bytes[done..];
+        }
+        Ok(())
+    }
+}
+
+fn run_bytes(run: &Range<u64>) -> usize {
+    (run.end - run.start) as usize
+}
+
+fn check_shape(pages: &PageSet, len: usize) -> io::Result<()> {
+    if let (Some(first), Some(last)) = (pages.runs().first(), pages.runs().last()) {
+        in_extent_space(first.start..last.end)?;
+    }
+    if pages.bytes() != len as u64 {
+        let reason = format!("{len} bytes cannot hold exactly {} bytes of pages", pages.bytes());
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, reason));
+    }
+    Ok(())
+}
+
+fn in_extent_space(range: Range<u64>) -> io::Result<Range<u64>> {
+    if range.start < EXTENT_SPACE.start || range.end > EXTENT_SPACE.end {
+        let reason = format!("{range:#x?} lies outside the addresses that threads may have");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, reason));
+    }
+    Ok(range)
+}

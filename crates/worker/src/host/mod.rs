@@ -1,0 +1,181 @@
+//! A node's handle on one worker process.
+//!
+//! Invariant: nothing that a worker says or does can block, crash or exhaust its node. All that is
+//! believed is the kernel's accounting, and the descriptors that a worker sends before it has run
+//! any of a tenant's code.
+
+mod channel;
+mod memory;
+
+pub use channel::{Receiver, Sender};
+pub use memory::{Memory, Scan};
+
+use crate::frame::Greeting;
+use crate::kernel::{self, descriptors, lease_clock};
+use crate::shared_page::SharedPage;
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::{UnixDatagram, UnixStream};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{io, time::Duration};
+use tidewater_model::{Job, JobId, PAGE_BYTES};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::process::{Child, ChildStderr, Command};
+
+#[derive(Clone, Debug)]
+pub struct Setup<'a> {
+    /// Run with the single argument `worker`, on which it must call `tidewater_worker::main`.
+    pub exe: PathBuf,
+    pub job: &'a Job,
+    pub program: &'a Path,
+    /// One for each of the job's inputs, in their order.
+    pub inputs: &'a [PathBuf],
+    /// How many threads can run at once.
+    pub runners: usize,
+}
+
+/// What a worker claims about itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// The integral of `runnable_now` over time. It never falls.
+    pub runnable_time: Duration,
+    /// Threads that want a CPU, whether or not they are allowed one.
+    pub runnable_now: u64,
+    /// The units of work reported by threads while they were here.
+    pub progress: u64,
+    pub mail_bytes: u64,
+}
+
+/// A running worker. Dropping it kills the process, which tokio then reaps.
+#[derive(Debug)]
+pub struct Worker {
+    /// Never waited for, so `pid` stays this process's even after its death.
+    _child: Child,
+    pid: Pid,
+    page: SharedPage,
+    memory: Memory,
+    /// The last load, and the wrapping integral that it was worked out from.
+    seen: Mutex<(Load, u64)>,
+}
+
+impl Worker {
+    /// Starts a worker, with no lease yet and no limit on its rate.
+    ///
+    /// Call it inside tokio, on a thread that lasts as long as the node: the kernel kills the
+    /// worker when that thread ends.
+    pub fn spawn(setup: Setup) -> io::Result<(Self, Sender, Receiver)> {
+        Self::launch(setup, true)
+    }
+
+    /// As [`Worker::spawn`], but behaving as on a kernel that cannot track writes.
+    pub fn spawn_untracked(setup: Setup) -> io::Result<(Self, Sender, Receiver)> {
+        Self::launch(setup, false)
+    }
+
+    fn launch(setup: Setup, dirty_tracking: bool) -> io::Result<(Self, Sender, Receiver)> {
+        let (page, page_file) = SharedPage::create()?;
+        page.set_rate(f64::INFINITY);
+        let (channel, their_channel) = UnixStream::pair()?;
+        let (hatch, their_hatch) = UnixDatagram::pair()?;
+        descriptors::send(&hatch, &[page_file.as_fd()])?;
+        let mut child = Command::new(&setup.exe)
+            .arg("worker")
+            .env_clear()
+            .stdin(OwnedFd::from(their_channel))
+            .stdout(OwnedFd::from(their_hatch))
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()?;
+        let pid =
+            child.id().and_then(|id| Pid::from_raw(id as i32)).expect("it was not waited for");
+        tokio::spawn(relay_complaints(setup.job.id, child.stderr.take().expect("it was piped")));
+        let greeting = Greeting {
+            node_pid: std::process::id(),
+            job: setup.job.clone(),
+            program: setup.program.into(),
+            inputs: setup.inputs.into(),
+            runners: setup.runners.max(1),
+            dirty_tracking,
+        };
+        let (sender, receiver) = channel::open(channel, &greeting)?;
+        let memory = Memory::new(pid, hatch);
+        Ok((Self { _child: child, pid, page, memory, seen: Mutex::default() }, sender, receiver))
+    }
+
+    /// No thread runs an instruction after `deadline`, on [`lease_clock`]. To be sure of that,
+    /// they stop a few milliseconds before it.
+    pub fn set_lease(&self, deadline: Duration) {
+        self.page.set_lease(deadline);
+    }
+
+    /// Has the worker pace itself to this many CPUs.
+    pub fn set_rate(&self, cpus: f64) {
+        self.page.set_rate(cpus);
+    }
+
+    /// The CPU time that the kernel has charged to the process.
+    pub fn cpu_time(&self) -> Duration {
+        // The kernel's encoding of "the scheduler's clock of that process".
+        let clock = !self.pid.as_raw_pid() << 3 | 2;
+        kernel::read_clock(clock).unwrap_or_default()
+    }
+
+    /// Stops the whole process. It answers nothing until [`Worker::resume`].
+    pub fn stop(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    pub fn resume(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    fn signal(&self, signal: Signal) {
+        // It fails only if the process is dead, which the receiver reports.
+        let _ = rustix::process::kill_process(self.pid, signal);
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.pid.as_raw_pid() as u32
+    }
+
+    /// The process's private memory by the kernel's count, without the program and the inputs.
+    pub fn resident_bytes(&self) -> u64 {
+        let text =
+            std::fs::read_to_string(format!("/proc/{}/statm", self.pid())).unwrap_or_default();
+        let mut pages = text.split(' ').skip(1).map(|field| field.parse().unwrap_or(0u64));
+        let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
+        resident.saturating_sub(shared) * PAGE_BYTES
+    }
+
+    pub fn load(&self) -> Load {
+        const MOST_THREADS: u64 = 1 << 20;
+        let (load, integral_ns) = &mut *self.seen.lock();
+        if let Some((count, newer_ns)) = self.page.runnable(lease_clock) {
+            load.runnable_now = count.min(MOST_THREADS);
+            if let Ok(grown_ns) = i64::try_from(newer_ns.wrapping_sub(*integral_ns)) {
+                let grown = Duration::from_nanos(grown_ns as u64);
+                load.runnable_time = load.runnable_time.saturating_add(grown);
+                *integral_ns = newer_ns;
+            }
+        }
+        load.progress = self.page.progress.load(Relaxed);
+        load.mail_bytes = self.page.mail_bytes.load(Relaxed);
+        *load
+    }
+
+    pub fn memory(&self) -> Memory {
+        self.memory.clone()
+    }
+}
+
+/// Logs the start of what a worker writes to its standard error: why it died, as a rule.
+async fn relay_complaints(job: JobId, stderr: ChildStderr) {
+    const MOST_BYTES: u64 = 4096;
+    let mut lines = BufReader::with_capacity(512, stderr.take(MOST_BYTES)).lines();
+    while let Ok(Some(line)) = lines.next_line().await {
+        tracing::warn!(%job, "its worker says: {}", line.escape_debug());
+    }
+}

@@ -1,0 +1,30 @@
+//! Thin wrappers over the kernel interfaces that the standard library lacks.
+
+pub mod descriptors;
+pub mod pagemap;
+pub mod userfault;
+
+use std::{io, sync::atomic::AtomicU32, time::Duration};
+
+/// The clock that leases are measured on. It counts time spent stopped or suspended.
+pub fn lease_clock() -> Duration {
+    read_clock(libc::CLOCK_BOOTTIME).expect("every supported kernel has CLOCK_BOOTTIME")
+}
+
+pub fn read_clock(clock: libc::clockid_t) -> io::Result<Duration> {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the kernel writes only `time`.
+    check(unsafe { libc::clock_gettime(clock, &mut time) })?;
+    Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// Turns the C convention of a negative result and `errno` into a `Result`.
+pub fn check(result: impl Into<i64>) -> io::Result<u64> {
+    u64::try_from(result.into()).map_err(|_| io::Error::last_os_error())
+}
+
+/// Wakes all that wait on `word`, in any process.
+pub fn futex_wake(word: &AtomicU32) {
+    // SAFETY: the kernel uses the address only as a key.
+    unsafe { libc::syscall(libc::SYS_futex, word.as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
+}

@@ -1,0 +1,106 @@
+//! Asks the kernel which private pages a process has, and which of them it has written.
+
+use super::check;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::{fd::AsRawFd, unix::fs::FileExt};
+use tidewater_model::PAGE_BYTES;
+
+const PAGEMAP_SCAN: u64 = 0xc060_6610;
+const PROTECT_MATCHING: u64 = 1;
+
+const WRITTEN: u64 = 1 << 1;
+const FILE: u64 = 1 << 2;
+const PRESENT: u64 = 1 << 3;
+const SWAPPED: u64 = 1 << 4;
+const ZERO_PAGE: u64 = 1 << 5;
+
+/// The kernel's `pm_scan_arg`.
+#[repr(C)]
+#[derive(Default)]
+struct Request {
+    size: u64,
+    flags: u64,
+    start: u64,
+    end: u64,
+    walk_end: u64,
+    regions: u64,
+    regions_len: u64,
+    max_pages: u64,
+    inverted: u64,
+    all_of: u64,
+    any_of: u64,
+    returned: u64,
+}
+
+/// A process's `/proc/<pid>/pagemap`.
+#[derive(Debug)]
+pub struct Pagemap(pub File);
+
+impl Pagemap {
+    /// Reports each run of private pages in `range`, and whether it was written. With `tracked`,
+    /// that means since the last scan; without, every run counts as written. Needs Linux 6.7.
+    pub fn scan(
+        &self,
+        range: Range<u64>,
+        tracked: bool,
+        mut found: impl FnMut(Range<u64>, bool),
+    ) -> io::Result<()> {
+        // A tracked scan skips unregistered mappings, and so files, without looking at each page.
+        let excluded = if tracked { ZERO_PAGE } else { ZERO_PAGE | FILE };
+        let mut regions = [[0u64; 3]; 512];
+        let mut start = range.start;
+        while start < range.end {
+            let mut request = Request {
+                size: size_of::<Request>() as u64,
+                flags: if tracked { PROTECT_MATCHING } else { 0 },
+                start,
+                end: range.end,
+                regions: regions.as_mut_ptr() as u64,
+                regions_len: regions.len() as u64,
+                inverted: excluded,
+                all_of: excluded,
+                any_of: PRESENT | SWAPPED,
+                returned: WRITTEN,
+                ..Request::default()
+            };
+            // SAFETY: the kernel writes only `request`, and `regions` up to the length given.
+            let count =
+                check(unsafe { libc::ioctl(self.0.as_raw_fd(), PAGEMAP_SCAN, &mut request) })?;
+            for &[start, end, categories] in &regions[..count as usize] {
+                found(start..end, !tracked || categories & WRITTEN != 0);
+            }
+            start = request.walk_end;
+        }
+        Ok(())
+    }
+
+    /// Reports each private page in `range`, slowly, on any kernel.
+    pub fn walk(&self, range: Range<u64>, mut found: impl FnMut(Range<u64>)) -> io::Result<()> {
+        const BATCH_PAGES: u64 = 8192;
+        const PRESENT_OR_SWAPPED: u64 = 3 << 62;
+        const FILE_BACKED: u64 = 1 << 61;
+        let mut entries = vec![0; BATCH_PAGES as usize * 8];
+        for start in range.clone().step_by((BATCH_PAGES * PAGE_BYTES) as usize) {
+            let pages = BATCH_PAGES.min((range.end - start) / PAGE_BYTES);
+            let entries = &mut entries[..pages as usize * 8];
+            self.0.read_exact_at(entries, start / PAGE_BYTES * 8)?;
+            for (entry, nth) in entries.as_chunks().0.iter().zip(0..) {
+                let (entry, page) = (u64::from_ne_bytes(*entry), start + nth * PAGE_BYTES);
+                if entry & PRESENT_OR_SWAPPED != 0 && entry & FILE_BACKED == 0 {
+                    found(page..page + PAGE_BYTES);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails once the process has begun to lose its memory. A scan would just find nothing.
+    pub fn check_alive(&self) -> io::Result<()> {
+        match self.0.read_at(&mut [0; 8], 0)? {
+            0 => Err(io::Error::other("the worker has died")),
+            _ => Ok(()),
+        }
+    }
+}

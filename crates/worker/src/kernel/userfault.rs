@@ -1,0 +1,55 @@
+//! A userfaultfd in asynchronous write-protect mode.
+//!
+//! No fault is ever delivered to it: the kernel lifts the protection itself, and remembers that it
+//! did, which is what [`super::pagemap`] reads. The descriptor acts on the process that made it,
+//! whoever holds it.
+
+use super::check;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+
+const API: u64 = 0xc018_aa3f;
+const COPY: u64 = 0xc028_aa03;
+pub const WRITE_PROTECT: u64 = 0xc018_aa06;
+
+#[derive(Debug)]
+pub struct Userfault(pub OwnedFd);
+
+impl Userfault {
+    /// Needs Linux 6.7, but no privilege.
+    pub fn new() -> io::Result<Self> {
+        const USER_MODE_ONLY: i32 = 1;
+        const WP_UNPOPULATED: u64 = 1 << 13;
+        const WP_ASYNC: u64 = 1 << 15;
+        let flags = libc::O_CLOEXEC | libc::O_NONBLOCK | USER_MODE_ONLY;
+        // SAFETY: takes no pointer.
+        let descriptor = check(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) })?;
+        // SAFETY: the descriptor is new, so nothing else owns it.
+        let this = Self(unsafe { OwnedFd::from_raw_fd(descriptor as i32) });
+        this.request(API, &mut [0xaa, WP_ASYNC | WP_UNPOPULATED, 0])?;
+        Ok(this)
+    }
+
+    /// Creates pages at `to` that hold `bytes` and count as unwritten. Stops early at a page that
+    /// exists or at the end of a mapping, and returns how many bytes it did.
+    pub fn create_pages(&self, to: u64, bytes: &[u8]) -> usize {
+        const DONT_WAKE_AND_PROTECT: u64 = 3;
+        let mut copy = [to, bytes.as_ptr() as u64, bytes.len() as u64, DONT_WAKE_AND_PROTECT, 0];
+        // The last field says all that the error would.
+        let _ = self.request(COPY, &mut copy);
+        (copy[4] as i64).max(0) as usize
+    }
+
+    /// Makes the pages in `range` count as written, or as unwritten.
+    pub fn mark(&self, range: Range<u64>, written: bool) -> io::Result<()> {
+        self.request(WRITE_PROTECT, &mut [range.start, range.end - range.start, (!written).into()])
+    }
+
+    fn request<const N: usize>(&self, request: u64, fields: &mut [u64; N]) -> io::Result<()> {
+        assert_eq!(request >> 16 & 0x3fff, size_of_val(fields) as u64);
+        // SAFETY: `fields` has the size that the request encodes. Beyond it these requests change
+        // only registered ranges, which are threads' extents and hold no Rust object.
+        check(unsafe { libc::ioctl(self.0.as_raw_fd(), request, fields.as_mut_ptr()) }).map(drop)
+    }
+}

@@ -1,0 +1,180 @@
+//! Checks that a file is a program that Tidewater can run, and lays out a thread's first extent.
+//!
+//! ```text
+//! base                              image                                         base + len
+//! │ gap │ room to grow ◀── stack    │ code, constants │ data │ brk ──▶    ◀── mmap │
+//! │       unmapped     │ anonymous  │  from the file  │         anonymous          │
+//! ```
+//!
+//! The file is a tenant's, so no field of it is believed before it is checked.
+
+use object::read::elf::{FileHeader, ProgramHeader};
+use object::{LittleEndian as LE, elf};
+use std::ops::Range;
+use tidewater_model::{Extent, PAGE_BYTES};
+
+/// How far a stack may grow.
+pub(crate) const STACK_LIMIT_BYTES: u64 = 16 << 20;
+/// The stack that a thread is born with.
+pub(crate) const FIRST_STACK_BYTES: u64 = 64 << 10;
+/// The stack's room and, below it, a gap that catches a large frame which leaps the limit.
+const STACK_ZONE_BYTES: u64 = 64 << 20;
+/// Covers glibc's first `brk`, so that a small program never has to ask for memory.
+const FIRST_HEAP_BYTES: u64 = 192 << 10;
+const LEAST_HEAP_ROOM_BYTES: u64 = 128 << 20;
+const MAX_IMAGE_BYTES: u64 = 1 << 40;
+const MAX_ALIGN_BYTES: u64 = 2 << 20;
+const MAX_SEGMENTS: usize = 16;
+
+const HOW_TO_BUILD: &str = "build Rust with `tidewater build`, and C, C++ or Fortran with \
+                            `-static-pie`, for x86-64 Linux";
+
+/// What each thread of a program needs from its birth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Footprint {
+    /// Writable data, a first stack and a first heap.
+    pub birth_bytes: u64,
+    /// The least size of a first extent.
+    pub home_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadProgram {
+    #[error("the program is not an ELF executable; {HOW_TO_BUILD}")]
+    NotElf,
+    #[error("the program is for another processor; {HOW_TO_BUILD}")]
+    WrongMachine,
+    #[error("the program is dynamically linked, and must be a static PIE; {HOW_TO_BUILD}")]
+    Dynamic,
+    #[error("the program is linked at a fixed address, and must be a static PIE; {HOW_TO_BUILD}")]
+    NotPie,
+    #[error("the program is corrupt or truncated ({0}); {HOW_TO_BUILD}")]
+    Corrupt(&'static str),
+}
+
+pub fn inspect(file: &[u8]) -> Result<Footprint, BadProgram> {
+    Ok(Image::parse(file)?.footprint())
+}
+
+/// A checked program. Addresses count from the start of the image.
+#[derive(Debug)]
+pub(crate) struct Image {
+    pub entry: u64,
+    pub headers_at: u64,
+    pub header_count: u64,
+    /// In order of address.
+    pub segments: Vec<Segment>,
+    /// Pages below this are shared with the file, and the rest are each thread's own.
+    pub private_from: u64,
+    pub end: u64,
+    /// Where the image lies in a thread's first extent.
+    pub home_offset: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Segment {
+    pub memory: Range<u64>,
+    pub file: Range<u64>,
+    pub writable: bool,
+    pub executable: bool,
+}
+
+impl Image {
+    pub fn parse(file: &[u8]) -> Result<Self, BadProgram> {
+        use BadProgram::Corrupt;
+        let (header, headers) = read_headers(file)?;
+        let loads = || headers.iter().filter(|h| h.p_type(LE) == elf::PT_LOAD && h.p_memsz(LE) > 0);
+        let segments = loads().map(|h| Segment::parse(h, file)).collect::<Result<Vec<_>, _>>()?;
+        let last = segments.last().ok_or(Corrupt("it has nothing to load"))?;
+        if segments.len() > MAX_SEGMENTS
+            || segments.windows(2).any(|pair| pair[0].memory.end > pair[1].memory.start)
+        {
+            return Err(Corrupt("its segments overlap, or are too many"));
+        }
+        let entry = header.e_entry(LE);
+        if !segments.iter().any(|segment| segment.executable && segment.memory.contains(&entry)) {
+            return Err(Corrupt("it has no entry point; is it a library?"));
+        }
+        let table = header.e_phoff(LE);
+        let holder = segments.iter().find(|segment| segment.file.contains(&table));
+        let holder = holder.ok_or(Corrupt("its headers are not loaded"))?;
+        let align = loads().map(|h| h.p_align(LE)).max().unwrap_or_default().max(PAGE_BYTES);
+        if !align.is_power_of_two() || align > MAX_ALIGN_BYTES {
+            return Err(Corrupt("a segment's alignment is not a power of two up to 2 MiB"));
+        }
+        let end = last.memory.end.next_multiple_of(PAGE_BYTES);
+        let private = segments.iter().find(|segment| {
+            segment.writable || segment.memory.end - segment.memory.start > segment.file_bytes()
+        });
+        Ok(Self {
+            entry,
+            headers_at: holder.memory.start + (table - holder.file.start),
+            header_count: headers.len() as u64,
+            private_from: private.map_or(end, |segment| segment.memory.start & !(PAGE_BYTES - 1)),
+            end,
+            // Just past a 2 MiB boundary, so that a small thread needs a single page table.
+            home_offset: (STACK_ZONE_BYTES + 2 * FIRST_STACK_BYTES).next_multiple_of(align),
+            segments,
+        })
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let home_bytes = Extent::class_for(self.home_offset + self.end + LEAST_HEAP_ROOM_BYTES);
+        Footprint {
+            birth_bytes: self.end - self.private_from + FIRST_STACK_BYTES + FIRST_HEAP_BYTES,
+            home_bytes: home_bytes.expect("an image's size is bounded"),
+        }
+    }
+}
+
+impl Segment {
+    fn parse(header: &elf::ProgramHeader64<LE>, file: &[u8]) -> Result<Self, BadProgram> {
+        let (at, len) = (header.p_vaddr(LE), header.p_memsz(LE));
+        let (offset, file_len) = header.file_range(LE);
+        if offset.saturating_add(file_len) > file.len() as u64 {
+            return Err(BadProgram::Corrupt("a segment lies beyond the end of the file"));
+        }
+        if at.saturating_add(len) > MAX_IMAGE_BYTES
+            || file_len > len
+            || at % PAGE_BYTES != offset % PAGE_BYTES
+        {
+            return Err(BadProgram::Corrupt("a segment has an impossible size or address"));
+        }
+        Ok(Self {
+            memory: at..at + len,
+            file: offset..offset + file_len,
+            writable: header.p_flags(LE) & elf::PF_W != 0,
+            executable: header.p_flags(LE) & elf::PF_X != 0,
+        })
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.file.end - self.file.start
+    }
+}
+
+type Headers<'a> = (&'a elf::FileHeader64<LE>, &'a [elf::ProgramHeader64<LE>]);
+
+fn read_headers(file: &[u8]) -> Result<Headers<'_>, BadProgram> {
+    match file.strip_prefix(&elf::ELFMAG) {
+        None => return Err(BadProgram::NotElf),
+        Some([elf::ELFCLASS32, ..] | [_, elf::ELFDATA2MSB, ..]) => {
+            return Err(BadProgram::WrongMachine);
+        }
+        Some(_) => {}
+    }
+    let unreadable = |_| BadProgram::Corrupt("its headers cannot be read");
+    let header = elf::FileHeader64::<LE>::parse(file).map_err(unreadable)?;
+    if header.e_machine(LE) != elf::EM_X86_64 {
+        return Err(BadProgram::WrongMachine);
+    }
+    let headers = header.program_headers(LE, file).map_err(unreadable)?;
+    if headers.iter().any(|header| header.p_type(LE) == elf::PT_INTERP) {
+        return Err(BadProgram::Dynamic);
+    }
+    match header.e_type(LE) {
+        elf::ET_DYN => Ok((header, headers)),
+        elf::ET_EXEC => Err(BadProgram::NotPie),
+        _ => Err(BadProgram::NotElf),
+    }
+}

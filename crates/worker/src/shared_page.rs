@@ -1,0 +1,110 @@
+//! The page that a node shares with one worker: limits go one way, and load the other.
+//!
+//! A worker can scribble on all of it. The node therefore never reads back what it wrote, never
+//! waits on the page, and takes the load as a claim.
+
+use crate::kernel::futex_wake;
+use rustix::fs::{MemfdFlags, SealFlags};
+use rustix::mm::{MapFlags, ProtFlags};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
+use std::{io, ops::Deref, ptr, time::Duration};
+use tidewater_model::PAGE_BYTES;
+
+#[repr(C)]
+#[derive(Debug)]
+pub struct Fields {
+    lease_ns: AtomicU64,
+    rate_bits: AtomicU64,
+    /// Counts changes of the limits. Runners that are held back sleep on it.
+    pub changes: AtomicU32,
+    /// Odd while the next two fields are being changed.
+    load_version: AtomicU64,
+    runnable_now: AtomicU64,
+    /// The integral of runnable threads at time `t` is this plus `runnable_now * t`, wrapping.
+    runnable_base_ns: AtomicU64,
+    pub progress: AtomicU64,
+    pub mail_bytes: AtomicU64,
+}
+
+impl Fields {
+    pub fn set_lease(&self, deadline: Duration) {
+        self.set_limit(&self.lease_ns, deadline.as_nanos().try_into().unwrap_or(u64::MAX));
+    }
+
+    pub fn set_rate(&self, cpus: f64) {
+        self.set_limit(&self.rate_bits, cpus.max(0.0).to_bits());
+    }
+
+    fn set_limit(&self, field: &AtomicU64, value: u64) {
+        if field.swap(value, SeqCst) != value {
+            self.changes.fetch_add(1, SeqCst);
+            futex_wake(&self.changes);
+        }
+    }
+
+    /// How many threads want a CPU, and that number's integral in wrapping nanoseconds.
+    pub fn runnable(&self, now: impl Fn() -> Duration) -> Option<(u64, u64)> {
+        (0..64).find_map(|_| {
+            let version = self.load_version.load(Acquire);
+            let (count, base) =
+                (self.runnable_now.load(Relaxed), self.runnable_base_ns.load(Relaxed));
+            let integral = base.wrapping_add(count.wrapping_mul(now().as_nanos() as u64));
+            fence(Acquire);
+            (version.is_multiple_of(2) && self.load_version.load(Relaxed) == version)
+                .then_some((count, integral))
+        })
+    }
+}
+
+#[derive(Debug)]
+pub struct SharedPage(ptr::NonNull<Fields>);
+
+// SAFETY: the page holds only atomics, and is mapped for as long as this value lives.
+unsafe impl Send for SharedPage {}
+// SAFETY: as above.
+unsafe impl Sync for SharedPage {}
+
+impl SharedPage {
+    /// Makes a page of zeros, and a descriptor for the worker to map it by.
+    pub fn create() -> io::Result<(Self, OwnedFd)> {
+        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+        let file = rustix::fs::memfd_create("tidewater-limits", flags)?;
+        rustix::fs::ftruncate(&file, PAGE_BYTES)?;
+        // Or a worker could truncate it, and the node would fault.
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Ok((Self::map(&file)?, file))
+    }
+
+    pub fn map(file: impl AsFd) -> io::Result<Self> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: a new mapping, at an address of the kernel's choice.
+        let page = unsafe {
+            rustix::mm::mmap(
+                ptr::null_mut(),
+                size_of::<Fields>(),
+                access,
+                MapFlags::SHARED,
+                file,
+                0,
+            )
+        }?;
+        Ok(Self(ptr::NonNull::new(page.cast()).expect("mmap does not return null")))
+    }
+}
+
+impl Deref for SharedPage {
+    type Target = Fields;
+
+    fn deref(&self) -> &Fields {
+        // SAFETY: mapped until `drop`, sealed against shrinking, and valid whatever its bits.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl Drop for SharedPage {
+    fn drop(&mut self) {
+        // SAFETY: no reference into the page outlives `self`.
+        let _ = unsafe { rustix::mm::munmap(self.0.as_ptr().cast(), size_of::<Fields>()) };
+    }
+}
