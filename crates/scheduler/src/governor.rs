@@ -1,0 +1,239 @@
+//! Divides one node's CPUs among its workers: by weight among tenants, then equally among each
+//! tenant's jobs.
+//!
+//! Every worker's rate is what it *would* get if it wanted everything while the others stayed as
+//! they are. So busy workers use whatever is idle, and one that wakes runs at its full share
+//! without waiting for a step. The rates may add up to more than the node has. What is overdrawn
+//! before the next step is paid back in the following ones, so the node keeps to its CPUs.
+
+use crate::{Claim, MaxMin};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::{JobId, TenantId};
+
+/// The step while the division is changing. It doubles once the division is steady.
+const BRISK_STEP: Duration = Duration::from_millis(20);
+/// The step while there is nobody to take CPU from.
+const CALM_STEP: Duration = Duration::from_millis(100);
+/// The step with one worker at most, and the longest with any.
+const LONE_STEP: Duration = Duration::from_millis(250);
+const EMPTY_STEP: Duration = Duration::from_secs(5);
+/// Nodes with fewer CPUs than this step less often, so that stepping stays a small part of them.
+const SMALL_NODE_CPUS: f64 = 0.25;
+
+/// How long a worker's past use and demand are remembered.
+const MEMORY_S: f64 = 0.1;
+/// The node's balance is settled over this time, or over two steps if that is longer.
+const SETTLE_S: f64 = 0.2;
+/// Bounds on the node's balance, in seconds of the whole node.
+const MOST_CREDIT_S: f64 = 0.05;
+const MOST_DEBT_S: f64 = 1.0;
+/// Bounds on what is handed out while the balance is settled, as parts of the node.
+const LEAST_BUDGET: f64 = 0.5;
+const MOST_BUDGET: f64 = 1.05;
+
+/// A worker is stopped once it is this many CPU seconds beyond `RATE_TOLERANCE` times its rate.
+/// An honest one gets part of the way there when it is told to give up many threads at once.
+const OVERRUN_S: f64 = 0.3;
+const RATE_TOLERANCE: f64 = 1.1;
+/// A stopped worker is let go for one step this often, so that it can answer the node.
+const LONGEST_STOP: Duration = Duration::from_secs(1);
+
+/// One worker's counters. `cpu_time` is the kernel's; the rest is the worker's own word.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sample {
+    pub job: JobId,
+    pub tenant: TenantId,
+    pub cpu_time: Duration,
+    /// The integral of threads that were running or waiting for a CPU.
+    pub runnable_time: Duration,
+    pub runnable_now: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Decision {
+    /// One for each sample, in order.
+    pub rates: Vec<Rate>,
+    /// How long from now to step again, unless workers or weights change first.
+    pub next_step: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Rate {
+    pub job: JobId,
+    pub cpus: f64,
+    /// The worker is not keeping to its rate, and must be held stopped until this is false again.
+    pub stop: bool,
+}
+
+#[derive(Debug)]
+pub struct Governor {
+    cpus: f64,
+    weights: BTreeMap<TenantId, f64>,
+    workers: BTreeMap<JobId, Worker>,
+    stepped_at: Duration,
+    /// CPU seconds that the node has left unused while workers waited. Negative when overdrawn.
+    balance_s: f64,
+    anyone_waiting: bool,
+}
+
+#[derive(Debug)]
+struct Worker {
+    last: Sample,
+    rate: f64,
+    used: f64,
+    runnable: f64,
+    /// It had threads to run at this step and at the one before.
+    backlogged: bool,
+    overrun_s: f64,
+    stopped_at: Option<Duration>,
+}
+
+impl Governor {
+    pub fn new(cpus: f64) -> Self {
+        Self {
+            cpus,
+            weights: BTreeMap::new(),
+            workers: BTreeMap::new(),
+            stepped_at: Duration::ZERO,
+            balance_s: 0.0,
+            anyone_waiting: false,
+        }
+    }
+
+    /// Replaces the weights. A tenant that is not listed counts as much as the heaviest that is.
+    pub fn set_weights(&mut self, weights: &[(TenantId, f64)]) {
+        self.weights = weights.iter().copied().filter(|(_, w)| w.is_normal() && *w > 0.0).collect();
+    }
+
+    /// How many of the job's threads have wanted a CPU lately.
+    pub fn runnable(&self, job: JobId) -> f64 {
+        self.workers.get(&job).map_or(0.0, |worker| worker.runnable)
+    }
+
+    /// Takes one sample for each worker, and forgets workers that have none.
+    pub fn step(&mut self, now: Duration, samples: &[Sample]) -> Decision {
+        let elapsed_s = now.saturating_sub(self.stepped_at).as_secs_f64();
+        self.stepped_at = now;
+        self.observe(now, elapsed_s, samples);
+
+        let brisk_step = BRISK_STEP.mul_f64((SMALL_NODE_CPUS / self.cpus).clamp(1.0, 100.0));
+        let settle_s = SETTLE_S.max(2.0 * elapsed_s.min(LONE_STEP.as_secs_f64()));
+        let budget = (self.cpus + self.balance_s / settle_s)
+            .clamp(LEAST_BUDGET * self.cpus, MOST_BUDGET * self.cpus);
+        let changed = self.divide(budget);
+
+        let workers = || self.workers.values();
+        self.anyone_waiting = workers().any(|worker| worker.demand() > worker.rate);
+        let demand: f64 = workers().map(Worker::demand).sum();
+        let next_step = match self.workers.len() {
+            0 => EMPTY_STEP,
+            _ if workers().any(|worker| worker.overrun_s > OVERRUN_S / 2.0) => BRISK_STEP,
+            1 => LONE_STEP,
+            _ if demand < self.cpus / 2.0 => CALM_STEP.max(brisk_step).min(LONE_STEP),
+            _ if changed => brisk_step.min(LONE_STEP),
+            _ => (2 * brisk_step).min(LONE_STEP),
+        };
+        let rate = |sample: &Sample| {
+            let worker = &self.workers[&sample.job];
+            Rate { job: sample.job, cpus: worker.rate, stop: worker.stopped_at.is_some() }
+        };
+        Decision { rates: samples.iter().map(rate).collect(), next_step }
+    }
+
+    fn observe(&mut self, now: Duration, elapsed_s: f64, samples: &[Sample]) {
+        let mut before = std::mem::take(&mut self.workers);
+        let mut used_s = 0.0;
+        for &sample in samples {
+            let worker = match before.remove(&sample.job) {
+                // A counter that ran backwards belongs to a new worker of the same job.
+                Some(mut worker) if sample.cpu_time >= worker.last.cpu_time => {
+                    used_s += worker.observe(now, elapsed_s, sample);
+                    worker
+                }
+                _ => Worker::new(sample),
+            };
+            self.workers.insert(sample.job, worker);
+        }
+        let most_credit_s = if self.anyone_waiting { MOST_CREDIT_S } else { 0.0 };
+        self.balance_s = (self.balance_s + self.cpus * elapsed_s - used_s)
+            .clamp(-MOST_DEBT_S * self.cpus, most_credit_s * self.cpus);
+    }
+
+    /// Sets every rate, and says whether any changed by much.
+    fn divide(&mut self, budget: f64) -> bool {
+        let unlisted = self.weights.values().copied().reduce(f64::max).unwrap_or(1.0);
+        let mut tenants: BTreeMap<TenantId, (Claim, Vec<&mut Worker>)> = BTreeMap::new();
+        for worker in self.workers.values_mut() {
+            let weight = self.weights.get(&worker.last.tenant).copied().unwrap_or(unlisted);
+            let (claim, workers) = tenants
+                .entry(worker.last.tenant)
+                .or_insert((Claim { weight, demand: 0.0 }, Vec::new()));
+            claim.demand += worker.demand();
+            workers.push(worker);
+        }
+        let node = MaxMin::new(budget, tenants.values().map(|(claim, _)| *claim));
+        let job_claim = |worker: &Worker| Claim { weight: 1.0, demand: worker.demand() };
+        let mut changed = false;
+        for (claim, workers) in tenants.into_values() {
+            let jobs = MaxMin::new(node.potential(claim), workers.iter().map(|w| job_claim(w)));
+            for worker in workers {
+                let rate = jobs.potential(job_claim(worker)).min(budget);
+                changed |= (rate - worker.rate).abs() > 0.1 * self.cpus;
+                worker.rate = rate;
+            }
+        }
+        changed
+    }
+}
+
+impl Worker {
+    fn new(sample: Sample) -> Self {
+        Self {
+            last: sample,
+            rate: 0.0,
+            used: 0.0,
+            runnable: sample.runnable_now as f64,
+            backlogged: sample.runnable_now > 0,
+            overrun_s: 0.0,
+            stopped_at: None,
+        }
+    }
+
+    /// The CPUs to set aside for it. Threads that wake together for a moment queue behind one
+    /// another, so the count of runnable threads is believed only while there is a backlog.
+    fn demand(&self) -> f64 {
+        if self.backlogged { self.runnable.max(self.used) } else { self.used }
+    }
+
+    /// Returns the CPU seconds used since the last sample.
+    fn observe(&mut self, now: Duration, elapsed_s: f64, sample: Sample) -> f64 {
+        if elapsed_s == 0.0 {
+            return 0.0;
+        }
+        let used_s = (sample.cpu_time - self.last.cpu_time).as_secs_f64();
+        let runnable_s = sample.runnable_time.saturating_sub(self.last.runnable_time).as_secs_f64();
+        let blend = 1.0 - (-elapsed_s / MEMORY_S).exp();
+        // Use falls at once, since what is set aside and not used is lost, while debt is repaid.
+        let used = used_s / elapsed_s;
+        self.used = used.min(self.used + blend * (used - self.used));
+        self.runnable += blend * (runnable_s / elapsed_s - self.runnable);
+        let throughout = sample.runnable_now.min(self.last.runnable_now);
+        self.backlogged = throughout > 0;
+        // A lasting backlog is believed at once, so that an owner who returns is not kept waiting.
+        self.runnable = self.runnable.max((throughout as f64).min(runnable_s / elapsed_s));
+        self.last = sample;
+
+        let allowed_s = RATE_TOLERANCE * self.rate * elapsed_s;
+        self.overrun_s = (self.overrun_s + used_s - allowed_s).max(0.0);
+        self.stopped_at = match self.stopped_at {
+            Some(at) if self.overrun_s > OVERRUN_S / 2.0 && now - at < LONGEST_STOP => Some(at),
+            None if self.overrun_s > OVERRUN_S && used_s > allowed_s => Some(now),
+            _ => None,
+        };
+        used_s
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,113 @@
+use super::*;
+
+const TICK: Duration = Duration::from_millis(1);
+
+/// A node whose workers use whatever their threads and their rates allow.
+struct Node {
+    governor: Governor,
+    now: Duration,
+    due: Duration,
+    steps: u32,
+    samples: Vec<Sample>,
+    rates: Vec<Rate>,
+    /// This worker ignores its rate.
+    cheat: Option<usize>,
+}
+
+impl Node {
+    /// Each worker is its tenant and its number of busy threads.
+    fn new(cpus: f64, weights: &[f64], workers: &[(u32, u64)]) -> Self {
+        let mut governor = Governor::new(cpus);
+        governor.set_weights(&Vec::from_iter((0..).map(TenantId).zip(weights.iter().copied())));
+        let sample = |(job, &(tenant, runnable_now))| Sample {
+            job: JobId(job),
+            tenant: TenantId(tenant),
+            cpu_time: Duration::ZERO,
+            runnable_time: Duration::ZERO,
+            runnable_now,
+        };
+        let samples = (0..).zip(workers).map(sample).collect();
+        let now = Duration::ZERO;
+        Self { governor, now, due: now, steps: 0, samples, rates: Vec::new(), cheat: None }
+    }
+
+    /// Returns the CPUs that each worker used, on average.
+    fn run(&mut self, ms: u32) -> Vec<f64> {
+        let mut used = vec![0.0; self.samples.len()];
+        for _ in 0..ms {
+            if self.now >= self.due {
+                let decision = self.governor.step(self.now, &self.samples);
+                (self.rates, self.due) = (decision.rates, self.now + decision.next_step);
+                self.steps += 1;
+            }
+            for (at, (sample, rate)) in self.samples.iter_mut().zip(&self.rates).enumerate() {
+                let cheats = self.cheat == Some(at);
+                assert!(cheats || !rate.stop, "an honest worker was stopped");
+                let limit = if cheats { f64::INFINITY } else { rate.cpus };
+                let cpus = if rate.stop { 0.0 } else { limit.min(sample.runnable_now as f64) };
+                sample.cpu_time += TICK.mul_f64(cpus);
+                sample.runnable_time += TICK * sample.runnable_now as u32;
+                used[at] += cpus / f64::from(ms);
+            }
+            self.now += TICK;
+        }
+        used
+    }
+}
+
+#[track_caller]
+fn assert_near(got: &[f64], wanted: &[f64], tolerance: f64) {
+    let near =
+        got.iter().zip(wanted).all(|(got, wanted)| (got - wanted).abs() <= tolerance * wanted);
+    assert!(near, "got {got:?}, wanted {wanted:?}");
+}
+
+#[test]
+fn tenants_get_their_weights_whatever_their_threads_and_jobs() {
+    let mut node = Node::new(1.5, &[1.0, 2.0], &[(0, 500), (0, 5), (1, 2)]);
+    assert_near(&node.run(2000), &[0.25, 0.25, 1.0], 0.02);
+}
+
+#[test]
+fn what_a_tenant_cannot_use_is_lent() {
+    let mut node = Node::new(4.0, &[1.0, 9.0, 9.0], &[(0, 100), (1, 1), (2, 0)]);
+    assert_near(&node.run(2000), &[3.0, 1.0, 0.0], 0.02);
+}
+
+#[test]
+fn an_owner_that_wakes_runs_at_once_and_the_borrower_yields() {
+    let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 100), (1, 0)]);
+    node.run(1007);
+    node.samples[1].runnable_now = 8;
+    assert!(node.run(80)[1] >= 1.0);
+    assert!(node.run(1)[0] <= 0.5);
+    node.run(1000);
+    assert_near(&node.run(1000), &[0.5, 1.5], 0.02);
+}
+
+#[test]
+fn a_node_keeps_to_its_cpus_while_tenants_flicker() {
+    let mut node = Node::new(0.5, &[1.0; 4], &[(0, 9), (1, 0), (2, 0), (3, 0)]);
+    let mut total = 0.0;
+    for round in 0..200 {
+        for (at, sample) in node.samples.iter_mut().enumerate().skip(1) {
+            sample.runnable_now = u64::from(round % (at + 1) == 0);
+        }
+        total += node.run(70).iter().sum::<f64>() / 200.0;
+    }
+    assert!((0.47..0.505).contains(&total), "the node used {total} of 0.5 CPUs");
+}
+
+#[test]
+fn a_worker_that_ignores_its_rate_is_held_near_it() {
+    let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 4), (1, 4)]);
+    node.cheat = Some(0);
+    assert_near(&node.run(60_000), &[1.0, 1.0], 0.12);
+}
+
+#[test]
+fn a_quiet_node_seldom_wakes() {
+    let mut node = Node::new(2.0, &[], &[(0, 0), (1, 0)]);
+    node.run(10_000);
+    assert!(node.steps <= 101, "{} steps", node.steps);
+}
