@@ -1,0 +1,80 @@
+//! A bulk connection, which outlives the streams that use it.
+
+use crate::Role;
+use crate::tls::{Channel, Opener, Sealer};
+use socket2::{SockRef, TcpKeepalive};
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpStream};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::io::AsyncReadExt;
+
+pub(super) struct Connection {
+    pub socket: Arc<Socket>,
+    pub sealer: Sealer,
+    pub opener: Opener,
+}
+
+/// The blocking socket, shared by a stream's halves and by whoever may break it.
+pub(super) struct Socket {
+    pub tcp: TcpStream,
+    pub role: Role,
+    broken: OnceLock<(io::ErrorKind, String)>,
+}
+
+impl Connection {
+    pub fn new(Channel { socket, role, sealer, opener }: Channel) -> io::Result<Self> {
+        let tcp = socket.into_std()?;
+        tcp.set_nonblocking(false)?;
+        // The tether notices a lost peer. This is for a connection that alone is lost on the way.
+        let probe = Duration::from_secs(5);
+        let keepalive = TcpKeepalive::new().with_time(probe).with_interval(probe).with_retries(3);
+        SockRef::from(&tcp).set_tcp_keepalive(&keepalive)?;
+        let socket = Arc::new(Socket { tcp, role, broken: OnceLock::new() });
+        Ok(Self { socket, sealer, opener })
+    }
+
+    /// Waits for the next record between streams, when no thread is reading.
+    pub async fn next_record(&mut self) -> io::Result<&[u8]> {
+        if !self.opener.open_next()? {
+            self.socket.tcp.set_nonblocking(true)?;
+            let mut tcp = tokio::net::TcpStream::from_std(self.socket.tcp.try_clone()?)?;
+            while !self.opener.open_next()? {
+                let bytes = tcp.read(self.opener.space()).await?;
+                self.opener.received(bytes)?;
+            }
+            self.socket.tcp.set_nonblocking(false)?;
+        }
+        Ok(self.opener.take_plaintext())
+    }
+}
+
+impl Socket {
+    /// Fails every read and write, the blocked ones too, and discards what has not been sent.
+    pub fn break_off(&self, kind: io::ErrorKind, reason: &str) {
+        if self.broken.set((kind, reason.into())).is_ok() {
+            let _ = SockRef::from(&self.tcp).set_linger(Some(Duration::ZERO));
+            let _ = self.tcp.shutdown(Shutdown::Both);
+        }
+    }
+
+    pub fn check(&self) -> io::Result<()> {
+        self.broken.get().map_or(Ok(()), |(kind, reason)| Err(io::Error::new(*kind, &**reason)))
+    }
+
+    /// Blocks until `opener` has been given more bytes.
+    pub fn receive(&self, opener: &mut Opener) -> io::Result<()> {
+        let outcome = (&self.tcp).read(opener.space());
+        self.check()?;
+        match outcome {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
+            outcome => opener.received(outcome?),
+        }
+    }
+
+    /// Blocks until the kernel has taken all of `wire`.
+    pub fn transmit(&self, wire: &[u8]) -> io::Result<()> {
+        let outcome = io::Write::write_all(&mut &self.tcp, wire);
+        self.check().and(outcome)
+    }
+}

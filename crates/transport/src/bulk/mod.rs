@@ -1,0 +1,42 @@
+//! Bulk streams: blocking byte streams for pages and checkpoints, one to a connection at a time.
+//!
+//! ```text
+//! dialler:   | Flow | bytes ... | end |     | Flow | bytes ... | end |
+//! acceptor:           | bytes ... | end |            | end |
+//! ```
+//!
+//! An end is an empty TLS record. Once both ends have passed, the connection is used again.
+//!
+//! A thread that is blocked on a stream cannot tell a slow peer from a dead one, and a stream that
+//! is full cannot carry news. So each pair of endpoints also keeps a *tether*: a small connection,
+//! tended by their background threads, whose failure breaks all their streams.
+
+mod connection;
+mod stream;
+mod streams;
+mod tether;
+
+pub use stream::{Abort, BulkReader, BulkStream, BulkWriter};
+pub(crate) use streams::Streams;
+
+use serde::{Deserialize, Serialize};
+use tidewater_model::TenantId;
+
+/// Whose bytes a stream carries, and how urgent they are. It holds for both directions.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Flow {
+    pub tenant: TenantId,
+    /// The tenant's weight. Opening more streams gets a tenant no more of a link.
+    pub weight: f64,
+    pub class: Class,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    /// A thread is not running until these bytes arrive.
+    Recovery,
+    Move,
+    /// A checkpoint that someone waits for.
+    Checkpoint,
+    Background,
+}

@@ -1,0 +1,261 @@
+//! A bulk stream and its two halves.
+//!
+//! Each byte is copied once on each side, between the caller's buffer and the one in which it is
+//! encrypted or decrypted.
+
+use super::connection::{Connection, Socket};
+use super::tether::Tether;
+use super::{Flow, Streams};
+use crate::error::invalid_data;
+use crate::tls::{Draft, Opener, Sealer};
+use crate::{Error, MAX_MESSAGE_BYTES, Role};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::sync::{Arc, Weak};
+
+/// Large enough to make system calls cheap, and small enough to stay in a core's own cache.
+const WRITE_BYTES: usize = 256 << 10;
+
+/// A blocking byte stream in each direction.
+///
+/// A peer that is dead, paused or cut off fails reads and writes within about three seconds.
+/// A peer that is merely slow never does.
+pub struct BulkStream {
+    writer: BulkWriter,
+    reader: BulkReader,
+}
+
+/// What the halves share. When both are gone it decides what becomes of the connection.
+struct Shared {
+    streams: Arc<Streams>,
+    tether: Arc<Tether>,
+    socket: Arc<Socket>,
+    flow: Flow,
+    /// Left by a writer that finished.
+    sealer: Mutex<Option<Sealer>>,
+    /// Left by the reader, with whether it saw the peer finish.
+    opener: Mutex<Option<(Opener, bool)>>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if let Some(sealer) = self.sealer.get_mut().take()
+            && let Some((opener, peer_finished)) = self.opener.get_mut().take()
+            && self.socket.check().is_ok()
+        {
+            let connection = Connection { socket: self.socket.clone(), sealer, opener };
+            self.streams.recycle(self.tether.clone(), connection, peer_finished);
+        }
+    }
+}
+
+impl BulkStream {
+    pub(super) fn new(
+        streams: Arc<Streams>,
+        tether: Arc<Tether>,
+        Connection { socket, sealer, opener }: Connection,
+        flow: Flow,
+    ) -> Self {
+        let (left_sealer, left_opener) = Default::default();
+        let shared =
+            Shared { streams, tether, socket, flow, sealer: left_sealer, opener: left_opener };
+        let shared = Arc::new(shared);
+        let reader = BulkReader { shared: shared.clone(), opener: Some(opener), ended: false };
+        let writer = BulkWriter { shared, sealer: Some(sealer), wire: Vec::new(), draft: None };
+        Self { writer, reader }
+    }
+
+    /// Sends the record that starts a stream.
+    pub(super) fn announce(&mut self) -> io::Result<()> {
+        self.writer.write_all(&postcard::to_stdvec(&self.flow()).map_err(invalid_data)?)?;
+        self.writer.flush()
+    }
+
+    pub fn flow(&self) -> Flow {
+        self.writer.shared.flow
+    }
+
+    /// The peer's role.
+    pub fn role(&self) -> Role {
+        self.writer.shared.socket.role
+    }
+
+    pub fn abort_handle(&self) -> Abort {
+        self.writer.abort_handle()
+    }
+
+    pub fn split(self) -> (BulkWriter, BulkReader) {
+        (self.writer, self.reader)
+    }
+
+    /// See [`BulkWriter::finish`].
+    pub fn finish(self) -> io::Result<()> {
+        self.writer.finish()
+    }
+}
+
+/// Breaks a stream from any thread. It does nothing once both halves are gone.
+#[derive(Clone)]
+pub struct Abort(Weak<Shared>);
+
+impl Abort {
+    pub fn abort(&self) {
+        if let Some(shared) = self.0.upgrade() {
+            shared.socket.break_off(io::ErrorKind::ConnectionAborted, "the stream was aborted");
+        }
+    }
+}
+
+/// Buffers what it is given: nothing is sure to leave before a flush.
+///
+/// Dropping it unfinished loses what was not flushed, and fails the peer's next read after that.
+pub struct BulkWriter {
+    shared: Arc<Shared>,
+    /// Gone once finished.
+    sealer: Option<Sealer>,
+    wire: Vec<u8>,
+    draft: Option<Draft>,
+}
+
+impl BulkWriter {
+    /// Writes a message, for [`BulkReader::recv`].
+    pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let bytes = postcard::to_stdvec(message).map_err(invalid_data)?;
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(invalid_data(Error::TooLarge { bytes: bytes.len() }));
+        }
+        self.write_all(&(bytes.len() as u32).to_le_bytes())?;
+        self.write_all(&bytes)
+    }
+
+    pub fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let draft = self.draft.get_or_insert_with(|| Draft::begin(&mut self.wire));
+            let room = draft.room(&self.wire);
+            let (now, later) = bytes.split_at(room.min(bytes.len()));
+            self.wire.extend_from_slice(now);
+            bytes = later;
+            if now.len() == room {
+                self.seal();
+                if self.wire.len() >= WRITE_BYTES {
+                    self.flush()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Hands everything written to the kernel.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.seal();
+        let outcome = self.shared.socket.transmit(&self.wire);
+        self.wire.clear();
+        outcome
+    }
+
+    /// Flushes and ends this direction, without waiting for the peer. The connection is used again
+    /// once both ends have finished and dropped their readers.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.seal();
+        self.draft = Some(Draft::begin(&mut self.wire));
+        self.flush()?;
+        *self.shared.sealer.lock() = self.sealer.take();
+        Ok(())
+    }
+
+    pub fn abort_handle(&self) -> Abort {
+        Abort(Arc::downgrade(&self.shared))
+    }
+
+    fn seal(&mut self) {
+        if let (Some(draft), Some(sealer)) = (self.draft.take(), &mut self.sealer) {
+            sealer.seal(draft, &mut self.wire);
+        }
+    }
+}
+
+impl Write for BulkWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.flush()
+    }
+}
+
+impl Drop for BulkWriter {
+    fn drop(&mut self) {
+        if self.sealer.is_some() {
+            let _ = self.shared.socket.tcp.shutdown(Shutdown::Write);
+        }
+    }
+}
+
+pub struct BulkReader {
+    shared: Arc<Shared>,
+    /// Taken only on drop.
+    opener: Option<Opener>,
+    ended: bool,
+}
+
+impl BulkReader {
+    /// Reads a message that [`BulkWriter::send`] wrote.
+    pub fn recv<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut length = [0; 4];
+        self.read_exact(&mut length)?;
+        let length = u32::from_le_bytes(length) as usize;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(invalid_data(Error::TooLarge { bytes: length }));
+        }
+        let mut bytes = vec![0; length];
+        self.read_exact(&mut bytes)?;
+        postcard::from_bytes(&bytes).map_err(invalid_data)
+    }
+
+    /// Fails with `UnexpectedEof` if the peer finishes or closes first.
+    pub fn read_exact(&mut self, into: &mut [u8]) -> io::Result<()> {
+        Read::read_exact(self, into)
+    }
+
+    /// Waits for the next byte, and says whether the peer finished instead.
+    pub fn at_end(&mut self) -> io::Result<bool> {
+        Ok(self.fill()?.plaintext().is_empty())
+    }
+
+    pub fn abort_handle(&self) -> Abort {
+        Abort(Arc::downgrade(&self.shared))
+    }
+
+    /// Leaves the opener with no plaintext only if the peer has finished.
+    fn fill(&mut self) -> io::Result<&mut Opener> {
+        let socket = &self.shared.socket;
+        let opener = self.opener.as_mut().expect("taken only on drop");
+        socket.check()?;
+        if !self.ended && opener.plaintext().is_empty() {
+            let forged = |error: &io::Error| socket.break_off(error.kind(), &error.to_string());
+            while !opener.open_next().inspect_err(forged)? {
+                socket.receive(opener)?;
+            }
+            self.ended = opener.plaintext().is_empty();
+        }
+        Ok(opener)
+    }
+}
+
+impl Read for BulkReader {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let opener = self.fill()?;
+        let bytes = opener.plaintext().read(into)?;
+        opener.consume(bytes);
+        Ok(bytes)
+    }
+}
+
+impl Drop for BulkReader {
+    fn drop(&mut self) {
+        *self.shared.opener.lock() = self.opener.take().map(|opener| (opener, self.ended));
+    }
+}

@@ -1,0 +1,103 @@
+//! What one endpoint knows of its bulk connections with one peer. They all end when it does.
+
+use super::connection::{Connection, Socket};
+use crate::message::{Outbox, Watch, pump};
+use crate::tls::Channel;
+use parking_lot::Mutex;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// The dialler lets go of a tether that has had no stream for this long.
+const IDLE: Duration = Duration::from_secs(60);
+const MAX_SPARE_CONNECTIONS: usize = 8;
+
+pub(super) struct Tether {
+    pub id: u128,
+    /// Whether this end dialled, and so is the one that opens streams.
+    pub dialled: bool,
+    outbox: Outbox,
+    state: Mutex<State>,
+}
+
+struct State {
+    ended: bool,
+    sockets: Vec<Weak<Socket>>,
+    spare: Vec<Connection>,
+    last_use: Instant,
+}
+
+impl Tether {
+    pub fn new(id: u128, dialled: bool) -> Arc<Self> {
+        let last_use = Instant::now();
+        let state = State { ended: false, sockets: Vec::new(), spare: Vec::new(), last_use };
+        Arc::new(Self { id, dialled, outbox: Outbox::default(), state: Mutex::new(state) })
+    }
+
+    /// Ties a new connection's fate to the tether's.
+    pub fn adopt(&self, channel: Channel) -> io::Result<Connection> {
+        let connection = Connection::new(channel)?;
+        let mut state = self.state.lock();
+        if state.ended {
+            return Err(io::Error::new(io::ErrorKind::ConnectionReset, "the peer went away"));
+        }
+        state.sockets.retain(|socket| socket.strong_count() > 0);
+        state.sockets.push(Arc::downgrade(&connection.socket));
+        Ok(connection)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.state.lock().ended
+    }
+
+    pub fn take_spare(&self) -> Option<Connection> {
+        let mut state = self.state.lock();
+        state.last_use = Instant::now();
+        state.spare.pop()
+    }
+
+    pub fn keep_spare(&self, connection: Connection) {
+        let mut state = self.state.lock();
+        if !state.ended && state.spare.len() < MAX_SPARE_CONNECTIONS {
+            state.spare.push(connection);
+        }
+    }
+
+    /// Since when no stream has been open, if none is.
+    pub fn idle_since(&self) -> Option<Instant> {
+        let mut state = self.state.lock();
+        state.sockets.retain(|socket| socket.strong_count() > 0);
+        if state.sockets.len() > state.spare.len() {
+            state.last_use = Instant::now();
+            return None;
+        }
+        Some(state.last_use)
+    }
+
+    /// Runs until the peer is lost or the tether is let go.
+    pub async fn tend(&self, channel: Channel) {
+        let watch = Watch::Mutual { patience: PATIENCE };
+        let let_go = async {
+            let idle = || self.idle_since().is_some_and(|since| since.elapsed() > IDLE);
+            while !(self.has_ended() || self.dialled && idle()) {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            Err(error) = pump(channel, &self.outbox, watch, |_| {}) => {
+                self.end(error.kind(), &error.to_string());
+            }
+            () = let_go => self.end(io::ErrorKind::ConnectionAborted, "the connection was idle"),
+        }
+    }
+
+    pub fn end(&self, kind: io::ErrorKind, reason: &str) {
+        let mut state = self.state.lock();
+        state.ended = true;
+        for socket in state.sockets.drain(..).filter_map(|socket| socket.upgrade()) {
+            socket.break_off(kind, reason);
+        }
+        state.spare.clear();
+    }
+}

@@ -1,0 +1,106 @@
+//! One process's place on the network.
+
+use crate::bulk::Streams;
+use crate::inbox::Inbox;
+use crate::listener::{self, Listener};
+use crate::message::Pool;
+use crate::{BulkStream, Credentials, Error, Flow, Incoming, decode};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The speed of this machine's link, each way, if it is known.
+    pub link_bits_per_s: Option<u64>,
+    /// How many peers may be kept dialled for notices and calls.
+    pub max_connections: usize,
+    /// Off, bulk streams are plain TCP connections that fight it out. That is for comparison.
+    pub storm_control: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { link_bits_per_s: None, max_connections: 1024, storm_control: true }
+    }
+}
+
+/// Dropping the last clone closes the port and every connection.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Parts>);
+
+struct Parts {
+    address: SocketAddr,
+    pool: Pool,
+    streams: Arc<Streams>,
+    /// The background thread runs until this is dropped.
+    _running: oneshot::Sender<()>,
+}
+
+impl Endpoint {
+    pub async fn bind(
+        listen: SocketAddr,
+        credentials: Credentials,
+        options: Options,
+    ) -> io::Result<(Self, Incoming)> {
+        let socket = listener::bind(listen)?;
+        let address = socket.local_addr()?;
+        let (inbox, incoming) = Inbox::new();
+        let owner = Handle::current();
+        let (background, running) = start_background_thread().await?;
+        let socket = {
+            let _inside = background.enter();
+            tokio::net::TcpListener::from_std(socket)?
+        };
+        let streams = Streams::new(credentials.clone(), inbox.clone(), background.clone());
+        let pool = Pool::new(credentials.clone(), owner.clone(), options.max_connections);
+        let listener = Listener { credentials, inbox, streams: streams.clone(), owner };
+        background.spawn(listener.run(socket));
+        Ok((Self(Arc::new(Parts { address, pool, streams, _running: running })), incoming))
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.0.address
+    }
+
+    /// Sends a notice, from any thread and without blocking. It is lost if the connection fails, or
+    /// if 64 MiB of notices already wait for that peer.
+    pub fn send(&self, to: &str, notice: &impl Serialize) {
+        self.0.pool.send(to, notice);
+    }
+
+    /// Asks, and waits for the answer. It fails early if the peer refuses the connection or is
+    /// silent for two seconds; a peer that is alive may take the whole `timeout`.
+    pub async fn call<R: DeserializeOwned>(
+        &self,
+        to: &str,
+        request: &impl Serialize,
+        timeout: Duration,
+    ) -> Result<R, Error> {
+        let reply = tokio::time::timeout(timeout, self.0.pool.call(to, request)?).await;
+        decode(&reply.map_err(|_| Error::TimedOut { to: to.into(), timeout })??)
+    }
+
+    /// Opens a bulk stream. This blocks, as the stream does, so call it on an ordinary thread.
+    pub fn open(&self, to: &str, flow: Flow) -> io::Result<BulkStream> {
+        self.0.streams.open(to, flow).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot open a stream to {to}: {error}"))
+        })
+    }
+}
+
+async fn start_background_thread() -> io::Result<(Handle, oneshot::Sender<()>)> {
+    let (running, stopped) = oneshot::channel::<()>();
+    let (started, handle) = oneshot::channel();
+    std::thread::Builder::new().name("transport".into()).spawn(move || {
+        match Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => {
+                let _ = started.send(Ok(runtime.handle().clone()));
+                let _ = runtime.block_on(stopped);
+            }
+            Err(error) => drop(started.send(Err(error))),
+        }
+    })?;
+    Ok((handle.await.map_err(io::Error::other)??, running))
+}

@@ -1,0 +1,40 @@
+//! How nodes and controllers talk: one port, mutual TLS 1.3, three kinds of traffic.
+//!
+//! | traffic | call | promise |
+//! |---|---|---|
+//! | notices | [`Endpoint::send`] | at most once, in order while the connection lasts |
+//! | calls | [`Endpoint::call`] | at most once, in order, ahead of queued notices |
+//! | bulk | [`Endpoint::open`] | a byte stream each way, on a connection of its own |
+//!
+//! Nothing is ever resent here. A call that fails may still have been carried out.
+//!
+//! Notices and calls run on the runtime that bound the endpoint, so they cross no thread. Bulk bytes
+//! are encrypted by the threads that write them. Handshakes and the supervision of bulk streams
+//! have one background thread, so that neither strangers nor a storm can delay the owner's runtime.
+
+mod bulk;
+mod credentials;
+mod endpoint;
+mod error;
+mod inbox;
+mod listener;
+mod message;
+mod tls;
+
+pub use bulk::{Abort, BulkReader, BulkStream, BulkWriter, Class, Flow};
+pub use credentials::{Authority, Credentials, Role};
+pub use endpoint::{Endpoint, Options};
+pub use error::Error;
+pub use inbox::{Inbound, Incoming};
+pub use message::Responder;
+
+/// Raised whenever anything that the parts say to one another changes shape.
+pub const WIRE_VERSION: u32 = 1;
+
+/// The most that one notice, call, reply or message in a bulk stream may hold.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+/// Reads the bytes of a notice or a call.
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    Ok(postcard::from_bytes(bytes)?)
+}

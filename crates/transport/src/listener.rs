@@ -1,0 +1,101 @@
+//! Accepts connections, and hands each to whatever serves its purpose.
+//!
+//! A stranger can cost only a bounded number of sockets, for a bounded time. When too many
+//! handshakes are under way the oldest is dropped, so idle strangers cannot lock members out.
+
+use crate::bulk::Streams;
+use crate::error::warn_sparingly;
+use crate::inbox::Inbox;
+use crate::tls::{self, Purpose};
+use crate::{Credentials, message};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::task::{AbortHandle, JoinSet};
+
+const MAX_HANDSHAKES: usize = 512;
+
+pub(crate) struct Listener {
+    pub credentials: Credentials,
+    pub inbox: Inbox,
+    pub streams: Arc<Streams>,
+    /// The runtime of the endpoint's owner.
+    pub owner: Handle,
+}
+
+pub(crate) fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
+    use socket2::{Domain, Socket, Type};
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into()).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    })?;
+    socket.listen(4096)?;
+    Ok(socket.into())
+}
+
+impl Listener {
+    pub async fn run(self, socket: TcpListener) {
+        let mut handshakes = JoinSet::new();
+        let mut oldest_first = VecDeque::<AbortHandle>::new();
+        // Dropping this ends the connections that run on the owner's runtime.
+        let mut served = JoinSet::new();
+        loop {
+            tokio::select! {
+                accepted = socket.accept() => match accepted {
+                    Ok((socket, from)) => {
+                        oldest_first.retain(|task| !task.is_finished());
+                        if oldest_first.len() == MAX_HANDSHAKES {
+                            oldest_first.pop_front().inspect(AbortHandle::abort);
+                        }
+                        let greeting = greet(socket, from, self.credentials.clone());
+                        oldest_first.push_back(handshakes.spawn(greeting));
+                    }
+                    Err(error) => {
+                        warn_sparingly(format_args!("cannot accept a connection: {error}"));
+                        tokio::time::sleep(Duration::from_millis(20)).await;
+                    }
+                },
+                Some(greeted) = handshakes.join_next() => {
+                    if let Ok(Some((channel, purpose))) = greeted {
+                        self.dispatch(channel, purpose, &mut served);
+                    }
+                }
+                Some(_) = served.join_next() => {}
+            }
+        }
+    }
+
+    fn dispatch(
+        &self,
+        channel: tls::Channel,
+        purpose: Purpose,
+        served: &mut JoinSet<io::Result<()>>,
+    ) {
+        match purpose {
+            Purpose::Messages => {
+                let (attach, inbox) = (channel.detach(), self.inbox.clone());
+                let serve = async move {
+                    let mut channel = attach?()?;
+                    channel.welcome().await?;
+                    message::serve(channel, inbox).await
+                };
+                served.spawn_on(serve, &self.owner)
+            }
+            Purpose::Tether(id) => served.spawn(self.streams.clone().accept_tether(id, channel)),
+            Purpose::Bulk { tether } => served.spawn(self.streams.clone().accept(tether, channel)),
+        };
+    }
+}
+
+async fn greet(
+    socket: TcpStream,
+    from: SocketAddr,
+    credentials: Credentials,
+) -> Option<(tls::Channel, Purpose)> {
+    let refused = |error: &io::Error| match error.kind() {
+        io::ErrorKind::Unsupported => warn_sparingly(format_args!("refused {from}: {error}")),
+        _ => tracing::debug!("refused {from}: {error}"),
+    };
+    tls::accept(socket, &credentials).await.inspect_err(refused).ok()
+}

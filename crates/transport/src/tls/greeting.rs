@@ -1,0 +1,172 @@
+//! Makes and accepts connections: TCP, then TLS, then one record each way.
+//!
+//! Both records start with the wire version, as four little-endian bytes. That much never changes,
+//! so any two releases can tell each other why they cannot talk. The dialler adds its [`Purpose`].
+
+use super::handshake::{self, Established};
+use super::{Opener, Sealer};
+use crate::error::invalid_data;
+use crate::{Credentials, Role, WIRE_VERSION};
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use std::{io, time::Duration};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{interval, timeout};
+
+const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
+/// The kernel would wait a second, and then longer, to repeat a lost SYN.
+const CONNECT_AGAIN: Duration = Duration::from_millis(200);
+const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// Notices and calls from the dialler, and replies to it.
+    Messages,
+    /// Watches over the bulk connections that name it.
+    Tether(u128),
+    Bulk {
+        tether: u128,
+    },
+}
+
+/// An authenticated connection.
+pub(crate) struct Channel {
+    pub socket: TcpStream,
+    pub role: Role,
+    pub sealer: Sealer,
+    pub opener: Opener,
+}
+
+impl Channel {
+    fn new(socket: TcpStream, Established { role, sealer, opener }: Established) -> Self {
+        Self { socket, role, sealer, opener }
+    }
+
+    /// A socket wakes the runtime that it was registered with, so it must be re-registered to move.
+    pub fn detach(self) -> io::Result<impl FnOnce() -> io::Result<Self> + Send> {
+        let Self { socket, role, sealer, opener } = self;
+        let socket = socket.into_std()?;
+        Ok(move || Ok(Self { socket: TcpStream::from_std(socket)?, role, sealer, opener }))
+    }
+
+    /// Waits for the next record. It is safe to cancel.
+    pub async fn read_record(&mut self) -> io::Result<&[u8]> {
+        while !self.opener.open_next()? {
+            let bytes = self.socket.read(self.opener.space()).await?;
+            self.opener.received(bytes)?;
+        }
+        Ok(self.opener.take_plaintext())
+    }
+
+    async fn write_record(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        let mut wire = Vec::new();
+        self.sealer.seal_bytes(plaintext, &mut wire);
+        self.socket.write_all(&wire).await
+    }
+
+    /// Ends the greeting of an accepted connection.
+    pub async fn welcome(&mut self) -> io::Result<()> {
+        self.write_record(&WIRE_VERSION.to_le_bytes()).await
+    }
+}
+
+pub(crate) async fn dial(to: &str, own: &Credentials, purpose: Purpose) -> io::Result<Channel> {
+    dial_as(WIRE_VERSION, to, own, purpose).await
+}
+
+async fn dial_as(
+    version: u32,
+    to: &str,
+    own: &Credentials,
+    purpose: Purpose,
+) -> io::Result<Channel> {
+    let mut socket = within(CONNECT_DEADLINE, "connection", connect(to)).await?;
+    socket.set_nodelay(true)?;
+    within(HANDSHAKE_DEADLINE, "handshake", async {
+        let established = handshake::as_client(&mut socket, own.trust()).await?;
+        let mut channel = Channel::new(socket, established);
+        let hello = postcard::to_extend(&purpose, version.to_le_bytes().to_vec());
+        channel.write_record(&hello.map_err(invalid_data)?).await?;
+        check_version(version, channel.read_record().await?)?;
+        Ok(channel)
+    })
+    .await
+}
+
+/// The caller sends the [`Channel::welcome`], once it is ready for what the dialler will do next.
+pub(crate) async fn accept(
+    mut socket: TcpStream,
+    own: &Credentials,
+) -> io::Result<(Channel, Purpose)> {
+    socket.set_nodelay(true)?;
+    within(HANDSHAKE_DEADLINE, "handshake", async {
+        let established = handshake::as_server(&mut socket, own.trust()).await?;
+        let mut channel = Channel::new(socket, established);
+        match check_version(WIRE_VERSION, channel.read_record().await?) {
+            Ok(rest) => {
+                let purpose = postcard::from_bytes(rest).map_err(invalid_data)?;
+                Ok((channel, purpose))
+            }
+            // Our version tells the dialler what is wrong.
+            Err(error) => channel.welcome().await.and(Err(error)),
+        }
+    })
+    .await
+}
+
+fn check_version(ours: u32, greeting: &[u8]) -> io::Result<&[u8]> {
+    let (theirs, rest) = greeting.split_first_chunk().ok_or_else(|| invalid_data("no greeting"))?;
+    let theirs = u32::from_le_bytes(*theirs);
+    if theirs != ours {
+        let text = format!(
+            "the peer speaks wire version {theirs} and we speak {ours}; \
+             run the same release of Tidewater on both"
+        );
+        return Err(io::Error::new(io::ErrorKind::Unsupported, text));
+    }
+    Ok(rest)
+}
+
+/// Starts a fresh attempt at intervals, and takes the first to end.
+async fn connect(to: &str) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = tokio::net::lookup_host(to).await?.collect();
+    let mut attempts = FuturesUnordered::new();
+    let mut again = interval(CONNECT_AGAIN);
+    again.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            biased;
+            Some(outcome) = attempts.next() => return outcome,
+            _ = again.tick() => attempts.push(TcpStream::connect(&addresses[..])),
+        }
+    }
+}
+
+async fn within<T>(
+    deadline: Duration,
+    what: &str,
+    work: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let late = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no {what} in {deadline:?}"));
+    timeout(deadline, work).await.map_err(late)?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Authority, Endpoint, Options};
+
+    #[tokio::test]
+    async fn another_wire_version_is_refused_with_both_numbers() {
+        let own = Authority::generate().unwrap().issue(Role::Node, "a").unwrap();
+        let listen = "127.0.0.1:0".parse().unwrap();
+        let (server, _incoming) =
+            Endpoint::bind(listen, own.clone(), Options::default()).await.unwrap();
+
+        let refusal = dial_as(999, &server.local_addr().to_string(), &own, Purpose::Messages).await;
+
+        let text = refusal.err().unwrap().to_string();
+        assert!(text.contains(&format!("version {WIRE_VERSION} and we speak 999")), "{text}");
+    }
+}

@@ -1,0 +1,146 @@
+//! Whom each kind of connection accepts: TLS 1.3 only, and only this cluster's authority.
+
+use crate::credentials::{MEMBER_NAME, Role};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{Resumption, WantsClientCert, WebPkiServerVerifier, verify_server_name};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{
+    ClientConfig, ConfigBuilder, DigitallySignedStruct, Error, RootCertStore, ServerConfig,
+    SignatureScheme, version::TLS13,
+};
+use std::sync::Arc;
+use tidewater_model::api::CONTROLLER_NAME;
+
+pub(crate) struct Trust {
+    pub role: Role,
+    pub peer_client: Arc<ClientConfig>,
+    pub peer_server: Arc<ServerConfig>,
+    pub https_server: ServerConfig,
+    pub controller_client: ClientConfig,
+}
+
+impl Trust {
+    pub fn new(
+        authority: CertificateDer<'static>,
+        own: CertificateDer<'static>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, Error> {
+        let roots = roots(authority)?;
+        let client =
+            |name| client(&roots, name)?.with_client_auth_cert(vec![own.clone()], key.clone_key());
+        let server =
+            || ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
+
+        let mut peer_client = client(MEMBER_NAME)?;
+        peer_client.enable_secret_extraction = true;
+        peer_client.resumption = Resumption::disabled();
+
+        let members = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let mut peer_server = server()?
+            .with_client_cert_verifier(members.build().map_err(general)?)
+            .with_single_cert(vec![own.clone()], key.clone_key())?;
+        peer_server.enable_secret_extraction = true;
+        peer_server.send_tls13_tickets = 0;
+
+        Ok(Self {
+            role: role_of(&own)?,
+            peer_client: Arc::new(peer_client),
+            peer_server: Arc::new(peer_server),
+            https_server: server()?
+                .with_no_client_auth()
+                .with_single_cert(vec![own.clone()], key.clone_key())?,
+            controller_client: client(CONTROLLER_NAME)?,
+        })
+    }
+
+    pub fn https_client(authority: CertificateDer<'static>) -> Result<ClientConfig, Error> {
+        Ok(client(&roots(authority)?, CONTROLLER_NAME)?.with_no_client_auth())
+    }
+}
+
+/// Meaningful only for a certificate that has been verified.
+pub(super) fn role_of(certificate: &CertificateDer<'_>) -> Result<Role, Error> {
+    let parsed = ParsedCertificate::try_from(certificate)?;
+    if verify_server_name(&parsed, &server_name(CONTROLLER_NAME)).is_ok() {
+        return Ok(Role::Controller);
+    }
+    verify_server_name(&parsed, &server_name(MEMBER_NAME)).map(|()| Role::Node)
+}
+
+pub(super) fn server_name(reserved: &'static str) -> ServerName<'static> {
+    ServerName::try_from(reserved).expect("the reserved names are valid DNS names")
+}
+
+/// AES-128-GCM comes first because it costs the least for each byte.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with gcc alone")]
+fn provider() -> Arc<CryptoProvider> {
+    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
+    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+fn roots(authority: CertificateDer<'static>) -> Result<Arc<RootCertStore>, Error> {
+    let mut roots = RootCertStore::empty();
+    roots.add(authority)?;
+    Ok(Arc::new(roots))
+}
+
+fn client(
+    roots: &Arc<RootCertStore>,
+    name: &'static str,
+) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, Error> {
+    let inner = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider());
+    let verifier = Named { name: server_name(name), inner: inner.build().map_err(general)? };
+    Ok(ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier)))
+}
+
+fn general(error: impl ToString) -> Error {
+    Error::General(error.to_string())
+}
+
+/// The standard verification, against a reserved name instead of the address that was dialled.
+#[derive(Debug)]
+struct Named {
+    name: ServerName<'static>,
+    inner: Arc<WebPkiServerVerifier>,
+}
+
+impl ServerCertVerifier for Named {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _dialled: &ServerName<'_>,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.inner.verify_server_cert(certificate, intermediates, &self.name, ocsp, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.inner.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.inner.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.inner.supported_verify_schemes()
+    }
+}

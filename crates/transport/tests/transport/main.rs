@@ -1,0 +1,51 @@
+//! Real endpoints on loopback.
+
+mod bulk;
+mod messages;
+
+use std::time::Duration;
+use tidewater_transport::{Authority, Endpoint, Inbound, Incoming, Options, Role, decode};
+
+/// Generous: a test that reaches it has hung.
+const DEADLINE: Duration = Duration::from_secs(60);
+
+struct Peer {
+    endpoint: Endpoint,
+    incoming: Incoming,
+    address: String,
+}
+
+impl Peer {
+    async fn new(authority: &Authority, role: Role, options: Options) -> Self {
+        let credentials = authority.issue(role, "test").unwrap();
+        let listen = "127.0.0.1:0".parse().unwrap();
+        let (endpoint, incoming) = Endpoint::bind(listen, credentials, options).await.unwrap();
+        Self { address: endpoint.local_addr().to_string(), endpoint, incoming }
+    }
+
+    async fn node(authority: &Authority) -> Self {
+        Self::new(authority, Role::Node, Options::default()).await
+    }
+
+    async fn pair() -> (Self, Self) {
+        let authority = Authority::generate().unwrap();
+        (Self::node(&authority).await, Self::node(&authority).await)
+    }
+
+    async fn next(&mut self) -> Inbound {
+        tokio::time::timeout(DEADLINE, self.incoming.recv()).await.unwrap().unwrap()
+    }
+
+    /// Answers each call for a number with the next one, from now on.
+    fn serve(mut self) -> String {
+        let address = self.address.clone();
+        tokio::spawn(async move {
+            loop {
+                if let Inbound::Call { bytes, responder, .. } = self.next().await {
+                    responder.reply(&(decode::<u64>(&bytes).unwrap() + 1));
+                }
+            }
+        });
+        address
+    }
+}
