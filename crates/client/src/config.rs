@@ -6,8 +6,6 @@ use crate::Error;
 use serde::{Deserialize, Serialize};
 use std::{
     env, fs,
-    io::Write,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
@@ -50,19 +48,5 @@ impl Config {
 
     pub fn to_toml(&self) -> String {
         toml::to_string_pretty(self).expect("strings always serialise")
-    }
-
-    /// The file appears whole or not at all, and only its owner can read it.
-    pub fn save(&self, path: &Path) -> Result<(), Error> {
-        let draft = path.with_extension("toml.new");
-        let write = || {
-            let mut options = fs::File::options();
-            let mut file =
-                options.write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            file.write_all(self.to_toml().as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&draft, path)
-        };
-        write().map_err(Error::file(path))
     }
 }

@@ -75,19 +75,15 @@ pub fn fresh_key() -> String {
 impl Client {
     /// Uploads what the job needs, and submits it.
     pub fn start(&self, launch: &Launch) -> Result<JobInfo, Error> {
-        self.start_showing(launch, &mut |_| ())
+        self.start_prepared(launch, self.prepare(launch, &mut |_| ())?)
     }
 
-    pub fn start_showing(
-        &self,
-        launch: &Launch,
-        show: &mut dyn FnMut(Upload),
-    ) -> Result<JobInfo, Error> {
-        let first = self.prepare(launch, show)?;
-        match self.submit(&first) {
+    /// Submits what [`Client::prepare`] made of `launch`, uploading again if that is needed.
+    pub fn start_prepared(&self, launch: &Launch, prepared: Submit) -> Result<JobInfo, Error> {
+        match self.submit(&prepared) {
             // A controller may have failed with the only copy of an upload.
             Err(error) if error.is_not_found() => {
-                self.submit(&Submit { key: first.key, ..self.prepare(launch, show)? })
+                self.submit(&Submit { key: prepared.key, ..self.prepare(launch, &mut |_| ())? })
             }
             outcome => outcome,
         }

@@ -1,0 +1,77 @@
+//! The commands that show the cluster, or act on its nodes.
+
+use crate::{
+    connect, follow,
+    show::{self, Format},
+};
+use anyhow::{Result, bail};
+use std::time::Duration;
+use tidewater_model::units::Size;
+
+const DRAIN_GLANCE: Duration = Duration::from_millis(500);
+
+pub fn nodes(format: Format) -> Result<()> {
+    let headings = ["NAME", "STATE", "PID", "THREADS", "MEMORY", "CPUS", "MACHINE", "ADDRESS"];
+    format.list(&connect()?.nodes()?, headings, |node| {
+        [
+            node.name.clone(),
+            show::word(node.state),
+            node.pid.to_string(),
+            node.threads.to_string(),
+            format!("{} of {}", Size(node.memory_bytes), Size(node.memory_capacity_bytes)),
+            node.cpus.to_string(),
+            node.machine.clone(),
+            node.address.clone(),
+        ]
+    })
+}
+
+pub fn share(format: Format) -> Result<()> {
+    let headings = ["TENANT", "WEIGHT", "ENTITLED CPUS", "USED CPUS"];
+    format.list(&connect()?.share()?, headings, |share| {
+        [
+            share.tenant.clone(),
+            share.weight.to_string(),
+            format!("{:.2}", share.entitled_cpus),
+            format!("{:.2}", share.used_cpus),
+        ]
+    })
+}
+
+pub fn decisions(format: Format) -> Result<()> {
+    let client = connect()?;
+    let now_at = client.cluster()?.now_at;
+    let headings = ["WHEN", "TENANT", "JOB", "THREADS", "FROM", "TO", "WHY"];
+    format.list(&client.decisions(0)?, headings, |decision| {
+        [
+            format!("{} ago", show::seconds(now_at - decision.decided_at)),
+            decision.tenant.clone(),
+            decision.job.to_string(),
+            decision.threads.to_string(),
+            decision.from.clone(),
+            decision.to.clone(),
+            decision.reason.clone(),
+        ]
+    })
+}
+
+pub fn drain(node: &str) -> Result<()> {
+    let client = connect()?;
+    let mut drained = client.drain(node, Duration::ZERO)?;
+    let client = client.with_patience(follow::PATIENCE);
+    let at_first = drained.threads_left;
+    let bar = show::bar("draining {wide_bar} {pos}/{len} threads");
+    bar.set_length(at_first);
+    while drained.threads_left > 0 {
+        bar.set_position(at_first.saturating_sub(drained.threads_left));
+        drained = client.drain(node, DRAIN_GLANCE)?;
+        if let Some(why) = &drained.stuck {
+            bail!(
+                "{node} still has {} threads: {why}; it goes on draining as room appears, \
+                 unless you run `tidewater undrain {node}`",
+                drained.threads_left
+            );
+        }
+    }
+    Ok(())
+}

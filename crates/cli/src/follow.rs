@@ -1,0 +1,163 @@
+//! Staying with a job: its output as it comes, why it waits, and what it leaves behind.
+
+use crate::show;
+use anyhow::{Context, Result, ensure};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    io::{self, Write},
+    path::{Component, Path, PathBuf},
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::Duration,
+};
+use tidewater_client::Client;
+use tidewater_model::{
+    JobId,
+    api::{JobInfo, JobState, LogRecord, LogStream},
+};
+
+/// How long an outage may last before a command that follows a job gives up. The job does not.
+pub const PATIENCE: Duration = Duration::from_secs(600);
+
+/// How often to ask how the job is doing.
+pub const GLANCE: Duration = Duration::from_secs(2);
+
+/// The most of an unfinished line that is held back to be labelled.
+const LONGEST_LINE_BYTES: usize = 1 << 16;
+
+/// Copies a job's output to this process's own streams.
+pub struct Printer {
+    only_thread: Option<u64>,
+    /// Each thread's unfinished lines, if lines are labelled.
+    unfinished: Option<BTreeMap<(u64, LogStream), Vec<u8>>>,
+}
+
+impl Printer {
+    pub fn new(label: bool, only_thread: Option<u64>) -> Self {
+        Self { only_thread, unfinished: label.then(BTreeMap::new) }
+    }
+
+    /// Prints the output so far, or with `follow` until the job ends.
+    pub fn print(mut self, client: &Client, job: JobId, follow: bool) -> Result<()> {
+        client.read_log(job, follow, |record| self.record(record))?;
+        for ((thread, stream), rest) in self.unfinished.unwrap_or_default() {
+            write(stream, &labelled(thread, &rest))?;
+        }
+        Ok(())
+    }
+
+    fn record(&mut self, record: &LogRecord) -> io::Result<()> {
+        if self.only_thread.is_some_and(|thread| thread != record.thread) {
+            return Ok(());
+        }
+        let Some(unfinished) = &mut self.unfinished else {
+            return write(record.stream, &record.bytes);
+        };
+        let held = unfinished.entry((record.thread, record.stream)).or_default();
+        held.extend(&record.bytes);
+        let ready = match held.iter().rposition(|&byte| byte == b'\n') {
+            Some(last) => last + 1,
+            None if held.len() > LONGEST_LINE_BYTES => held.len(),
+            None => 0,
+        };
+        write(record.stream, &labelled(record.thread, held.drain(..ready).as_slice()))
+    }
+}
+
+fn labelled(thread: u64, text: &[u8]) -> Vec<u8> {
+    let label = format!("{thread}: ");
+    let lines = text.split_inclusive(|&byte| byte == b'\n');
+    let lines = lines.map(|line| line.strip_suffix(b"\n").unwrap_or(line));
+    lines.flat_map(|line| [label.as_bytes(), line, b"\n"].concat()).collect()
+}
+
+fn write(stream: LogStream, bytes: &[u8]) -> io::Result<()> {
+    match stream {
+        LogStream::Stdout => io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()),
+        LogStream::Stderr => io::stderr().write_all(bytes),
+    }
+}
+
+/// Prints the job's output until it ends, and meanwhile says why it waits, if it does.
+pub fn stream(client: &Client, job: JobId, printer: Printer) -> Result<()> {
+    let (_streaming, ended) = mpsc::sync_channel::<()>(0);
+    let glancing = client.with_patience(Duration::ZERO);
+    thread::spawn(move || {
+        let mut explainer = Explainer::default();
+        while ended.recv_timeout(GLANCE) == Err(RecvTimeoutError::Timeout) {
+            if let Some(why) = glancing.job(job).ok().and_then(|info| explainer.news(&info)) {
+                show::note(why);
+            }
+        }
+    });
+    printer.print(client, job, true)
+}
+
+/// Reports each spell of waiting once, and only if it outlasts a glance.
+#[derive(Default)]
+pub struct Explainer {
+    glances_waiting: u64,
+}
+
+impl Explainer {
+    pub fn news(&mut self, job: &JobInfo) -> Option<String> {
+        self.glances_waiting = if job.waiting.is_some() { self.glances_waiting + 1 } else { 0 };
+        let why = job.waiting.as_ref().filter(|_| self.glances_waiting == 2)?;
+        Some(format!("job {} is waiting: {why}", job.id))
+    }
+}
+
+/// The status of a job that has ended. Says why, if it did not succeed.
+pub fn exit_status(job: &JobInfo) -> Result<u8> {
+    let status = job.exit_status.context("the job has ended without an exit status")?;
+    match (job.state, &job.reason) {
+        (JobState::Succeeded, _) => {}
+        (JobState::Cancelled, _) => show::note(format_args!("job {} was cancelled", job.id)),
+        (_, Some(reason)) => show::note(format_args!("job {} failed: {reason}", job.id)),
+        (_, None) => show::note(format_args!("job {} failed with status {status}", job.id)),
+    }
+    Ok(status)
+}
+
+/// Copies the job's files into `dir`, and returns their paths. Where threads chose the same name,
+/// the lowest keeps it and the others get `NAME.thread-ID`.
+pub fn fetch_files(client: &Client, job: JobId, dir: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = client.files(job)?;
+    files.sort_by_key(|file| file.thread);
+    let mut taken = BTreeSet::new();
+    for file in &files {
+        ensure!(stays_inside(&file.name), "the job's file {:?} leads out of the folder", file.name);
+        let mut path = dir.join(&file.name);
+        while !taken.insert(path.clone()) {
+            path.as_mut_os_string().push(format!(".thread-{}", file.thread));
+        }
+        let parent = path.parent().unwrap_or(dir);
+        fs::create_dir_all(parent).with_context(|| parent.display().to_string())?;
+        client.download(job, file, &path)?;
+    }
+    Ok(taken.into_iter().collect())
+}
+
+fn stays_inside(name: &str) -> bool {
+    let name = Path::new(name);
+    name.file_name().is_some()
+        && name.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_cannot_name_a_file_outside_the_folder() {
+        assert!(["out.sam", "./a/b.png"].into_iter().all(stays_inside));
+        assert!(!["", ".", "/etc/passwd", "../x", "a/../../x"].into_iter().any(stays_inside));
+    }
+
+    #[test]
+    fn every_line_gets_its_label() {
+        assert_eq!(labelled(7, b"a\n\nb"), b"7: a\n7: \n7: b\n");
+        assert_eq!(labelled(7, b""), b"");
+    }
+}

@@ -1,0 +1,193 @@
+//! The commands that act on a job that has been submitted.
+
+use crate::{
+    connect,
+    follow::{self, Explainer, Printer},
+    show::{self, Format, or_dash},
+};
+use anyhow::Result;
+use std::path::PathBuf;
+use tidewater_client::Client;
+use tidewater_model::{
+    api::{JobInfo, JobState},
+    units::Size,
+};
+
+#[derive(clap::Args)]
+struct Job {
+    /// The job's id, or enough of its start to be unique
+    job: String,
+}
+
+impl Job {
+    /// Settles what the prefix means once, so that a later job cannot make it ambiguous, and
+    /// returns a client that will wait out an outage.
+    fn attach(&self) -> Result<(Client, JobInfo)> {
+        let client = connect()?;
+        let job = client.job(&self.job)?;
+        Ok((client.with_patience(follow::PATIENCE), job))
+    }
+}
+
+/// Wait for a job to end, and exit with its status; Ctrl-C leaves it running
+#[derive(clap::Args)]
+pub struct Wait {
+    #[command(flatten)]
+    job: Job,
+}
+
+impl Wait {
+    pub fn run(self) -> Result<u8> {
+        let (client, mut job) = self.job.attach()?;
+        let bar = show::bar("{spinner} {elapsed} {wide_msg}");
+        let mut explainer = Explainer::default();
+        while !job.state.has_ended() {
+            let JobInfo { threads, nodes, moves, progress, .. } = job;
+            bar.set_message(format!(
+                "{threads} threads on {nodes} nodes, {moves} moves, progress {progress}"
+            ));
+            if let Some(why) = explainer.news(&job) {
+                bar.suspend(|| show::note(why));
+            }
+            job = client.wait_for(job.id, follow::GLANCE)?;
+        }
+        drop(bar);
+        follow::exit_status(&job)
+    }
+}
+
+/// Print a job's standard output and error, each to its own stream
+#[derive(clap::Args)]
+pub struct Logs {
+    #[command(flatten)]
+    job: Job,
+    /// Keep printing until the job ends; Ctrl-C leaves it running
+    #[arg(short, long)]
+    follow: bool,
+    /// Only what this thread wrote; a rank's id is its rank
+    #[arg(long, visible_alias = "rank", value_name = "ID")]
+    thread: Option<u64>,
+    /// Start each line with the thread that wrote it
+    #[arg(long)]
+    label: bool,
+}
+
+impl Logs {
+    pub fn run(self) -> Result<()> {
+        let (client, job) = self.job.attach()?;
+        let printer = Printer::new(self.label, self.thread);
+        match self.follow {
+            true => follow::stream(&client, job.id, printer),
+            false => printer.print(&client, job.id, false),
+        }
+    }
+}
+
+/// Copy the files that a job has written to this machine, and print their paths
+#[derive(clap::Args)]
+pub struct Fetch {
+    #[command(flatten)]
+    job: Job,
+    /// Where to put them
+    #[arg(long, default_value = ".", value_name = "DIR")]
+    output_dir: PathBuf,
+}
+
+impl Fetch {
+    pub fn run(self) -> Result<()> {
+        let (client, job) = self.job.attach()?;
+        if !job.state.has_ended() {
+            show::note(format_args!("job {} has not ended, so its files may be partial", job.id));
+        }
+        let paths = follow::fetch_files(&client, job.id, &self.output_dir)?;
+        paths.iter().try_for_each(|path| show::line(path.display()))
+    }
+}
+
+/// End a job now; its output so far is kept
+#[derive(clap::Args)]
+pub struct Cancel {
+    #[command(flatten)]
+    job: Job,
+}
+
+impl Cancel {
+    pub fn run(self) -> Result<()> {
+        let job = connect()?.cancel(&self.job.job)?;
+        if matches!(job.state, JobState::Succeeded | JobState::Failed) {
+            show::note(format_args!("job {} had already {}", job.id, show::word(job.state)));
+        }
+        Ok(())
+    }
+}
+
+/// List a job's threads and where they are
+#[derive(clap::Args)]
+pub struct Threads {
+    #[command(flatten)]
+    job: Job,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Threads {
+    pub fn run(self) -> Result<()> {
+        let headings = ["ID", "RANK", "NODE", "STATE", "MOVES", "MEMORY", "CHECKPOINTED"];
+        self.format.list(&connect()?.threads(&self.job.job)?, headings, |thread| {
+            [
+                thread.id.to_string(),
+                or_dash(thread.rank),
+                or_dash(thread.node.as_ref()),
+                show::word(thread.state),
+                thread.moves.to_string(),
+                Size(thread.memory_bytes).to_string(),
+                or_dash(thread.checkpoint_age_s.map(|age| format!("{} ago", show::seconds(age)))),
+            ]
+        })
+    }
+}
+
+/// Move a job's running threads to a node; returns when they are there
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  tidewater move 3fa9 --to node-2
+  tidewater move 3fa9 --to node-1 --rank 0 --rank 5")]
+pub struct Move {
+    #[command(flatten)]
+    job: Job,
+    /// Where to; see `tidewater nodes`
+    #[arg(long, value_name = "NODE")]
+    to: String,
+    /// Only this rank, or the spawned thread with this id; may be repeated
+    #[arg(long = "rank", visible_alias = "thread", value_name = "R")]
+    ranks: Option<Vec<u64>>,
+}
+
+impl Move {
+    pub fn run(self) -> Result<()> {
+        connect()?.move_threads(&self.job.job, &self.to, self.ranks)?;
+        Ok(())
+    }
+}
+
+pub fn list(format: Format) -> Result<()> {
+    let client = connect()?;
+    let now_at = client.cluster()?.now_at;
+    let headings =
+        ["ID", "TENANT", "NAME", "STATE", "THREADS", "NODES", "MEMORY", "PROGRESS", "TIME", "WHY"];
+    format.list(&client.jobs()?, headings, |job| {
+        [
+            job.id.to_string(),
+            job.tenant.clone(),
+            job.name.clone(),
+            show::word(job.state),
+            job.threads.to_string(),
+            job.nodes.to_string(),
+            Size(job.memory_bytes).to_string(),
+            job.progress.to_string(),
+            show::seconds(job.ended_at.unwrap_or(now_at) - job.submitted_at).to_string(),
+            job.waiting.clone().or(job.reason.clone()).unwrap_or_default(),
+        ]
+    })
+}

@@ -1,0 +1,152 @@
+//! The `tidewater` command.
+//!
+//! Invariant: standard output carries only what was asked for, and the exit status is a job's
+//! own or else 0 or 125, so scripts can tell a job's failure from Tidewater's.
+
+mod certs;
+mod cluster;
+mod dev;
+mod follow;
+mod jobs;
+mod run;
+mod show;
+mod tenant;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use std::{ffi::OsString, io, path::Path, process::ExitCode};
+use tidewater_client::{Client, Config};
+use tidewater_model::api::STATUS_TIDEWATER_FAILED;
+
+/// As if killed by SIGPIPE, like any other command whose reader has gone.
+const STATUS_BROKEN_PIPE: u8 = 141;
+
+/// Runs parallel programs on a shared cluster, and moves their threads while they run.
+#[derive(Parser)]
+#[command(
+    name = "tidewater",
+    version,
+    after_help = "\
+Examples:
+  tidewater dev --nodes 4 --dir cluster &
+  export TIDEWATER_CONFIG=$PWD/cluster/admin.toml
+  tidewater run -n 8 $(tidewater build) -- --steps 1000
+
+TIDEWATER_CONFIG names the file that holds the cluster's address and your token.
+Exit status 125 means that Tidewater itself refused or failed."
+)]
+enum Command {
+    /// Build a Rust program so that Tidewater can run it, and print its path
+    #[command(after_help = "\
+Examples:
+  tidewater build
+  tidewater build --manifest-path solver/Cargo.toml --bin solver
+
+For C, C++ or Fortran, pass -static-pie to gcc, g++ or gfortran instead.")]
+    Build {
+        /// Options for `cargo build`; the profile is `release` unless they choose one
+        #[arg(allow_hyphen_values = true, value_name = "CARGO_OPTIONS")]
+        options: Vec<OsString>,
+    },
+    Run(run::Args),
+    Wait(jobs::Wait),
+    Logs(jobs::Logs),
+    Fetch(jobs::Fetch),
+    Cancel(jobs::Cancel),
+    /// List jobs, and say why any of them waits
+    Jobs(show::Format),
+    Threads(jobs::Threads),
+    Move(jobs::Move),
+    /// List the nodes
+    Nodes(show::Format),
+    /// Show each tenant's CPU against its entitlement, over the last 60 s
+    Share(show::Format),
+    /// List the moves that the planner ordered lately, and why
+    Decisions(show::Format),
+    /// Move every thread off a node and keep it empty; returns when it is
+    Drain {
+        node: String,
+    },
+    /// Let a drained node take threads again
+    Undrain {
+        node: String,
+    },
+    /// Manage tenants, their weights, quotas and tokens
+    #[command(subcommand)]
+    Tenant(tenant::Command),
+    Dev(dev::Args),
+    Certs(certs::Args),
+    /// Print a script that teaches a shell these commands
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let command = match Command::try_parse() {
+        Ok(command) => command,
+        Err(usage) => {
+            // There is nowhere left to report a failure to print.
+            let _ = usage.print();
+            return ExitCode::from(if usage.use_stderr() { STATUS_TIDEWATER_FAILED } else { 0 });
+        }
+    };
+    ExitCode::from(command.run().unwrap_or_else(|error| {
+        if is_broken_pipe(&error) {
+            return STATUS_BROKEN_PIPE;
+        }
+        show::note(format_args!("{error:#}"));
+        STATUS_TIDEWATER_FAILED
+    }))
+}
+
+impl Command {
+    /// Returns the exit status.
+    fn run(self) -> Result<u8> {
+        match self {
+            Self::Run(args) => return args.run(),
+            Self::Wait(args) => return args.run(),
+            Self::Build { options } => {
+                let programs = tidewater_local::build::cargo(Path::new("."), &options)?;
+                programs.iter().try_for_each(|path| show::line(path.display()))
+            }
+            Self::Logs(args) => args.run(),
+            Self::Fetch(args) => args.run(),
+            Self::Cancel(args) => args.run(),
+            Self::Jobs(format) => jobs::list(format),
+            Self::Threads(args) => args.run(),
+            Self::Move(args) => args.run(),
+            Self::Nodes(format) => cluster::nodes(format),
+            Self::Share(format) => cluster::share(format),
+            Self::Decisions(format) => cluster::decisions(format),
+            Self::Drain { node } => cluster::drain(&node),
+            Self::Undrain { node } => Ok(connect()?.undrain(&node)?),
+            Self::Tenant(command) => command.run(),
+            Self::Dev(args) => args.run(),
+            Self::Certs(args) => args.run(),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "tidewater", &mut script);
+                show::line(String::from_utf8(script)?)
+            }
+        }
+        .map(|()| 0)
+    }
+}
+
+fn connect() -> Result<Client> {
+    Ok(Client::new(&Config::from_env()?)?)
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    let cause = match error.downcast_ref() {
+        Some(tidewater_client::Error::Output(cause)) => Some(cause),
+        _ => error.downcast_ref::<io::Error>(),
+    };
+    cause.is_some_and(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
+}
+
+fn parse_positive(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
+    number.ok_or_else(|| "it must be a number above 0".into())
+}

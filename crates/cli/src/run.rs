@@ -1,0 +1,158 @@
+//! `tidewater run`: from a program on this machine to its output and exit status.
+//!
+//! Invariant: an interrupt either comes before the job is submitted, or cancels it.
+
+use crate::{follow, is_broken_pipe, show};
+use anyhow::{Context, Result};
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    iterator::Signals,
+};
+use std::{env, path::PathBuf, process, thread, time::Duration};
+use tempfile::TempDir;
+use tidewater_client::{CONFIG_VARIABLE, Client, Launch};
+use tidewater_local::{Cluster, Layout};
+use tidewater_model::{
+    JobId,
+    api::STATUS_CANCELLED,
+    units::{ParseUnitError, parse_duration, parse_size},
+};
+
+/// Start a job, stream its output, and exit with its status
+///
+/// Each of the job's threads runs the program's `main`, with TIDEWATER_RANK and TIDEWATER_SIZE set.
+/// Files that it writes are fetched when it ends. Ctrl-C cancels it. If no cluster is configured, a
+/// private one is started on this machine for this job alone.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  tidewater run -n 64 ./solver -- --steps 1000
+  tidewater run --input genome.fa --input reads/ --memory 2GiB ./align -- genome.fa reads
+  job=$(tidewater run --detach -n 500 ./solver) && tidewater wait $job")]
+pub struct Args {
+    /// Whose share and quota to use [default: the token's tenant]
+    #[arg(long)]
+    tenant: Option<String>,
+    /// How many threads to start
+    #[arg(short = 'n', long, default_value_t = 1, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    threads: u64,
+    /// Cap each thread's memory, spawned ones too; reserves nothing
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    memory: Option<u64>,
+    /// A file or folder that the job can read by its base name; may be repeated
+    #[arg(long = "input", value_name = "PATH")]
+    inputs: Vec<PathBuf>,
+    /// Set an environment variable, or with no value pass yours on; may be repeated
+    #[arg(long, value_name = "NAME[=VALUE]", value_parser = parse_variable)]
+    env: Vec<(String, String)>,
+    /// How much work a crash may cost
+    #[arg(long, default_value = "60s", value_name = "DURATION|never", value_parser = parse_every)]
+    checkpoint_every: Every,
+    /// Print the job's id and return at once
+    #[arg(long, short)]
+    detach: bool,
+    /// Where to put the files that the job writes
+    #[arg(long, default_value = ".", value_name = "DIR", conflicts_with = "detach")]
+    output_dir: PathBuf,
+    /// Start each line of output with the thread that wrote it
+    #[arg(long, conflicts_with = "detach")]
+    label: bool,
+    /// A static-PIE x86-64 Linux executable; see `tidewater build --help`
+    program: PathBuf,
+    /// The program's arguments, after `--`
+    args: Vec<String>,
+}
+
+#[derive(Clone, Copy)]
+struct Every(Option<Duration>);
+
+impl Args {
+    pub fn run(self) -> Result<u8> {
+        let private = (!self.detach && env::var_os(CONFIG_VARIABLE).is_none())
+            .then(private_cluster)
+            .transpose()?;
+        let client = match &private {
+            Some((cluster, _)) => cluster.client().clone(),
+            None => crate::connect()?,
+        };
+        let launch = Launch {
+            program: self.program,
+            args: self.args,
+            env: self.env,
+            inputs: self.inputs,
+            ranks: self.threads,
+            tenant: self.tenant,
+            memory_cap_bytes: self.memory,
+            checkpoint_every: self.checkpoint_every.0,
+        };
+        let bar = show::bar("uploading {msg} {wide_bar} {bytes}/{total_bytes}");
+        let prepared = client.prepare(&launch, &mut |upload| {
+            bar.set_message(upload.path.display().to_string());
+            bar.set_length(upload.total_bytes);
+            bar.set_position(upload.sent_bytes);
+        })?;
+        drop(bar);
+
+        let interrupts = Signals::new([SIGINT, SIGTERM])?;
+        let job = client.start_prepared(&launch, prepared)?.id;
+        if self.detach {
+            return show::line(job).map(|()| 0);
+        }
+        cancel_on(interrupts, client.clone(), job);
+
+        let attached = client.with_patience(follow::PATIENCE);
+        let lost =
+            || format!("lost touch with job {job}, which carries on; try `tidewater wait {job}`");
+        let printer = follow::Printer::new(self.label, None);
+        if let Err(error) = follow::stream(&attached, job, printer) {
+            if is_broken_pipe(&error) {
+                client.cancel(job)?;
+            }
+            return Err(error.context(lost()));
+        }
+        let ended = attached.wait(job).with_context(lost)?;
+        follow::fetch_files(&attached, job, &self.output_dir).with_context(|| {
+            format!("cannot fetch the job's files; try `tidewater fetch {job}`")
+        })?;
+        follow::exit_status(&ended)
+    }
+}
+
+/// The cluster comes first, so that it is stopped before its folder is removed.
+fn private_cluster() -> Result<(Cluster, TempDir)> {
+    show::note(format_args!("{CONFIG_VARIABLE} is not set, so this job gets a cluster of its own"));
+    let dir = TempDir::with_prefix("tidewater-")?;
+    Ok((Cluster::start(Layout::new(env::current_exe()?, dir.path(), 1))?, dir))
+}
+
+fn cancel_on(mut interrupts: Signals, client: Client, job: JobId) {
+    thread::spawn(move || {
+        let mut interrupts = interrupts.forever();
+        interrupts.next();
+        show::note(format_args!("cancelling job {job}; interrupt again to leave without waiting"));
+        thread::spawn(move || {
+            if let Err(error) = client.with_patience(follow::PATIENCE).cancel(job) {
+                show::note(format_args!("cannot cancel job {job}: {error}"));
+            }
+        });
+        interrupts.next();
+        show::note(format_args!("job {job} may still be running; see `tidewater jobs`"));
+        process::exit(STATUS_CANCELLED.into());
+    });
+}
+
+fn parse_every(text: &str) -> Result<Every, ParseUnitError> {
+    (text != "never").then(|| parse_duration(text)).transpose().map(Every)
+}
+
+fn parse_variable(text: &str) -> Result<(String, String), String> {
+    match text.split_once('=') {
+        Some(("", _)) => Err("the variable has no name".into()),
+        Some((name, value)) => Ok((name.into(), value.into())),
+        None => match env::var(text) {
+            Ok(value) => Ok((text.into(), value)),
+            Err(_) => Err(format!("{text} is not set here; write {text}=VALUE")),
+        },
+    }
+}

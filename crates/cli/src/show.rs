@@ -1,0 +1,86 @@
+//! What people and scripts see: tables, JSON, notes and progress bars.
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use std::{
+    fmt::{Debug, Display},
+    io::{self, Write},
+    time::Duration,
+};
+use tidewater_model::units::Elapsed;
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Format {
+    /// Print JSON instead of a table
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Format {
+    pub fn list<T: Serialize, const N: usize>(
+        self,
+        items: &[T],
+        headings: [&str; N],
+        cells: impl Fn(&T) -> [String; N],
+    ) -> Result<()> {
+        if self.json {
+            return line(serde_json::to_string_pretty(items)?);
+        }
+        let rows = [headings.map(String::from)].into_iter().chain(items.iter().map(cells));
+        line(table(rows.collect()))
+    }
+}
+
+fn table<const N: usize>(rows: Vec<[String; N]>) -> String {
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let lines = rows.iter().map(|row| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        // Tenants choose some of these words, and must not get to drive an operator's terminal.
+        cells.collect::<String>().trim_end().replace(char::is_control, "?")
+    });
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+/// Unlike `println!`, does not panic when the reader has gone.
+pub fn line(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// A remark of Tidewater's own, marked as such, on stderr.
+pub fn note(text: impl Display) {
+    // There is nowhere left to report a failure.
+    let _ = writeln!(io::stderr(), "tidewater: {text}");
+}
+
+pub fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+/// A state, spelt as in JSON.
+pub fn word(state: impl Debug) -> String {
+    format!("{state:?}").to_lowercase()
+}
+
+pub fn seconds(seconds: f64) -> Elapsed {
+    Elapsed(Duration::try_from_secs_f64(seconds).unwrap_or_default())
+}
+
+/// Shown only on a terminal, and wiped when it is dropped.
+pub fn bar(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is a constant");
+    ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_line_up_and_escapes_are_defused() {
+        let rows = [["ID", "NAME"], ["123", "\x1b[2J"]].map(|row| row.map(String::from));
+        assert_eq!(table(rows.into()), "ID   NAME\n123  ?[2J");
+    }
+}
