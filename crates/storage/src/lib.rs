@@ -1,7 +1,47 @@
 //! What Tidewater keeps on a machine's disk. Every call blocks, and every type can be shared
 //! between threads.
+//!
+//! [`Blobs`] holds programs and input files. [`Chains`] holds checkpoints and logs, in two files:
+//!
+//! ```text
+//! journal   header │ the table │ changes, synced in groups │ blank, written ahead
+//!                       │ names each thread's spans, with their checksums
+//!                       ▼
+//! heap      layer (pages, index) │ head (present, record) │ free │ layer │ …
+//! ```
+//!
+//! The heap is never overwritten where a durable table points, and is synced before the journal
+//! names it. So whenever power fails, the journal describes a state that is whole.
 
 mod blobs;
+mod chains;
+mod checkpoint;
+mod chore;
 mod folder;
+mod free_list;
+mod heap;
+mod image;
+mod journal;
+mod ledger;
+mod merge;
+mod saving;
+mod sectors;
+mod store;
+mod table;
 
 pub use blobs::{BlobWriter, Blobs};
+pub use chains::Chains;
+pub use checkpoint::Checkpoint;
+pub use saving::{Finished, Saving};
+
+use tidewater_protocol::chain::Refusal;
+
+const PAGE: usize = tidewater_model::PAGE_BYTES as usize;
+
+fn disk_failed(error: std::io::Error) -> Refusal {
+    Refusal::Disk(error.to_string())
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}

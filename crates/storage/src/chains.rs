@@ -1,0 +1,130 @@
+//! A node's store of other threads' checkpoints and logs.
+//!
+//! It accepts what [`Chain`] accepts. What it has confirmed survives a loss of power, or else is
+//! owned up to: a damaged checkpoint makes its thread [`Refusal::Corrupt`], and a damaged journal
+//! makes the whole store a new disk. A write refused with [`Refusal::Disk`] had no effect if the
+//! disk was full, and may have had one if a sync failed.
+
+use crate::{Checkpoint, Finished, Saving, saving, store::Store, table::Change};
+use parking_lot::Mutex;
+use std::{io, ops::Bound, path::Path, sync::Arc};
+use tidewater_model::{Epoch, JobId, ThreadKey};
+use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
+
+#[derive(Clone, Debug)]
+pub struct Chains(Arc<Open>);
+
+#[derive(Debug)]
+struct Open {
+    store: Arc<Store>,
+    /// The thread and the address that the next scrub starts from.
+    scrub_from: Mutex<(Bound<ThreadKey>, u64)>,
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.store.close();
+    }
+}
+
+impl Chains {
+    /// Opens or creates the store in `dir`, which one process at a time may use.
+    pub fn open(dir: impl AsRef<Path>) -> io::Result<Self> {
+        let store = Store::open(&std::path::absolute(dir)?)?;
+        Ok(Self(Arc::new(Open { store, scrub_from: Mutex::new((Bound::Unbounded, 0)) })))
+    }
+
+    /// Stays the same for as long as the store has lost nothing that it cannot name.
+    pub fn disk_id(&self) -> u64 {
+        self.store().ledger.disk_id()
+    }
+
+    /// Adds to logs, and returns once that is synced. Concurrent calls share a sync.
+    pub fn append(&self, appends: Vec<(ThreadKey, Append)>) -> Vec<Result<(), Refusal>> {
+        let changes = appends.into_iter().map(|(key, append)| Change::Append(key, append));
+        self.store().record(changes, |state, entry| state.apply(entry))
+    }
+
+    /// Seals chains durably, then shows them. An unknown thread has the default chain. One that
+    /// is damaged or was forgotten is sealed too, but is [`Refusal::Corrupt`].
+    pub fn seal(&self, seals: Vec<(ThreadKey, Epoch)>) -> Vec<Result<Chain, Refusal>> {
+        let changes = seals.into_iter().map(|(key, epoch)| Change::Seal(key, epoch));
+        self.store().record(changes, |state, entry| {
+            state.apply(entry)?;
+            let Change::Seal(key, _) = entry.change else { unreachable!("these are all seals") };
+            state.table.chain(key)
+        })
+    }
+
+    /// Starts to save a checkpoint, unless it would be refused as things stand.
+    pub fn begin(&self, key: ThreadKey, save: Save) -> Result<Saving, Refusal> {
+        Saving::begin(self.store(), key, save)
+    }
+
+    /// Accepts checkpoints, and returns once they are synced, all together. One that calls a page
+    /// present which neither it nor its base holds is a [`Refusal::Gap`].
+    pub fn commit(&self, saves: Vec<Finished>) -> Vec<Result<(), Refusal>> {
+        saving::commit(self.store(), saves)
+    }
+
+    /// The thread's newest checkpoint, unless that is its birth. Later saves do not disturb it.
+    pub fn open_checkpoint(&self, key: ThreadKey) -> Result<Option<Checkpoint>, Refusal> {
+        Checkpoint::open(self.store(), key)
+    }
+
+    /// The stamp of the checkpoint that `open_checkpoint` would give. Does no I/O.
+    pub fn stamp(&self, key: ThreadKey) -> Option<Stamp> {
+        let state = self.store().ledger.lock();
+        state.table.image(key).ok().flatten().map(|(stamp, ..)| stamp)
+    }
+
+    /// Drops the thread's chain, if its stamp is earlier than `before`. Its seal stays, and no late
+    /// write from before `before` can start it again. Does not wait for the disk.
+    pub fn forget(&self, key: ThreadKey, before: Stamp) {
+        self.store().note(Change::Forget(key, before));
+    }
+
+    /// Drops every trace of a job that has ended. Does not wait for the disk.
+    pub fn forget_job(&self, job: JobId) {
+        self.store().note(Change::ForgetJob(job));
+        self.store().condemned.lock().retain(|key| key.job != job);
+    }
+
+    /// The jobs that `forget_job` has yet to be called for.
+    pub fn jobs(&self) -> Vec<JobId> {
+        self.store().ledger.lock().table.jobs().collect()
+    }
+
+    /// The threads that are held and not forgotten.
+    pub fn keys(&self) -> Vec<ThreadKey> {
+        self.store().ledger.lock().table.keys().collect()
+    }
+
+    /// Checks about `budget_bytes` of checkpoints, going on from where the last call stopped and
+    /// stopping after the last. Returns the threads found corrupt, by any means, since that call.
+    pub fn scrub(&self, mut budget_bytes: u64) -> Vec<ThreadKey> {
+        let store = self.store();
+        let mut from = self.0.scrub_from.lock();
+        while budget_bytes > 0 {
+            let next = store.ledger.lock().table.images(from.0).next().map(|(key, _)| key);
+            let Some(key) = next else {
+                *from = (Bound::Unbounded, 0);
+                break;
+            };
+            let address = if from.0 == Bound::Included(key) { from.1 } else { 0 };
+            // Damage is noted by the read that meets it.
+            let checkpoint = self.open_checkpoint(key).ok().flatten();
+            *from = match checkpoint.map(|found| found.verify(address, &mut budget_bytes)) {
+                Some(Ok(Some(address))) => (Bound::Included(key), address),
+                _ => (Bound::Excluded(key), 0),
+            };
+        }
+        store.tend_heap();
+        let found = std::mem::take(&mut *store.condemned.lock());
+        found.into_iter().filter(|key| store.image(*key).is_err()).collect()
+    }
+
+    fn store(&self) -> &Arc<Store> {
+        &self.0.store
+    }
+}

@@ -1,0 +1,285 @@
+//! The one file that holds every checkpoint's pages.
+//!
+//! Invariant: a slot belongs to at most one [`Span`], is written once, and is free again only
+//! when that span is dropped. Whoever holds a span can therefore read it undisturbed.
+//!
+//! I/O bypasses the page cache, so checkpoints cost no memory, and only a few requests are in
+//! flight at once, so a log sync never finds a long queue at the disk.
+
+use crate::{
+    PAGE, disk_failed,
+    free_list::{BLOCK_SLOTS, FreeList},
+};
+use parking_lot::{Condvar, Mutex};
+use rustix::{
+    fs::{FallocateFlags, OFlags},
+    io::Errno,
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::{File, TryLockError},
+    io,
+    ops::{Deref, DerefMut, Range},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    path::Path,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+use tidewater_model::PAGE_BYTES;
+use tidewater_protocol::chain::Refusal;
+
+const READS_IN_FLIGHT: usize = 4;
+const WRITES_IN_FLIGHT: usize = 2;
+
+/// Giving space back locks the whole file, so it is done this much at a time.
+const TRIM_SLOTS: u64 = 4096;
+
+/// A process that was just killed may hold the file's lock a little longer.
+const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub struct Heap {
+    file: File,
+    free: Mutex<FreeList>,
+    reads: Turnstile,
+    writes: Turnstile,
+    /// The kernel reports a lost write to only one sync, so syncs take turns.
+    syncing: Mutex<()>,
+    failed_syncs: AtomicU64,
+}
+
+/// How many syncs had failed when something began to be written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SyncMark(u64);
+
+impl Heap {
+    /// Opens the file, and keeps other processes out of the store for as long as it is open.
+    pub fn open(path: &Path) -> io::Result<Arc<Self>> {
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(true).mode(0o600).open(path)?;
+        lock(&file, path)?;
+        if let Err(error) = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT) {
+            tracing::warn!(%error, "no direct I/O here, so checkpoints will use the page cache");
+        }
+        Ok(Arc::new(Self::in_file(file)))
+    }
+
+    fn in_file(file: File) -> Self {
+        Self {
+            file,
+            free: Mutex::default(),
+            reads: Turnstile::new(READS_IN_FLIGHT),
+            writes: Turnstile::new(WRITES_IN_FLIGHT),
+            syncing: Mutex::default(),
+            failed_syncs: AtomicU64::new(0),
+        }
+    }
+
+    /// Takes charge of the spans that the journal names. All else is free.
+    pub fn adopt<'a>(self: &Arc<Self>, spans: impl Iterator<Item = &'a Span>) {
+        let mut used = Vec::new();
+        for span in spans {
+            span.heap.get_or_init(|| self.clone());
+            used.extend_from_slice(&span.extents);
+        }
+        *self.free.lock() = FreeList::around(used);
+    }
+
+    pub fn len_slots(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len() / PAGE_BYTES)
+    }
+
+    /// Writes up to a block of whole pages to free slots, and adds those to `span`.
+    pub fn extend(self: &Arc<Self>, span: &mut Span, pages: &[u8]) -> Result<(), Refusal> {
+        let slots = self.free.lock().take((pages.len() / PAGE) as u64);
+        let offset = slots.start * PAGE_BYTES;
+        span.heap.get_or_init(|| self.clone());
+        match span.extents.last_mut() {
+            Some(last) if last.end == slots.start => last.end = slots.end,
+            _ => span.extents.push(slots),
+        }
+        let write = || self.writes.pass(|| self.file.write_all_at(pages, offset));
+        match write() {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                self.trim();
+                write()
+            }
+            result => result,
+        }
+        .map_err(disk_failed)
+    }
+
+    /// Reads up to a block of whole pages. What is cut off or twice unreadable is corrupt.
+    pub fn read(&self, slot: u64, pages: &mut [u8]) -> Result<(), Refusal> {
+        let mut read = || self.reads.pass(|| self.file.read_exact_at(pages, slot * PAGE_BYTES));
+        read().or_else(|_| read()).map_err(|error| match Errno::from_io_error(&error) {
+            None | Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => Refusal::Corrupt,
+            Some(_) => disk_failed(error),
+        })
+    }
+
+    pub fn mark(&self) -> SyncMark {
+        SyncMark(self.failed_syncs.load(Ordering::SeqCst))
+    }
+
+    /// Makes durable whatever was written since the mark that it returns. What was begun under an
+    /// earlier mark may have been lost by a sync that failed, and must be written again.
+    pub fn sync(&self) -> Result<SyncMark, Refusal> {
+        let _turn = self.syncing.lock();
+        self.file.sync_data().map(|()| self.mark()).map_err(|error| {
+            self.failed_syncs.fetch_add(1, Ordering::SeqCst);
+            disk_failed(error)
+        })
+    }
+
+    /// Whether the file takes much more of the disk than the next saves are likely to reuse.
+    pub fn is_bloated(&self) -> bool {
+        let used = self.free.lock().used() * PAGE_BYTES;
+        let slack = (used / 2).max((4 * used).min(32 << 20));
+        self.file.metadata().is_ok_and(|file| file.blocks() * 512 > used + slack)
+    }
+
+    /// Returns free slots to the filesystem. Where it cannot take them, they are still reused.
+    pub fn trim(&self) {
+        let punch = |slots: Range<u64>| {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            for start in slots.clone().step_by(TRIM_SLOTS as usize) {
+                let len = TRIM_SLOTS.min(slots.end - start) * PAGE_BYTES;
+                if let Err(error) =
+                    rustix::fs::fallocate(&self.file, flags, start * PAGE_BYTES, len)
+                {
+                    tracing::debug!(%error, "could not return free space to the filesystem");
+                }
+            }
+            self.free.lock().give(slots);
+        };
+        let mut next = 0;
+        let take_gap = |from| self.free.lock().take_next_gap(from, TRIM_SLOTS);
+        while let Some(gap) = take_gap(next) {
+            next = gap.end;
+            punch(gap);
+        }
+        let len = self.len_slots().unwrap_or_default();
+        let tail = self.free.lock().take_tail(len);
+        tail.into_iter().for_each(punch);
+    }
+}
+
+fn lock(file: &File, path: &Path) -> io::Result<()> {
+    let start = Instant::now();
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if start.elapsed() < LOCK_PATIENCE => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            Err(TryLockError::WouldBlock) => {
+                let text = format!("{} is in use; give each node its own folder", path.display());
+                return Err(io::Error::new(io::ErrorKind::ResourceBusy, text));
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+/// Slots of the heap, in the order that they were written. Dropping the span frees them.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Span {
+    extents: Vec<Range<u64>>,
+    /// Unset while the journal is replayed, when slots are not yet accounted for.
+    #[serde(skip)]
+    heap: OnceLock<Arc<Heap>>,
+}
+
+impl Span {
+    pub fn slots(&self) -> impl Iterator<Item = u64> + '_ {
+        self.extents.iter().cloned().flatten()
+    }
+
+    pub fn lies_below(&self, slot: u64) -> bool {
+        self.extents.iter().all(|extent| extent.end <= slot)
+    }
+}
+
+impl Drop for Span {
+    fn drop(&mut self) {
+        if let Some(heap) = self.heap.get() {
+            let mut free = heap.free.lock();
+            self.extents.drain(..).for_each(|extent| free.give(extent));
+        }
+    }
+}
+
+/// Memory for one request, aligned as direct I/O needs.
+pub struct Block {
+    bytes: Vec<u8>,
+    window: Range<usize>,
+}
+
+impl Block {
+    /// Room for `slots` pages, or for a block if that is less.
+    pub fn new(slots: u64) -> Self {
+        let len = slots.min(BLOCK_SLOTS) as usize * PAGE;
+        let bytes = vec![0; len + PAGE];
+        let start = bytes.as_ptr().addr().wrapping_neg() % PAGE;
+        Self { bytes, window: start..start + len }
+    }
+}
+
+impl Deref for Block {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[self.window.clone()]
+    }
+}
+
+impl DerefMut for Block {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.window.clone()]
+    }
+}
+
+/// Lets so many callers through at once, in the order that they came. The rest wait.
+#[derive(Debug)]
+struct Turnstile {
+    tickets: AtomicU64,
+    admitted: Mutex<u64>,
+    advanced: Condvar,
+}
+
+impl Turnstile {
+    fn new(width: usize) -> Self {
+        let admitted = Mutex::new(width as u64);
+        Self { tickets: AtomicU64::new(0), admitted, advanced: Condvar::new() }
+    }
+
+    fn pass<T>(&self, work: impl FnOnce() -> T) -> T {
+        let ticket = self.tickets.fetch_add(1, Ordering::Relaxed);
+        self.advanced.wait_while(&mut self.admitted.lock(), |admitted| ticket >= *admitted);
+        let result = work();
+        *self.admitted.lock() += 1;
+        self.advanced.notify_all();
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_sync_does_not_vouch_for_writes_that_a_failed_one_may_have_lost() {
+        // This device takes writes, keeps nothing, and fails to sync.
+        let mut heap = Heap::in_file(File::create("/dev/null").unwrap());
+        let before = heap.mark();
+        assert!(matches!(heap.sync(), Err(Refusal::Disk(_))));
+
+        heap.file = tempfile::tempfile().unwrap();
+        let after = heap.mark();
+        assert_ne!(heap.sync(), Ok(before));
+        assert_eq!(heap.sync(), Ok(after));
+    }
+}

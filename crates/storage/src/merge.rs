@@ -1,0 +1,123 @@
+//! Reclaims superseded pages, by copying the live ones out of layers that hold few.
+//!
+//! Once merges have caught up, a checkpoint's layers hold at most half as much again as its pages.
+//! Each page that is copied to save space frees at least a third of a page, so the cost of merging
+//! follows the bytes that changed. Layers that are merely too many are merged in tiers of like size.
+
+use crate::{
+    PAGE,
+    checkpoint::Stack,
+    free_list::BLOCK_SLOTS,
+    image::{Image, LayerWriter, Place},
+    store::Store,
+    table::Change,
+};
+use std::sync::Arc;
+use tidewater_model::ThreadKey;
+use tidewater_protocol::chain::Refusal;
+
+/// Each layer costs a reader one more request for its index, and one for each range it reads.
+const MOST_LAYERS: usize = 8;
+
+/// Waste that is not worth a merge.
+const SLACK_PAGES: u64 = 16;
+
+const COPY_PAGES: usize = 4 * BLOCK_SLOTS as usize;
+
+pub fn is_due(image: &Image) -> bool {
+    first_to_examine(&sizes(image), image.present_pages).is_some()
+}
+
+/// Whether saves have outrun merging so far that they must wait for it.
+pub fn is_overdue(image: &Image) -> bool {
+    image.layers.len() > 4 * MOST_LAYERS
+        || sizes(image).iter().sum::<u64>() > 4 * (image.present_pages + SLACK_PAGES)
+}
+
+/// Merges the thread's layers if that is due, giving up when `go_on` says so.
+pub fn run(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) {
+    if let Err(refusal) = merge(store, key, go_on) {
+        tracing::debug!(thread = %key, %refusal, "a merge is put off until the next save");
+    }
+}
+
+fn merge(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) -> Result<(), Refusal> {
+    let Some((_, _, image)) = store.image(key)? else { return Ok(()) };
+    let sizes = sizes(&image);
+    let Some(first) = first_to_examine(&sizes, image.present_pages) else { return Ok(()) };
+    let stack = Stack { store: store.clone(), key, image };
+    let mut places = stack.live_places(&stack.head()?.0, first)?;
+    let mut live = vec![0; sizes.len()];
+    places.iter().for_each(|place| live[place.layer] += 1);
+    let victims = choose_victims(&sizes, &live, first);
+    places.retain(|place| victims.contains(&place.layer));
+
+    let mark = store.heap.mark();
+    let mut writer = LayerWriter::new(&store.heap, places.len() as u64 + 1);
+    let mut pages = vec![0; places.len().min(COPY_PAGES) * PAGE];
+    for places in places.chunks(COPY_PAGES) {
+        if !go_on() {
+            return Ok(());
+        }
+        stack.read(places, &mut pages[..places.len() * PAGE])?;
+        for (Place { address, .. }, page) in places.iter().zip(pages.chunks(PAGE)) {
+            writer.push(*address, page)?;
+        }
+    }
+    let merged = writer.finish()?;
+    if merged.is_some() && store.heap.sync()? != mark {
+        return Ok(());
+    }
+    // Deltas may have been added on top meanwhile. Anything else makes this merge moot.
+    let seen = &stack.image.layers;
+    let results = store.record([Change::Merge { key, victims, merged }], |state, entry| {
+        let now = state.table.image(key)?.and_then(|(_, _, now)| now.layers.get(..seen.len()));
+        match now {
+            Some(now) if now.iter().zip(seen).all(|(a, b)| Arc::ptr_eq(a, b)) => state.apply(entry),
+            _ => Ok(()),
+        }
+    });
+    results.into_iter().collect()
+}
+
+fn sizes(image: &Image) -> Vec<u64> {
+    image.layers.iter().map(|layer| layer.pages).collect()
+}
+
+/// The lowest layer that a merge should look at, if one is due. A large old layer is left alone,
+/// index and all, until there is enough waste to pay for it.
+fn first_to_examine(sizes: &[u64], present_pages: u64) -> Option<usize> {
+    if sizes.iter().sum::<u64>() > present_pages + present_pages / 2 + SLACK_PAGES {
+        return Some(0);
+    }
+    let is_in_tier = |&at: &usize| sizes[at] <= 2 * sizes[at + 1..].iter().sum::<u64>();
+    (sizes.len() > MOST_LAYERS)
+        .then(|| (0..sizes.len()).find(is_in_tier).unwrap_or(sizes.len() - 2))
+}
+
+/// The layers to replace: those that are a quarter dead, or all from `first` if too many are left.
+fn choose_victims(sizes: &[u64], live: &[u64], first: usize) -> Vec<usize> {
+    let examined = first..sizes.len();
+    let sparse: Vec<_> = examined.clone().filter(|&at| 4 * live[at] < 3 * sizes[at]).collect();
+    if sizes.len() - sparse.len() < MOST_LAYERS - 1 { sparse } else { examined.collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hot_corner_of_a_cold_heap_is_reclaimed_without_copying() {
+        let sizes = [500_000, 100, 100, 100, 100, 100, 100, 100, 100];
+        assert_eq!(first_to_examine(&sizes[..8], 500_000), None);
+        assert_eq!(first_to_examine(&sizes, 500_000), Some(1));
+        let live = [0, 0, 0, 0, 0, 0, 0, 0, 100];
+        assert_eq!(choose_victims(&sizes, &live, 1), [1, 2, 3, 4, 5, 6, 7]);
+    }
+
+    #[test]
+    fn a_hot_heap_copies_only_its_few_cold_pages() {
+        assert_eq!(first_to_examine(&[1000, 990], 1000), Some(0));
+        assert_eq!(choose_victims(&[1000, 990], &[10, 990], 0), [0]);
+    }
+}

@@ -1,0 +1,212 @@
+//! The journal's format, which can tell a torn write from damage.
+//!
+//! ```text
+//! file     header │ batch │ batch │ … │ blank │ blank        each a whole number of sectors
+//! header   magic: 8 │ version: u32 │ disk id: u64 │ salt: u64 │ zeros │ checksum: u64
+//! sector   payload: 496 │ batch's first sector: u32 │ length: u16 │ kind: u16 │ checksum: u64
+//! ```
+//!
+//! A disk writes each sector whole or not at all. The file is filled with checksummed blanks
+//! before it is used, so a loss of power leaves every sector valid: new, or still blank. A batch
+//! with a blank in it was never synced. A sector that is neither has been damaged, even if it is
+//! the last. Checksums are seeded with the file's salt and the sector's position.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub const SECTOR: usize = 512;
+const PAYLOAD: usize = 496;
+const CHECKSUM_AT: usize = SECTOR - 8;
+const MAGIC: &[u8; 8] = b"TWCHAINS";
+
+/// Covers the heap's layout and the encoding of the table and its changes too.
+pub const VERSION: u32 = 1;
+
+const BLANK: u16 = 0;
+const MORE: u16 = 1;
+const LAST: u16 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub disk_id: u64,
+    /// Differs from file to file, so that no sector of an older one passes for this one's.
+    pub salt: u64,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Contents {
+    pub header: Header,
+    /// At least one, since a file gets its name only when its first batch is synced.
+    pub batches: Vec<Vec<u8>>,
+    /// The sector after the last whole batch.
+    pub end: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Unreadable {
+    Damaged { sector: usize },
+    Version(u32),
+}
+
+/// How many sectors a batch takes.
+pub fn count(batch_bytes: usize) -> usize {
+    batch_bytes.div_ceil(PAYLOAD)
+}
+
+impl Header {
+    pub fn encode(self) -> Vec<u8> {
+        let (disk_id, salt) = (self.disk_id.to_le_bytes(), self.salt.to_le_bytes());
+        let mut sector = [&MAGIC[..], &VERSION.to_le_bytes(), &disk_id, &salt].concat();
+        sector.resize(SECTOR, 0);
+        sign(&mut sector, 0);
+        sector
+    }
+
+    /// The sectors of a batch that starts at sector `first`.
+    pub fn batch(self, first: usize, bytes: &[u8]) -> Vec<u8> {
+        let end = first + count(bytes.len());
+        let mut sectors = Vec::with_capacity((end - first) * SECTOR);
+        for (position, payload) in (first..).zip(bytes.chunks(PAYLOAD)) {
+            let kind = if position + 1 == end { LAST } else { MORE };
+            sectors.extend_from_slice(&self.sector(position, first, kind, payload));
+        }
+        sectors
+    }
+
+    pub fn blanks(self, positions: std::ops::Range<usize>) -> Vec<u8> {
+        let sectors: Vec<_> = positions.map(|at| self.sector(at, 0, BLANK, &[])).collect();
+        sectors.into_flattened()
+    }
+
+    fn sector(self, position: usize, first: usize, kind: u16, payload: &[u8]) -> [u8; SECTOR] {
+        let mut sector = [0; SECTOR];
+        sector[..payload.len()].copy_from_slice(payload);
+        let first = u32::try_from(first).expect("a journal is far smaller than 2 TiB");
+        let trailer = u64::from(first) | (payload.len() as u64) << 32 | u64::from(kind) << 48;
+        sector[PAYLOAD..CHECKSUM_AT].copy_from_slice(&trailer.to_le_bytes());
+        sign(&mut sector, self.salt ^ position as u64);
+        sector
+    }
+
+    /// A sound sector's batch, kind and payload.
+    fn parse(self, position: usize, sector: &[u8; SECTOR]) -> Option<(usize, u16, &[u8])> {
+        let trailer = word(sector, PAYLOAD);
+        let payload = sector[..PAYLOAD].get(..usize::from((trailer >> 32) as u16))?;
+        is_signed(sector, self.salt ^ position as u64).then_some((
+            trailer as u32 as usize,
+            (trailer >> 48) as u16,
+            payload,
+        ))
+    }
+}
+
+pub fn decode(file: &[u8]) -> Result<Contents, Unreadable> {
+    let sectors = file.as_chunks::<SECTOR>().0;
+    let first = sectors.first().filter(|first| first.starts_with(MAGIC) && is_signed(first, 0));
+    let first = first.ok_or(Unreadable::Damaged { sector: 0 })?;
+    let version = word(first, 8) as u32;
+    if version != VERSION {
+        return Err(Unreadable::Version(version));
+    }
+    let header = Header { disk_id: word(first, 12), salt: word(first, 20) };
+    let parse = |position| header.parse(position, sectors.get(position)?);
+
+    let (mut batches, mut batch, mut end, mut position) = (Vec::new(), Vec::new(), 1, 1);
+    loop {
+        match parse(position) {
+            Some((_, BLANK, _)) if !batches.is_empty() => break,
+            Some((first, kind, payload)) if first == end => {
+                batch.extend_from_slice(payload);
+                if kind == LAST {
+                    batches.push(std::mem::take(&mut batch));
+                    end = position + 1;
+                }
+            }
+            _ => return Err(Unreadable::Damaged { sector: position }),
+        }
+        position += 1;
+    }
+    // Batches are synced one at a time, so a later one proves that the blank is a lost write.
+    let is_later = |(first, kind, _): (usize, u16, &[u8])| kind != BLANK && first != end;
+    if (position..sectors.len()).filter_map(parse).any(is_later) {
+        return Err(Unreadable::Damaged { sector: position });
+    }
+    Ok(Contents { header, batches, end })
+}
+
+fn sign(sector: &mut [u8], seed: u64) {
+    let checksum = xxh3_64_with_seed(&sector[..CHECKSUM_AT], seed);
+    sector[CHECKSUM_AT..].copy_from_slice(&checksum.to_le_bytes());
+}
+
+fn is_signed(sector: &[u8; SECTOR], seed: u64) -> bool {
+    word(sector, CHECKSUM_AT) == xxh3_64_with_seed(&sector[..CHECKSUM_AT], seed)
+}
+
+fn word(sector: &[u8; SECTOR], at: usize) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|byte| sector[at + byte]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEADER: Header = Header { disk_id: 7, salt: 0x5eed };
+
+    /// Batches in sectors 1, 2 to 3, and 4 to 7, then two blanks.
+    fn sample() -> (Vec<u8>, Vec<Vec<u8>>) {
+        let batches = vec![vec![1; 10], vec![2; 600], vec![3; 4 * PAYLOAD]];
+        let mut file = HEADER.encode();
+        for batch in &batches {
+            file.extend(HEADER.batch(file.len() / SECTOR, batch));
+        }
+        file.extend(HEADER.blanks(8..10));
+        (file, batches)
+    }
+
+    fn blank_out(file: &mut [u8], sector: usize) {
+        file[sector * SECTOR..][..SECTOR].copy_from_slice(&HEADER.blanks(sector..sector + 1));
+    }
+
+    #[test]
+    fn a_batch_torn_in_any_way_is_dropped_whole() {
+        for missing in 0..16 {
+            let (mut file, batches) = sample();
+            (0..4).filter(|n| missing >> n & 1 == 1).for_each(|n| blank_out(&mut file, 4 + n));
+            let whole = if missing == 0 { 3 } else { 2 };
+            assert_eq!(decode(&file).unwrap().batches, batches[..whole]);
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_or_truncation_passes_for_a_shorter_journal() {
+        let (file, batches) = sample();
+        let is_honest = |file: &[u8]| decode(file).map_or(true, |read| read.batches == batches);
+        for bit in 0..8 * file.len() {
+            let mut flipped = file.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(is_honest(&flipped), "bit {bit}");
+        }
+        for len in 0..file.len() {
+            let mut zeroed = file.clone();
+            zeroed[len..].fill(0);
+            assert!(is_honest(&file[..len]) && is_honest(&zeroed), "cut at {len}");
+        }
+    }
+
+    #[test]
+    fn a_write_that_the_disk_lost_is_damage() {
+        for sector in 1..4 {
+            let (mut file, _) = sample();
+            blank_out(&mut file, sector);
+            assert_eq!(decode(&file), Err(Unreadable::Damaged { sector }));
+        }
+    }
+
+    #[test]
+    fn another_version_is_not_mistaken_for_damage() {
+        let (mut file, _) = sample();
+        file[8] = 9;
+        sign(&mut file[..SECTOR], 0);
+        assert_eq!(decode(&file), Err(Unreadable::Version(9)));
+    }
+}

@@ -1,0 +1,186 @@
+//! The parts of an open store, and the upkeep that keeps their size in bounds.
+//!
+//! Upkeep runs in the background, and falls to the callers who cause it when it lags.
+
+use crate::{
+    chore::Chore,
+    folder,
+    heap::Heap,
+    image::{Image, Piece},
+    ledger::{Entry, Ledger, State},
+    merge,
+    table::Change,
+};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    io,
+    ops::Bound,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tidewater_model::ThreadKey;
+use tidewater_protocol::chain::{Refusal, Stamp};
+
+/// Reads mean a move or a recovery. Merges leave them the disk until they have ceased for this long.
+const READ_LULL: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub struct Store {
+    pub heap: Arc<Heap>,
+    pub ledger: Ledger,
+    journal_chore: Chore,
+    heap_chore: Chore,
+    to_merge: Mutex<BTreeSet<ThreadKey>>,
+    last_read: Mutex<Option<Instant>>,
+    /// Threads found corrupt that no scrub has reported yet.
+    pub condemned: Mutex<BTreeSet<ThreadKey>>,
+}
+
+impl Store {
+    pub fn open(dir: &Path) -> io::Result<Arc<Self>> {
+        folder::create(dir)?;
+        let heap = Heap::open(&dir.join("heap"))?;
+        // This syncs the folder, and with it the heap's entry.
+        let ledger = Ledger::open(dir)?;
+        let images: Vec<_> = {
+            let state = ledger.lock();
+            state.table.images(Bound::Unbounded).map(|(key, image)| (key, image.clone())).collect()
+        };
+        heap.adopt(images.iter().flat_map(|(_, image)| image.pieces()).map(|piece| &piece.span));
+        let len_slots = heap.len_slots()?;
+        let store = Arc::new(Self {
+            heap,
+            ledger,
+            journal_chore: Chore::default(),
+            heap_chore: Chore::default(),
+            to_merge: Mutex::default(),
+            last_read: Mutex::default(),
+            condemned: Mutex::default(),
+        });
+        for (key, image) in &images {
+            if let Some(cut) = image.pieces().find(|piece| !piece.span.lies_below(len_slots)) {
+                store.blame(*key, cut, Refusal::Corrupt);
+            }
+        }
+        store.tend_heap();
+        Ok(store)
+    }
+
+    pub fn close(&self) {
+        self.heap_chore.stop();
+        self.journal_chore.stop();
+        // Nothing that is left was confirmed, so a failure loses nothing that was promised.
+        let _ = self.ledger.sync(self.ledger.lock());
+    }
+
+    /// The thread's checkpoint, with its stamp and the log offset that it starts from.
+    pub fn image(&self, key: ThreadKey) -> Result<Option<(Stamp, u64, Image)>, Refusal> {
+        let state = self.ledger.lock();
+        Ok(state.table.image(key)?.map(|(stamp, from, image)| (stamp, from, image.clone())))
+    }
+
+    /// Calls `apply` for each change, and returns the results once they are durable.
+    pub fn record<T>(
+        self: &Arc<Self>,
+        changes: impl IntoIterator<Item = Change>,
+        apply: impl Fn(&mut State, &Entry) -> Result<T, Refusal>,
+    ) -> Vec<Result<T, Refusal>> {
+        let entries: Vec<Entry> = changes.into_iter().map(Entry::from).collect();
+        if entries.is_empty() {
+            return Vec::new();
+        }
+        let outcome = self.ledger.reserve(&entries).and_then(|mut state| {
+            let results = entries.iter().map(|entry| apply(&mut state, entry)).collect();
+            if state.wants_renewal() {
+                self.tend_journal();
+            }
+            self.ledger.sync(state).map(|()| results)
+        });
+        outcome.unwrap_or_else(|refusal| {
+            self.tend_journal();
+            entries.iter().map(|_| Err(refusal.clone())).collect()
+        })
+    }
+
+    /// Applies a change that nobody waits for. If a crash loses it, it can be made again.
+    pub fn note(self: &Arc<Self>, change: Change) {
+        let entry = change.into();
+        if self.ledger.lock().apply(&entry).is_ok() {
+            self.tend_journal();
+        }
+    }
+
+    /// Passes on the failure to read `piece`. If it is corrupt and still counts, so is the thread.
+    pub fn blame(self: &Arc<Self>, key: ThreadKey, piece: &Arc<Piece>, why: Refusal) -> Refusal {
+        let mut state = self.ledger.lock();
+        if why == Refusal::Corrupt
+            && let Ok(Some((stamp, _, image))) = state.table.image(key)
+            && image.pieces().any(|current| Arc::ptr_eq(current, piece))
+            && state.apply(&Change::Condemn(key).into()).is_ok()
+        {
+            drop(state);
+            tracing::error!(thread = %key, ?stamp, "a checkpoint on this disk is corrupt");
+            self.condemned.lock().insert(key);
+            self.tend_journal();
+        }
+        why
+    }
+
+    /// Sees to the layers that a save has added to.
+    pub fn saved(self: &Arc<Self>, key: ThreadKey) {
+        let Ok(Some((_, _, image))) = self.image(key) else { return };
+        if merge::is_overdue(&image) {
+            drop(image);
+            merge::run(self, key, || true);
+        } else if merge::is_due(&image) {
+            self.to_merge.lock().insert(key);
+        }
+    }
+
+    pub fn reading(&self) {
+        *self.last_read.lock() = Some(Instant::now());
+    }
+
+    pub fn tend_heap(self: &Arc<Self>) {
+        if self.to_merge.lock().is_empty() && !self.heap.is_bloated() {
+            return;
+        }
+        let store = self.clone();
+        self.heap_chore.poke(move || {
+            let keys = std::mem::take(&mut *store.to_merge.lock());
+            for key in keys.into_iter().take_while(|_| store.await_lull()) {
+                merge::run(&store, key, || store.await_lull());
+            }
+            if store.heap.is_bloated() && store.await_lull() {
+                store.heap.trim();
+            }
+        });
+    }
+
+    pub fn tend_journal(self: &Arc<Self>) {
+        let store = self.clone();
+        // The ledger logs its failures, and keeps them for the callers whom they concern.
+        self.journal_chore.poke(move || {
+            let _ = store.ledger.sync(store.ledger.lock());
+            if store.ledger.renew().is_err() {
+                store.heap.trim();
+                std::thread::sleep(crate::ledger::RETRY_AFTER);
+            }
+            store.tend_heap();
+        });
+    }
+
+    /// Waits until nobody is reading. False if the store is closing.
+    fn await_lull(&self) -> bool {
+        let is_busy = || self.last_read.lock().is_some_and(|when| when.elapsed() < READ_LULL);
+        while !self.heap_chore.is_stopped() {
+            if !is_busy() {
+                return true;
+            }
+            std::thread::sleep(READ_LULL / 10);
+        }
+        false
+    }
+}

@@ -1,0 +1,278 @@
+//! What the store holds of each thread, and the changes that the journal records. No I/O.
+//!
+//! Invariant: applying the journal's changes to its first table gives the table as it was. A
+//! change that is refused alters nothing and is not recorded.
+
+use crate::image::{Image, Piece};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
+use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
+
+/// How many forgotten threads are remembered as such. A job may spawn millions.
+const TOMBSTONES: usize = 1 << 16;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Table {
+    threads: BTreeMap<ThreadKey, Held>,
+    /// The threads that are `Body::Forgotten`, the oldest first.
+    tombstones: BTreeMap<u64, ThreadKey>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Held {
+    chain: Chain,
+    body: Body,
+}
+
+/// The checkpoint that a chain's stamp names. A chain that has lost it keeps its seal and its
+/// stamp, so that no older write can take its place, and is believed again only after a full save.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+enum Body {
+    #[default]
+    Birth,
+    Saved(Image),
+    Corrupt,
+    Forgotten {
+        tombstone: u64,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change {
+    Append(ThreadKey, Append),
+    Seal(ThreadKey, Epoch),
+    /// `image` has at most one layer. A delta's goes on top of the checkpoint `over`.
+    Save {
+        key: ThreadKey,
+        save: Save,
+        over: Option<Stamp>,
+        image: Image,
+    },
+    /// The layers at these rising positions give way to one, in the place of the last.
+    Merge {
+        key: ThreadKey,
+        victims: Vec<usize>,
+        merged: Option<Arc<Piece>>,
+    },
+    Condemn(ThreadKey),
+    /// Drops the chain if its stamp is before this one.
+    Forget(ThreadKey, Stamp),
+    ForgetJob(JobId),
+}
+
+impl Table {
+    /// Adds to `retired` the images that the change replaces, whose slots must not be reused until
+    /// the change is durable.
+    pub fn apply(&mut self, change: &Change, retired: &mut Vec<Image>) -> Result<(), Refusal> {
+        match change {
+            Change::Append(key, append) => self.update(*key, retired, |held| held.append(append)),
+            Change::Seal(key, epoch) => {
+                self.update(*key, retired, |held| held.chain.seal(*epoch).map(|()| None))
+            }
+            Change::Save { key, save, over, image } => {
+                self.update(*key, retired, |held| held.save(save, *over, image))
+            }
+            Change::Merge { key, victims, merged } => {
+                self.update(*key, retired, |held| held.merge(victims, merged))
+            }
+            Change::Condemn(key) => self.update(*key, retired, |_| Ok(Some(Body::Corrupt))),
+            Change::Forget(key, before) => self.forget(*key, *before, retired),
+            Change::ForgetJob(job) => {
+                let keys = ThreadKey { job: *job, thread: ThreadId(0) }..=last_key(*job);
+                let gone: Vec<_> = self.threads.extract_if(keys, |_, _| true).collect();
+                gone.into_iter().for_each(|(_, held)| self.retire(held.body, retired));
+                Ok(())
+            }
+        }
+    }
+
+    /// The chain, if it can be believed.
+    pub fn chain(&self, key: ThreadKey) -> Result<Chain, Refusal> {
+        match self.threads.get(&key) {
+            Some(Held { body: Body::Corrupt | Body::Forgotten { .. }, .. }) => {
+                Err(Refusal::Corrupt)
+            }
+            held => Ok(held.map(|held| held.chain.clone()).unwrap_or_default()),
+        }
+    }
+
+    /// The checkpoint, with its stamp and the log offset that it starts from.
+    pub fn image(&self, key: ThreadKey) -> Result<Option<(Stamp, u64, &Image)>, Refusal> {
+        match self.threads.get(&key) {
+            Some(Held { chain, body: Body::Saved(image) }) => {
+                Ok(Some((chain.stamp, chain.log_from, image)))
+            }
+            Some(Held { body: Body::Corrupt, .. }) => Err(Refusal::Corrupt),
+            _ => Ok(None),
+        }
+    }
+
+    pub fn admits(&self, key: ThreadKey, save: &Save) -> Result<(), Refusal> {
+        self.threads.get(&key).unwrap_or(&Held::default()).admits(save)
+    }
+
+    /// Every thread that is not forgotten.
+    pub fn keys(&self) -> impl Iterator<Item = ThreadKey> + '_ {
+        let is_kept = |held: &Held| !matches!(held.body, Body::Forgotten { .. });
+        self.threads.iter().filter(move |(_, held)| is_kept(held)).map(|(key, _)| *key)
+    }
+
+    pub fn jobs(&self) -> impl Iterator<Item = JobId> + '_ {
+        let after = |job: &JobId| {
+            let mut rest = self.threads.range((Bound::Excluded(last_key(*job)), Bound::Unbounded));
+            rest.next().map(|(key, _)| key.job)
+        };
+        std::iter::successors(self.threads.keys().next().map(|key| key.job), after)
+    }
+
+    pub fn images(&self, from: Bound<ThreadKey>) -> impl Iterator<Item = (ThreadKey, &Image)> {
+        self.threads.range((from, Bound::Unbounded)).filter_map(|(key, held)| match &held.body {
+            Body::Saved(image) => Some((*key, image)),
+            _ => None,
+        })
+    }
+
+    fn forget(
+        &mut self,
+        key: ThreadKey,
+        before: Stamp,
+        retired: &mut Vec<Image>,
+    ) -> Result<(), Refusal> {
+        let tombstone = self.tombstones.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.update(key, retired, |held| {
+            if held.chain.stamp >= before {
+                return Err(Refusal::Fenced);
+            }
+            let stamp = match before.number.checked_sub(1) {
+                Some(number) => Stamp { number, ..before },
+                None => Stamp { lineage: Epoch(before.lineage.0 - 1), number: u64::MAX },
+            };
+            held.chain = Chain { sealed: held.chain.sealed, stamp, ..Chain::default() };
+            Ok(Some(Body::Forgotten { tombstone }))
+        })?;
+        self.tombstones.insert(tombstone, key);
+        if self.tombstones.len() > TOMBSTONES
+            && let Some((_, oldest)) = self.tombstones.pop_first()
+        {
+            self.threads.remove(&oldest);
+        }
+        Ok(())
+    }
+
+    /// Runs `edit`, which may give the thread a new body.
+    fn update(
+        &mut self,
+        key: ThreadKey,
+        retired: &mut Vec<Image>,
+        edit: impl FnOnce(&mut Held) -> Result<Option<Body>, Refusal>,
+    ) -> Result<(), Refusal> {
+        let is_new = !self.threads.contains_key(&key);
+        let held = self.threads.entry(key).or_default();
+        match edit(held) {
+            Ok(None) => {}
+            Ok(Some(body)) => {
+                let old = std::mem::replace(&mut held.body, body);
+                self.retire(old, retired);
+            }
+            Err(refusal) => {
+                if is_new {
+                    self.threads.remove(&key);
+                }
+                return Err(refusal);
+            }
+        }
+        Ok(())
+    }
+
+    fn retire(&mut self, body: Body, retired: &mut Vec<Image>) {
+        match body {
+            Body::Saved(image) => retired.push(image),
+            Body::Forgotten { tombstone } => _ = self.tombstones.remove(&tombstone),
+            Body::Birth | Body::Corrupt => {}
+        }
+    }
+}
+
+impl Held {
+    fn append(&mut self, append: &Append) -> Result<Option<Body>, Refusal> {
+        let is_rebirth =
+            append.since_birth && append.from == 0 && append.lineage > self.chain.stamp.lineage;
+        if !is_rebirth && append.epoch >= self.chain.sealed {
+            self.can_be_built_on()?;
+        }
+        self.chain.append(append)?;
+        Ok(is_rebirth.then_some(Body::Birth))
+    }
+
+    fn admits(&self, save: &Save) -> Result<(), Refusal> {
+        self.chain.admits(save)?;
+        if save.base.is_some() { self.can_be_built_on() } else { Ok(()) }
+    }
+
+    fn can_be_built_on(&self) -> Result<(), Refusal> {
+        match self.body {
+            Body::Birth | Body::Saved(_) => Ok(()),
+            Body::Corrupt => Err(Refusal::Corrupt),
+            Body::Forgotten { .. } => Err(Refusal::Gap),
+        }
+    }
+
+    fn save(
+        &mut self,
+        save: &Save,
+        over: Option<Stamp>,
+        image: &Image,
+    ) -> Result<Option<Body>, Refusal> {
+        self.admits(save)?;
+        let mut image = image.clone();
+        if save.base.is_some() {
+            match &self.body {
+                Body::Saved(base) if over == Some(self.chain.stamp) => {
+                    image.layers.splice(..0, base.layers.iter().cloned());
+                }
+                _ => return Err(Refusal::Gap),
+            }
+        }
+        self.chain.save(save)?;
+        self.chain.log.shrink_to_fit();
+        Ok(Some(Body::Saved(image)))
+    }
+
+    fn merge(
+        &self,
+        victims: &[usize],
+        merged: &Option<Arc<Piece>>,
+    ) -> Result<Option<Body>, Refusal> {
+        let Body::Saved(image) = &self.body else { return Err(Refusal::Gap) };
+        let layers = image.layers.iter().enumerate().filter_map(|(at, layer)| {
+            if victims.last() == Some(&at) {
+                merged.clone()
+            } else {
+                (!victims.contains(&at)).then(|| layer.clone())
+            }
+        });
+        Ok(Some(Body::Saved(Image { layers: layers.collect(), ..image.clone() })))
+    }
+}
+
+fn last_key(job: JobId) -> ThreadKey {
+    ThreadKey { job, thread: ThreadId(u64::MAX) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_spawns_without_end_leaves_a_bounded_table() {
+        let (mut table, before) = (Table::default(), Stamp { lineage: Epoch(2), number: 1 });
+        for thread in 0..2 * TOMBSTONES as u64 {
+            let key = ThreadKey { job: JobId(1), thread: ThreadId(thread) };
+            table.apply(&Change::Forget(key, before), &mut Vec::new()).unwrap();
+        }
+        assert_eq!((table.threads.len(), table.tombstones.len()), (TOMBSTONES, TOMBSTONES));
+        table.apply(&Change::ForgetJob(JobId(1)), &mut Vec::new()).unwrap();
+        assert!(table.threads.is_empty() && table.tombstones.is_empty());
+    }
+}

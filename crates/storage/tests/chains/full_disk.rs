@@ -1,0 +1,89 @@
+//! A full disk refuses, confirms nothing, and works again when there is room.
+//!
+//! Each test runs itself again in a private mount namespace, on a filesystem of 12 MiB.
+
+use crate::kit::*;
+use std::{env, fs, io::Write, path::Path, process::Command};
+use tidewater_protocol::chain::Refusal;
+use tidewater_storage::Chains;
+
+const SMALL_DISK: &str = "TIDEWATER_TEST_SMALL_DISK";
+
+fn on_a_small_disk(test: fn(&Path)) {
+    if let Some(dir) = env::var_os(SMALL_DISK) {
+        return test(Path::new(&dir));
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let mounted = |then: &str| {
+        let script = format!("mount -t tmpfs -o size=12m none \"${SMALL_DISK}\" && {then}");
+        let mut command = Command::new("unshare");
+        command.args(["-rm", "sh", "-c", &script]).env(SMALL_DISK, dir.path());
+        command
+    };
+    if !mounted("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("skipped: this system does not allow user namespaces");
+    }
+    let name = std::thread::current().name().expect("tests run on named threads").to_owned();
+    let mut again = mounted("exec \"$0\" --exact \"$1\"");
+    let output = again.arg(env::current_exe().unwrap()).arg(name).output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("1 passed"), "{text}");
+}
+
+fn fill(disk: &Path) {
+    let mut ballast = fs::File::options().append(true).create(true).open(disk.join("ballast"));
+    while ballast.as_mut().unwrap().write_all(&[1; 4096]).is_ok() {}
+}
+
+/// Appends until the store refuses, and returns how much it confirmed.
+fn append_until_refused(chains: &Chains) -> u64 {
+    let is_refused = |from: &u64| match append(chains, KEY, log(*from, &[9; 4000])) {
+        Err(Refusal::Disk(_)) => true,
+        result => result.map(|()| false).unwrap(),
+    };
+    (0..).step_by(4000).find(is_refused).unwrap()
+}
+
+#[test]
+fn refused_writes_leave_no_trace_and_succeed_once_there_is_room() {
+    on_a_small_disk(|disk| {
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        let first = Memory::of(100);
+        let second = first.rewritten(50..200);
+        first.save(&chains, KEY).unwrap();
+        fill(disk);
+        assert!(matches!(second.save(&chains, KEY), Err(Refusal::Disk(_))));
+        let confirmed = append_until_refused(&chains);
+        first.check(&chains, KEY).unwrap();
+
+        // A node can restart on a full disk, and still has everything.
+        let disk_id = chains.disk_id();
+        drop(chains);
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        assert_eq!(chains.disk_id(), disk_id);
+        first.check(&chains, KEY).unwrap();
+        assert_eq!(seal(&chains, KEY, EPOCH).unwrap().log_end(), confirmed);
+
+        fs::remove_file(disk.join("ballast")).unwrap();
+        eventually("the save is taken", || second.save(&chains, KEY).is_ok());
+        append(&chains, KEY, log(confirmed, b"more")).unwrap();
+        drop(chains);
+        let chains = Chains::open(disk.join("chains")).unwrap();
+        second.check(&chains, KEY).unwrap();
+        assert_eq!(seal(&chains, KEY, EPOCH).unwrap().log_end(), confirmed + 4);
+    });
+}
+
+#[test]
+fn a_disk_that_checkpoints_have_filled_can_be_emptied() {
+    on_a_small_disk(|disk| {
+        let chains = Chains::open(disk).unwrap();
+        let saved = (1..).take_while(|thread| Memory::of(200).save(&chains, key(*thread)).is_ok());
+        assert!(saved.count() > 10);
+        append_until_refused(&chains);
+
+        chains.forget_job(JOB);
+        eventually("there is room", || Memory::of(1500).save(&chains, KEY).is_ok());
+        Memory::of(1500).check(&chains, KEY).unwrap();
+    });
+}

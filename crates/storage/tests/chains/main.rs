@@ -1,0 +1,8 @@
+//! The store of checkpoints and logs, through its public API and on real filesystems.
+
+mod damage;
+mod full_disk;
+mod kit;
+mod power_loss;
+mod rules;
+mod space;

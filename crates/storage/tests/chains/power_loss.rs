@@ -1,0 +1,91 @@
+//! Whatever was confirmed is there after the power fails.
+//!
+//! The store runs on ext4 on a loop device. Power fails by shutting the filesystem down without
+//! flushing, which loses every page and folder entry that was not synced. This needs root:
+//! `cargo test -p tidewater-storage -- --ignored`.
+
+use crate::kit::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::{fs, path::Path, process::Command, time::Duration};
+use tidewater_storage::Chains;
+
+const THREADS: u64 = 4;
+
+/// `EXT4_IOC_SHUTDOWN` with `EXT4_GOING_FLAGS_NOLOGFLUSH`.
+const CUT_POWER: &str =
+    r#"perl -e 'open(F, "disk") && ioctl(F, 0x8004587d, $_ = pack("L", 2)) || die'"#;
+
+fn shell(dir: &Path, script: &str) {
+    let status = Command::new("sh").args(["-c", script]).current_dir(dir).status().unwrap();
+    assert!(status.success(), "`{script}` failed");
+}
+
+/// What one thread has had confirmed, and the save that was in flight.
+#[derive(Default)]
+struct Promised {
+    memory: Memory,
+    in_flight: Memory,
+    log_end: u64,
+}
+
+fn log_bytes(range: std::ops::Range<u64>) -> Vec<u8> {
+    range.map(|at| (at % 251) as u8).collect()
+}
+
+impl Promised {
+    fn write_until_refused(&mut self, chains: &Chains, thread: u64, seed: u64) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        loop {
+            let end = self.log_end + random.random_range(1..3000);
+            let more = log(self.log_end, &log_bytes(self.log_end..end));
+            let Ok(()) = append(chains, key(thread), more) else { return };
+            self.log_end = end;
+            let written = (0..1 << (2 * thread)).map(|_| random.random_range(0..200));
+            self.in_flight = self.memory.rewritten(written);
+            let Ok(()) = self.in_flight.save(chains, key(thread)) else { return };
+            self.memory = self.in_flight.clone();
+        }
+    }
+
+    fn check(&mut self, chains: &Chains, thread: u64) {
+        let chain = seal(chains, key(thread), EPOCH).unwrap();
+        assert!(chain.log_end() >= self.log_end && chain.log == log_bytes(0..chain.log_end()));
+        if chain.stamp.number != self.memory.number {
+            self.memory = self.in_flight.clone();
+        }
+        assert_eq!(chain.stamp.number, self.memory.number);
+        if self.memory.number > 0 {
+            self.memory.check(chains, key(thread)).unwrap();
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn nothing_that_was_confirmed_is_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    fs::create_dir(dir.join("disk")).unwrap();
+    let mut random = SmallRng::seed_from_u64(5);
+    for _ in 0..10 {
+        shell(dir, "truncate -s 512M image && mkfs.ext4 -qF image");
+        let mut threads: Vec<Promised> = (0..THREADS).map(|_| Promised::default()).collect();
+        let mut disk_id = None;
+        for _ in 0..10 {
+            shell(dir, "mount -o loop image disk");
+            let chains = Chains::open(dir.join("disk/node/chains")).unwrap();
+            assert_eq!(chains.disk_id(), *disk_id.get_or_insert(chains.disk_id()));
+            (0..).zip(&mut threads).for_each(|(thread, promised)| promised.check(&chains, thread));
+            std::thread::scope(|scope| {
+                for (thread, promised) in (0..).zip(&mut threads) {
+                    let (chains, seed) = (&chains, random.random());
+                    scope.spawn(move || promised.write_until_refused(chains, thread, seed));
+                }
+                std::thread::sleep(Duration::from_millis(random.random_range(0..200)));
+                shell(dir, CUT_POWER);
+            });
+            drop(chains);
+            shell(dir, "umount disk");
+        }
+    }
+}
