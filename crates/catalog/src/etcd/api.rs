@@ -1,0 +1,150 @@
+//! The few of etcd's v3 messages and fields that we use, by their protobuf tags.
+//!
+//! They are written out so that the build needs no `protoc`. A field of a `oneof` is an `Option`.
+
+use bytes::Bytes;
+use prost::Message;
+
+pub trait Rpc: Message {
+    const PATH: &str;
+    type Reply: Message + Default;
+}
+
+macro_rules! rpc {
+    ($($request:ty => $reply:ty, $path:literal;)*) => {$(
+        impl Rpc for $request {
+            const PATH: &str = concat!("/etcdserverpb.", $path);
+            type Reply = $reply;
+        }
+    )*};
+}
+
+rpc! {
+    Range => Ranged, "KV/Range";
+    Txn => TxnReply, "KV/Txn";
+    Compact => (), "KV/Compact";
+}
+
+#[derive(Clone, Message)]
+pub struct KeyValue {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
+    #[prost(bytes = "bytes", tag = "5")]
+    pub value: Bytes,
+}
+
+/// Without `end`, the one key.
+#[derive(Clone, Message)]
+pub struct Range {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(string, tag = "2")]
+    pub end: String,
+    #[prost(int64, tag = "3")]
+    pub limit: i64,
+}
+
+impl Range {
+    pub fn key(key: &str) -> Self {
+        Self { key: key.into(), ..Self::default() }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Ranged {
+    #[prost(message, repeated, tag = "2")]
+    pub pairs: Vec<KeyValue>,
+}
+
+#[derive(Clone, Message)]
+pub struct Put {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(bytes = "bytes", tag = "2")]
+    value: Bytes,
+}
+
+#[derive(Clone, Message)]
+pub struct Op {
+    #[prost(message, optional, tag = "1")]
+    range: Option<Range>,
+    #[prost(message, optional, tag = "2")]
+    put: Option<Put>,
+    #[prost(message, optional, tag = "3")]
+    delete: Option<Range>,
+}
+
+impl Op {
+    pub fn range(range: Range) -> Self {
+        Self { range: Some(range), ..Self::default() }
+    }
+
+    pub fn put(key: &str, value: impl Into<Bytes>) -> Self {
+        Self { put: Some(Put { key: key.into(), value: value.into() }), ..Self::default() }
+    }
+
+    /// Deletes from `key` up to but not including `end`.
+    pub fn delete(key: &str, end: &str) -> Self {
+        let range = Range { key: key.into(), end: end.into(), limit: 0 };
+        Self { delete: Some(range), ..Self::default() }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Compare {
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(string, tag = "3")]
+    key: String,
+    #[prost(int64, optional, tag = "6")]
+    mod_revision: Option<i64>,
+}
+
+#[derive(Clone, Message)]
+pub struct Txn {
+    #[prost(message, repeated, tag = "1")]
+    conditions: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    ops: Vec<Op>,
+}
+
+impl Txn {
+    /// Does `ops` if `key` was last written at `revision`. An absent key's is 0.
+    pub fn if_written_at(key: &str, revision: i64, ops: Vec<Op>) -> Self {
+        const MOD_REVISION: i32 = 2;
+        let compare =
+            Compare { target: MOD_REVISION, key: key.into(), mod_revision: Some(revision) };
+        Self { conditions: vec![compare], ops }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct TxnReply {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(bool, tag = "2")]
+    pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub replies: Vec<OpReply>,
+}
+
+#[derive(Clone, Message)]
+pub struct Header {
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct OpReply {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<Ranged>,
+}
+
+/// Discards the history before `revision`.
+#[derive(Clone, Message)]
+pub struct Compact {
+    #[prost(int64, tag = "1")]
+    pub revision: i64,
+}

@@ -1,0 +1,257 @@
+//! The catalog's contents as a snapshot and a log of commits, both cut into chunks.
+//!
+//! etcd caps a transaction at 128 keys and 1.5 MiB, and spends far more on a key than on a byte. So
+//! a commit is one key, or several in a row if it is large:
+//!
+//! ```text
+//! chunk:  | flags:1 (first, last) | the next part of the postcard of the changes |
+//! ```
+//!
+//! A commit counts once its last chunk is there. One that a fallen leader left unfinished is passed
+//! over by every reader. When the log has outgrown the snapshot, the two are folded into a new
+//! snapshot while commits go on, and one transaction switches to it and deletes what it replaces.
+
+use super::api::{Op, Range};
+use super::fence::Fence;
+use crate::{Change, Contents, Error};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tokio::sync::Notify;
+
+const BASE: &str = "tidewater/base/";
+const LOG: &str = "tidewater/log/";
+const SNAPSHOTS: &str = "tidewater/snapshot/";
+
+/// Small enough that the leader's beats are not held up behind one.
+const CHUNK_BYTES: usize = 512 << 10;
+const FIRST: u8 = 1;
+const LAST: u8 = 2;
+/// Reading a key takes etcd about as long as reading this many bytes.
+const KEY_COST_BYTES: u64 = 1 << 10;
+const MIN_FOLD_BYTES: u64 = 4 << 20;
+const CHUNKS_PER_READ: i64 = 256;
+
+/// As it is serialised: `Bytes` is copied whole, where a `Vec<u8>` would go byte by byte.
+type Stored = Vec<(Bytes, Option<Bytes>)>;
+
+pub(super) struct Log<'a> {
+    fence: Fence<'a>,
+    /// Unknown until the first load.
+    tail: Mutex<Option<Tail>>,
+    /// Held while reading chunks, and while deleting them.
+    reading: tokio::sync::Mutex<()>,
+    overgrown: Notify,
+}
+
+#[derive(Clone, Copy)]
+struct Tail {
+    /// The number of the next chunk. No commit of this term is unfinished before it.
+    next: u64,
+    log_bytes: u64,
+    snapshot_bytes: u64,
+}
+
+/// Names the current snapshot.
+#[derive(Default, Serialize, Deserialize)]
+struct Base {
+    term: i64,
+    /// It holds the effect of the log's chunks before this one.
+    log_from: u64,
+    chunks: u64,
+}
+
+impl Base {
+    fn prefix(&self) -> String {
+        format!("{SNAPSHOTS}{:016x}/{:016x}/", self.term, self.log_from)
+    }
+}
+
+impl<'a> Log<'a> {
+    pub fn new(fence: Fence<'a>) -> Self {
+        let (tail, reading, overgrown) = Default::default();
+        Self { fence, tail, reading, overgrown }
+    }
+
+    pub async fn load(&self) -> Result<Contents, Error> {
+        let (contents, tail) = self.read_before(u64::MAX).await?;
+        self.tail.lock().get_or_insert(tail);
+        Ok(contents.into_iter().map(|(key, value)| (key.to_vec(), value.to_vec())).collect())
+    }
+
+    /// Only one may run at a time, and none after one has failed.
+    pub async fn commit(&self, changes: Vec<Change>) -> Result<(), Error> {
+        if self.tail.lock().is_none() {
+            self.load().await?;
+        }
+        let stored = changes.into_iter().map(|(key, value)| (key.into(), value.map(Into::into)));
+        let chunks = cut(&stored.collect());
+        self.write(LOG, self.with_tail(|tail| tail.next), &chunks).await?;
+        self.with_tail(|tail| {
+            tail.next += chunks.len() as u64;
+            tail.log_bytes += cost_bytes(&chunks);
+        });
+        self.overgrown.notify_one();
+        Ok(())
+    }
+
+    pub async fn keep_folding(&self) -> Error {
+        loop {
+            self.overgrown.notified().await;
+            let tail = self.with_tail(|tail| *tail);
+            if tail.log_bytes > tail.snapshot_bytes.max(MIN_FOLD_BYTES)
+                && let Err(error) = self.fold(tail.next).await
+            {
+                return error;
+            }
+        }
+    }
+
+    fn with_tail<T>(&self, act: impl FnOnce(&mut Tail) -> T) -> T {
+        act(self.tail.lock().as_mut().expect("the first commit loads the tail"))
+    }
+
+    async fn fold(&self, log_from: u64) -> Result<(), Error> {
+        let (contents, folded) = self.read_before(log_from).await?;
+        let stored = contents.into_iter().map(|(key, value)| (key, Some(value)));
+        let chunks = off_the_runtime(move || cut(&stored.collect())).await?;
+        let base = Base { term: self.fence.term, log_from, chunks: chunks.len() as u64 };
+        self.write(&base.prefix(), 0, &chunks).await?;
+
+        let _nobody_reading = self.reading.lock().await;
+        self.switch_to(&base).await?;
+        self.with_tail(|tail| {
+            tail.log_bytes -= folded.log_bytes;
+            tail.snapshot_bytes = cost_bytes(&chunks);
+        });
+        Ok(())
+    }
+
+    /// Each base has its own key and the last is current, so a late repeat cannot undo a switch.
+    async fn switch_to(&self, base: &Base) -> Result<(), Error> {
+        let key = chunk_key(BASE, base.log_from);
+        let ops = vec![
+            Op::put(&key, postcard::to_stdvec(base).expect("numbers serialise")),
+            Op::delete(BASE, &key),
+            Op::delete(SNAPSHOTS, &base.prefix()),
+            Op::delete(LOG, &chunk_key(LOG, base.log_from)),
+        ];
+        self.fence.apply(ops).await.map(drop)
+    }
+
+    async fn write(&self, prefix: &str, first: u64, chunks: &[Bytes]) -> Result<(), Error> {
+        for (number, chunk) in (first..).zip(chunks) {
+            self.fence.apply(vec![Op::put(&chunk_key(prefix, number), chunk.clone())]).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_before(&self, end: u64) -> Result<(BTreeMap<Bytes, Bytes>, Tail), Error> {
+        let (base, snapshot, log) = {
+            let _no_deletions = self.reading.lock().await;
+            let bases = Range { key: BASE.into(), end: chunk_key(BASE, u64::MAX), limit: 0 };
+            let base = match self.fence.read(bases).await?.last() {
+                Some(last) => postcard::from_bytes(&last.value).map_err(damaged)?,
+                None => Base::default(),
+            };
+            let snapshot = self.read_run(&base.prefix(), 0, base.chunks).await?;
+            let log = self.read_run(LOG, base.log_from, end).await?;
+            (base, snapshot, log)
+        };
+        let next = base.log_from + log.len() as u64;
+        if snapshot.len() as u64 != base.chunks || (end != u64::MAX && next != end) {
+            return Err(damaged("the end of the snapshot or of the log is missing"));
+        }
+        let tail =
+            Tail { next, log_bytes: cost_bytes(&log), snapshot_bytes: cost_bytes(&snapshot) };
+        let contents = off_the_runtime(move || replay(snapshot.iter().chain(&log))).await??;
+        Ok((contents, tail))
+    }
+
+    /// Reads the chunks from `first` up to `end`, which must have no gaps.
+    async fn read_run(&self, prefix: &str, first: u64, end: u64) -> Result<Vec<Bytes>, Error> {
+        let mut chunks = Vec::new();
+        loop {
+            let next_key = |chunks: &[Bytes]| chunk_key(prefix, first + chunks.len() as u64);
+            let (key, end) = (next_key(&chunks), chunk_key(prefix, end));
+            let page = self.fence.read(Range { key, end, limit: CHUNKS_PER_READ }).await?;
+            let last_page = (page.len() as i64) < CHUNKS_PER_READ;
+            for pair in page {
+                if pair.key != next_key(&chunks) {
+                    return Err(damaged(format!("{} is missing", next_key(&chunks))));
+                }
+                chunks.push(pair.value);
+            }
+            if last_page {
+                return Ok(chunks);
+            }
+        }
+    }
+}
+
+fn chunk_key(prefix: &str, number: u64) -> String {
+    format!("{prefix}{number:016x}")
+}
+
+fn cost_bytes(chunks: &[Bytes]) -> u64 {
+    chunks.iter().map(|chunk| chunk.len() as u64 + KEY_COST_BYTES).sum()
+}
+
+fn cut(changes: &Stored) -> Vec<Bytes> {
+    let bytes = postcard::to_stdvec(changes).expect("bytes serialise");
+    let count = bytes.len().div_ceil(CHUNK_BYTES);
+    let chunk = |(at, part): (usize, &[u8])| {
+        let flags = if at == 0 { FIRST } else { 0 } | if at + 1 == count { LAST } else { 0 };
+        [&[flags], part].concat().into()
+    };
+    bytes.chunks(CHUNK_BYTES).enumerate().map(chunk).collect()
+}
+
+fn replay<'a>(chunks: impl Iterator<Item = &'a Bytes>) -> Result<BTreeMap<Bytes, Bytes>, Error> {
+    let (mut contents, mut commit) = (BTreeMap::new(), Vec::new());
+    for chunk in chunks {
+        let (flags, part) = chunk.split_first().ok_or_else(|| damaged("a chunk is empty"))?;
+        if flags & FIRST != 0 {
+            commit.clear();
+        }
+        commit.extend_from_slice(part);
+        if flags & LAST != 0 {
+            for (key, value) in postcard::from_bytes::<Stored>(&commit).map_err(damaged)? {
+                match value {
+                    Some(value) => contents.insert(key, value),
+                    None => contents.remove(&key),
+                };
+            }
+        }
+    }
+    Ok(contents)
+}
+
+/// Work on the whole catalog takes long enough to make the leader miss its beats.
+async fn off_the_runtime<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    tokio::task::spawn_blocking(work).await.map_err(|_| Error::NotLeader)
+}
+
+fn damaged(why: impl ToString) -> Error {
+    Error::Damaged(why.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_commit_that_was_left_unfinished_is_passed_over() {
+        let set = |key: &'static str, bytes| cut(&vec![(key.into(), Some(vec![7; bytes].into()))]);
+        let (before, large, after) = (set("a", 1), set("b", 3 * CHUNK_BYTES), set("c", 1));
+        for written in 0..=large.len() {
+            let contents = replay(before.iter().chain(&large[..written]).chain(&after)).unwrap();
+
+            let keys: Vec<u8> = contents.into_keys().flatten().collect();
+            assert_eq!(keys, if written == large.len() { &b"abc"[..] } else { b"ac" });
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! The catalog on etcd.
+//!
+//! ```text
+//! tidewater/leader                who leads; the revision that wrote it is the term's number
+//! tidewater/beat                  rewritten by the leader to show that it is alive
+//! tidewater/base/AT               which snapshot is current, and where the log goes on from it
+//! tidewater/snapshot/TERM/AT/N    the contents as of one place in the log, in chunks
+//! tidewater/log/N                 the commits since, in chunks
+//! ```
+//!
+//! Every write is conditional on the revision of `leader`, and can be repeated or arrive late
+//! without harm. So a request that is slow is simply sent to another member too.
+
+pub(crate) mod api;
+mod client;
+mod election;
+mod fence;
+mod log;
+
+pub(crate) use client::Client;
+pub(crate) use election::Election;
