@@ -8,4 +8,5 @@ pub mod directory;
 pub mod entry;
 pub mod leases;
 pub mod ledger;
+pub mod thread_io;
 pub mod wire;

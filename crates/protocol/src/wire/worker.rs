@@ -6,6 +6,7 @@
 //! about a thread that it no longer has.
 
 use super::control::OutputChunk;
+use super::mail::Head;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, Exit, Extent, PageSet, ThreadId};
@@ -16,7 +17,9 @@ pub struct Packet {
     pub from: ThreadId,
     pub epoch: Epoch,
     pub to: ThreadId,
-    /// Read only by the two mailboxes. At most about 64 KiB.
+    /// Read only by the two mailboxes.
+    pub head: Head,
+    /// Part of a message. At most 64 KiB.
     pub body: Bytes,
 }
 

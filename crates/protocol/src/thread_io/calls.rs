@@ -1,0 +1,211 @@
+//! What a thread asks for, apart from receiving.
+//!
+//! Invariant: a call that returns `Pending` has done nothing that the thread could notice, so it
+//! can be made again with the same arguments, here or after a move. It is worth making again when
+//! [`Effects::wake`] is set. Whether a call blocks is never logged, since the thread cannot tell.
+
+use super::limits::{LARGEST_WRITE_BYTES, log_bytes};
+use super::log::Entry;
+use super::post::Key;
+use super::{Effects, MailError, ThreadIo};
+use crate::wire::control::Stream;
+use crate::wire::worker::{Event, Need};
+use std::task::{Poll, ready};
+use tidewater_abi::MAX_MESSAGE_BYTES;
+use tidewater_model::{Extent, ThreadId};
+
+impl ThreadIo {
+    /// Blocks while the receiver is far behind, or while too much awaits receivers' checkpoints.
+    pub fn try_send(
+        &mut self,
+        to: ThreadId,
+        port: u64,
+        bytes: &[u8],
+        fx: &mut Effects,
+    ) -> Poll<Result<(), MailError>> {
+        self.check_exists(to)?;
+        let (key, len) = (Key { peer: to, port }, bytes.len() as u64);
+        let unread = if to == self.me() { self.inbox.bytes_on(key) } else { 0 };
+        if unread + len > MAX_MESSAGE_BYTES {
+            return Poll::Ready(Err(MailError::TooLarge));
+        }
+        self.call(fx, |io, fx| {
+            if to == io.me() {
+                // It rolls back with its receiver, so it needs no numbering, keeping or log.
+                io.inbox.push_own(key, bytes);
+                return Poll::Ready(Ok(()));
+            }
+            io.sending = !io.outbox.admits(key, len, io.size_bytes, &mut fx.post(io.identity));
+            if io.sending {
+                return Poll::Pending;
+            }
+            io.hold(key, bytes, fx);
+            Poll::Ready(Ok(()))
+        })
+    }
+
+    /// A child's id, without waiting for its birth. `None`: see [`Self::refusal`].
+    pub fn try_spawn(&mut self, fx: &mut Effects) -> Poll<Option<ThreadId>> {
+        self.call(fx, |io, fx| {
+            if io.children.is_full() {
+                return Poll::Pending;
+            }
+            match ready!(io.ask_node(Need::Child, fx)) {
+                Entry::Child(Ok(child)) => {
+                    io.children.add(child, io.log.need());
+                    Poll::Ready(Some(child))
+                }
+                Entry::Child(Err(refusal)) => {
+                    io.refusal = refusal;
+                    Poll::Ready(None)
+                }
+                _ => io.asked_otherwise(fx),
+            }
+        })
+    }
+
+    /// Why the last spawn was refused.
+    pub fn refusal(&self) -> &str {
+        &self.refusal
+    }
+
+    /// Blocks until a capture that was taken after the call is confirmed.
+    pub fn try_checkpoint(&mut self, fx: &mut Effects) -> Poll<()> {
+        self.call(
+            fx,
+            |io, fx| {
+                if io.saves.call(&mut fx.events) { Poll::Ready(()) } else { Poll::Pending }
+            },
+        )
+    }
+
+    /// Returns how many bytes were taken, which depends on their number alone.
+    pub fn try_write(&mut self, stream: &Stream, bytes: &[u8], fx: &mut Effects) -> Poll<usize> {
+        let bytes = &bytes[..bytes.len().min(LARGEST_WRITE_BYTES as usize)];
+        self.call(fx, |io, fx| {
+            if io.output.is_full() {
+                return Poll::Pending;
+            }
+            if !bytes.is_empty() {
+                io.output.write(stream, bytes, io.log.need(), fx.now);
+            }
+            Poll::Ready(bytes.len())
+        })
+    }
+
+    /// The time to show the thread. It never goes back, though machines' clocks differ.
+    pub fn try_clock(&mut self, wall_ns: u64, fx: &mut Effects) -> Poll<u64> {
+        self.call(fx, |io, fx| {
+            let elapsed = Entry::Clock(wall_ns.saturating_sub(io.clock_ns));
+            let Entry::Clock(elapsed_ns) = ready!(io.decide(elapsed, fx)) else {
+                return io.asked_otherwise(fx);
+            };
+            io.clock_ns += elapsed_ns;
+            Poll::Ready(io.clock_ns)
+        })
+    }
+
+    /// Any other number that could differ between two runs.
+    pub fn try_observe(&mut self, value: u64, fx: &mut Effects) -> Poll<u64> {
+        self.call(fx, |io, fx| match ready!(io.decide(Entry::Observed(value), fx)) {
+            Entry::Observed(value) => Poll::Ready(value),
+            _ => io.asked_otherwise(fx),
+        })
+    }
+
+    /// Raises the thread's charge. When this is called must depend on the thread's history alone.
+    pub fn try_memory(&mut self, charge_bytes: u64, fx: &mut Effects) -> Poll<Result<(), String>> {
+        self.call(fx, |io, fx| match ready!(io.ask_node(Need::Memory { charge_bytes }, fx)) {
+            Entry::Memory(asked, answer) if asked == charge_bytes => Poll::Ready(answer),
+            _ => io.asked_otherwise(fx),
+        })
+    }
+
+    /// Asks for an extent of this class, and returns all that the thread may now use.
+    pub fn try_extents(&mut self, len: u64, fx: &mut Effects) -> Poll<Vec<Extent>> {
+        self.call(fx, |io, fx| match ready!(io.ask_node(Need::Extent { len }, fx)) {
+            Entry::Extents(extents) => Poll::Ready(extents),
+            _ => io.asked_otherwise(fx),
+        })
+    }
+
+    /// The highest charge that has been granted but that the thread has yet to hear of.
+    pub fn promised_charge(&self) -> u64 {
+        let granted = |entry| match entry {
+            Entry::Memory(charge_bytes, Ok(())) => charge_bytes,
+            _ => 0,
+        };
+        self.log.unread().chain(self.answer.clone()).map(granted).max().unwrap_or(0)
+    }
+
+    pub(super) fn check_exists(&self, thread: ThreadId) -> Result<(), MailError> {
+        match thread.rank() {
+            Some(rank) if rank >= self.ranks => Err(MailError::NoSuchThread),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn call<T>(
+        &mut self,
+        fx: &mut Effects,
+        call: impl FnOnce(&mut Self, &mut Effects) -> Poll<T>,
+    ) -> Poll<T> {
+        self.step(fx, call).unwrap_or(Poll::Pending)
+    }
+
+    fn ask_node(&mut self, need: Need, fx: &mut Effects) -> Poll<Entry> {
+        if let Some(answer) = ready!(self.replayed(fx)).or_else(|| self.answer.take()) {
+            return Poll::Ready(self.commit(answer));
+        }
+        if self.need.replace(need).is_none() {
+            fx.events.push(Event::Need(need));
+        }
+        Poll::Pending
+    }
+
+    /// Logs `fresh` and returns it, unless a replay has the answer.
+    fn decide(&mut self, fresh: Entry, fx: &mut Effects) -> Poll<Entry> {
+        let answer = ready!(self.replayed(fx)).unwrap_or(fresh);
+        Poll::Ready(self.commit(answer))
+    }
+
+    /// The thread is about to be given this answer, which [`Self::replayed`] gave or made room for.
+    pub(super) fn commit(&mut self, answer: Entry) -> Entry {
+        if self.log.is_replaying() {
+            self.log.read();
+        } else {
+            self.log.append(&answer);
+        }
+        answer
+    }
+
+    /// The answer that a replay has next, left unread. `None`: a new one may be logged. Blocks
+    /// while the log is full.
+    pub(super) fn replayed(&mut self, fx: &mut Effects) -> Poll<Option<Entry>> {
+        if self.logged_output_hash != self.output.hash() {
+            self.logged_output_hash = self.output.hash();
+            let wrote = Entry::Wrote(self.output.hash());
+            if !self.log.is_replaying() {
+                self.log.append(&wrote);
+            } else if self.log.read() != Some(wrote) {
+                self.diverged(self.me(), "wrote other output", fx);
+                return Poll::Pending;
+            }
+        }
+        if self.log.is_replaying() {
+            let Some(entry) = self.log.unread().next() else { return self.asked_otherwise(fx) };
+            return Poll::Ready(Some(entry));
+        }
+        let (length, bound) = (self.log.bytes_since_checkpoint(), log_bytes(self.size_bytes));
+        let full = length >= 4 * bound;
+        if length >= bound && !self.saves.is_under_way() {
+            self.saves.ask(full, &mut fx.events);
+        }
+        if full { Poll::Pending } else { Poll::Ready(None) }
+    }
+
+    pub(super) fn asked_otherwise<T>(&mut self, fx: &mut Effects) -> Poll<T> {
+        self.diverged(self.me(), "made other calls", fx);
+        Poll::Pending
+    }
+}

@@ -1,0 +1,109 @@
+//! The end of a thread, and of the mailbox that outlives it.
+//!
+//! ```text
+//! Running ──exit──▶ Flushing ──output and children recorded──▶ Exited ──no mail kept──▶ Drained
+//! ```
+//!
+//! A parent hears of the exit only after the output is stored, so what it prints after a join
+//! comes after all that the child printed.
+
+use super::post::Key;
+use super::{Effects, ThreadIo};
+use crate::wire::worker::Event;
+use serde::{Deserialize, Serialize};
+use tidewater_abi::{join, port};
+use tidewater_model::Exit;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Life {
+    Running,
+    Flushing(Exit),
+    Ended(Exit, Told),
+    /// Going on could give a wrong answer, so nothing more leaves.
+    Broken,
+}
+
+/// What the node has been told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Told {
+    Nothing,
+    Exited,
+    Drained,
+}
+
+impl Life {
+    /// The node may have forgotten what it was told.
+    pub fn repeat(&mut self) {
+        if let Self::Ended(_, told) = self {
+            *told = Told::Nothing;
+        }
+    }
+}
+
+impl ThreadIo {
+    pub fn has_exited(&self) -> bool {
+        matches!(self.life, Life::Flushing(_) | Life::Ended(..))
+    }
+
+    /// The thread has ended, for whatever reason, and its memory is freed.
+    pub fn exit(&mut self, exit: Exit, fx: &mut Effects) {
+        if self.life != Life::Running {
+            return;
+        }
+        self.step(fx, |io, fx| {
+            if io.log.is_replaying() {
+                return io.diverged(io.me(), "ended sooner", fx);
+            }
+            (io.life, io.wait, io.sending) = (Life::Flushing(exit), None, false);
+            io.output.finish_line();
+            io.inbox.close(&mut fx.post(io.identity));
+        });
+    }
+
+    pub(super) fn advance_exit(&mut self, fx: &mut Effects) {
+        if !self.has_exited() || self.log.is_restored() {
+            return;
+        }
+        if self.output.fell_short() {
+            return self.diverged(self.me(), "wrote less", fx);
+        }
+        if let Life::Flushing(exit) = &self.life
+            && self.output.is_stored()
+            && self.children.are_recorded(self.children.spawned())
+        {
+            let reason = exit.reason.as_deref().unwrap_or_default();
+            let status = [&[join::EXITED, exit.status], reason.as_bytes()].concat();
+            self.life = Life::Ended(exit.clone(), Told::Nothing);
+            if let Some(peer) = self.parent {
+                self.hold(Key { peer, port: port::JOIN }, &status, fx);
+                self.release_mail(fx);
+            }
+        }
+        // That there is no more mail is news like any other, and must not be taken back.
+        if matches!(self.life, Life::Ended(..))
+            && !self.outbox.is_finished()
+            && self.log.is_safe(self.log.end())
+        {
+            self.say_farewell(fx);
+        }
+        let Life::Ended(exit, told) = &mut self.life else { return };
+        let holds_mail = self.outbox.bytes() > 0;
+        if *told == Told::Nothing {
+            *told = Told::Exited;
+            fx.events.push(Event::Exited { exit: exit.clone(), holds_mail });
+            if holds_mail && !self.identity.departed {
+                self.saves.ask(false, &mut fx.events);
+            }
+        }
+        if *told == Told::Exited && !holds_mail {
+            *told = Told::Drained;
+            fx.events.push(Event::Drained);
+        }
+    }
+
+    pub(super) fn say_farewell(&mut self, fx: &mut Effects) {
+        if self.outbox.finish(&mut fx.post(self.identity)).is_err() {
+            self.diverged(self.me(), "sent fewer messages", fx);
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! All the streams that one thread receives on, and the room that they share.
+//!
+//! Invariant: beyond its bound the inbox holds only messages that the thread has waited for: one
+//! for each stream that it named, and one for each port on which it would take anyone's.
+
+use super::id_set::IdSet;
+use super::incoming::{Answer, Incoming};
+use super::limits::{ACK_DELAY, INBOX_BYTES};
+use super::post::{Diverged, Key, Post};
+use crate::wire::mail::{Ack, Haste, Offer};
+use crate::wire::worker::Packet;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewater_model::ThreadId;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inbox {
+    streams: BTreeMap<Key, Incoming>,
+    /// For each port, the senders whose streams were dropped because nothing more can happen.
+    spent: BTreeMap<u64, IdSet>,
+    /// The sum over `streams`.
+    bytes: u64,
+    /// The streams that have a whole message, by port and then by its arrival.
+    ready: BTreeSet<(u64, u64, ThreadId)>,
+    /// The streams, by port, whose senders have more but were told to stop.
+    starved: BTreeSet<(u64, ThreadId)>,
+    /// Starved senders get room in turn. This one had it last.
+    last_fed: ThreadId,
+    /// For each port on which the thread waited for anyone, whose message may pass the bound.
+    claims: BTreeMap<u64, Option<ThreadId>>,
+    /// The streams that are owed an ack by `ack_at`.
+    owed: BTreeSet<Key>,
+    #[serde(skip)]
+    ack_at: Option<Duration>,
+    /// Counts arrivals and acks.
+    serial: u64,
+    /// The thread has exited, so mail is admitted and thrown away.
+    closed: bool,
+}
+
+impl Inbox {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn bytes_on(&self, key: Key) -> u64 {
+        self.streams.get(&key).map_or(0, |stream| stream.bytes)
+    }
+
+    pub fn knows(&self, peer: ThreadId) -> bool {
+        self.streams.range(Key::all_with(peer)).next().is_some()
+    }
+
+    /// The sender whose whole message has been on this port the longest.
+    pub fn first_ready(&self, port: u64) -> Option<ThreadId> {
+        let &(found, _, peer) = self.ready.range((port, 0, ThreadId(0))..).next()?;
+        (found == port).then_some(peer)
+    }
+
+    pub fn next_len(&self, key: Key) -> Option<usize> {
+        self.streams.get(&key)?.next().map(|(_, len)| len)
+    }
+
+    pub fn has_ended(&self, key: Key) -> bool {
+        self.streams.get(&key).map_or_else(|| self.is_spent(key), Incoming::has_ended)
+    }
+
+    pub fn take(&mut self, key: Key, into: &mut [u8], post: &mut Post) {
+        self.change(key, |stream| stream.take(into)).expect("no such message to take");
+        if !self.claims.is_empty() && !self.claim_stands(key.port) {
+            self.claims.remove(&key.port);
+        }
+        if !self.starved.is_empty() {
+            self.feed(key, post);
+            if let Some(peer) = self.next_starved(key.port) {
+                self.feed(Key { peer, ..key }, post);
+            }
+        }
+    }
+
+    pub fn push_own(&mut self, key: Key, message: &[u8]) {
+        let arrival = self.next_serial();
+        self.streams.entry(key).or_default();
+        self.change(key, |stream| stream.queue(Bytes::copy_from_slice(message), 0, arrival));
+    }
+
+    /// Makes sure that the next message on this stream is admitted.
+    pub fn await_stream(&mut self, key: Key, post: &mut Post) {
+        if self.is_spent(key) {
+            return;
+        }
+        let stream = self.streams.entry(key).or_default();
+        stream.awaited = true;
+        if stream.is_shut() {
+            self.send_ack(key, false, post);
+        } else if stream.is_new() {
+            // Its sender may have gone already, or be backing off because this thread was not born.
+            self.poll(key, post);
+        }
+    }
+
+    /// Makes sure that some message on this port is admitted.
+    pub fn await_port(&mut self, port: u64, post: &mut Post) {
+        if !self.claim_stands(port) {
+            let starved = self.next_starved(port);
+            self.claims.insert(port, starved);
+            if let Some(peer) = starved {
+                self.await_stream(Key { peer, port }, post);
+            }
+        }
+    }
+
+    /// Asks a stream's sender whether it has ended.
+    pub fn poll(&mut self, key: Key, post: &mut Post) {
+        if let Some(ack) = self.ack(key) {
+            post.ack(key.peer, Ack { resend: true, waiting: true, ..ack });
+        }
+    }
+
+    /// Takes an offer. Returns how soon its sender needs a new checkpoint of this thread, if at all.
+    pub fn offer(
+        &mut self,
+        packet: Packet,
+        offer: Offer,
+        post: &mut Post,
+    ) -> Result<Option<Haste>, Diverged> {
+        let key = Key { peer: packet.from, port: offer.port };
+        let serial = self.next_serial();
+        if self.is_spent(key) {
+            post.ack(key.peer, all_saved(&offer, serial));
+            return Ok(None);
+        }
+        let stream = self.streams.entry(key).or_default();
+        if !stream.note(packet.epoch, &offer) {
+            return Ok(None);
+        }
+        if let Some(claim @ None) = self.claims.get_mut(&key.port)
+            && stream.is_behind()
+            && stream.next().is_none()
+        {
+            (*claim, stream.awaited) = (Some(key.peer), true);
+        }
+        let (free_bytes, closed) = (self.free_bytes(), self.closed);
+        let admit = |stream: &mut Incoming| {
+            stream.sender_departed |= packet.head.departed;
+            let answer = stream.admit(&offer, packet.body, free_bytes, serial);
+            if closed {
+                stream.discard();
+            }
+            (answer, offer.ask.filter(|&ask| stream.needs_checkpoint_for(ask)))
+        };
+        let (answer, ask) = self.change(key, admit).expect("the stream was just made");
+        match answer? {
+            _ if self.is_spent(key) => post.ack(key.peer, all_saved(&offer, serial)),
+            Answer::Not => {}
+            Answer::Later => {
+                self.owed.insert(key);
+                self.ack_at.get_or_insert(post.now + ACK_DELAY);
+            }
+            Answer::Now => self.send_ack(key, false, post),
+            Answer::Resend => self.send_ack(key, true, post),
+        }
+        Ok(ask.map(|ask| ask.haste))
+    }
+
+    /// An ack that can ride on a packet to `peer`.
+    pub fn owed_ack(&mut self, peer: ThreadId) -> Option<Ack> {
+        self.ack(*self.owed.range(Key::all_with(peer)).next()?)
+    }
+
+    pub fn sender_retired(&mut self, peer: ThreadId) {
+        for key in Vec::from_iter(self.streams.range(Key::all_with(peer)).map(|(key, _)| *key)) {
+            self.change(key, Incoming::sender_retired);
+        }
+    }
+
+    /// Tells senders where this thread now is, and what it has. The quiet ones among many are left
+    /// to find out when they next send, or when they hear of the recovery.
+    pub fn announce(&mut self, post: &mut Post) {
+        let few = self.streams.len() <= 64;
+        for key in self.keys() {
+            let stream = &self.streams[&key];
+            if few || stream.awaited || stream.is_behind() || self.owed.contains(&key) {
+                self.send_ack(key, true, post);
+            }
+        }
+    }
+
+    /// Throws away all mail, now and from now on, so that no sender waits for an exited thread.
+    pub fn close(&mut self, post: &mut Post) {
+        self.closed = true;
+        self.claims.clear();
+        for key in self.keys() {
+            self.change(key, Incoming::discard);
+        }
+        for key in self.keys() {
+            self.feed(key, post);
+        }
+    }
+
+    pub fn capture(&mut self) {
+        self.streams.values_mut().for_each(Incoming::capture);
+    }
+
+    pub fn abandon_capture(&mut self) {
+        self.streams.values_mut().for_each(Incoming::abandon_capture);
+    }
+
+    /// The newest capture is safe, so senders may let go of what it covers.
+    pub fn confirm_capture(&mut self, post: &mut Post) {
+        for key in self.keys() {
+            let stream = self.streams.get_mut(&key).expect("the key was just listed");
+            if stream.confirm_capture() || post.from.departed {
+                self.send_ack(key, false, post);
+            }
+        }
+    }
+
+    pub fn timer(&self) -> Option<Duration> {
+        self.ack_at
+    }
+
+    pub fn tick(&mut self, post: &mut Post) {
+        if self.ack_at.take_if(|at| *at <= post.now).is_some() {
+            for key in std::mem::take(&mut self.owed) {
+                self.send_ack(key, false, post);
+            }
+        }
+    }
+
+    /// Lets a stopped sender go on, if there is room for it.
+    fn feed(&mut self, key: Key, post: &mut Post) {
+        let free_bytes = self.free_bytes();
+        if self.streams.get(&key).is_some_and(|s| s.is_shut() && s.room(free_bytes) > 0) {
+            self.send_ack(key, false, post);
+        }
+    }
+
+    fn next_starved(&mut self, port: u64) -> Option<ThreadId> {
+        let on_port = |first| self.starved.range((port, first)..=(port, ThreadId(u64::MAX))).next();
+        let after = ThreadId(self.last_fed.0.wrapping_add(1));
+        self.last_fed = on_port(after).or_else(|| on_port(ThreadId(0)))?.1;
+        Some(self.last_fed)
+    }
+
+    fn claim_stands(&self, port: u64) -> bool {
+        let claimant = self.claims.get(&port).copied().flatten();
+        let stream = claimant.and_then(|peer| self.streams.get(&Key { peer, port }));
+        stream.is_some_and(|stream| stream.awaited && stream.is_behind())
+    }
+
+    fn send_ack(&mut self, key: Key, resend: bool, post: &mut Post) {
+        if let Some(ack) = self.ack(key).filter(|_| key.peer != post.from.me) {
+            post.ack(key.peer, Ack { resend, ..ack });
+        }
+    }
+
+    fn ack(&mut self, key: Key) -> Option<Ack> {
+        self.owed.remove(&key);
+        let (serial, free_bytes) = (self.next_serial(), self.free_bytes());
+        self.change(key, |stream| stream.ack(key.port, serial, free_bytes))
+    }
+
+    /// Changes a stream, if it exists, and keeps the sum and the indexes true.
+    fn change<T>(&mut self, key: Key, change: impl FnOnce(&mut Incoming) -> T) -> Option<T> {
+        let Key { peer, port } = key;
+        let stream = self.streams.get_mut(&key)?;
+        let (bytes, next) = (stream.bytes, stream.next());
+        let result = change(stream);
+
+        self.bytes = self.bytes - bytes + stream.bytes;
+        if next != stream.next() {
+            if let Some((arrival, _)) = next {
+                self.ready.remove(&(port, arrival, peer));
+            }
+            self.ready.extend(stream.next().map(|(arrival, _)| (port, arrival, peer)));
+        }
+        if stream.is_shut() && stream.is_behind() {
+            self.starved.insert((port, peer));
+        } else {
+            self.starved.remove(&(port, peer));
+        }
+        if stream.is_spent() {
+            self.streams.remove(&key);
+            self.owed.remove(&key);
+            self.spent.entry(port).or_default().insert(peer);
+        }
+        Some(result)
+    }
+
+    fn is_spent(&self, key: Key) -> bool {
+        self.spent.get(&key.port).is_some_and(|senders| senders.contains(key.peer))
+    }
+
+    fn free_bytes(&self) -> u64 {
+        INBOX_BYTES.saturating_sub(self.bytes)
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn keys(&self) -> Vec<Key> {
+        self.streams.keys().copied().collect()
+    }
+}
+
+/// The answer to any offer on a spent stream.
+fn all_saved(offer: &Offer, serial: u64) -> Ack {
+    Ack {
+        port: offer.port,
+        serial,
+        received: offer.end,
+        hash: None,
+        saved: offer.end,
+        room: 0,
+        round: offer.round,
+        resend: false,
+        waiting: false,
+    }
+}

@@ -1,0 +1,212 @@
+//! The receiver's end of one stream.
+//!
+//! Invariant: fragments are admitted in order, and one that was admitted is lost only by a
+//! rollback. A checkpoint holds the unread ones too, so it covers all that were `received`.
+
+use super::limits::{
+    ACK_EVERY_BYTES, FIRST_WINDOW_BYTES, FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES,
+    INBOX_STREAM_BYTES, WINDOW_BYTES,
+};
+use super::post::{Diverged, cost};
+use crate::wire::mail::{Ack, Ask, Offer};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use tidewater_model::Epoch;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Incoming {
+    unread: VecDeque<Piece>,
+    /// The cost of `unread`, and how many whole messages are in it.
+    pub bytes: u64,
+    messages: u64,
+    /// Counts of fragments: in the confirmed checkpoint, in the newest capture, admitted, offered.
+    saved: u64,
+    captured: u64,
+    received: u64,
+    offered: u64,
+    /// The count at which the stream ends, once the sender has said.
+    end: Option<u64>,
+    hash: u32,
+    sender_epoch: Epoch,
+    pub sender_departed: bool,
+    round: u64,
+    /// The thread has waited for the next message, so that one is admitted whatever its size.
+    pub awaited: bool,
+    /// The room that the sender was last told of, and how much of it has been used.
+    told_room: Option<u64>,
+    used_room: u64,
+    gap_told: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Piece {
+    bytes: Bytes,
+    rest: u32,
+    arrival: u64,
+}
+
+/// How to answer an offer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Answer {
+    Not,
+    Later,
+    Now,
+    Resend,
+}
+
+impl Incoming {
+    /// When the next whole message began to arrive, and its length.
+    pub fn next(&self) -> Option<(u64, usize)> {
+        let first = self.unread.front().filter(|_| self.messages > 0)?;
+        Some((first.arrival, first.bytes.len() + first.rest as usize))
+    }
+
+    /// Consumes the next whole message.
+    pub fn take(&mut self, mut into: &mut [u8]) {
+        assert_eq!(self.next().map(|(_, len)| len), Some(into.len()), "no such message to take");
+        while let Some(piece) = self.unread.pop_front() {
+            let (part, rest) = into.split_at_mut(piece.bytes.len());
+            part.copy_from_slice(&piece.bytes);
+            into = rest;
+            self.bytes -= cost(&piece.bytes);
+            if piece.rest == 0 {
+                break;
+            }
+        }
+        self.messages -= 1;
+        if self.unread.is_empty() {
+            self.unread.shrink_to(64);
+        }
+    }
+
+    /// Queues a fragment. A thread's messages to itself come straight here, each in one piece.
+    pub fn queue(&mut self, bytes: Bytes, rest: u32, arrival: u64) {
+        self.bytes += cost(&bytes);
+        self.unread.push_back(Piece { bytes, rest, arrival });
+        if rest == 0 {
+            self.messages += 1;
+            self.awaited = false;
+        }
+    }
+
+    pub fn discard(&mut self) {
+        (self.unread, self.bytes, self.messages) = (VecDeque::new(), 0, 0);
+    }
+
+    /// Notes what an offer says of its stream. Returns false if a stale copy sent it.
+    pub fn note(&mut self, epoch: Epoch, offer: &Offer) -> bool {
+        if epoch < self.sender_epoch {
+            return false;
+        }
+        self.sender_epoch = epoch;
+        self.offered = self.offered.max(offer.end);
+        self.round = self.round.max(offer.round);
+        self.end = self.end.or(offer.last.then_some(offer.end));
+        true
+    }
+
+    /// Admits an offer's fragment if it is the next, and there is room.
+    pub fn admit(
+        &mut self,
+        offer: &Offer,
+        body: Bytes,
+        free_bytes: u64,
+        arrival: u64,
+    ) -> Result<Answer, Diverged> {
+        let gap = offer.number > self.received;
+        let Some(head) = offer.fragment else {
+            return Ok(if gap { Answer::Resend } else { Answer::Now });
+        };
+        if gap {
+            let told = std::mem::replace(&mut self.gap_told, true);
+            return Ok(if told { Answer::Not } else { Answer::Resend });
+        }
+        if offer.number < self.received {
+            return Ok(Answer::Now);
+        }
+        if !self.awaited && (free_bytes == 0 || self.bytes >= INBOX_STREAM_BYTES) {
+            return Ok(if self.told_room == Some(0) { Answer::Not } else { Answer::Resend });
+        }
+        if head.hash_before != self.hash {
+            return Err(Diverged);
+        }
+        (self.received, self.hash, self.gap_told) = (self.received + 1, head.hash_after, false);
+        self.used_room += cost(&body);
+        self.queue(body, head.rest, arrival);
+        let room = self.told_room.unwrap_or(FIRST_WINDOW_BYTES);
+        Ok(if self.used_room >= room.min(ACK_EVERY_BYTES) { Answer::Now } else { Answer::Later })
+    }
+
+    /// Describes the stream to its sender. `free_bytes` is what the whole inbox has left.
+    pub fn ack(&mut self, port: u64, serial: u64, free_bytes: u64) -> Ack {
+        let room = self.room(free_bytes);
+        (self.told_room, self.used_room) = (Some(room), 0);
+        Ack {
+            port,
+            serial,
+            received: self.received,
+            hash: Some(self.hash),
+            saved: self.saved,
+            room: room as u32,
+            round: self.round,
+            resend: false,
+            waiting: false,
+        }
+    }
+
+    pub fn room(&self, free_bytes: u64) -> u64 {
+        let free = free_bytes.min(INBOX_STREAM_BYTES.saturating_sub(self.bytes));
+        // Small windows would cost an ack for every few bytes.
+        let free = if free < FIRST_WINDOW_BYTES { 0 } else { free };
+        let rest = self.unread.back().map_or(0, |piece| u64::from(piece.rest));
+        let awaited = rest + rest / FRAGMENT_BYTES * FRAGMENT_OVERHEAD_BYTES + 1;
+        free.max(if self.awaited { awaited } else { 0 }).min(WINDOW_BYTES)
+    }
+
+    /// Whether the sender is known to have more.
+    pub fn is_behind(&self) -> bool {
+        self.offered > self.received
+    }
+
+    /// Whether the sender has been told to stop.
+    pub fn is_shut(&self) -> bool {
+        self.told_room == Some(0)
+    }
+
+    /// Whether the sender has never been spoken to or heard from.
+    pub fn is_new(&self) -> bool {
+        self.told_room.is_none() && self.offered == 0
+    }
+
+    /// A sender that has retired has nothing left that a checkpoint here does not cover.
+    pub fn sender_retired(&mut self) {
+        (self.end, self.sender_departed) = (Some(self.received), true);
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.messages == 0 && self.end.is_some_and(|end| end <= self.received)
+    }
+
+    /// Whether nothing can ever happen on the stream again.
+    pub fn is_spent(&self) -> bool {
+        self.sender_departed && self.has_ended() && self.saved == self.received
+    }
+
+    pub fn needs_checkpoint_for(&self, ask: Ask) -> bool {
+        self.captured < ask.upto.min(self.received)
+    }
+
+    pub fn capture(&mut self) {
+        self.captured = self.received;
+    }
+
+    pub fn abandon_capture(&mut self) {
+        self.captured = self.saved;
+    }
+
+    /// Returns whether the sender has anything to let go of.
+    pub fn confirm_capture(&mut self) -> bool {
+        std::mem::replace(&mut self.saved, self.captured) < self.captured
+    }
+}

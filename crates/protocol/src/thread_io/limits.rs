@@ -1,0 +1,74 @@
+//! Every bound and delay of a thread's mail, log and output.
+
+use std::time::Duration;
+
+/// This crate's tests shrink every size, so that small runs press against the bounds.
+const KIB: u64 = if cfg!(test) { 4 } else { 1 << 10 };
+const MIB: u64 = KIB << 10;
+
+pub const FRAGMENT_BYTES: u64 = 64 * KIB;
+/// What a fragment costs to keep, beyond its payload. All bounds on mail count it.
+pub const FRAGMENT_OVERHEAD_BYTES: u64 = 96;
+
+/// What may be in flight on a stream, before its receiver has been heard from and after.
+pub const FIRST_WINDOW_BYTES: u64 = 256 * KIB;
+pub const WINDOW_BYTES: u64 = 2 * MIB;
+/// A receiver acknowledges at once after this much, and otherwise waits for a packet to ride on.
+pub const ACK_EVERY_BYTES: u64 = 256 * KIB;
+pub const ACK_DELAY: Duration = Duration::from_millis(10);
+
+/// Past either, a receiver admits only a message that its thread has waited for.
+pub const INBOX_STREAM_BYTES: u64 = 4 * MIB;
+pub const INBOX_BYTES: u64 = 16 * MIB;
+
+/// A send blocks if it would leave more than this unreceived on its stream, one huge message aside.
+pub const BACKLOG_STREAM_BYTES: u64 = 4 * MIB;
+/// A send blocks while this much is unreceived on all streams together.
+pub const BACKLOG_BYTES: u64 = 1024 * MIB;
+
+/// A sender that keeps this much received mail asks for checkpoints, and blocks at three times it.
+/// A checkpoint costs about a thread's size, so this holds it to one more copy of each byte sent.
+pub fn kept_bytes(thread_bytes: u64) -> u64 {
+    thread_bytes.clamp(16 * MIB, 256 * MIB)
+}
+
+/// A log this long asks for a checkpoint, and blocks its thread at four times it.
+pub fn log_bytes(thread_bytes: u64) -> u64 {
+    (thread_bytes / 8).clamp(4 * MIB, 32 * MIB)
+}
+
+/// How long a receiver lets exited senders linger, so that one checkpoint frees many.
+pub fn linger(thread_bytes: u64) -> Duration {
+    Duration::from_secs(2) + Duration::from_millis(thread_bytes / (20 << 10))
+}
+
+/// A write blocks while this much output is not yet stored.
+pub const OUTPUT_BYTES: u64 = MIB;
+pub const OUTPUT_BATCH_BYTES: u64 = 512 * KIB;
+pub const LARGEST_WRITE_BYTES: u64 = 64 * MIB;
+/// An unfinished line is held back until it is this long or this old.
+pub const LINE_BYTES: u64 = 64 * KIB;
+pub const LINE_DELAY: Duration = Duration::from_millis(250);
+
+/// A spawn blocks while the directory lacks this many of the thread's children.
+pub const UNRECORDED_CHILDREN: usize = 1024;
+
+/// A delay that doubles with each try.
+#[derive(Clone, Copy)]
+pub struct Backoff {
+    first_ms: u64,
+    longest_ms: u64,
+}
+
+impl Backoff {
+    /// A sender that expects an answer.
+    pub const UNANSWERED: Self = Self { first_ms: 50, longest_ms: 1_600 };
+    /// A sender whose receiver will speak when it has news, unless that packet is lost.
+    pub const PATIENT: Self = Self { first_ms: 500, longest_ms: 8_000 };
+    /// A receiver that waits on a sender which may have ended.
+    pub const WAITING: Self = Self { first_ms: 10_000, longest_ms: 600_000 };
+
+    pub fn after(self, tries: u32) -> Duration {
+        Duration::from_millis((self.first_ms << tries.min(16)).min(self.longest_ms))
+    }
+}

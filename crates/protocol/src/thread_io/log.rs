@@ -1,0 +1,132 @@
+//! The answers that a thread was given and could not have worked out for itself.
+//!
+//! Invariant: nothing that depends on an entry leaves the thread until that entry is safe. A
+//! restored thread is given the same answers again, and so does again all that others have seen.
+//!
+//! The log is sent to its holders only when something waits for it, one append at a time.
+
+use crate::wire::worker::Event;
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use tidewater_model::{Extent, ThreadId};
+
+/// Stored as postcard, so most entries take from one byte to eight.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Sender(ThreadId),
+    TimedOut,
+    SenderEnded,
+    /// Nanoseconds since the clock was last read.
+    Clock(u64),
+    Observed(u64),
+    /// The charge that was asked for, and the answer.
+    Memory(u64, Result<(), String>),
+    Extents(Vec<Extent>),
+    Child(Result<ThreadId, String>),
+    /// The running hash of the thread's output, before each answer that follows some.
+    Wrote(u32),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Log {
+    /// Offsets: of the newest confirmed checkpoint, of what is safe, of what the node has been
+    /// given, of what something waits for, and of the end.
+    checkpointed: u64,
+    safe: u64,
+    sent: u64,
+    needed: u64,
+    end: u64,
+    /// The last bytes before `end`: all that may yet have to be sent.
+    tail: Vec<u8>,
+    /// The last bytes before `end` that a replay has yet to read.
+    unread: Bytes,
+    /// The thread was restored and not checkpointed since, so its holders may disagree.
+    restored: bool,
+}
+
+impl Log {
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn bytes_since_checkpoint(&self) -> u64 {
+        self.end - self.checkpointed
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.restored
+    }
+
+    pub fn is_safe(&self, offset: u64) -> bool {
+        !self.restored && offset <= self.safe
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// The entries that a replay has yet to read.
+    pub fn unread(&self) -> impl Iterator<Item = Entry> + '_ {
+        let mut rest = &self.unread[..];
+        std::iter::from_fn(move || {
+            let (entry, after) = postcard::take_from_bytes(rest).ok()?;
+            rest = after;
+            Some(entry)
+        })
+    }
+
+    /// Consumes the next entry of a replay.
+    pub fn read(&mut self) -> Option<Entry> {
+        let (entry, rest) = postcard::take_from_bytes(&self.unread).ok()?;
+        self.unread.advance(self.unread.len() - rest.len());
+        if self.unread.is_empty() {
+            self.unread = Bytes::new();
+        }
+        Some(entry)
+    }
+
+    pub fn append(&mut self, entry: &Entry) {
+        assert!(!self.is_replaying(), "a new answer was given in the middle of a replay");
+        let before = self.tail.len();
+        postcard::to_io(entry, &mut self.tail).expect("writing to memory cannot fail");
+        self.end += (self.tail.len() - before) as u64;
+    }
+
+    /// Something is about to wait for all that is logged so far. Returns the offset to wait for.
+    pub fn need(&mut self) -> u64 {
+        self.needed = self.end;
+        self.end
+    }
+
+    pub fn flush(&mut self, events: &mut Vec<Event>) {
+        if self.needed > self.safe && self.sent <= self.safe && !self.restored {
+            events.push(Event::Log { from: self.safe, bytes: Bytes::copy_from_slice(&self.tail) });
+            self.sent = self.end;
+        }
+    }
+
+    pub fn logged(&mut self, offset: u64) {
+        self.safe = self.safe.max(offset.min(self.end));
+        let unsafe_bytes = (self.end - self.safe) as usize;
+        self.tail.drain(..self.tail.len().saturating_sub(unsafe_bytes));
+        self.tail.shrink_to(2 * self.tail.len() + 64);
+    }
+
+    /// A checkpoint that was captured when the log was this long is confirmed.
+    pub fn checkpointed(&mut self, offset: u64) {
+        (self.checkpointed, self.restored) = (offset, false);
+        self.logged(offset);
+    }
+
+    /// The node may have forgotten the append that it was given.
+    pub fn repeat(&mut self) {
+        self.sent = self.safe;
+    }
+
+    /// `replay` is what was logged after this record was captured.
+    pub fn restore(&mut self, replay: &[u8]) {
+        self.unread = [&self.unread, replay].concat().into();
+        self.end += replay.len() as u64;
+        (self.tail, self.restored) = (Vec::new(), true);
+    }
+}

@@ -1,0 +1,400 @@
+//! All that passes between one thread and the world: mail, answers, children and output (P3).
+//!
+//! A [`ThreadIo`] is part of its thread's record, so it moves and rolls back with the thread.
+//! Three rules together make a rollback invisible to everyone else:
+//!
+//! 1. Every answer that could have been different is logged, and nothing leaves the thread until
+//!    the log before it is safe (`log`). A replay therefore repeats all that was ever seen.
+//! 2. Messages, children and output bytes are numbered, so the repeats are dropped.
+//! 3. A message stays with its sender until its receiver's checkpoint covers it (`outbox`), so a
+//!    replay can be fed.
+//!
+//! This file has what the worker tells a thread; `calls` and `receive` have what the thread asks.
+
+mod calls;
+mod children;
+mod exit;
+mod id_set;
+mod inbox;
+mod incoming;
+mod limits;
+mod log;
+mod outbox;
+mod outgoing;
+mod output;
+mod post;
+mod receive;
+mod saves;
+
+pub use receive::Envelope;
+
+use crate::wire::mail::Haste;
+use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
+use bytes::Bytes;
+use children::Children;
+use exit::Life;
+use inbox::Inbox;
+use log::{Entry, Log};
+use outbox::Outbox;
+use output::Output;
+use post::{Identity, Key, Post};
+use receive::Wait;
+use saves::{Captured, Saves};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tidewater_abi::error;
+use tidewater_model::{Epoch, ThreadId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ThreadIo {
+    identity: Identity,
+    ranks: u64,
+    parent: Option<ThreadId>,
+    size_bytes: u64,
+    life: Life,
+    log: Log,
+    inbox: Inbox,
+    outbox: Outbox,
+    /// Messages that may not leave yet, oldest first.
+    held: VecDeque<Held>,
+    output: Output,
+    children: Children,
+    saves: Saves,
+    /// The receive that the thread is blocked in.
+    wait: Option<Wait>,
+    /// The thread is blocked in a send.
+    sending: bool,
+    /// What the node has been asked, and its answer until the thread collects it.
+    need: Option<Need>,
+    answer: Option<Entry>,
+    refusal: String,
+    clock_ns: u64,
+    /// The output's hash when the thread was last given an answer.
+    logged_output_hash: u32,
+    captured_at: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Held {
+    log_offset: u64,
+    /// Any message may carry a child's id, so it waits for all the children before it.
+    children: u64,
+    key: Key,
+    upto: u64,
+}
+
+/// The time going in, and what is to be done coming out. The caller drains it.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// Any clock that is monotonic for as long as the thread stays in this worker.
+    pub now: Duration,
+    pub packets: Vec<Packet>,
+    pub events: Vec<Event>,
+    /// A call that was blocked should be made again, though it may block again.
+    pub wake: bool,
+}
+
+impl Effects {
+    fn post(&mut self, from: Identity) -> Post<'_> {
+        Post { from, now: self.now, packets: &mut self.packets }
+    }
+}
+
+/// Why a send or a receive failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MailError {
+    NoSuchThread,
+    TooLarge,
+    TimedOut,
+    SenderEnded,
+}
+
+impl MailError {
+    /// What the gate returns for it.
+    pub fn code(self) -> i64 {
+        match self {
+            Self::NoSuchThread => error::NO_SUCH_THREAD,
+            Self::TooLarge => error::TOO_LARGE,
+            Self::TimedOut => error::TIMED_OUT,
+            Self::SenderEnded => error::SENDER_ENDED,
+        }
+    }
+}
+
+impl ThreadIo {
+    /// A thread at its birth. With `replay`, it has been born before and is being restored.
+    pub fn new(
+        me: ThreadId,
+        ranks: u64,
+        parent: Option<ThreadId>,
+        epoch: Epoch,
+        replay: Option<Bytes>,
+        fx: &mut Effects,
+    ) -> Self {
+        let mut io = Self {
+            identity: Identity { me, epoch, departed: false },
+            ranks,
+            parent,
+            size_bytes: 0,
+            life: Life::Running,
+            log: Log::default(),
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+            held: VecDeque::new(),
+            output: Output::default(),
+            children: Children::default(),
+            saves: Saves::default(),
+            wait: None,
+            sending: false,
+            need: None,
+            answer: None,
+            refusal: String::new(),
+            clock_ns: 0,
+            logged_output_hash: 0,
+            captured_at: fx.now,
+        };
+        if replay.is_some() {
+            io.land(epoch, replay, fx);
+        }
+        io
+    }
+
+    pub fn me(&self) -> ThreadId {
+        self.identity.me
+    }
+
+    pub fn ranks(&self) -> u64 {
+        self.ranks
+    }
+
+    pub fn parent(&self) -> Option<ThreadId> {
+        self.parent
+    }
+
+    /// The memory that its mail takes.
+    pub fn mail_bytes(&self) -> u64 {
+        self.inbox.bytes() + self.outbox.bytes()
+    }
+
+    /// The thread's charge, by which the checkpoints that trim mail and logs are spaced.
+    pub fn set_size(&mut self, bytes: u64) {
+        self.size_bytes = bytes;
+    }
+
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        self.identity.epoch = epoch;
+    }
+
+    /// To be called just before the value is serialised. Returns the length of the log. After a
+    /// capture for a move, nothing but [`Self::set_epoch`] may be called until [`Self::thaw`].
+    pub fn capture(&mut self, purpose: Purpose, now: Duration) -> u64 {
+        self.captured_at = now;
+        if purpose == Purpose::Checkpoint {
+            self.saves.capture(Captured { log_end: self.log.end(), exited: self.has_exited() });
+            self.inbox.capture();
+        }
+        self.log.end()
+    }
+
+    /// Resumes a value that was deserialised. With `replay`, it came from a checkpoint.
+    pub fn land(&mut self, epoch: Epoch, replay: Option<Bytes>, fx: &mut Effects) {
+        self.set_epoch(epoch);
+        if let Some(wait) = &mut self.wait {
+            wait.change_clocks(self.captured_at, fx.now);
+        }
+        if let Some(replay) = replay {
+            self.log.restore(&replay);
+            // The log may hold this answer already, or the node that gave it may be gone.
+            self.answer = None;
+        }
+        self.thaw(fx);
+    }
+
+    /// Carries on after a capture for a move, and repeats all that the node may have forgotten.
+    pub fn thaw(&mut self, fx: &mut Effects) {
+        self.need = None;
+        self.log.repeat();
+        self.output.repeat(fx.now);
+        self.children.repeat();
+        self.saves.repeat();
+        self.life.repeat();
+        self.inbox.abandon_capture();
+        fx.wake = true;
+        self.step(fx, |io, fx| {
+            if io.log.is_restored() {
+                io.saves.ask(true, &mut fx.events);
+            }
+            io.inbox.announce(&mut fx.post(io.identity));
+            io.outbox.retry_all(&mut fx.post(io.identity));
+        });
+    }
+
+    /// Takes the node's answers and confirmations, and ignores its other commands.
+    pub fn command(&mut self, command: Command, fx: &mut Effects) {
+        self.step(fx, |io, fx| {
+            match (command, io.need) {
+                (Command::Epoch(epoch), _) => io.set_epoch(epoch),
+                (Command::Logged(offset), _) => io.log.logged(offset),
+                (Command::Saved, _) => io.saved(fx),
+                (Command::Spawned(count), _) => {
+                    fx.wake |= io.children.is_full();
+                    io.children.record(count);
+                }
+                (Command::Stored(offset), _) => {
+                    fx.wake |= io.output.is_full();
+                    io.output.stored(offset);
+                }
+                (Command::Memory(answer), Some(Need::Memory { charge_bytes })) => {
+                    io.answered(Entry::Memory(charge_bytes, answer), fx);
+                }
+                (Command::Child(answer), Some(Need::Child)) => {
+                    io.answered(Entry::Child(answer), fx);
+                }
+                (Command::Extents(extents), Some(Need::Extent { .. })) => {
+                    io.answered(Entry::Extents(extents), fx);
+                }
+                _ => {}
+            };
+        });
+    }
+
+    /// Takes a packet, from the node or straight from another thread of this worker.
+    pub fn packet(&mut self, packet: Packet, fx: &mut Effects) {
+        self.step(fx, |io, fx| {
+            let (from, head, me) = (packet.from, packet.head, io.me());
+            let mut post = fx.post(io.identity);
+            if head.departed {
+                io.outbox.forget(from);
+            }
+            if let Some(ack) = head.ack
+                && io.outbox.hear(from, packet.epoch, ack, io.size_bytes, &mut post).is_err()
+            {
+                return io.diverged(me, "sent other messages", fx);
+            }
+            if let Some(offer) = head.offer {
+                match io.inbox.offer(packet, offer, &mut post) {
+                    Ok(None) => {}
+                    Ok(Some(Haste::Eventually)) => {
+                        io.saves.ask_by(fx.now + limits::linger(io.size_bytes));
+                    }
+                    Ok(Some(haste)) => io.saves.ask(haste == Haste::Now, &mut fx.events),
+                    Err(_) => return io.diverged(from, "sent other messages", fx),
+                }
+            }
+            fx.wake |= io.sending || io.wait_is_over();
+        });
+    }
+
+    /// `peer` has retired. This does nothing unless the two share a stream.
+    pub fn gone(&mut self, peer: ThreadId, fx: &mut Effects) {
+        let known = self.outbox.knows(peer) || self.inbox.knows(peer);
+        if known && !self.children.is_unrecorded(peer) {
+            self.step(fx, |io, fx| {
+                io.outbox.forget(peer);
+                io.inbox.sender_retired(peer);
+                fx.wake |= io.sending || io.wait_is_over();
+            });
+        }
+    }
+
+    /// The job's count of recoveries: whenever it changes, and after each birth, landing and thaw.
+    pub fn recoveries(&mut self, count: u64, fx: &mut Effects) {
+        self.step(fx, |io, fx| io.outbox.recoveries(count, &mut fx.post(io.identity)));
+    }
+
+    /// When [`Self::tick`] is next due. An early tick is harmless.
+    pub fn timer(&self) -> Option<Duration> {
+        let wait = self.wait.as_ref().and_then(Wait::timer);
+        [self.outbox.timer(), self.inbox.timer(), self.output.timer(), self.saves.timer(), wait]
+            .into_iter()
+            .flatten()
+            .min()
+            .filter(|_| self.life != Life::Broken)
+    }
+
+    pub fn tick(&mut self, fx: &mut Effects) {
+        self.step(fx, |io, fx| {
+            io.outbox.tick(&mut fx.post(io.identity));
+            io.inbox.tick(&mut fx.post(io.identity));
+            io.output.tick(fx.now);
+            io.saves.tick(fx.now, &mut fx.events);
+            io.tick_wait(fx);
+        });
+    }
+
+    fn answered(&mut self, answer: Entry, fx: &mut Effects) {
+        (self.need, self.answer, fx.wake) = (None, Some(answer), true);
+    }
+
+    fn saved(&mut self, fx: &mut Effects) {
+        let Some(captured) = self.saves.confirm() else { return };
+        self.log.checkpointed(captured.log_end);
+        self.identity.departed |= captured.exited;
+        self.inbox.confirm_capture(&mut fx.post(self.identity));
+        if captured.exited && self.outbox.is_finished() {
+            self.say_farewell(fx);
+        }
+        fx.wake = true;
+    }
+
+    /// Makes a change, then lets out all that may now leave. Does nothing once broken.
+    fn step<T>(
+        &mut self,
+        fx: &mut Effects,
+        change: impl FnOnce(&mut Self, &mut Effects) -> T,
+    ) -> Option<T> {
+        if self.life == Life::Broken {
+            return None;
+        }
+        let first_packet = fx.packets.len();
+        let result = change(self, fx);
+        if self.life != Life::Broken {
+            self.release_mail(fx);
+            self.children.flush(&self.log, &mut fx.events);
+            self.output.flush(&self.log, &mut fx.events);
+            self.advance_exit(fx);
+            self.log.flush(&mut fx.events);
+        }
+        if self.life == Life::Broken {
+            fx.packets.truncate(first_packet);
+            return None;
+        }
+        if !self.children.are_recorded(self.children.spawned()) {
+            let unborn = |packet: &mut Packet| self.children.is_unrecorded(packet.to);
+            fx.packets.extract_if(first_packet.., unborn).for_each(drop);
+        }
+        for packet in &mut fx.packets[first_packet..] {
+            packet.head.ack = packet.head.ack.or_else(|| self.inbox.owed_ack(packet.to));
+        }
+        Some(result)
+    }
+
+    /// Keeps a message, to leave once all that it may depend on is safe.
+    fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
+        match self.outbox.push(key, message, &mut fx.post(self.identity)) {
+            Ok(upto) => {
+                let (log_offset, children) = (self.log.need(), self.children.spawned());
+                self.held.push_back(Held { log_offset, children, key, upto });
+            }
+            Err(_) => self.diverged(self.me(), "sent other messages", fx),
+        }
+    }
+
+    fn release_mail(&mut self, fx: &mut Effects) {
+        while let Some(held) = self.held.pop_front_if(|held| {
+            self.log.is_safe(held.log_offset) && self.children.are_recorded(held.children)
+        }) {
+            self.outbox.release(held.key, held.upto, &mut fx.post(self.identity));
+        }
+    }
+
+    fn diverged(&mut self, thread: ThreadId, how: &str, fx: &mut Effects) {
+        self.life = Life::Broken;
+        fx.events.push(Event::Broken(format!(
+            "thread {thread} was restored after a failure and {how} than it had before, so the \
+             job's answer could be wrong; the program must not depend on instructions such as \
+             rdtsc or rdrand, whose results cannot be logged"
+        )));
+    }
+}

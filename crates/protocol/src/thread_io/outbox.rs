@@ -1,0 +1,217 @@
+//! All the streams that one thread sends on, and the bounds on what they keep together.
+//!
+//! Invariant: a message is let go only when a confirmed checkpoint of its receiver covers it, or
+//! the receiver will never run again.
+
+use super::id_set::IdSet;
+use super::limits::{BACKLOG_BYTES, kept_bytes};
+use super::outgoing::{Outgoing, Standing};
+use super::post::{Diverged, Key, Post};
+use crate::wire::mail::{Ack, Haste};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
+use tidewater_model::{Epoch, ThreadId};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outbox {
+    streams: BTreeMap<Key, Outgoing>,
+    /// Receivers that never run again. Mail to them is dropped.
+    departed: IdSet,
+    standing: Standing,
+    /// The sums over `streams`.
+    backlog_bytes: u64,
+    unsaved_bytes: u64,
+    /// The lowest that `unsaved_bytes` has been since checkpoints were last asked for.
+    asked_at_bytes: u64,
+    /// They were asked for with [`Haste::Now`], and nothing has been let go since.
+    urged: bool,
+    /// An entry counts only if its time is its stream's `alarm_at`.
+    #[serde(skip)]
+    alarms: BinaryHeap<Reverse<(Duration, Key)>>,
+}
+
+impl Outbox {
+    pub fn bytes(&self) -> u64 {
+        self.backlog_bytes + self.unsaved_bytes
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.standing.finished
+    }
+
+    pub fn knows(&self, peer: ThreadId) -> bool {
+        self.streams.range(Key::all_with(peer)).next().is_some()
+    }
+
+    /// Whether a message may be sent now. Asks for the checkpoints that keep the answer yes.
+    pub fn admits(&mut self, key: Key, len: u64, thread_bytes: u64, post: &mut Post) -> bool {
+        if self.unsaved_bytes >= 3 * kept_bytes(thread_bytes) {
+            if !self.urged {
+                self.ask_the_fullest(Haste::Now, post);
+                self.urged = true;
+            }
+            return false;
+        }
+        self.trim(thread_bytes, post);
+        self.backlog_bytes < BACKLOG_BYTES
+            && self.streams.get(&key).is_none_or(|stream| stream.has_room_for(len))
+    }
+
+    /// Keeps a message, which stays here until [`Outbox::release`] is given the count returned.
+    pub fn push(&mut self, key: Key, message: &[u8], post: &mut Post) -> Result<u64, Diverged> {
+        if self.departed.contains(key.peer) {
+            return Ok(0);
+        }
+        self.streams.entry(key).or_default();
+        self.change(key, post, |stream, _| stream.push(message)).expect("the stream was just made")
+    }
+
+    pub fn release(&mut self, key: Key, upto: u64, post: &mut Post) {
+        self.change(key, post, |stream, _| stream.release(upto));
+    }
+
+    pub fn hear(
+        &mut self,
+        peer: ThreadId,
+        epoch: Epoch,
+        ack: Ack,
+        thread_bytes: u64,
+        post: &mut Post,
+    ) -> Result<(), Diverged> {
+        let key = Key { peer, port: ack.port };
+        if !self.departed.contains(peer) && (ack.waiting || ack.received > 0) {
+            // The one is then told when this thread ends. The other is about to be replayed.
+            self.streams.entry(key).or_default();
+        }
+        let standing = self.standing;
+        let caught_up = self.change(key, post, |stream, post| {
+            stream.hear(epoch, ack)?;
+            if standing.finished && stream.fell_short() {
+                return Err(Diverged);
+            }
+            if standing.finished && ack.waiting {
+                stream.probe(key, standing, post);
+            }
+            Ok(stream.backlog_bytes() == 0)
+        });
+        // Not sooner, or a huge message would be checkpointed again and again on its way.
+        if caught_up.transpose()? == Some(true) {
+            self.trim(thread_bytes, post);
+        }
+        Ok(())
+    }
+
+    /// Lets go of everything for a receiver that never runs again.
+    pub fn forget(&mut self, peer: ThreadId) {
+        self.departed.insert(peer);
+        for (_, stream) in self.streams.extract_if(Key::all_with(peer), |_, _| true) {
+            self.backlog_bytes -= stream.backlog_bytes();
+            self.unsaved_bytes -= stream.unsaved_bytes();
+            self.urged = false;
+        }
+        self.asked_at_bytes = self.asked_at_bytes.min(self.unsaved_bytes);
+    }
+
+    /// Tells every receiver that there is no more to come, and asks it to let this thread go.
+    pub fn finish(&mut self, post: &mut Post) -> Result<(), Diverged> {
+        if self.streams.values().any(Outgoing::fell_short) {
+            return Err(Diverged);
+        }
+        self.standing.finished = true;
+        let standing = self.standing;
+        self.change_all(post, |key, stream, post| {
+            stream.ask(Haste::Eventually);
+            stream.probe(key, standing, post);
+        });
+        Ok(())
+    }
+
+    /// Any receiver may have rolled back, even to before it had heard of this thread.
+    pub fn recoveries(&mut self, count: u64, post: &mut Post) {
+        if count > self.standing.round {
+            self.standing.round = count;
+            self.retry_all(post);
+        }
+    }
+
+    /// Probes every stream that is not quiet, now and again soon.
+    pub fn retry_all(&mut self, post: &mut Post) {
+        let standing = self.standing;
+        self.change_all(post, |key, stream, post| {
+            stream.hurry();
+            stream.retry(key, standing, post);
+        });
+    }
+
+    pub fn timer(&self) -> Option<Duration> {
+        self.alarms.peek().map(|Reverse((at, _))| *at)
+    }
+
+    pub fn tick(&mut self, post: &mut Post) {
+        let standing = self.standing;
+        while let Some(&Reverse((at, key))) = self.alarms.peek()
+            && at <= post.now
+        {
+            self.alarms.pop();
+            self.change(key, post, |stream, post| {
+                stream.alarm_at.take_if(|armed| *armed == at);
+                if stream.probe_at.is_some_and(|due| due <= post.now) {
+                    stream.retry(key, standing, post);
+                }
+            });
+        }
+    }
+
+    fn trim(&mut self, thread_bytes: u64, post: &mut Post) {
+        let bound = kept_bytes(thread_bytes);
+        if self.unsaved_bytes >= bound.max(self.asked_at_bytes + bound / 4) {
+            self.ask_the_fullest(Haste::Soon, post);
+        }
+    }
+
+    /// Those with at least half the average hold at least half the total.
+    fn ask_the_fullest(&mut self, haste: Haste, post: &mut Post) {
+        let holding = self.streams.values().filter(|stream| stream.unsaved_bytes() > 0).count();
+        let enough = self.unsaved_bytes / (2 * holding.max(1) as u64);
+        let standing = self.standing;
+        self.change_all(post, |key, stream, post| {
+            if stream.unsaved_bytes() >= enough && stream.ask(haste) {
+                stream.probe(key, standing, post);
+            }
+        });
+        self.asked_at_bytes = self.unsaved_bytes;
+    }
+
+    fn change_all(&mut self, post: &mut Post, change: impl Fn(Key, &mut Outgoing, &mut Post)) {
+        for key in Vec::from_iter(self.streams.keys().copied()) {
+            self.change(key, post, |stream, post| change(key, stream, post));
+        }
+    }
+
+    /// Changes a stream, if it exists, then transmits what it can and keeps sums and alarms true.
+    fn change<T>(
+        &mut self,
+        key: Key,
+        post: &mut Post,
+        change: impl FnOnce(&mut Outgoing, &mut Post) -> T,
+    ) -> Option<T> {
+        let stream = self.streams.get_mut(&key)?;
+        let (backlog, unsaved) = (stream.backlog_bytes(), stream.unsaved_bytes());
+        let result = change(stream, post);
+        stream.pump(key, self.standing, post);
+
+        self.backlog_bytes = self.backlog_bytes - backlog + stream.backlog_bytes();
+        self.unsaved_bytes = self.unsaved_bytes - unsaved + stream.unsaved_bytes();
+        self.asked_at_bytes = self.asked_at_bytes.min(self.unsaved_bytes);
+        self.urged &= stream.unsaved_bytes() >= unsaved;
+        if let Some(at) = stream.probe_at
+            && stream.alarm_at.is_none_or(|armed| at < armed)
+        {
+            stream.alarm_at = Some(at);
+            self.alarms.push(Reverse((at, key)));
+        }
+        Some(result)
+    }
+}

@@ -1,0 +1,250 @@
+//! The sender's end of one stream.
+//!
+//! ```text
+//!   let go   │  received  │ in flight │ beyond the window │ held for the log │
+//! ───────── saved ────── acked ───── sent ──────────── released ─────────── end
+//! ```
+//!
+//! Invariant: every fragment from `saved` to `end` is kept. `acked` falls when the receiver rolls
+//! back. While the sender replays, `saved`, `acked` and `sent` may all lie beyond `end`.
+
+use super::limits::{BACKLOG_STREAM_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES};
+use super::post::{Diverged, Key, Post, cost};
+use crate::wire::mail::{Ack, Ask, FragmentHead, Haste, Offer};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tidewater_model::Epoch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outgoing {
+    kept: VecDeque<Fragment>,
+    saved: u64,
+    acked: u64,
+    sent: u64,
+    released: u64,
+    end: u64,
+    /// The cost and the running hash of all `end` fragments.
+    total_bytes: u64,
+    hash: u32,
+    /// The latest message that is larger than the backlog's bound: where it ends, and its cost.
+    oversize: (u64, u64),
+    /// The newest ack, and its epoch.
+    heard: Option<(Epoch, Ack)>,
+    ask: Option<Ask>,
+    /// The receiver knows that there is more for it than it has room for.
+    stall_told: bool,
+    #[serde(skip)]
+    tries: u32,
+    #[serde(skip)]
+    pub probe_at: Option<Duration>,
+    /// When the outbox will next look at `probe_at`.
+    #[serde(skip)]
+    pub alarm_at: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Fragment {
+    head: FragmentHead,
+    /// The cost of all the fragments before it.
+    position: u64,
+    bytes: Bytes,
+}
+
+/// What an offer says that is the same for all a sender's streams.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub round: u64,
+    pub finished: bool,
+}
+
+impl Outgoing {
+    /// The cost of what the receiver has yet to admit.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.total_bytes - self.position(self.acked)
+    }
+
+    /// The cost of what it has admitted, but would lose in a crash.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.position(self.acked) - self.position(0)
+    }
+
+    /// A stream with no backlog takes any message, so that two threads can swap huge ones.
+    pub fn has_room_for(&self, len: u64) -> bool {
+        let allowance = if self.acked < self.oversize.0 { self.oversize.1 } else { 0 };
+        let backlog = self.backlog_bytes();
+        backlog == 0 || backlog + len <= BACKLOG_STREAM_BYTES + allowance
+    }
+
+    /// Numbers and keeps a message. Returns the count of fragments that releases it.
+    pub fn push(&mut self, message: &[u8]) -> Result<u64, Diverged> {
+        let start = self.total_bytes;
+        let mut rest = message;
+        loop {
+            // Each fragment is a copy of its own, so that memory comes back as each is let go.
+            let (bytes, after) = rest.split_at(rest.len().min(FRAGMENT_BYTES as usize));
+            rest = after;
+            let seed = u64::from(self.hash) << 32 | rest.len() as u64;
+            let head = FragmentHead {
+                rest: rest.len() as u32,
+                hash_before: self.hash,
+                hash_after: xxh3_64_with_seed(bytes, seed) as u32,
+            };
+            if self.end >= self.saved {
+                let bytes = Bytes::copy_from_slice(bytes);
+                self.kept.push_back(Fragment { head, position: self.total_bytes, bytes });
+            }
+            self.end += 1;
+            self.total_bytes += cost(bytes);
+            self.hash = head.hash_after;
+            if self.end == self.acked {
+                self.compare_hashes()?;
+            }
+            if rest.is_empty() {
+                break;
+            }
+        }
+        if self.total_bytes - start > BACKLOG_STREAM_BYTES {
+            self.oversize = (self.end, self.total_bytes - start);
+        }
+        Ok(self.end)
+    }
+
+    pub fn release(&mut self, upto: u64) {
+        self.released = upto;
+    }
+
+    pub fn hear(&mut self, epoch: Epoch, ack: Ack) -> Result<(), Diverged> {
+        if self.heard.is_some_and(|(e, old)| (epoch, ack.serial) <= (e, old.serial)) {
+            return Ok(());
+        }
+        if ack.received != self.acked || (self.room() == 0 && ack.room > 0) {
+            (self.tries, self.probe_at, self.stall_told) = (0, None, false);
+        }
+        self.heard = Some((epoch, ack));
+        self.saved = self.saved.max(ack.saved);
+        self.acked = ack.received.max(self.saved);
+        // What was in flight when the receiver ran out of room has been refused.
+        let rewind = ack.resend || ack.room == 0;
+        self.sent = if rewind { self.acked } else { self.sent.max(self.acked) };
+        self.compare_hashes()?;
+
+        let needless = self.saved.min(self.end) - self.first();
+        if needless > 0 {
+            self.kept.drain(..needless as usize);
+            self.kept.shrink_to(2 * self.kept.len());
+        }
+        self.ask.take_if(|ask| ask.upto <= self.saved);
+        Ok(())
+    }
+
+    /// Whether the receiver has had more than was ever sent, which is wrong once the thread has ended.
+    pub fn fell_short(&self) -> bool {
+        self.acked > self.end
+    }
+
+    /// Asks for a checkpoint. Returns whether that is news to the receiver.
+    pub fn ask(&mut self, haste: Haste) -> bool {
+        let upto = if haste == Haste::Eventually { self.end } else { self.acked.min(self.end) };
+        let ask = match self.ask {
+            _ if upto <= self.saved => return false,
+            Some(_) if haste == Haste::Eventually => Ask { upto, haste },
+            Some(old) if old.haste >= haste => return false,
+            // Reaching further would waste the checkpoint that is already under way.
+            Some(old) => Ask { upto: old.upto, haste },
+            None => Ask { upto, haste },
+        };
+        (self.ask, self.tries) = (Some(ask), 0);
+        true
+    }
+
+    /// Transmits what the window allows, and decides when to probe if nothing is heard.
+    pub fn pump(&mut self, key: Key, standing: Standing, post: &mut Post) {
+        let window_end = self.position(self.acked) + self.room();
+        while self.sent < self.released && self.position(self.sent) < window_end {
+            let fragment = &self.kept[(self.sent - self.first()) as usize];
+            let offer = Offer { fragment: Some(fragment.head), ..self.offer(key, standing) };
+            post.offer(key.peer, offer, fragment.bytes.clone());
+            self.sent += 1;
+        }
+        if self.room() == 0 && self.acked < self.released && !self.stall_told {
+            self.stall_told = true;
+            self.probe(key, standing, post);
+        }
+        self.probe_at = self.backoff(standing).map(|backoff| {
+            let at = post.now + backoff.after(self.tries);
+            self.probe_at.map_or(at, |earlier| earlier.min(at))
+        });
+    }
+
+    pub fn probe(&self, key: Key, standing: Standing, post: &mut Post) {
+        post.offer(key.peer, self.offer(key, standing), Bytes::new());
+    }
+
+    /// Probes if an answer is owed, and waits longer before the next time.
+    pub fn retry(&mut self, key: Key, standing: Standing, post: &mut Post) {
+        if self.backoff(standing).is_some() {
+            self.probe(key, standing, post);
+            (self.tries, self.probe_at) = (self.tries.saturating_add(1), None);
+        }
+    }
+
+    /// Forgets how long the receiver has been silent, because one of the two is somewhere new.
+    pub fn hurry(&mut self) {
+        (self.tries, self.probe_at) = (0, None);
+    }
+
+    /// How soon to probe, or `None` if the stream is quiet.
+    fn backoff(&self, standing: Standing) -> Option<Backoff> {
+        let round = self.heard.map_or(0, |(_, ack)| ack.round);
+        let may_have_rolled_back = round < standing.round && self.saved < self.released;
+        let unreceived = self.acked < self.released;
+        let blocked = self.ask.is_some_and(|ask| ask.haste == Haste::Now);
+        if may_have_rolled_back || blocked || (unreceived && self.room() > 0) {
+            Some(Backoff::UNANSWERED)
+        } else {
+            (unreceived || self.ask.is_some()).then_some(Backoff::PATIENT)
+        }
+    }
+
+    fn offer(&self, key: Key, standing: Standing) -> Offer {
+        Offer {
+            port: key.port,
+            number: self.sent,
+            fragment: None,
+            end: self.released,
+            last: standing.finished,
+            round: standing.round,
+            ask: self.ask,
+        }
+    }
+
+    fn compare_hashes(&self) -> Result<(), Diverged> {
+        let Some((_, ack)) = self.heard else { return Ok(()) };
+        let ours = match self.fragment(ack.received) {
+            Some(next) => next.head.hash_before,
+            None if ack.received == self.end => self.hash,
+            None => return Ok(()),
+        };
+        if ack.hash.is_none_or(|theirs| theirs == ours) { Ok(()) } else { Err(Diverged) }
+    }
+
+    fn room(&self) -> u64 {
+        self.heard.map_or(FIRST_WINDOW_BYTES, |(_, ack)| ack.room.into())
+    }
+
+    fn first(&self) -> u64 {
+        self.end - self.kept.len() as u64
+    }
+
+    fn fragment(&self, number: u64) -> Option<&Fragment> {
+        self.kept.get(number.checked_sub(self.first())? as usize)
+    }
+
+    /// The cost of the fragments before this one, or before the nearest that is kept.
+    fn position(&self, number: u64) -> u64 {
+        self.fragment(number.max(self.first())).map_or(self.total_bytes, |next| next.position)
+    }
+}

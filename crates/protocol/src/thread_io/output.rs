@@ -1,0 +1,149 @@
+//! What a thread has written and the controllers have yet to store.
+//!
+//! Invariant: bytes are numbered from the thread's birth, across all its streams, and leave in that
+//! order, each only once the log before it is safe. A replay writes the same bytes at the same
+//! offsets, so the store drops repeats wherever the chunks are cut.
+
+use super::limits::{LINE_BYTES, LINE_DELAY, OUTPUT_BATCH_BYTES, OUTPUT_BYTES};
+use super::log::Log;
+use crate::wire::control::{OutputChunk, Stream};
+use crate::wire::worker::Event;
+use bytes::{Buf, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Output {
+    /// The last bytes before `written`: those that are not stored.
+    unstored: BytesMut,
+    /// Where each stretch of them that belongs to one stream ends.
+    stretches: VecDeque<(u64, Stream)>,
+    /// Pairs of a log offset, and the output that may leave when it is safe.
+    held: VecDeque<(u64, u64)>,
+    /// Offsets. `stored` is ahead of `written` during a replay. `cleared` needs no more log, and
+    /// `whole` leaves out an unfinished line.
+    stored: u64,
+    sent: u64,
+    cleared: u64,
+    whole: u64,
+    written: u64,
+    hash: u32,
+    #[serde(skip)]
+    give_up_on_line_at: Option<Duration>,
+}
+
+impl Output {
+    pub fn is_full(&self) -> bool {
+        self.unstored.len() as u64 >= OUTPUT_BYTES
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.unstored.is_empty()
+    }
+
+    /// Whether more is stored than was ever written, which is wrong once the thread has ended.
+    pub fn fell_short(&self) -> bool {
+        self.stored > self.written
+    }
+
+    pub fn hash(&self) -> u32 {
+        self.hash
+    }
+
+    pub fn write(&mut self, stream: &Stream, bytes: &[u8], log_offset: u64, now: Duration) {
+        let start = self.written;
+        self.written += bytes.len() as u64;
+        self.hash = xxh3_64_with_seed(bytes, self.hash.into()) as u32;
+        self.unstored.extend_from_slice(bytes);
+        match self.stretches.back_mut() {
+            Some((end, last)) if last == stream => *end = self.written,
+            _ => {
+                self.whole = start;
+                self.stretches.push_back((self.written, stream.clone()));
+            }
+        }
+        match self.held.back_mut() {
+            Some((offset, end)) if *offset == log_offset => *end = self.written,
+            _ => self.held.push_back((log_offset, self.written)),
+        }
+        if let Some(len) = whole_lines(bytes) {
+            (self.whole, self.give_up_on_line_at) = (start + len, None);
+        }
+        if matches!(stream, Stream::File(_)) || self.written - self.whole >= LINE_BYTES {
+            self.finish_line();
+        }
+        self.watch_line(now);
+        self.stored(self.stored);
+    }
+
+    /// Lets an unfinished line leave as it is.
+    pub fn finish_line(&mut self) {
+        (self.whole, self.give_up_on_line_at) = (self.written, None);
+    }
+
+    pub fn stored(&mut self, offset: u64) {
+        self.stored = self.stored.max(offset);
+        let left = self.written.saturating_sub(self.stored) as usize;
+        self.unstored.advance(self.unstored.len() - left);
+        while self.stretches.pop_front_if(|(end, _)| *end <= self.stored).is_some() {}
+        if left == 0 {
+            self.unstored = BytesMut::new();
+        }
+    }
+
+    /// Sends a batch, unless one is on its way: a busy thread's lines then share the next.
+    pub fn flush(&mut self, log: &Log, events: &mut Vec<Event>) {
+        while let Some((_, end)) = self.held.pop_front_if(|(offset, _)| log.is_safe(*offset)) {
+            self.cleared = end;
+        }
+        let mut end = self.cleared.min(self.whole).min(self.stored + OUTPUT_BATCH_BYTES);
+        if self.sent > self.stored || end <= self.stored || log.is_restored() {
+            return;
+        }
+        let bytes =
+            |from, to| &self.unstored[(from - self.stored) as usize..(to - self.stored) as usize];
+        if end < self.whole {
+            end = whole_lines(bytes(self.stored, end)).map_or(end, |len| self.stored + len);
+        }
+        let mut offset = self.stored;
+        for (stretch_end, stream) in &self.stretches {
+            if offset == end {
+                break;
+            }
+            let to = end.min(*stretch_end);
+            let bytes = Bytes::copy_from_slice(bytes(offset, to));
+            events.push(Event::Output(OutputChunk { offset, stream: stream.clone(), bytes }));
+            offset = to;
+        }
+        self.sent = end;
+    }
+
+    /// The node may have forgotten the batch that it was given.
+    pub fn repeat(&mut self, now: Duration) {
+        self.sent = self.stored;
+        self.watch_line(now);
+    }
+
+    pub fn timer(&self) -> Option<Duration> {
+        self.give_up_on_line_at
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if self.give_up_on_line_at.is_some_and(|at| at <= now) {
+            self.finish_line();
+        }
+    }
+
+    fn watch_line(&mut self, now: Duration) {
+        if self.whole < self.written {
+            self.give_up_on_line_at.get_or_insert(now + LINE_DELAY);
+        }
+    }
+}
+
+/// The length up to and including the last newline.
+fn whole_lines(bytes: &[u8]) -> Option<u64> {
+    bytes.iter().rposition(|&byte| byte == b'\n').map(|at| at as u64 + 1)
+}

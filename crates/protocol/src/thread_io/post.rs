@@ -1,0 +1,67 @@
+//! What both halves of a mailbox share: the names of streams, and the way out for packets.
+
+use super::limits::FRAGMENT_OVERHEAD_BYTES;
+use crate::wire::mail::{Ack, Head, Offer};
+use crate::wire::worker::Packet;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+use tidewater_model::{Epoch, ThreadId};
+
+/// Names a stream at one of its ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Key {
+    pub peer: ThreadId,
+    pub port: u64,
+}
+
+impl Key {
+    pub fn all_with(peer: ThreadId) -> RangeInclusive<Self> {
+        Self { peer, port: 0 }..=Self { peer, port: u64::MAX }
+    }
+}
+
+/// A restored sender did not send what it had sent before.
+#[derive(Debug)]
+pub struct Diverged;
+
+/// What a fragment counts for against every bound.
+pub fn cost(fragment: &[u8]) -> u64 {
+    fragment.len() as u64 + FRAGMENT_OVERHEAD_BYTES
+}
+
+/// What a thread stamps on each of its packets.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub me: ThreadId,
+    pub epoch: Epoch,
+    pub departed: bool,
+}
+
+pub struct Post<'a> {
+    pub from: Identity,
+    pub now: Duration,
+    pub packets: &'a mut Vec<Packet>,
+}
+
+impl Post<'_> {
+    pub fn offer(&mut self, to: ThreadId, offer: Offer, body: Bytes) {
+        self.push(to, Some(offer), None, body);
+    }
+
+    pub fn ack(&mut self, to: ThreadId, ack: Ack) {
+        self.push(to, None, Some(ack), Bytes::new());
+    }
+
+    fn push(&mut self, to: ThreadId, offer: Option<Offer>, ack: Option<Ack>, body: Bytes) {
+        let Identity { me, epoch, departed } = self.from;
+        self.packets.push(Packet {
+            from: me,
+            epoch,
+            to,
+            head: Head { offer, ack, departed },
+            body,
+        });
+    }
+}

@@ -1,0 +1,157 @@
+//! A thread's receives.
+//!
+//! A receive that names its sender and waits for ever has only one possible outcome, the stream's
+//! next message or its end, and logs nothing. Any other logs its outcome, and on replay waits for
+//! the sender that the log names.
+
+use super::limits::Backoff;
+use super::log::Entry;
+use super::post::Key;
+use super::{Effects, MailError, ThreadIo};
+use serde::{Deserialize, Serialize};
+use std::task::{Poll, ready};
+use std::time::Duration;
+use tidewater_model::ThreadId;
+
+/// Describes a message that is ready to be taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    pub from: ThreadId,
+    pub len: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wait {
+    from: Option<ThreadId>,
+    port: u64,
+    deadline: Option<Duration>,
+    /// The deadline has passed, and the thread has been woken for it.
+    expired: bool,
+    /// When to ask a named sender whether it has ended.
+    poll_at: Option<Duration>,
+    polls: u32,
+}
+
+impl Wait {
+    pub fn timer(&self) -> Option<Duration> {
+        self.deadline.filter(|_| !self.expired).into_iter().chain(self.poll_at).min()
+    }
+
+    /// Carries the time that was left at `then` over to another worker's clock.
+    pub fn change_clocks(&mut self, then: Duration, now: Duration) {
+        for at in [&mut self.deadline, &mut self.poll_at].into_iter().flatten() {
+            *at = now.saturating_add(at.saturating_sub(then));
+        }
+    }
+}
+
+impl ThreadIo {
+    /// Finds the next message on a port, and leaves it for [`Self::take`]. The timeout runs from
+    /// the first try.
+    pub fn try_receive(
+        &mut self,
+        from: Option<ThreadId>,
+        port: u64,
+        timeout: Option<Duration>,
+        fx: &mut Effects,
+    ) -> Poll<Result<Envelope, MailError>> {
+        from.map_or(Ok(()), |from| self.check_exists(from))?;
+        self.call(fx, |io, fx| {
+            let earlier = io.wait.take();
+            let outcome = if from.is_some() && timeout.is_none() {
+                ready!(io.look(from, port, None, earlier, fx))
+            } else {
+                let outcome = match ready!(io.replayed(fx)) {
+                    None => ready!(io.look(from, port, timeout, earlier, fx)),
+                    Some(Entry::Sender(sender)) if from.is_none_or(|from| from == sender) => {
+                        match ready!(io.look(Some(sender), port, None, earlier, fx)) {
+                            found @ Entry::Sender(_) => found,
+                            _ => return io.asked_otherwise(fx),
+                        }
+                    }
+                    Some(Entry::TimedOut) if timeout.is_some() => Entry::TimedOut,
+                    Some(Entry::SenderEnded) if from.is_some() => Entry::SenderEnded,
+                    Some(_) => return io.asked_otherwise(fx),
+                };
+                io.commit(outcome)
+            };
+            Poll::Ready(match outcome {
+                Entry::Sender(from) => {
+                    let len = io.inbox.next_len(Key { peer: from, port });
+                    Ok(Envelope { from, len: len.expect("the message was just seen") })
+                }
+                Entry::TimedOut => Err(MailError::TimedOut),
+                _ => Err(MailError::SenderEnded),
+            })
+        })
+    }
+
+    /// Consumes the message that [`Self::try_receive`] described. `into` must have its length.
+    pub fn take(&mut self, from: ThreadId, port: u64, into: &mut [u8], fx: &mut Effects) {
+        let key = Key { peer: from, port };
+        self.step(fx, |io, fx| io.inbox.take(key, into, &mut fx.post(io.identity)));
+    }
+
+    /// The outcome of a receive, if it has one yet. Otherwise the thread is left waiting.
+    fn look(
+        &mut self,
+        from: Option<ThreadId>,
+        port: u64,
+        timeout: Option<Duration>,
+        earlier: Option<Wait>,
+        fx: &mut Effects,
+    ) -> Poll<Entry> {
+        if let Some(outcome) = self.outcome(from, port) {
+            return Poll::Ready(outcome);
+        }
+        let mut post = fx.post(self.identity);
+        match from {
+            Some(peer) => self.inbox.await_stream(Key { peer, port }, &mut post),
+            None => self.inbox.await_port(port, &mut post),
+        }
+        let same = |wait: &Wait| {
+            (wait.from, wait.port, wait.deadline.is_some()) == (from, port, timeout.is_some())
+        };
+        let wait = earlier.filter(same).unwrap_or_else(|| Wait {
+            from,
+            port,
+            deadline: timeout.map(|timeout| fx.now.saturating_add(timeout)),
+            expired: false,
+            poll_at: from.map(|_| fx.now + Backoff::WAITING.after(0)),
+            polls: 0,
+        });
+        if wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
+            return Poll::Ready(Entry::TimedOut);
+        }
+        self.wait = Some(wait);
+        Poll::Pending
+    }
+
+    fn outcome(&self, from: Option<ThreadId>, port: u64) -> Option<Entry> {
+        let Some(peer) = from else { return self.inbox.first_ready(port).map(Entry::Sender) };
+        let key = Key { peer, port };
+        if self.inbox.next_len(key).is_some() {
+            return Some(Entry::Sender(peer));
+        }
+        // A thread that waits for itself cannot send.
+        (peer == self.me() || self.inbox.has_ended(key)).then_some(Entry::SenderEnded)
+    }
+
+    pub(super) fn wait_is_over(&self) -> bool {
+        self.wait.as_ref().is_some_and(|wait| self.outcome(wait.from, wait.port).is_some())
+    }
+
+    pub(super) fn tick_wait(&mut self, fx: &mut Effects) {
+        let Some(wait) = &mut self.wait else { return };
+        if wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
+            (wait.expired, fx.wake) = (true, true);
+        }
+        if let Some(peer) = wait.from
+            && wait.poll_at.is_some_and(|at| at <= fx.now)
+        {
+            wait.polls = wait.polls.saturating_add(1);
+            wait.poll_at = Some(fx.now + Backoff::WAITING.after(wait.polls));
+            self.inbox.poll(Key { peer, port: wait.port }, &mut fx.post(self.identity));
+        }
+    }
+}

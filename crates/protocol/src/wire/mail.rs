@@ -1,0 +1,78 @@
+//! What one mailbox says to another, in the head of a [`Packet`](super::worker::Packet).
+//!
+//! A stream is a sender, a receiver and a port. Its messages are cut into fragments, which are
+//! numbered from 0. Every head describes a state rather than a change, so any may be lost.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// About a stream that runs the same way as the packet.
+    pub offer: Option<Offer>,
+    /// About a stream that runs the other way.
+    pub ack: Option<Ack>,
+    /// A confirmed checkpoint shows that the packet's sender has exited, so it never runs again.
+    pub departed: bool,
+}
+
+/// A fragment, or without one a probe, which is answered at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub port: u64,
+    /// Of the fragment, or of the next that the sender would transmit.
+    pub number: u64,
+    pub fragment: Option<FragmentHead>,
+    /// How many fragments the sender could transmit by now.
+    pub end: u64,
+    /// There will never be more than `end`.
+    pub last: bool,
+    /// The job's count of recoveries, as the sender knows it.
+    pub round: u64,
+    pub ask: Option<Ask>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FragmentHead {
+    /// The bytes of the message that follow this fragment.
+    pub rest: u32,
+    /// The stream's running hash without this fragment, and with it.
+    pub hash_before: u32,
+    pub hash_after: u32,
+}
+
+/// Asks the receiver for a checkpoint that covers this many fragments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    pub upto: u64,
+    pub haste: Haste,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Haste {
+    /// The sender has exited, and lingers only to keep these fragments.
+    Eventually,
+    Soon,
+    /// The sender is blocked.
+    Now,
+}
+
+/// The receiver's side of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    pub port: u64,
+    /// With the packet's epoch, orders acks. The newest wins, even if it has received less.
+    pub serial: u64,
+    pub received: u64,
+    /// The running hash of what was received. It is forgotten once the sender cannot replay.
+    pub hash: Option<u32>,
+    /// How many fragments a confirmed checkpoint covers.
+    pub saved: u64,
+    /// The bytes that may be in flight beyond `received`.
+    pub room: u32,
+    /// The highest that an offer has shown. It proves that the ack is younger than that recovery.
+    pub round: u64,
+    /// Something after `received` was lost.
+    pub resend: bool,
+    /// The thread waits on this stream, and would like to know if it has ended.
+    pub waiting: bool,
+}
