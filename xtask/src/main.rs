@@ -1,0 +1,74 @@
+//! The repository's own chores. It depends on next to nothing, so that it starts at once.
+
+mod test;
+mod tools;
+
+use anyhow::{Context, Result, ensure};
+use std::{
+    env,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+const USAGE: &str = "\
+Usage: cargo xtask COMMAND
+
+  demo                                 Run the spike on a local cluster, and write an HTML report
+  test                                 Check formatting and lints, and run every test
+  bench SCENARIO [--json FILE]         Run a scenario, by name or path
+  faults [--seed N] [--minutes M]      Inject random faults under load, and check every promise
+
+All but `test` have a --help of their own.";
+
+fn main() -> Result<()> {
+    let args: Vec<String> = env::args().skip(1).collect();
+    match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        ["test"] => test::run_all(),
+        ["demo" | "bench" | "faults", ..] => harness(&args),
+        [] | ["help" | "--help" | "-h"] => {
+            println!("{USAGE}");
+            Ok(())
+        }
+        _ => anyhow::bail!("no such command\n\n{USAGE}"),
+    }
+}
+
+/// Becomes the harness, which finds the `tidewater` binary beside its own.
+fn harness(args: &[String]) -> Result<()> {
+    let packages = ["--package", "tidewater-cli", "--package", "tidewater-harness"];
+    run(cargo(root()).args(["build", "--release"]).args(packages))?;
+    let harness = target_dir().join("release/tidewater-harness");
+    Err(Command::new(&harness).args(args).exec()).with_context(|| harness.display().to_string())
+}
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask lies inside the repository")
+}
+
+/// Where cargo builds, however that is configured: this program is in its `debug` folder.
+fn target_dir() -> PathBuf {
+    let exe = env::current_exe().ok();
+    let dir = exe.as_deref().and_then(|exe| exe.ancestors().nth(2));
+    dir.map_or_else(|| root().join("target"), Path::to_owned)
+}
+
+fn cargo(dir: &Path) -> Command {
+    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    cargo.current_dir(dir);
+    // `cargo run` sets these for xtask itself. Build scripts that watch them would run again.
+    let names = env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    for name in names {
+        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
+            cargo.env_remove(name);
+        }
+    }
+    cargo
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let program = command.get_program().display().to_string();
+    let status = command.status().with_context(|| format!("cannot run {program}"))?;
+    ensure!(status.success(), "{program} failed ({status})");
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! `cargo xtask test`: every check, in every workspace.
+//!
+//! Invariant: no test passes for want of a tool. A test that needs one has the tool in its name,
+//! and is left out by that name, which the summary then says.
+
+use crate::{cargo, root, run, tools};
+use anyhow::{Result, ensure};
+use std::{fs, path::PathBuf, time::Instant};
+
+/// Tenants' programs are built with other flags than Tidewater is, in workspaces of their own.
+const PROGRAM_FOLDERS: [&str; 3] = ["examples", "tests/programs", "scenarios/programs"];
+
+/// Each tool, the word in the names of the tests that need it, and how to get it.
+const TOOLS: [(&str, &str, &str); 3] = [
+    ("etcd", "etcd", "apt install etcd-server"),
+    ("g++", "cpp", "apt install g++"),
+    ("gfortran", "fortran", "apt install gfortran"),
+];
+
+const CHECKS: [(&str, &[&str]); 3] = [
+    ("format", &["fmt", "--all", "--check"]),
+    ("lints", &["clippy", "--workspace", "--all-targets", "--", "-D", "warnings"]),
+    // This runs the examples in the documentation too.
+    ("tests", &["test", "--workspace", "--no-fail-fast", "--"]),
+];
+
+pub fn run_all() -> Result<()> {
+    if let Err(error) = tools::ensure_etcd() {
+        eprintln!("cannot fetch etcd: {error:#}");
+    }
+    let missing: Vec<_> = TOOLS.iter().filter(|(tool, ..)| !tools::is_installed(tool)).collect();
+
+    let (mut summary, mut failures) = (Vec::new(), 0);
+    for (check, args) in CHECKS {
+        for workspace in workspaces() {
+            let mut command = cargo(&root().join(&workspace));
+            command.args(args).env("PATH", tools::search_path());
+            if check == "tests" {
+                command.args(missing.iter().flat_map(|(_, word, _)| ["--skip", word]));
+            }
+            let step = format!("{check} in {}", workspace.display());
+            eprintln!("\n── {step}");
+            let began = Instant::now();
+            let passed = run(&mut command).is_ok();
+            failures += usize::from(!passed);
+            let verdict = if passed { "ok" } else { "FAILED" };
+            summary.push(format!("{verdict:8} {step} ({} s)", began.elapsed().as_secs()));
+        }
+    }
+    for (tool, word, remedy) in missing {
+        summary.push(format!(
+            "SKIPPED  tests with `{word}` in their names, because {tool} is missing: {remedy}"
+        ));
+    }
+    eprintln!("\n{}", summary.join("\n"));
+    ensure!(failures == 0, "{failures} of the steps failed");
+    Ok(())
+}
+
+/// Relative to the repository. A folder of programs is one workspace, or holds several.
+fn workspaces() -> Vec<PathBuf> {
+    let has_manifest = |dir: &PathBuf| root().join(dir).join("Cargo.toml").exists();
+    let mut found = vec![PathBuf::from(".")];
+    for folder in PROGRAM_FOLDERS.map(PathBuf::from) {
+        if has_manifest(&folder) {
+            found.push(folder);
+            continue;
+        }
+        let inside = fs::read_dir(root().join(&folder)).into_iter().flatten().flatten();
+        found.extend(inside.map(|entry| folder.join(entry.file_name())).filter(has_manifest));
+    }
+    found.sort();
+    found
+}
