@@ -1,0 +1,93 @@
+//! Input and output files, on a cluster that shares no file system with its user.
+
+use crate::support::{TestCluster, eventually, launch, programs::behave};
+use rand::RngCore;
+use std::fs;
+use tidewater_client::Launch;
+
+fn random_bytes(len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    rand::rng().fill_bytes(&mut bytes);
+    bytes
+}
+
+#[test]
+fn files_and_folders_are_read_by_base_name_even_after_the_originals_are_gone() {
+    let cluster = TestCluster::start(2);
+    fs::create_dir_all(cluster.path("here/data/deep")).unwrap();
+    for (name, text) in [("a.txt", "one "), ("data/empty", ""), ("data/deep/b", "two")] {
+        fs::write(cluster.path("here").join(name), text).unwrap();
+    }
+    let options = "--detach --input here/a.txt --input here/data/";
+    let words = format!("run {options} '{}' copy a.txt data/empty data/deep/b", behave().display());
+    let job = cluster.tidewater(&words).job();
+    fs::remove_dir_all(cluster.path("here")).unwrap();
+
+    assert_eq!(cluster.succeeded(job), "one two");
+}
+
+#[test]
+fn a_file_is_uploaded_once_whatever_it_is_called() {
+    let cluster = TestCluster::start(1);
+    let bytes = random_bytes(3 << 20);
+    let uploads = ["first", "second"].map(|name| {
+        fs::write(cluster.path(name), &bytes).unwrap();
+        let job = Launch { inputs: vec![cluster.path(name)], ..Launch::new(behave()) };
+        let mut uploaded = false;
+        cluster.client().prepare(&job, &mut |_| uploaded = true).unwrap();
+        uploaded
+    });
+    assert_eq!(uploads, [true, false]);
+}
+
+#[test]
+fn an_open_file_keeps_its_position_through_moves() {
+    let cluster = TestCluster::start(3);
+    let bytes = random_bytes(300_000);
+    fs::write(cluster.path("input"), &bytes).unwrap();
+    let copy =
+        Launch { inputs: vec![cluster.path("input")], ..launch(&behave(), 1, &["copy", "input"]) };
+
+    let mut moves = 0;
+    while moves < 20 {
+        let job = cluster.submit(&copy);
+        moves += cluster.shuffle(job).moves;
+        cluster.succeeded(job);
+        assert!(cluster.stdout_of(job, 0) == bytes);
+    }
+}
+
+#[test]
+fn a_mapped_input_is_neither_charged_to_a_thread_nor_sent_with_it() {
+    let cluster = TestCluster::start(2);
+    let bytes = random_bytes(64 << 20);
+    let sum = bytes.iter().map(|&byte| u64::from(byte)).sum::<u64>().to_string();
+    fs::write(cluster.path("index"), bytes).unwrap();
+    let job = cluster.submit(&Launch {
+        inputs: vec![cluster.path("index")],
+        memory_cap_bytes: Some(16 << 20),
+        ..launch(&behave(), 1, &["map", "index"])
+    });
+    assert_eq!(cluster.lines(job, 1), [sum.as_str()]);
+
+    let node = cluster.move_on(job);
+
+    assert_eq!(cluster.next_lines(job, 3), [sum.as_str(); 3]);
+    let arrival =
+        eventually("it is recorded", || cluster.client().arrivals(&node, 0).unwrap().pop());
+    assert!(arrival.size_bytes < 1 << 20 && arrival.sent_bytes < 1 << 20, "{arrival:?}");
+}
+
+#[test]
+fn the_files_that_a_job_writes_come_back_and_none_overwrites_another() {
+    let cluster = TestCluster::start(2);
+    cluster.tidewater(&format!("run -n 2 '{}' leave result 300000", behave().display())).ok();
+    let job = cluster.client().jobs().unwrap()[0].id;
+    let fetched = cluster.tidewater(&format!("fetch {job} --output-dir again")).ok();
+
+    assert_eq!(fetched, "again/result\nagain/result.thread-1\n");
+    for (name, rank) in [("result", 0), ("result.thread-1", 1), ("again/result", 0)] {
+        let text = fs::read_to_string(cluster.path(name)).unwrap();
+        assert!(text == format!("rank {rank}\n").repeat(300_000), "{name}");
+    }
+}

@@ -1,0 +1,12 @@
+//! Tests of whole clusters: real processes of the real binary, with real sockets and folders.
+//!
+//! They wait for conditions and never for a time. A test that needs etcd, g++ or gfortran has
+//! `etcd`, `cpp` or `fortran` in its name, which is how `cargo xtask test` can leave it out.
+
+mod bad_input;
+mod commands;
+mod dev;
+mod files;
+mod moving;
+mod support;
+mod tenants;
