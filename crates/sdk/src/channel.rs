@@ -1,0 +1,278 @@
+//! Typed channels, each on a port of its own.
+//!
+//! Messages of different threads may pass one another, so a count of senders could touch zero while
+//! a clone's announcement is still on its way. Instead the senders share a weight of 1. A clone
+//! takes half of its original's, and a dropped sender posts its weight back, behind its messages.
+//! The channel is disconnected exactly when the receiver has all of it.
+
+use crate::error::or_panic;
+use crate::port::{FIRST_CHANNEL, Port};
+use crate::{Error, ThreadId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::fmt;
+use std::marker::PhantomData;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{RecvError, RecvTimeoutError, SendError, TryRecvError};
+use std::time::Duration;
+
+/// The ports of this thread's receivers that have not been dropped.
+static OPEN: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+
+#[derive(Serialize, Deserialize)]
+enum Letter<T> {
+    Value(T),
+    /// A sender was dropped whose weight had been halved this often.
+    Dropped(u64),
+}
+
+/// Makes a channel like [`std::sync::mpsc::channel`], whose senders can be sent to other threads.
+///
+/// It differs in three ways. A sender blocks when it is megabytes ahead. A sender in another thread
+/// is not told that the receiver was dropped. And a thread that crashes or exits without dropping
+/// its senders leaves the channel connected; one that panics or returns drops them.
+///
+/// ```no_run
+/// fn square((results, n): (tidewater::Sender<u64>, u64)) {
+///     results.send(n * n).unwrap();
+/// }
+///
+/// # tidewater::main(|| {
+/// let (results, squares) = tidewater::channel();
+/// for n in 1..=3 {
+///     tidewater::spawn(square, (results.clone(), n)).unwrap();
+/// }
+/// drop(results);
+/// assert_eq!(squares.iter().sum::<u64>(), 14);
+/// # })
+/// ```
+#[track_caller]
+pub fn channel<T>() -> (Sender<T>, Receiver<T>) {
+    static NEXT_PORT: AtomicU64 = AtomicU64::new(FIRST_CHANNEL);
+    or_panic(crate::gate::worker());
+    let port = Port(NEXT_PORT.fetch_add(1, Relaxed));
+    OPEN.lock().unwrap().insert(port.0);
+    let receiver = Receiver { port, returned: RefCell::default(), values: PhantomData };
+    (Sender::from_parts((crate::me(), port.0, 0)), receiver)
+}
+
+/// The sending half of a [`channel`].
+///
+/// Serialising it makes a clone, so the bytes must be deserialised exactly once, as they are when
+/// it goes through [`spawn`](crate::spawn) or a channel.
+pub struct Sender<T> {
+    owner: ThreadId,
+    port: Port,
+    halvings: AtomicU64,
+    values: PhantomData<fn(T)>,
+}
+
+/// A sender's owner, port and halvings.
+type Parts = (ThreadId, u64, u64);
+
+impl<T: Serialize> Sender<T> {
+    /// Sends a value. Fails if the receiver was in this thread and has been dropped.
+    ///
+    /// # Panics
+    /// If the value cannot be serialised, or takes more than a GiB.
+    #[track_caller]
+    pub fn send(&self, value: T) -> Result<(), SendError<T>> {
+        if self.is_closed() {
+            return Err(SendError(value));
+        }
+        or_panic(self.post(&Letter::Value(&value)));
+        Ok(())
+    }
+}
+
+impl<T> Sender<T> {
+    fn from_parts((owner, port, halvings): Parts) -> Self {
+        Self { owner, port: Port(port), halvings: halvings.into(), values: PhantomData }
+    }
+
+    fn split(&self) -> Parts {
+        (self.owner, self.port.0, self.halvings.fetch_add(1, Relaxed) + 1)
+    }
+
+    fn is_closed(&self) -> bool {
+        self.owner == crate::me() && !OPEN.lock().unwrap().contains(&self.port.0)
+    }
+
+    fn post(&self, letter: &Letter<impl Serialize>) -> Result<(), Error> {
+        self.port.send(self.owner, &postcard::to_stdvec(letter)?)
+    }
+}
+
+impl<T> Clone for Sender<T> {
+    fn clone(&self) -> Self {
+        Self::from_parts(self.split())
+    }
+}
+
+impl<T> Drop for Sender<T> {
+    fn drop(&mut self) {
+        if !self.is_closed() {
+            or_panic(self.post(&Letter::<()>::Dropped(self.halvings.load(Relaxed))));
+        }
+    }
+}
+
+impl<T> Serialize for Sender<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.split().serialize(serializer)
+    }
+}
+
+impl<'de, T> Deserialize<'de> for Sender<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Parts::deserialize(deserializer).map(Self::from_parts)
+    }
+}
+
+/// The receiving half of a [`channel`]. It stays in the thread that made it.
+pub struct Receiver<T> {
+    port: Port,
+    returned: RefCell<Weight>,
+    values: PhantomData<fn() -> T>,
+}
+
+impl<T: DeserializeOwned> Receiver<T> {
+    /// Waits for a value. Fails once every sender has been dropped and every value received.
+    pub fn recv(&self) -> Result<T, RecvError> {
+        self.next(None).map_err(|_| RecvError)
+    }
+
+    /// Like [`Receiver::recv`], but does not wait.
+    pub fn try_recv(&self) -> Result<T, TryRecvError> {
+        self.next(Some(Duration::ZERO)).map_err(|error| match error {
+            RecvTimeoutError::Timeout => TryRecvError::Empty,
+            RecvTimeoutError::Disconnected => TryRecvError::Disconnected,
+        })
+    }
+
+    /// Like [`Receiver::recv`], but gives up when nothing has happened on the channel for `timeout`.
+    pub fn recv_timeout(&self, timeout: Duration) -> Result<T, RecvTimeoutError> {
+        self.next(Some(timeout))
+    }
+
+    /// Waits for each value in turn, until the channel is disconnected.
+    pub fn iter(&self) -> Iter<'_, T> {
+        Iter(self)
+    }
+
+    /// The values that have arrived.
+    pub fn try_iter(&self) -> impl Iterator<Item = T> {
+        std::iter::from_fn(|| self.try_recv().ok())
+    }
+
+    fn next(&self, timeout: Option<Duration>) -> Result<T, RecvTimeoutError> {
+        while !self.returned.borrow().is_whole() {
+            let (_, letter) = match self.port.recv(None, timeout) {
+                Err(Error::TimedOut) => return Err(RecvTimeoutError::Timeout),
+                result => or_panic(result),
+            };
+            match or_panic(postcard::from_bytes(&letter).map_err(Error::from)) {
+                Letter::Value(value) => return Ok(value),
+                Letter::Dropped(halvings) => self.returned.borrow_mut().add(halvings),
+            }
+        }
+        Err(RecvTimeoutError::Disconnected)
+    }
+}
+
+impl<T> Drop for Receiver<T> {
+    fn drop(&mut self) {
+        OPEN.lock().unwrap().remove(&self.port.0);
+    }
+}
+
+/// See [`Receiver::iter`].
+#[derive(Debug)]
+pub struct Iter<'a, T>(&'a Receiver<T>);
+
+/// Like [`Iter`], but owns its receiver.
+#[derive(Debug)]
+pub struct IntoIter<T>(Receiver<T>);
+
+impl<T: DeserializeOwned> Iterator for Iter<'_, T> {
+    type Item = T;
+
+    fn next(&mut self) -> Option<T> {
+        self.0.recv().ok()
+    }
+}
+
+impl<T: DeserializeOwned> Iterator for IntoIter<T> {
+    type Item = T;
+
+    fn next(&mut self) -> Option<T> {
+        self.0.recv().ok()
+    }
+}
+
+impl<'a, T: DeserializeOwned> IntoIterator for &'a Receiver<T> {
+    type Item = T;
+    type IntoIter = Iter<'a, T>;
+
+    fn into_iter(self) -> Iter<'a, T> {
+        Iter(self)
+    }
+}
+
+impl<T: DeserializeOwned> IntoIterator for Receiver<T> {
+    type Item = T;
+    type IntoIter = IntoIter<T>;
+
+    fn into_iter(self) -> IntoIter<T> {
+        IntoIter(self)
+    }
+}
+
+impl<T> fmt::Debug for Sender<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Sender").field("owner", &self.owner).finish_non_exhaustive()
+    }
+}
+
+impl<T> fmt::Debug for Receiver<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Receiver").finish_non_exhaustive()
+    }
+}
+
+/// A binary fraction of any precision: `n` is in the set if the digit worth 2⁻ⁿ is 1.
+#[derive(Default)]
+struct Weight(BTreeSet<u64>);
+
+impl Weight {
+    fn add(&mut self, mut halvings: u64) {
+        while halvings > 0 && self.0.remove(&halvings) {
+            halvings -= 1;
+        }
+        self.0.insert(halvings);
+    }
+
+    fn is_whole(&self) -> bool {
+        self.0.contains(&0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_channel_is_disconnected_only_when_the_last_of_its_clones_is_dropped() {
+        // One sender cloned 1,000 times, which is past the precision of any integer.
+        let mut senders = Vec::from_iter((1..=1000).chain([1000]));
+        let mut returned = Weight::default();
+        while !senders.is_empty() {
+            assert!(!returned.is_whole());
+            returned.add(senders.swap_remove(7919 % senders.len()));
+        }
+        assert!(returned.is_whole());
+    }
+}

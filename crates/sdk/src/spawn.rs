@@ -1,0 +1,201 @@
+//! Starting a function as a new thread, and collecting what it returns.
+//!
+//! A child is a fresh instance of the same executable, loaded at another address. Its parent's
+//! first message tells it what to run, by offsets that are the same in every instance:
+//!
+//! ```text
+//! parent ── START: rank, offset of `run::<A, R>`, offset of the function, argument ──▶ child
+//! parent ◀─ JOIN: RETURNED and the value, or PANICKED and the message ──────────────── child
+//! parent ◀─ JOIN: EXITED and the status ─────────────────────────────────── the child's worker
+//! ```
+
+#![allow(unsafe_code)]
+
+use crate::error::or_panic;
+use crate::gate::{Plain, worker};
+use crate::port::Port;
+use crate::thread::INHERITED_RANK;
+use crate::{Error, ThreadId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::any::Any;
+use std::marker::PhantomData;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{fmt, mem, panic, process, ptr};
+use tidewater_abi::{MAX_MESSAGE_BYTES, join, port};
+
+/// Whether [`main`] was called. Offsets are measured from its address.
+static WRAPPED: AtomicBool = AtomicBool::new(false);
+
+#[derive(Serialize, Deserialize)]
+struct Start {
+    rank: u64,
+    run: usize,
+    function: usize,
+}
+
+type Run = unsafe fn(function: *const (), argument: Vec<u8>, at: usize) -> Vec<u8>;
+
+/// Runs `real_main` in a rank, and in a spawned thread the function that it was spawned for.
+///
+/// A program that spawns must do nothing else in its `main`.
+///
+/// ```
+/// fn main() {
+///     tidewater::main(real_main)
+/// }
+///
+/// fn real_main() {
+///     println!("rank {} of {}", tidewater::rank(), tidewater::size());
+/// }
+/// ```
+#[allow(clippy::needless_doctest_main)]
+pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
+    WRAPPED.store(true, Relaxed);
+    match crate::parent() {
+        Some(parent) => process::exit(serve(parent)),
+        None => real_main(),
+    }
+}
+
+/// Starts a thread that runs `function(argument)`, anywhere in the cluster.
+///
+/// The thread shares no memory with its parent, and its statics start afresh, so all that it needs
+/// goes in `argument`. It ends with the job, when the ranks have all exited, if not before.
+///
+/// ```no_run
+/// fn sum((from, to): (u64, u64)) -> u64 {
+///     (from..to).sum()
+/// }
+///
+/// fn main() -> Result<(), tidewater::Error> {
+///     tidewater::main(|| {
+///         let low = tidewater::spawn(sum, (0, 500))?;
+///         let high = tidewater::spawn(sum, (500, 1000))?;
+///         println!("{}", low.join()? + high.join()?);
+///         Ok(())
+///     })
+/// }
+/// ```
+pub fn spawn<A, R>(function: fn(A) -> R, argument: A) -> Result<JoinHandle<R>, Error>
+where
+    A: Serialize + DeserializeOwned,
+    R: Serialize + DeserializeOwned,
+{
+    let worker = worker()?;
+    if !WRAPPED.load(Relaxed) {
+        return Err(Error::MainNotWrapped);
+    }
+    let start = Start {
+        rank: crate::rank(),
+        run: offset_of(run::<A, R> as Run as *const ()),
+        function: offset_of(function as *const ()),
+    };
+    let message = postcard::to_stdvec(&(start, argument))?;
+    let child = if message.len() as u64 > MAX_MESSAGE_BYTES {
+        Err(Error::TooLarge(message.len()))
+    } else {
+        u64::try_from(worker.plain(Plain::Spawn, 0)).map_err(|_| Error::Refused(worker.refusal()))
+    };
+    // Senders that were serialised into the message keep their channels open until they are dropped.
+    let id = ThreadId(child.inspect_err(|_| drop(postcard::from_bytes::<(Start, A)>(&message)))?);
+    Port(port::START).send(id, &message)?;
+    Ok(JoinHandle { id, result: PhantomData })
+}
+
+/// The right to wait for a spawned thread. Dropping it leaves the thread running.
+pub struct JoinHandle<R> {
+    id: ThreadId,
+    result: PhantomData<fn() -> R>,
+}
+
+impl<R> JoinHandle<R> {
+    /// The thread's id, to which messages can be sent at once.
+    pub fn id(&self) -> ThreadId {
+        self.id
+    }
+}
+
+impl<R: DeserializeOwned> JoinHandle<R> {
+    /// Waits for the thread to end. If it panicked, crashed or exited, the error says how.
+    ///
+    /// ```no_run
+    /// # tidewater::main(|| {
+    /// let child = tidewater::spawn(|divisor: u32| 1 / divisor, 0).unwrap();
+    /// assert!(matches!(child.join(), Err(tidewater::Error::Panicked(_))));
+    /// # })
+    /// ```
+    pub fn join(self) -> Result<R, Error> {
+        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        let next = || Port(port::JOIN).recv(Some(self.id), None).map(|(_, message)| message);
+        let first = next()?;
+        let result = match &first[..] {
+            [join::RETURNED, value @ ..] => postcard::from_bytes(value).map_err(Error::from),
+            [join::PANICKED, message @ ..] => Err(Error::Panicked(text(message))),
+            [join::EXITED, status, reason @ ..] => {
+                let reason = (!reason.is_empty()).then(|| text(reason));
+                return Err(Error::Exited { status: *status, reason });
+            }
+            _ => return Err(Error::Encoding("the child wrote to its parent's join port".into())),
+        };
+        // The status follows the child's output, which so comes before anything printed after this.
+        next()?;
+        result
+    }
+}
+
+impl<R> fmt::Debug for JoinHandle<R> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("JoinHandle").field(&self.id).finish()
+    }
+}
+
+/// The life of a spawned thread. Returns its exit code.
+fn serve(parent: ThreadId) -> i32 {
+    let report = |message: &[u8]| or_panic(Port(port::JOIN).send(parent, message));
+    let outcome = panic::catch_unwind(|| {
+        let (_, message) = or_panic(Port(port::START).recv(Some(parent), None));
+        let (start, argument): (Start, _) =
+            or_panic(postcard::take_from_bytes(&message).map_err(Error::from));
+        INHERITED_RANK.get_or_init(|| start.rank);
+        let at = message.len() - argument.len();
+        // SAFETY: a job's threads run one executable and trust one another, and the parent took
+        // these offsets from a `run::<A, R>` and a `fn(A) -> R` in its own instance.
+        report(&unsafe {
+            let run = mem::transmute::<*const (), Run>(address_at(start.run));
+            run(address_at(start.function), message, at)
+        });
+    });
+    let Err(payload) = outcome else { return 0 };
+    report(&[&[join::PANICKED], panic_message(&*payload).as_bytes()].concat());
+    101
+}
+
+/// Calls a function on the argument at `message[at..]`, and returns the message for the parent.
+///
+/// # Safety
+/// `function` must be a `fn(A) -> R`.
+unsafe fn run<A: DeserializeOwned, R: Serialize>(
+    function: *const (),
+    message: Vec<u8>,
+    at: usize,
+) -> Vec<u8> {
+    // SAFETY: the caller promises the type.
+    let function = unsafe { mem::transmute::<*const (), fn(A) -> R>(function) };
+    let argument = or_panic(postcard::from_bytes(&message[at..]).map_err(Error::from));
+    drop(message);
+    or_panic(postcard::to_extend(&function(argument), vec![join::RETURNED]).map_err(Error::from))
+}
+
+fn panic_message(payload: &(dyn Any + Send)) -> &str {
+    let formatted = payload.downcast_ref::<String>().map(String::as_str);
+    formatted.or_else(|| payload.downcast_ref().copied()).unwrap_or("(not a string)")
+}
+
+fn offset_of(code: *const ()) -> usize {
+    code.addr().wrapping_sub(ptr::from_ref(&WRAPPED).addr())
+}
+
+fn address_at(offset: usize) -> *const () {
+    ptr::with_exposed_provenance(ptr::from_ref(&WRAPPED).addr().wrapping_add(offset))
+}
