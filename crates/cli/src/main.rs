@@ -6,6 +6,7 @@
 mod certs;
 mod cluster;
 mod dev;
+mod doctor;
 mod follow;
 mod jobs;
 mod run;
@@ -75,6 +76,8 @@ For C, C++ or Fortran, pass -static-pie to gcc, g++ or gfortran instead.")]
     #[command(subcommand)]
     Tenant(tenant::Command),
     Dev(dev::Args),
+    /// Check whether this machine can be a node
+    Doctor,
     Certs(certs::Args),
     /// Print a script that teaches a shell these commands
     Completions {
@@ -123,6 +126,7 @@ impl Command {
             Self::Undrain { node } => Ok(connect()?.undrain(&node)?),
             Self::Tenant(command) => command.run(),
             Self::Dev(args) => args.run(),
+            Self::Doctor => doctor::run(),
             Self::Certs(args) => args.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
