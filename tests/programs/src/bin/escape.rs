@@ -1,0 +1,16 @@
+//! `escape`: pairs of ranks send each other the processor's cycle counter for ever.
+//!
+//! No log can replay that, so the job must fail with a clear error when a rank is restored.
+
+use std::time::Duration;
+
+fn main() {
+    let partner = tidewater::peer(tidewater::rank() ^ 1);
+    loop {
+        // SAFETY: every x86-64 processor has the instruction.
+        tidewater::send(partner, &unsafe { std::arch::x86_64::_rdtsc() }.to_le_bytes());
+        tidewater::recv_from(partner);
+        tidewater::progress(1);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
