@@ -18,6 +18,7 @@ use clap::{CommandFactory, Parser};
 use std::{ffi::OsString, io, path::Path, process::ExitCode};
 use tidewater_client::{Client, Config};
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
+use tracing_subscriber::EnvFilter;
 
 /// As if killed by SIGPIPE, like any other command whose reader has gone.
 const STATUS_BROKEN_PIPE: u8 = 141;
@@ -78,6 +79,8 @@ For C, C++ or Fortran, pass -static-pie to gcc, g++ or gfortran instead.")]
     Dev(dev::Args),
     /// Check whether this machine can be a node
     Doctor,
+    /// Run a node, which gives this machine's CPUs and memory to a cluster
+    Node(tidewater_node::Args),
     Certs(certs::Args),
     /// Print a script that teaches a shell these commands
     Completions {
@@ -127,6 +130,10 @@ impl Command {
             Self::Tenant(command) => command.run(),
             Self::Dev(args) => args.run(),
             Self::Doctor => doctor::run(),
+            Self::Node(args) => {
+                log_to_stderr();
+                tidewater_node::main(args)
+            }
             Self::Certs(args) => args.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
@@ -136,6 +143,16 @@ impl Command {
         }
         .map(|()| 0)
     }
+}
+
+/// `TIDEWATER_LOG` sets how much, as in `debug` or `info,tidewater_node=debug`.
+fn log_to_stderr() {
+    let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or_else(|_| "info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(io::stderr)
+        .init();
 }
 
 fn connect() -> Result<Client> {

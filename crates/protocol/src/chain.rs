@@ -20,6 +20,9 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Later than every checkpoint.
+    pub const LAST: Self = Self { lineage: Epoch(u64::MAX), number: u64::MAX };
+
     pub fn is_birth(self) -> bool {
         self.number == 0
     }

@@ -4,9 +4,16 @@
 //! actions go out as values. The simulator therefore runs the very code that ships.
 
 pub mod chain;
+pub mod custody;
+pub mod deal;
 pub mod directory;
+pub mod durability;
 pub mod entry;
+pub mod holders;
 pub mod leases;
 pub mod ledger;
+pub mod precopy;
+pub mod purse;
+pub mod recovery;
 pub mod thread_io;
 pub mod wire;

@@ -1,7 +1,7 @@
 //! What a node is told or asked by other nodes and by controllers, apart from bulk streams.
 
 use super::worker::Packet;
-use crate::chain::{Append, Chain, Refusal};
+use crate::chain::{Append, Chain, Refusal, Stamp};
 use crate::entry::Holder;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -16,8 +16,10 @@ pub enum Notice {
     Mail { job: JobId, origin: NodeId, hops: u8, packets: Vec<Packet> },
     /// Mail for this thread came to `wrong`. It is at `better`, if that is known.
     Misdirected { key: ThreadKey, wrong: NodeId, better: Option<(NodeId, Epoch)> },
-    /// The directory no longer names the receiver as a holder of these threads.
-    Forget(Vec<(ThreadKey, Epoch)>),
+    /// The receiver may drop each chain that is older than the stamp: others hold the thread now.
+    Forget(Vec<(ThreadKey, Stamp)>),
+    /// From a holder to an owner: its copies of these chains are corrupt.
+    Damaged(Vec<ThreadKey>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,79 @@
+//! What an operator tells a node, and the defaults that it takes from its machine.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use tidewater_model::units::{parse_rate, parse_size};
+use tidewater_model::{Cpu, NodeSpec};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The node's name, unique in the cluster [default: the host's name]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// Where to keep checkpoints, logs, programs and inputs
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The folder with the node's certificate and key
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// The address to listen on
+    #[arg(long, value_name = "ADDR")]
+    pub listen: SocketAddr,
+    /// The address at which others reach this node [default: --listen, or the host's name]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// The controllers' addresses
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+    pub controllers: Vec<String>,
+    /// The CPUs that threads may use, fractions too [default: all]
+    #[arg(long, value_parser = parse_cpus)]
+    pub cpus: Option<f64>,
+    /// The memory that threads may use [default: four fifths of the machine's]
+    #[arg(long, value_parser = parse_size, value_name = "SIZE")]
+    pub memory: Option<u64>,
+    /// Nodes that fail together must name the same machine [default: the host's name]
+    #[arg(long)]
+    pub machine: Option<String>,
+    /// Nodes that share an uplink name the same rack
+    #[arg(long, default_value = "")]
+    pub rack: String,
+    /// The link's speed, such as 10Gbit. Given it, moves leave room for messages
+    #[arg(long, value_parser = parse_rate, value_name = "RATE")]
+    pub link: Option<u64>,
+}
+
+fn parse_cpus(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|cpus: &f64| cpus.is_finite() && *cpus > 0.0)
+        .ok_or("expected a number above zero")
+}
+
+impl Args {
+    pub(crate) fn spec(&self, bound: SocketAddr, cpu: Cpu, disk: u64) -> NodeSpec {
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let address = if bound.ip().is_unspecified() {
+            format!("{host}:{}", bound.port())
+        } else {
+            bound.to_string()
+        };
+        let machine = rustix::system::sysinfo();
+        NodeSpec {
+            name: self.name.clone().unwrap_or_else(|| host.clone()),
+            address: self.advertise.clone().unwrap_or(address),
+            machine: self.machine.clone().unwrap_or(host),
+            rack: self.rack.clone(),
+            cpus: self.cpus.unwrap_or_else(|| {
+                std::thread::available_parallelism().map_or(1.0, |n| n.get() as f64)
+            }),
+            memory_bytes: self
+                .memory
+                .unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 5 * 4),
+            link_bits_per_s: self.link,
+            cpu,
+            pid: std::process::id(),
+            disk,
+            boot: rand::random(),
+        }
+    }
+}

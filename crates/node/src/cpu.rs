@@ -1,0 +1,91 @@
+//! Applies the governor's division of this node's CPUs to its workers.
+
+use crate::session::Session;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+use tidewater_model::TenantId;
+use tidewater_scheduler::{Governor, Sample};
+use tidewater_worker::host::Worker;
+
+pub struct State {
+    pub governor: Governor,
+    pub next_step: Instant,
+    began: Instant,
+    weights: Vec<(TenantId, f64)>,
+    /// The CPU time of workers that have ended.
+    spent: BTreeMap<TenantId, Duration>,
+    /// The serials of the workers that are stopped for overrunning their rate.
+    stopped: BTreeSet<u64>,
+}
+
+impl State {
+    pub fn new(cpus: f64) -> Self {
+        let now = Instant::now();
+        let (weights, spent, stopped) = Default::default();
+        Self { governor: Governor::new(cpus), next_step: now, began: now, weights, spent, stopped }
+    }
+
+    pub fn step_now(&mut self) {
+        self.next_step = self.began;
+    }
+
+    pub fn set_weights(&mut self, weights: Vec<(TenantId, f64)>) {
+        if weights != self.weights {
+            self.governor.set_weights(&weights);
+            self.weights = weights;
+            self.step_now();
+        }
+    }
+
+    pub fn on_worker_ended(&mut self, tenant: TenantId, worker: &Worker) {
+        *self.spent.entry(tenant).or_default() += worker.cpu_time();
+        self.step_now();
+    }
+}
+
+impl Session {
+    pub fn govern(&mut self, now: Instant) {
+        if now < self.cpu.next_step {
+            return;
+        }
+        let workers: Vec<_> = self
+            .jobs
+            .values()
+            .filter_map(|hosted| Some((&hosted.job, hosted.worker.as_ref()?)))
+            .collect();
+        let sample =
+            |(job, worker): &(&std::sync::Arc<tidewater_model::Job>, &crate::jobs::Running)| {
+                let load = worker.process.load();
+                Sample {
+                    job: job.id,
+                    tenant: job.tenant,
+                    cpu_time: worker.process.cpu_time(),
+                    runnable_time: load.runnable_time,
+                    runnable_now: load.runnable_now,
+                }
+            };
+        let samples: Vec<_> = workers.iter().map(sample).collect();
+        let decision = self.cpu.governor.step(now - self.cpu.began, &samples);
+        let was_stopped = std::mem::take(&mut self.cpu.stopped);
+        for ((_, worker), rate) in workers.iter().zip(decision.rates) {
+            worker.process.set_rate(rate.cpus);
+            if rate.stop {
+                worker.process.stop();
+                self.cpu.stopped.insert(worker.serial);
+            } else if was_stopped.contains(&worker.serial) {
+                worker.process.resume();
+            }
+        }
+        self.cpu.next_step = now + decision.next_step;
+    }
+
+    pub fn cpu_used(&self) -> Vec<(TenantId, Duration)> {
+        let mut used = self.cpu.spent.clone();
+        for hosted in self.jobs.values() {
+            if let Some(worker) = &hosted.worker {
+                *used.entry(hosted.job.tenant).or_default() += worker.process.cpu_time();
+            }
+        }
+        used.into_iter().collect()
+    }
+}

@@ -1,0 +1,97 @@
+//! Hands what arrives from other nodes and controllers to the holder or to the session.
+
+use crate::session::Session;
+use crate::streams::Opening;
+use crate::{Node, holder, moves};
+use std::io;
+use std::sync::Arc;
+use tidewater_protocol::wire::peer::{Notice, Reply, Request};
+use tidewater_transport::{BulkStream, Inbound, Incoming, Responder, decode};
+use tokio::task::spawn_blocking;
+
+pub async fn serve(node: Arc<Node>, mut incoming: Incoming) {
+    while let Some(inbound) = incoming.recv().await {
+        let understood = match inbound {
+            Inbound::Notice { bytes, .. } => decode(&bytes).map(|notice| on_notice(&node, notice)),
+            Inbound::Call { bytes, responder, .. } => {
+                decode(&bytes).map(|request| on_request(&node, request, responder))
+            }
+            Inbound::Stream(stream) => {
+                let node = node.clone();
+                spawn_blocking(move || {
+                    on_stream(&node, stream)
+                        .inspect_err(|error| tracing::debug!("a stream broke: {error}"))
+                });
+                Ok(())
+            }
+        };
+        if let Err(error) = understood {
+            tracing::warn!("ignoring a message that makes no sense: {error}");
+        }
+    }
+}
+
+/// With no session there is nobody to tell, and dropping the task fails the call that it holds.
+fn post(node: &Node, task: impl FnOnce(&mut Session) + Send + 'static) {
+    if let Some(session) = &*node.session.lock() {
+        session.post(task);
+    }
+}
+
+fn on_notice(node: &Node, notice: Notice) {
+    match notice {
+        Notice::Mail { job, origin, hops, packets } => {
+            post(node, move |session| session.route(job, packets, Some((origin, hops))))
+        }
+        Notice::Misdirected { key, wrong, better } => {
+            post(node, move |session| session.on_misdirected(key, wrong, better))
+        }
+        Notice::Damaged(keys) => post(node, move |session| session.on_damaged(keys)),
+        Notice::Poke { heartbeat, sync } => post(node, move |session| {
+            if heartbeat {
+                session.urge_heartbeat.notify_one();
+            }
+            if sync {
+                session.sync.request();
+            }
+        }),
+        Notice::Forget(chains) => {
+            let store = node.chains.clone();
+            spawn_blocking(move || {
+                chains.into_iter().for_each(|(key, before)| store.forget(key, before))
+            });
+        }
+    }
+}
+
+fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
+    let holder = node.clone();
+    match request {
+        Request::Move { job, threads, to } => {
+            post(node, move |session| session.move_by_hand(job, threads, to, responder))
+        }
+        Request::Inspect(job) => {
+            post(node, move |session| responder.reply(&Reply::Threads(session.inspect(job))))
+        }
+        Request::Arrivals { from_serial } => {
+            post(node, move |session| {
+                responder.reply(&Reply::Arrivals(session.moves.arrivals(from_serial)))
+            });
+        }
+        Request::Append(whom, appends) => {
+            drop(spawn_blocking(move || responder.reply(&holder::append(&holder, whom, appends))))
+        }
+        Request::Seal(keys) => {
+            drop(spawn_blocking(move || responder.reply(&holder::seal(&holder, keys))))
+        }
+    }
+}
+
+fn on_stream(node: &Node, stream: BulkStream) -> io::Result<()> {
+    let (writer, mut reader) = stream.split();
+    match reader.recv()? {
+        Opening::Move { job, from, to } => moves::receive(node, *job, from, to, writer, reader),
+        Opening::Save { holder, keys } => holder::take_saves(node, holder, &keys, writer, reader),
+        Opening::Fetch(wanted) => holder::give_checkpoints(node, wanted, writer),
+    }
+}

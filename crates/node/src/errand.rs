@@ -1,0 +1,277 @@
+//! Work on a thread's pages, done on another kernel thread while the session carries on.
+//!
+//! Invariant: a thread has at most one errand, and one that has been called off can neither touch
+//! its pages nor affect the session. Both sides hold the same ticket, and every access checks it
+//! under the lock that revokes it. So a copy is never torn by a thaw, and a late write never
+//! lands in a thread that has since been restored at the same addresses.
+
+use crate::session::{Handle, Session};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+use tidewater_model::{Extent, PageSet, ThreadKey};
+use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
+use tidewater_worker::host::{Memory, Scan};
+
+/// How many pages are read, sent or filled at a time: few enough to stay in a core's cache.
+pub const CHUNK_BYTES: u64 = 512 << 10;
+
+/// A worker that takes longer than this to answer is killed. It is counted in waits of a second,
+/// so that time for which the whole node was paused does not count.
+const WORKER_DEADLINE_S: u32 = 30;
+
+/// The errand has been called off, or cannot go on.
+#[derive(Debug)]
+pub struct CalledOff;
+
+/// Which of a thread's pages have been written. Scanning clears the kernel's record, so every scan
+/// goes through here.
+#[derive(Default)]
+pub struct Tracker {
+    ticket: u64,
+    memory: Option<Memory>,
+    pub extents: Vec<Extent>,
+    /// Written since the last confirmed checkpoint, as far as scans have shown.
+    pub unsaved: PageSet,
+    /// Of those, the ones written since the newest capture.
+    since_capture: PageSet,
+}
+
+impl Tracker {
+    pub fn revoke(&mut self) {
+        self.ticket = 0;
+    }
+
+    pub fn attach(&mut self, memory: Memory) {
+        self.memory = Some(memory);
+    }
+
+    /// The newest capture is now the last confirmed checkpoint.
+    pub fn confirm_capture(&mut self) {
+        self.unsaved = std::mem::take(&mut self.since_capture);
+    }
+}
+
+/// The session's half of an errand.
+pub struct Duty {
+    pub ticket: u64,
+    pub kind: Kind,
+    pub waiting: Option<Waiting>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Restore,
+    Save { urgent: bool },
+    Departure,
+    Arrival,
+}
+
+/// What an errand is blocked on.
+pub enum Waiting {
+    /// The job's files, after which the worker is asked to prepare these extents.
+    Files(Vec<Extent>, mpsc::Sender<()>),
+    Prepared(mpsc::Sender<()>),
+    Frozen(mpsc::Sender<Capture>),
+    Intent(mpsc::Sender<()>),
+}
+
+impl Duty {
+    pub fn is_departure(&self) -> bool {
+        self.kind == Kind::Departure
+    }
+}
+
+#[derive(Clone)]
+pub struct Errand {
+    pub key: ThreadKey,
+    ticket: u64,
+    session: Handle,
+    tracker: Arc<Mutex<Tracker>>,
+}
+
+impl Errand {
+    /// Runs `task` on the session, unless the errand has been called off by then.
+    pub fn post(&self, task: impl FnOnce(&mut Session, ThreadKey) + Send + 'static) {
+        let (key, ticket) = (self.key, self.ticket);
+        self.session.post(move |session| {
+            if session.duty(key, ticket).is_some() {
+                task(session, key);
+            }
+        });
+    }
+
+    pub fn query<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Session, ThreadKey) -> T + Send + 'static,
+    ) -> Result<T, CalledOff> {
+        self.wait(|session, key, answer| drop(answer.send(task(session, key))))
+    }
+
+    /// Blocks until whoever `ask` gives the sender to has answered, or has dropped it.
+    pub fn wait<T: Send + 'static>(
+        &self,
+        ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
+    ) -> Result<T, CalledOff> {
+        let (answer, answered) = mpsc::channel();
+        self.post(move |session, key| ask(session, key, answer));
+        let mut waited_s = 0;
+        loop {
+            match answered.recv_timeout(Duration::from_secs(1)) {
+                Ok(value) => return Ok(value),
+                Err(RecvTimeoutError::Disconnected) => return Err(CalledOff),
+                Err(RecvTimeoutError::Timeout) => {
+                    let at_worker = self.query_is_waiting_for_worker();
+                    waited_s = if at_worker { waited_s + 1 } else { 0 };
+                    if waited_s == WORKER_DEADLINE_S {
+                        self.post(|session, key| {
+                            session.kill_worker(key.job, "did not answer in time")
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    fn query_is_waiting_for_worker(&self) -> bool {
+        let (key, ticket) = (self.key, self.ticket);
+        let waiting = move |session: &mut Session| {
+            session.duty(key, ticket).is_some_and(|duty| {
+                matches!(duty.waiting, Some(Waiting::Prepared(_) | Waiting::Frozen(_)))
+            })
+        };
+        self.session.query_blocking(waiting) == Some(true)
+    }
+
+    /// Has the worker make `extents` ready to be filled.
+    pub fn prepare(&self, extents: Vec<Extent>) -> Result<(), CalledOff> {
+        self.wait(|session, key, answer| {
+            session.await_on(key, Waiting::Files(extents, answer));
+            session.prepare_if_asked(key);
+        })
+    }
+
+    pub fn freeze(&self, purpose: Purpose) -> Result<Capture, CalledOff> {
+        let ticket = self.ticket;
+        self.wait(move |session, key, answer| {
+            session.await_on(key, Waiting::Frozen(answer));
+            let copy = &mut session.thread(key).copy;
+            copy.frozen = Some(purpose);
+            copy.freezes.push_back((ticket, purpose));
+            session.command(key, Command::Freeze(purpose));
+        })
+    }
+
+    fn access<T>(
+        &self,
+        access: impl FnOnce(&mut Tracker, &Memory) -> std::io::Result<T>,
+    ) -> Result<T, CalledOff> {
+        let mut tracker = self.tracker.lock();
+        let memory =
+            tracker.memory.clone().filter(|_| tracker.ticket == self.ticket).ok_or(CalledOff)?;
+        let result = access(&mut tracker, &memory);
+        // Handing the lock over lets the session revoke it between two chunks.
+        parking_lot::MutexGuard::unlock_fair(tracker);
+        result.map_err(|error| {
+            tracing::warn!("cannot reach the memory of thread {}: {error}", self.key);
+            CalledOff
+        })
+    }
+
+    pub fn scan(&self) -> Result<Scan, CalledOff> {
+        self.access(|tracker, memory| {
+            let scan = memory.scan(&tracker.extents);
+            // A scan that failed may have cleared marks that it never reported.
+            let everything = || tracker.extents.iter().map(|extent| extent.range()).collect();
+            let written = scan.as_ref().map_or_else(|_| everything(), |scan| scan.written.clone());
+            tracker.unsaved = tracker.unsaved.union(&written);
+            tracker.since_capture = tracker.since_capture.union(&written);
+            scan
+        })
+    }
+
+    /// The pages written since the last confirmed checkpoint, as of the last scan.
+    pub fn unsaved(&self) -> Result<PageSet, CalledOff> {
+        self.access(|tracker, _| Ok(tracker.unsaved.clone()))
+    }
+
+    /// The thread is frozen for a checkpoint and has just been scanned.
+    pub fn mark_capture(&self) -> Result<(), CalledOff> {
+        self.access(|tracker, _| {
+            tracker.since_capture = PageSet::default();
+            Ok(())
+        })
+    }
+
+    /// Reads one chunk into the front of `buffer`.
+    pub fn read<'a>(&self, pages: &PageSet, buffer: &'a mut [u8]) -> Result<&'a [u8], CalledOff> {
+        let bytes = &mut buffer[..pages.bytes() as usize];
+        self.access(|_, memory| memory.read(pages, bytes))?;
+        Ok(bytes)
+    }
+
+    pub fn fill(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
+        self.access(|tracker, memory| {
+            let own: PageSet = tracker.extents.iter().map(|extent| extent.range()).collect();
+            if !pages.difference(&own).is_empty() {
+                return Err(std::io::Error::other("pages lie outside its extents"));
+            }
+            memory.fill(pages, bytes)
+        })
+    }
+}
+
+impl Session {
+    pub fn begin_errand(&mut self, key: ThreadKey, kind: Kind) -> Errand {
+        let (ticket, session) = (self.serial(), self.handle.clone());
+        let copy = &mut self.thread(key).copy;
+        assert!(copy.duty.is_none(), "a thread has one errand at a time");
+        copy.duty = Some(Duty { ticket, kind, waiting: None });
+        copy.tracker.lock().ticket = ticket;
+        Errand { key, ticket, session, tracker: copy.tracker.clone() }
+    }
+
+    /// Ends or calls off the thread's errand, and lets the thread run if the errand had stopped it.
+    pub fn end_errand(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        thread.revoke_pages();
+        thread.copy.duty = None;
+        self.thaw(key);
+        self.stir(key);
+    }
+
+    pub fn thaw(&mut self, key: ThreadKey) {
+        if self.thread(key).copy.frozen.take().is_some() {
+            self.command(key, Command::Thaw);
+            self.unpark(key);
+        }
+    }
+
+    pub fn duty(&mut self, key: ThreadKey, ticket: u64) -> Option<&mut Duty> {
+        self.threads.get_mut(&key)?.copy.duty.as_mut().filter(|duty| duty.ticket == ticket)
+    }
+
+    pub fn await_on(&mut self, key: ThreadKey, waiting: Waiting) {
+        self.thread(key).copy.duty.as_mut().expect("the errand is on").waiting = Some(waiting);
+    }
+
+    /// What the thread's errand waits for, if `is_it` says that that has happened.
+    pub fn take_waiting(
+        &mut self,
+        key: ThreadKey,
+        is_it: impl FnOnce(&Waiting) -> bool,
+    ) -> Option<Waiting> {
+        self.thread(key).copy.duty.as_mut()?.waiting.take_if(|waiting| is_it(waiting))
+    }
+
+    pub fn prepare_if_asked(&mut self, key: ThreadKey) {
+        let ready = self.hosted(key.job).files.is_some();
+        if let Some(Waiting::Files(extents, answer)) =
+            self.take_waiting(key, |it| ready && matches!(it, Waiting::Files(..)))
+            && self.enter_worker(key, extents.clone(), Command::Prepare { extents })
+        {
+            self.await_on(key, Waiting::Prepared(answer));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What a worker says, checked and noted.
+//!
+//! The worker may have been taken over by its tenant, so nothing here may panic on what it sends,
+//! or grow without bound. A worker that breaks the rules is killed.
+
+use crate::errand::Waiting;
+use crate::session::Session;
+use std::time::Instant;
+use tidewater_model::{JobId, ThreadKey};
+use tidewater_protocol::wire::worker::{Capture, Event, FromWorker, Purpose};
+
+/// Far more than an honest worker lets pile up for one thread.
+const BACKLOG_BYTES: usize = 64 << 20;
+const BACKLOG_CHILDREN: usize = 1 << 20;
+
+impl Session {
+    pub fn on_worker_message(&mut self, job: JobId, serial: u64, message: FromWorker) {
+        if !self.is_current_worker(job, serial) {
+            return;
+        }
+        let (thread, event) = match message {
+            FromWorker::Mail(packets) => return self.route(job, packets, None),
+            FromWorker::Thread(thread, event) => (thread, event),
+        };
+        let dropping = &mut self.hosted(job).worker.as_mut().expect("it is current").dropping;
+        if let Some(unanswered) = dropping.get_mut(&thread) {
+            *unanswered -= u32::from(matches!(event, Event::Dropped));
+            if *unanswered == 0 {
+                dropping.remove(&thread);
+            }
+            return;
+        }
+        let key = ThreadKey { job, thread };
+        if self.threads.get(&key).is_some_and(|thread| thread.copy.in_worker) {
+            self.stir(key);
+            if let Err(what) = self.on_event(key, event) {
+                self.kill_worker(job, what);
+            }
+        }
+    }
+
+    fn on_event(&mut self, key: ThreadKey, event: Event) -> Result<(), &'static str> {
+        let thread = self.thread(key);
+        let live = thread.custody.is_live();
+        let copy = &mut thread.copy;
+        match event {
+            Event::Prepared => {
+                self.attach_memory(key);
+                if let Some(Waiting::Prepared(answer)) =
+                    self.take_waiting(key, |it| matches!(it, Waiting::Prepared(_)))
+                {
+                    let _ = answer.send(());
+                }
+            }
+            Event::Frozen(capture) => return self.on_frozen(key, capture),
+            Event::Broken(reason) if !live => {
+                tracing::warn!("thread {key} cannot be put into its worker: {reason}");
+                self.lose(key);
+            }
+            _ if !live => {}
+            Event::Started { .. } if copy.started => return Err("started a thread twice"),
+            Event::Started { charge_bytes } => {
+                copy.started = true;
+                let landing = copy.arrival.take();
+                self.attach_memory(key);
+                match landing {
+                    Some(landing) => self.note_arrival(landing),
+                    None => self.bring_charge(key, charge_bytes, 0),
+                }
+            }
+            Event::Log { from, bytes } => {
+                if !copy.keeper.log(from, &bytes) || copy.keeper.unconfirmed_bytes() > BACKLOG_BYTES
+                {
+                    return Err("sent a log with a gap, or too much of it");
+                }
+            }
+            Event::WantSave { urgent } => copy.saving.want(urgent),
+            Event::Need(need) => copy.wishes.need = Some((need, Instant::now())),
+            Event::Shrunk { charge_bytes } => self.shrink_charge(key, charge_bytes),
+            Event::Spawn { ordinal, child } => {
+                if child.rank().is_some() || copy.wishes.children.len() > BACKLOG_CHILDREN {
+                    return Err("spawned threads that it was not granted");
+                }
+                copy.wishes.children.push((ordinal, child));
+            }
+            Event::Output(chunk) => {
+                if copy.wishes.output.push(chunk) > BACKLOG_BYTES {
+                    return Err("sent too much output");
+                }
+            }
+            Event::Exited { exit, holds_mail } => {
+                copy.wishes.exit = Some(exit);
+                copy.wishes.drained |= !holds_mail;
+                self.shrink_charge(key, 0);
+            }
+            Event::Drained => copy.wishes.drained = true,
+            Event::Broken(reason) => copy.wishes.broken = Some(reason),
+            Event::Dropped => return Err("dropped a thread unasked"),
+        }
+        Ok(())
+    }
+
+    fn attach_memory(&mut self, key: ThreadKey) {
+        let memory = self.worker(key.job).expect("it has just spoken").process.memory();
+        self.thread(key).copy.tracker.lock().attach(memory);
+    }
+
+    fn on_frozen(&mut self, key: ThreadKey, capture: Capture) -> Result<(), &'static str> {
+        let copy = &mut self.thread(key).copy;
+        let (ticket, purpose) = copy.freezes.pop_front().ok_or("froze a thread unasked")?;
+        copy.wishes.extents.give_up(&capture.unused);
+        if purpose == Purpose::Move {
+            copy.wishes.forget_requests();
+        }
+        if let Some(duty) = self.duty(key, ticket)
+            && let Some(Waiting::Frozen(answer)) = duty.waiting.take()
+        {
+            if purpose == Purpose::Checkpoint {
+                self.thread(key).copy.note_capture(&capture);
+            }
+            let _ = answer.send(capture);
+        }
+        Ok(())
+    }
+}

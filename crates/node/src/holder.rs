@@ -1,0 +1,203 @@
+//! The node as a keeper of checkpoints and logs, its own threads' and others'. All of it blocks.
+//!
+//! Invariant: a write is taken only if it was meant for this very boot of this very disk. A holder
+//! that has restarted may have an old disk, so it is left out until an owner has given it a fresh
+//! checkpoint and the directory has recorded it anew.
+
+use crate::Node;
+use crate::errand::CHUNK_BYTES;
+use crate::streams::{Committed, Deposit, Head, chunk_buffer, read_pages};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
+use tidewater_protocol::chain::{Append, Refusal, Stamp};
+use tidewater_protocol::entry::Holder;
+use tidewater_protocol::wire::control::{self, Location};
+use tidewater_protocol::wire::peer::{Notice, Reply};
+use tidewater_storage::{Chains, Checkpoint, Finished, Saving};
+use tidewater_transport::{BulkReader, BulkWriter};
+use tokio::task::spawn_blocking;
+
+const TEND_EVERY: Duration = Duration::from_secs(60);
+/// Read back at each tending, so that rot is found while the other copy is still good.
+const SCRUB_BYTES: u64 = 64 << 20;
+
+fn check(node: &Node, holder: Holder) -> Result<(), Refusal> {
+    if (holder.disk, holder.boot) == (node.chains.disk_id(), node.spec.boot) {
+        Ok(())
+    } else {
+        Err(Refusal::Restarted)
+    }
+}
+
+pub fn append(node: &Node, holder: Holder, appends: Vec<(ThreadKey, Append)>) -> Reply {
+    Reply::Appended(match check(node, holder) {
+        Ok(()) => node.chains.append(appends),
+        Err(refusal) => vec![Err(refusal); appends.len()],
+    })
+}
+
+pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch)>) -> Reply {
+    // Only the disk and the boot matter to the asker, which knows whom it asked.
+    let holder =
+        Holder { node: NodeId::default(), disk: node.chains.disk_id(), boot: node.spec.boot };
+    Reply::Sealed(holder, node.chains.seal(keys))
+}
+
+pub fn stamps(
+    node: &Node,
+    holder: Holder,
+    keys: &[ThreadKey],
+) -> Result<Vec<Option<Stamp>>, Refusal> {
+    check(node, holder).map(|()| keys.iter().map(|key| node.chains.stamp(*key)).collect())
+}
+
+/// Takes a batch of checkpoints, and syncs them together.
+pub struct Intake {
+    chains: Chains,
+    open: Option<(ThreadKey, Result<Saving, Refusal>)>,
+    finished: Vec<(ThreadKey, Finished)>,
+    refused: Committed,
+}
+
+impl Intake {
+    pub fn new(chains: Chains) -> Self {
+        Self { chains, open: None, finished: Vec::new(), refused: Vec::new() }
+    }
+
+    /// `bytes` are those of `Deposit::Pages`.
+    pub fn take(&mut self, deposit: &Deposit, bytes: &[u8]) {
+        match deposit {
+            Deposit::Begin(key, save) => self.open = Some((*key, self.chains.begin(*key, *save))),
+            Deposit::Pages(pages) => {
+                if let Some((_, state)) = &mut self.open
+                    && let Ok(saving) = state
+                    && let Err(refusal) = saving.write(pages, bytes)
+                {
+                    *state = Err(refusal);
+                }
+            }
+            Deposit::Finish { record, present, log_from } => match self.open.take() {
+                Some((key, Ok(saving))) => self
+                    .finished
+                    .push((key, saving.finish(record.clone(), present.clone(), *log_from))),
+                Some((key, Err(refusal))) => self.refused.push((key, Err(refusal))),
+                None => {}
+            },
+            Deposit::Commit => self.open = None,
+        }
+    }
+
+    pub fn commit(self) -> Committed {
+        let (keys, finished): (Vec<_>, Vec<_>) = self.finished.into_iter().unzip();
+        keys.into_iter().zip(self.chains.commit(finished)).chain(self.refused).collect()
+    }
+}
+
+pub fn take_saves(
+    node: &Node,
+    holder: Holder,
+    keys: &[ThreadKey],
+    mut writer: BulkWriter,
+    mut reader: BulkReader,
+) -> io::Result<()> {
+    let stamps = stamps(node, holder, keys);
+    writer.send(&stamps)?;
+    writer.flush()?;
+    stamps.map_err(io::Error::other)?;
+    let (mut intake, mut buffer) = (Intake::new(node.chains.clone()), chunk_buffer());
+    loop {
+        let deposit = reader.recv()?;
+        match &deposit {
+            Deposit::Commit => break,
+            Deposit::Pages(pages) => {
+                intake.take(&deposit, read_pages(&mut reader, pages, &mut buffer)?)
+            }
+            _ => intake.take(&deposit, &[]),
+        }
+    }
+    writer.send(&intake.commit())?;
+    writer.finish()
+}
+
+/// The thread's checkpoint on this disk, if it is whole as far as is known and `is_it` agrees.
+pub fn open(node: &Node, key: ThreadKey, is_it: impl FnOnce(Stamp) -> bool) -> Option<Checkpoint> {
+    node.chains.open_checkpoint(key).ok()?.filter(|checkpoint| is_it(checkpoint.stamp()))
+}
+
+pub fn head(checkpoint: &Checkpoint) -> Head {
+    Head { record: checkpoint.record().clone(), present: checkpoint.present().clone() }
+}
+
+/// Reads one chunk into the front of `buffer`, unless it is corrupt.
+pub fn read<'a>(
+    checkpoint: &Checkpoint,
+    pages: &PageSet,
+    buffer: &'a mut [u8],
+) -> Option<&'a [u8]> {
+    let bytes = &mut buffer[..pages.bytes() as usize];
+    checkpoint
+        .read(pages, bytes)
+        .inspect_err(|refusal| tracing::warn!("cannot read a checkpoint: {refusal}"))
+        .ok()?;
+    Some(bytes)
+}
+
+pub fn give_checkpoints(
+    node: &Node,
+    wanted: Vec<(ThreadKey, Stamp)>,
+    mut writer: BulkWriter,
+) -> io::Result<()> {
+    let mut buffer = chunk_buffer();
+    for (key, stamp) in wanted {
+        let checkpoint = open(node, key, |held| held == stamp);
+        writer.send(&checkpoint.as_ref().map(head))?;
+        let Some(checkpoint) = checkpoint else { continue };
+        for pages in checkpoint.present().chunks(CHUNK_BYTES) {
+            let bytes = read(&checkpoint, &pages, &mut buffer);
+            writer.send(&bytes.is_some())?;
+            let Some(bytes) = bytes else { break };
+            writer.write_all(bytes)?;
+        }
+    }
+    writer.finish()
+}
+
+/// Clears away what nobody needs, and has owners replace what has rotted. Never returns.
+pub async fn tend(node: Arc<Node>) {
+    loop {
+        tokio::time::sleep(TEND_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
+        let store = node.clone();
+        let found = spawn_blocking(move || {
+            store.library.sweep();
+            (store.chains.scrub(SCRUB_BYTES), store.chains.keys())
+        });
+        let Ok((corrupt, keys)) = found.await else { continue };
+        for keys in keys.chunks(4096) {
+            let Some(control::Reply::Located(locations)) =
+                node.controllers.ask_patiently(&control::Request::Locate(keys.to_vec())).await
+            else {
+                break;
+            };
+            let mut gone = Vec::new();
+            for (&key, location) in keys.iter().zip(locations) {
+                match (location, &*node.session.lock()) {
+                    (Location::Gone, _) => gone.push(key),
+                    (Location::At(owner, _), Some(session))
+                        if corrupt.contains(&key) || node.chains.stamp(key).is_none() =>
+                    {
+                        session.post(move |session| {
+                            session.notify(owner, &Notice::Damaged(vec![key]))
+                        });
+                    }
+                    _ => {}
+                }
+            }
+            let chains = node.chains.clone();
+            spawn_blocking(move || {
+                gone.into_iter().for_each(|key| chains.forget(key, Stamp::LAST))
+            });
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Joins the cluster, keeps the lease alive, and starts afresh when it is lost.
+//!
+//! Invariant: the deadline given to workers counts from when a heartbeat was *sent*, so it passes
+//! before the controller's does. A lapsed lease only freezes threads. They are ended when a
+//! controller says that the session is over, and carry on if it renews the lease instead.
+
+use crate::Node;
+use crate::controllers::RETRY;
+use crate::session::{Handle, Session};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_protocol::entry::Seat;
+use tidewater_protocol::wire::control::{Reply, Request};
+use tidewater_worker::lease_clock;
+use tokio::sync::Notify;
+
+const BUSY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Runs one session after another, until `stop`.
+pub async fn live(node: Arc<Node>, stop: impl Future<Output = ()>) {
+    let mut stop = pin!(stop);
+    loop {
+        let (seat, lease) = tokio::select! {
+            joined = join(&node) => joined,
+            () = &mut stop => return,
+        };
+        tracing::info!("joined as {} in session {}", seat.node, seat.session);
+        let urge = Arc::new(Notify::new());
+        let (session, tasks) = Session::new(node.clone(), seat, urge.clone());
+        let handle = session.handle.clone();
+        *node.session.lock() = Some(handle.clone());
+        // Whichever ends first drops the session, and so ends every worker.
+        let stopped = tokio::select! {
+            () = session.run(tasks) => false,
+            () = renew(&node, &handle, lease, &urge) => false,
+            () = &mut stop => true,
+        };
+        *node.session.lock() = None;
+        if stopped {
+            node.controllers.ask(&Request::Leave(seat), Duration::from_millis(300)).await;
+            return;
+        }
+        tracing::warn!(
+            "session {} has expired, and its threads now belong to other nodes",
+            seat.session
+        );
+    }
+}
+
+async fn join(node: &Node) -> (Seat, Duration) {
+    let request = Request::Join(node.spec.clone());
+    for attempt in 1u64.. {
+        if let Some(Reply::Joined { seat, lease }) =
+            node.controllers.ask(&request, Duration::from_secs(2)).await
+        {
+            return (seat, lease);
+        }
+        if attempt.is_multiple_of(100) {
+            tracing::warn!(
+                "cannot join yet: no controller leads, or one refuses these credentials, or a node named {} is running",
+                node.spec.name
+            );
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+    unreachable!("the attempts never run out")
+}
+
+/// Returns when the session has expired.
+async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
+    while let Some(heartbeat) = session.query(Session::heartbeat).await {
+        let idle = heartbeat.report.jobs.iter().all(|job| job.threads == 0);
+        let sent = lease_clock();
+        let pause = match node.controllers.ask(&Request::Heartbeat(heartbeat), lease / 6).await {
+            Some(Reply::Heartbeat(advice)) => {
+                session.post(move |session| session.on_advice(sent + lease, advice));
+                if idle { lease / 6 } else { BUSY_INTERVAL.min(lease / 6) }
+            }
+            Some(Reply::Expired) => return,
+            _ => RETRY,
+        };
+        let _ = tokio::time::timeout(pause, urge.notified()).await;
+    }
+}

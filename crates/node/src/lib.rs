@@ -1,0 +1,101 @@
+//! The process on each machine that runs, moves and checkpoints threads.
+//!
+//! A node has two roles. As a *holder* it keeps other threads' checkpoints and logs, lease or no
+//! lease ([`holder`]). As an *owner* it runs threads, and all that it knows in that role belongs
+//! to one [`session`], and is thrown away when the lease is lost.
+//!
+//! One kernel thread runs the session, and never waits. Anything that copies pages is an
+//! [`errand`] on a kernel thread of its own, which the session can call off at any moment.
+
+mod args;
+mod blobs;
+mod controllers;
+mod cpu;
+mod dispatch;
+mod errand;
+mod events;
+mod holder;
+mod jobs;
+mod lease;
+mod mail;
+mod moves;
+mod output;
+mod quota;
+mod report;
+mod resident;
+mod restore;
+mod saves;
+mod session;
+mod streams;
+mod sync;
+mod wishes;
+
+pub use args::Args;
+
+use anyhow::Context;
+use controllers::Controllers;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::sync::Arc;
+use tidewater_model::NodeSpec;
+use tidewater_storage::{Blobs, Chains};
+use tidewater_transport::{Credentials, Endpoint, Options};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// What outlives sessions.
+struct Node {
+    spec: NodeSpec,
+    endpoint: Endpoint,
+    controllers: Controllers,
+    chains: Chains,
+    library: blobs::Library,
+    session: parking_lot::Mutex<Option<session::Handle>>,
+}
+
+/// Runs a node until SIGINT or SIGTERM.
+pub fn main(args: Args) -> anyhow::Result<()> {
+    // Each worker and each peer takes descriptors, and the usual soft limit is low.
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(serve(args));
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(args: Args) -> anyhow::Result<()> {
+    let credentials = Credentials::load(&args.credentials)
+        .with_context(|| format!("cannot load credentials from {}", args.credentials.display()))?;
+    let in_dir = || format!("cannot use the folder {}", args.dir.display());
+    let chains = Chains::open(args.dir.join("chains")).with_context(in_dir)?;
+    let blobs = Blobs::open(args.dir.join("blobs")).with_context(in_dir)?;
+    let options = Options { link_bits_per_s: args.link, ..Options::default() };
+    let (endpoint, incoming) = Endpoint::bind(args.listen, credentials, options)
+        .await
+        .with_context(|| format!("cannot listen on {}", args.listen))?;
+
+    let features = tidewater_worker::probe();
+    if let Some(missing) = features.missing {
+        anyhow::bail!("threads cannot run on this machine, which lacks {missing}");
+    }
+    if !features.dirty_tracking {
+        tracing::warn!(
+            "this kernel cannot track written pages, so every move and checkpoint copies a whole thread"
+        );
+    }
+    let node = Arc::new(Node {
+        spec: args.spec(endpoint.local_addr(), features.cpu, chains.disk_id()),
+        controllers: Controllers::new(endpoint.clone(), args.controllers),
+        endpoint,
+        chains,
+        library: blobs::Library::new(blobs),
+        session: Default::default(),
+    });
+    tokio::spawn(dispatch::serve(node.clone(), incoming));
+    tokio::spawn(holder::tend(node.clone()));
+
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = futures::future::select(Box::pin(interrupt.recv()), Box::pin(terminate.recv()));
+    lease::live(node, async move { drop(stop.await) }).await;
+    Ok(())
+}

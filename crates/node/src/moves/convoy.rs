@@ -1,0 +1,367 @@
+//! The threads of one job that are to go to one node, and the lanes that carry them.
+//!
+//! A lane is one stream and the kernel thread that feeds it. It is given a window of threads at a
+//! time, so that the next ones' offers and intents are settled while this one's pages are sent.
+//! A thread that fails to move simply stays: whoever wanted it moved sees that, and asks again.
+
+use super::send::{self, Cargo, Signal};
+use crate::errand::{Kind, Waiting};
+use crate::session::Session;
+use crate::streams::{Effects, Offer, Opening};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
+use std::sync::mpsc;
+use tidewater_model::{JobId, NodeId, PageSet, ThreadId, ThreadKey};
+use tidewater_protocol::custody::Phase;
+use tidewater_protocol::deal::{Candidate, deal};
+use tidewater_protocol::entry::Seat;
+use tidewater_protocol::wire::control::Order;
+use tidewater_protocol::wire::peer::Reply;
+use tidewater_transport::{Class, Flow, Responder};
+
+const WINDOW_THREADS: usize = 64;
+const WINDOW_BYTES: u64 = 32 << 20;
+/// About what one lane carries, since one core encrypts and one lands its bytes.
+const LANE_BITS_PER_S: u64 = 3_000_000_000;
+const MAX_LANES: usize = 8;
+
+pub struct Convoy {
+    job: JobId,
+    to: Seat,
+    patron: Patron,
+    /// Threads not yet in a lane. Those that could go now are also in `ready`, in order.
+    waiting: BTreeSet<ThreadId>,
+    ready: VecDeque<ThreadId>,
+    passed_over: BTreeSet<ThreadId>,
+    lanes: Vec<Lane>,
+    refusal: Option<String>,
+}
+
+enum Patron {
+    Planner(u64),
+    User(Responder),
+}
+
+struct Lane {
+    signals: mpsc::Sender<Signal>,
+    /// Each thread in the window, with its charge.
+    window: BTreeMap<ThreadId, u64>,
+}
+
+impl Lane {
+    fn bytes(&self) -> u64 {
+        self.window.values().sum()
+    }
+
+    fn has_room(&self) -> bool {
+        self.window.len() < 2 || (self.window.len() < WINDOW_THREADS && self.bytes() < WINDOW_BYTES)
+    }
+}
+
+impl Drop for Lane {
+    fn drop(&mut self) {
+        let _ = self.signals.send(Signal::End);
+    }
+}
+
+impl Session {
+    pub fn on_orders(&mut self, orders: Vec<Order>) {
+        let withdrawn = |convoy: &Convoy| matches!(convoy.patron, Patron::Planner(id) if orders.iter().all(|order| order.id != id));
+        let withdrawn: Vec<_> = self
+            .moves
+            .convoys
+            .iter()
+            .filter(|(_, convoy)| withdrawn(convoy))
+            .map(|(id, _)| *id)
+            .collect();
+        withdrawn.into_iter().for_each(|id| self.halt_convoy(id));
+        self.moves.orders.retain(|id, _| orders.iter().any(|order| order.id == *id));
+
+        let mut new: BTreeMap<JobId, Vec<Order>> = BTreeMap::new();
+        for order in orders {
+            if let btree_map::Entry::Vacant(unseen) = self.moves.orders.entry(order.id) {
+                unseen.insert(false);
+                new.entry(order.job).or_default().push(order);
+            }
+        }
+        for (job, orders) in new {
+            let candidate = |key: ThreadKey| {
+                let thread = Some(&self.threads[&key])
+                    .filter(|thread| thread.is_living() && thread.copy.convoy.is_none())?;
+                Some(Candidate {
+                    thread: key.thread,
+                    bytes: thread.copy.charge_bytes,
+                    warm: thread.copy.warm_nodes().collect(),
+                })
+            };
+            let hands =
+                deal(self.keys_of(job).into_iter().filter_map(candidate).collect(), &orders);
+            for (order, threads) in orders.iter().zip(hands) {
+                self.form_convoy(job, threads, order.to, Patron::Planner(order.id));
+            }
+        }
+    }
+
+    pub fn move_by_hand(
+        &mut self,
+        job: JobId,
+        mut threads: Vec<ThreadId>,
+        to: NodeId,
+        responder: Responder,
+    ) {
+        threads.retain(|&thread| {
+            self.threads.get(&ThreadKey { job, thread }).is_some_and(|thread| thread.is_living())
+        });
+        // The user's wish overrides an order that has not begun on the thread.
+        threads.retain(|&thread| {
+            let key = ThreadKey { job, thread };
+            let free = !matches!(
+                self.thread(key).custody.phase(),
+                Phase::Leaving { .. } | Phase::Released
+            );
+            if free {
+                self.leave_convoy(key);
+            }
+            free
+        });
+        self.form_convoy(job, threads, to, Patron::User(responder));
+    }
+
+    fn form_convoy(&mut self, job: JobId, mut threads: Vec<ThreadId>, to: NodeId, patron: Patron) {
+        let session =
+            self.roster.live(to).and_then(|member| member.session).filter(|_| to != self.seat.node);
+        if session.is_none() {
+            threads.clear();
+            self.urge_heartbeat.notify_one();
+        }
+        let id = self.serial();
+        for &thread in &threads {
+            self.thread(ThreadKey { job, thread }).copy.convoy = Some(id);
+        }
+        let convoy = Convoy {
+            job,
+            to: Seat { node: to, session: session.unwrap_or_default() },
+            patron,
+            waiting: threads.iter().copied().collect(),
+            ready: threads.into(),
+            passed_over: BTreeSet::new(),
+            lanes: Vec::new(),
+            refusal: None,
+        };
+        self.moves.convoys.insert(id, convoy);
+        self.moves.restless.insert(id);
+    }
+
+    /// Calls off every move in the convoy that is not past its release.
+    pub(super) fn halt_convoy(&mut self, id: u64) {
+        let Some(convoy) = self.moves.convoys.get(&id) else { return };
+        let job = convoy.job;
+        let threads: Vec<_> = convoy
+            .waiting
+            .iter()
+            .chain(convoy.lanes.iter().flat_map(|lane| lane.window.keys()))
+            .copied()
+            .collect();
+        for thread in threads {
+            let key = ThreadKey { job, thread };
+            self.abort_departure(key);
+            self.leave_convoy(key);
+        }
+    }
+
+    /// The thread may have become free to go.
+    pub fn offer_to_convoy(&mut self, key: ThreadKey) {
+        let Some(id) = self.thread(key).copy.convoy else { return };
+        let convoy = self.moves.convoys.get_mut(&id).expect("a convoy outlasts its threads");
+        if convoy.passed_over.remove(&key.thread) {
+            convoy.ready.push_front(key.thread);
+            self.moves.restless.insert(id);
+        }
+    }
+
+    pub fn leave_convoy(&mut self, key: ThreadKey) {
+        let Some(id) = self.thread(key).copy.convoy.take() else { return };
+        let convoy = self.moves.convoys.get_mut(&id).expect("a convoy outlasts its threads");
+        convoy.waiting.remove(&key.thread);
+        for lane in &mut convoy.lanes {
+            if lane.window.remove(&key.thread).is_some() {
+                let _ = lane.signals.send(Signal::Left(key.thread));
+            }
+        }
+        self.moves.restless.insert(id);
+    }
+
+    pub fn load_convoys(&mut self) {
+        while let Some(id) = self.moves.restless.pop_first() {
+            while self.load_one(id) {}
+            if self.moves.convoys.get(&id).is_some_and(|it| {
+                it.waiting.is_empty() && it.lanes.iter().all(|lane| lane.window.is_empty())
+            }) {
+                let convoy = self.moves.convoys.remove(&id).expect("just seen");
+                match convoy.patron {
+                    Patron::User(responder) => {
+                        responder.reply(&Reply::Moved(convoy.refusal.map_or(Ok(()), Err)))
+                    }
+                    Patron::Planner(order) => {
+                        self.moves.orders.entry(order).and_modify(|done| *done = true);
+                        self.urge_heartbeat.notify_one();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Deals with the convoy's next thread, and says whether there may be another.
+    fn load_one(&mut self, id: u64) -> bool {
+        let lanes = self
+            .node
+            .spec
+            .link_bits_per_s
+            .map_or(MAX_LANES / 2, |bits| bits.div_ceil(LANE_BITS_PER_S) as usize);
+        let lanes = lanes.min(MAX_LANES).div_ceil(self.moves.convoys.len().max(1));
+        let Some(convoy) = self.moves.convoys.get_mut(&id) else { return false };
+        let emptiest = convoy
+            .lanes
+            .iter()
+            .enumerate()
+            .filter(|(_, lane)| lane.has_room())
+            .min_by_key(|(_, lane)| lane.bytes());
+        let lane = match emptiest {
+            Some((at, lane)) if convoy.lanes.len() >= lanes || lane.bytes() < WINDOW_BYTES / 8 => {
+                at
+            }
+            _ if convoy.lanes.len() < lanes => convoy.lanes.len(),
+            _ => return false,
+        };
+        let Some(thread) = convoy.ready.pop_front() else { return false };
+        if !convoy.waiting.contains(&thread) {
+            return true;
+        }
+        let (key, to) = (ThreadKey { job: convoy.job, thread }, convoy.to);
+        let resident = &self.threads[&key];
+        let copy = &resident.copy;
+        if !resident.is_living() {
+            self.leave_convoy(key);
+        } else if !resident.custody.is_settled()
+            || !copy.started
+            || copy.is_packed()
+            || copy.is_owed_a_write()
+            || copy.wishes.extents.in_flux()
+        {
+            convoy.passed_over.insert(thread);
+        } else {
+            convoy.waiting.remove(&thread);
+            let cargo = self.begin_departure(key, to);
+            if lane == self.moves.convoys[&id].lanes.len() {
+                self.open_lane(id);
+            }
+            let lane = &mut self.moves.convoys.get_mut(&id).expect("just seen").lanes[lane];
+            lane.window.insert(thread, cargo.offer.charge_bytes);
+            let _ = lane.signals.send(Signal::Cargo(Box::new(cargo)));
+        }
+        true
+    }
+
+    fn open_lane(&mut self, id: u64) {
+        let convoy = self.moves.convoys.get_mut(&id).expect("the caller has it");
+        let job = &self.jobs[&convoy.job].job;
+        let address = self
+            .roster
+            .get(convoy.to.node)
+            .expect("members are never forgotten")
+            .spec
+            .address
+            .clone();
+        let flow = Flow { tenant: job.tenant, weight: 1.0, class: Class::Move };
+        let opening =
+            Opening::Move { job: Box::new((**job).clone()), from: self.seat.node, to: convoy.to };
+        let (signals, inbox) = mpsc::channel();
+        convoy.lanes.push(Lane { signals: signals.clone(), window: BTreeMap::new() });
+        let (node, handle) = (self.node.clone(), self.handle.clone());
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = node
+                .endpoint
+                .open(&address, flow)
+                .and_then(|stream| send::run(stream, &opening, signals, inbox))
+            {
+                tracing::info!("moves to {address} broke off: {error}");
+                handle.post(move |session| session.halt_convoy(id));
+            }
+        });
+    }
+
+    fn begin_departure(&mut self, key: ThreadKey, to: Seat) -> Cargo {
+        if self.thread(key).copy.duty.is_some() {
+            self.call_off_save(key);
+        }
+        let errand = self.begin_errand(key, Kind::Departure);
+        let thread = self.thread(key);
+        let intend = thread.custody.leave(to);
+        let copy = &thread.copy;
+        let offer = Offer {
+            thread: key.thread,
+            epoch: thread.custody.epoch(),
+            extents: copy.extents.clone(),
+            charge_bytes: copy.charge_bytes,
+            history: copy.keeper.history(),
+            unchanged: PageSet::default(),
+        };
+        let warm = copy.warm_nodes().any(|node| node == to.node);
+        self.petition(key, intend);
+        Cargo { errand, offer, warm }
+    }
+
+    pub fn wake_if_intent_recorded(&mut self, key: ThreadKey) {
+        let recorded = self.thread(key).custody.may_release();
+        if let Some(Waiting::Intent(answer)) =
+            self.take_waiting(key, |it| recorded && matches!(it, Waiting::Intent(_)))
+        {
+            let _ = answer.send(());
+        }
+    }
+
+    /// Point of no return. The thread is frozen, and all its pages have been sent.
+    pub(super) fn release(&mut self, key: ThreadKey) -> Effects {
+        let thread = self.thread(key);
+        thread.custody.release();
+        let copy = &thread.copy;
+        Effects {
+            history: copy.keeper.history(),
+            unsaved: copy.tracker.lock().unsaved.clone(),
+            checkpoint_age: copy.saving.age().unwrap_or_default(),
+            charge_bytes: copy.charge_bytes,
+            tickets: thread.quota.threads,
+        }
+    }
+
+    /// The destination runs the thread, so the copy here can go.
+    pub(super) fn on_landed(&mut self, key: ThreadKey, to: NodeId) {
+        let custody = &self.thread(key).custody;
+        if custody.phase() == Phase::Released {
+            let epoch = custody.epoch().moved();
+            self.learn_location(key, to, epoch);
+            self.lose(key);
+        }
+    }
+
+    pub(super) fn on_refused(&mut self, key: ThreadKey, why: Option<String>) {
+        if let Some(id) = self.thread(key).copy.convoy
+            && why.is_some()
+        {
+            self.moves.convoys.get_mut(&id).expect("a convoy outlasts its threads").refusal = why;
+        }
+        self.abort_departure(key);
+    }
+
+    /// Keeps the thread here, unless it has been released.
+    pub(super) fn abort_departure(&mut self, key: ThreadKey) {
+        if let Some(abort) = self.thread(key).custody.abort() {
+            self.petition(key, abort);
+            self.call_off_departure(key);
+        }
+    }
+
+    pub fn call_off_departure(&mut self, key: ThreadKey) {
+        self.leave_convoy(key);
+        self.end_errand(key);
+    }
+}

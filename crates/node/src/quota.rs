@@ -1,0 +1,252 @@
+//! Charges threads to their tenant's quota and to this node's memory.
+//!
+//! A thread's `birth_bytes` are accounted for by its directory entry. All beyond that, and each
+//! child that it has been promised (a *ticket*), comes out of what the node has leased. Past the
+//! quota a request is refused. One that only this node lacks room for waits for threads to leave.
+
+use crate::session::Session;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+use tidewater_model::units::Size;
+use tidewater_model::{Amount, TenantId, ThreadId, ThreadKey};
+use tidewater_protocol::purse::Purse;
+use tidewater_protocol::wire::control::{Grant, Want};
+use tidewater_protocol::wire::worker::{Command, Need};
+
+/// Leased ahead of need, so that most requests cost no round trip.
+const AHEAD_BYTES: u64 = 64 << 20;
+const AHEAD_THREADS: u64 = 64;
+const RETRY: Duration = Duration::from_millis(50);
+/// If no room has been made by then, none can be.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct State {
+    purses: BTreeMap<TenantId, Purse>,
+    /// Threads whose request the purse cannot meet.
+    short: BTreeSet<ThreadKey>,
+    /// Threads that the node lacks room for, and how much each wants.
+    cramped: BTreeMap<ThreadKey, u64>,
+    pub charged_bytes: u64,
+    children: u64,
+}
+
+impl State {
+    pub fn leased(&self) -> Vec<(TenantId, Amount)> {
+        self.purses
+            .iter()
+            .map(|(tenant, purse)| (*tenant, purse.leased()))
+            .filter(|(_, it)| *it != Amount::ZERO)
+            .collect()
+    }
+
+    pub fn wanted_bytes(&self) -> u64 {
+        self.cramped.values().fold(0, |sum, bytes| sum.saturating_add(*bytes))
+    }
+
+    pub fn is_short(&self) -> bool {
+        !self.short.is_empty()
+    }
+}
+
+impl Session {
+    fn purse(&mut self, key: ThreadKey) -> &mut Purse {
+        let tenant = self.hosted(key.job).job.tenant;
+        self.quota.purses.entry(tenant).or_default()
+    }
+
+    fn tickets(&mut self, key: ThreadKey, count: u64) -> Amount {
+        Amount { threads: count, bytes: count * self.hosted(key.job).job.birth_bytes }
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.node.spec.memory_bytes.saturating_sub(self.quota.charged_bytes)
+    }
+
+    /// Sets the thread's part of the node's memory.
+    pub fn set_charge(&mut self, key: ThreadKey, bytes: u64) {
+        let old = std::mem::replace(&mut self.thread(key).copy.charge_bytes, bytes);
+        self.quota.charged_bytes = self.quota.charged_bytes - old + bytes;
+    }
+
+    /// Whether the node has `bytes` more for the thread. If not, it asks for room to be made and
+    /// stirs the thread again soon.
+    pub fn has_room(&mut self, key: ThreadKey, bytes: u64) -> bool {
+        if bytes <= self.free_bytes() {
+            self.stop_waiting_for_room(key);
+            return true;
+        }
+        if self.quota.cramped.insert(key, bytes).is_none() {
+            self.urge_heartbeat.notify_one();
+        }
+        self.stir_at(key, Instant::now() + RETRY);
+        false
+    }
+
+    pub fn stop_waiting_for_room(&mut self, key: ThreadKey) {
+        self.quota.cramped.remove(&key);
+    }
+
+    /// The thread has come, by a move or a restore, with what it had been granted elsewhere.
+    pub fn bring_charge(&mut self, key: ThreadKey, charge_bytes: u64, tickets: u64) {
+        let charge_bytes = charge_bytes.min(self.node.spec.memory_bytes);
+        let heap = Amount::bytes(charge_bytes.saturating_sub(self.hosted(key.job).job.birth_bytes));
+        let amount = heap + self.tickets(key, tickets);
+        self.set_charge(key, charge_bytes);
+        self.thread(key).quota += amount;
+        self.purse(key).bring(amount);
+    }
+
+    pub fn shrink_charge(&mut self, key: ThreadKey, charge_bytes: u64) {
+        let (birth_bytes, old) =
+            (self.hosted(key.job).job.birth_bytes, self.thread(key).copy.charge_bytes);
+        let new = charge_bytes.max(birth_bytes).min(old);
+        self.set_charge(key, new);
+        self.thread(key).quota -= Amount::bytes(old - new);
+        self.purse(key).refund(Amount::bytes(old - new));
+    }
+
+    /// A promised child is about to have an entry, which accounts for it from then on.
+    pub fn spend_ticket(&mut self, key: ThreadKey) {
+        let count = self.thread(key).quota.threads.min(1);
+        let ticket = self.tickets(key, count);
+        self.thread(key).quota -= ticket;
+        self.purse(key).hand_over(ticket);
+    }
+
+    pub fn hand_over_quota(&mut self, key: ThreadKey) {
+        let amount = std::mem::take(&mut self.thread(key).quota);
+        self.purse(key).hand_over(amount);
+    }
+
+    /// Gives back what the tenant's threads are not using.
+    pub fn trim_quota(&mut self, tenant: TenantId) {
+        if let Some(purse) = self.quota.purses.get_mut(&tenant) {
+            purse.trim();
+            if purse.leased() == Amount::ZERO {
+                self.quota.purses.remove(&tenant);
+            }
+        }
+        self.sync.request();
+    }
+
+    /// What the thread's request would take from the purse.
+    fn price(&mut self, key: ThreadKey) -> Option<Amount> {
+        let copy = &self.threads.get(&key)?.copy;
+        match copy.wishes.need?.0 {
+            Need::Memory { charge_bytes } => {
+                Some(Amount::bytes(charge_bytes.saturating_sub(copy.charge_bytes)))
+            }
+            Need::Child => Some(self.tickets(key, 1)),
+            Need::Extent { .. } => None,
+        }
+    }
+
+    pub fn serve_from_quota(&mut self, key: ThreadKey, now: Instant) {
+        let (Some(price), Some((need, since))) =
+            (self.price(key), self.thread(key).copy.wishes.need)
+        else {
+            return;
+        };
+        let cap = self.hosted(key.job).job.spec.memory_cap_bytes;
+        if let (Need::Memory { charge_bytes }, Some(cap)) = (need, cap)
+            && charge_bytes > cap.max(self.thread(key).copy.charge_bytes)
+        {
+            return self.refuse(
+                key,
+                format!("the thread's memory is capped at {}; raise --memory", Size(cap)),
+            );
+        }
+        let mut purse = *self.purse(key);
+        if purse.spend(price).is_err() {
+            if self.thread(key).copy.not_before.is_none() {
+                self.quota.short.insert(key);
+            }
+            return;
+        }
+        let answer = if need == Need::Child {
+            self.quota.children += 1;
+            Command::Child(Ok(ThreadId::spawned(self.seat.session, self.quota.children)))
+        } else if self.has_room(key, price.bytes) {
+            let charge_bytes = self.thread(key).copy.charge_bytes + price.bytes;
+            self.set_charge(key, charge_bytes);
+            Command::Memory(Ok(()))
+        } else if now > since + PATIENCE {
+            let (name, free) = (&self.node.spec.name, Size(self.free_bytes()));
+            let why = format!(
+                "{name} has {free} free of the {} wanted, and no room could be made",
+                Size(price.bytes)
+            );
+            return self.refuse(key, why);
+        } else {
+            return;
+        };
+        *self.purse(key) = purse;
+        let thread = self.thread(key);
+        thread.quota += price;
+        thread.copy.wishes.need = None;
+        self.command(key, answer);
+    }
+
+    fn refuse(&mut self, key: ThreadKey, why: String) {
+        self.stop_waiting_for_room(key);
+        match self.thread(key).copy.wishes.need.take() {
+            Some((Need::Child, _)) => self.command(key, Command::Child(Err(why))),
+            _ => self.command(key, Command::Memory(Err(why))),
+        }
+    }
+
+    /// What to ask the controller for, and for whom.
+    pub fn take_wants(&mut self) -> Vec<(Asker, Want)> {
+        let mut purses = BTreeMap::new();
+        let mut wants = Vec::new();
+        for key in std::mem::take(&mut self.quota.short) {
+            let Some(price) = self.price(key) else { continue };
+            let tenant = self.hosted(key.job).job.tenant;
+            let first = !purses.contains_key(&tenant);
+            let purse: &mut Purse = purses.entry(tenant).or_insert(*self.purse(key));
+            let Err(need) = purse.spend(price) else {
+                self.stir_at(key, Instant::now());
+                continue;
+            };
+            purse.trim();
+            let ahead = if price.threads > 0 {
+                self.tickets(key, AHEAD_THREADS)
+            } else {
+                Amount::bytes(AHEAD_BYTES)
+            };
+            let asker = Asker { key, need: self.thread(key).copy.wishes.need };
+            wants.push((
+                asker,
+                Want { tenant, need, extra: if first { ahead } else { Amount::ZERO } },
+            ));
+        }
+        wants
+    }
+
+    /// `None`: the reply was lost.
+    pub fn on_grant(&mut self, asker: Asker, tenant: TenantId, grant: Option<Grant>) {
+        if let Some(Grant::Granted(amount)) = grant {
+            self.quota.purses.entry(tenant).or_default().deposit(amount);
+        }
+        let key = asker.key;
+        let still_asking =
+            self.threads.get_mut(&key).filter(|thread| thread.copy.wishes.need == asker.need);
+        let Some(thread) = still_asking.filter(|thread| !thread.copy.is_packed()) else { return };
+        match grant {
+            Some(Grant::Granted(_)) => self.serve_from_quota(key, Instant::now()),
+            Some(Grant::Refused(why)) => self.refuse(key, why),
+            Some(Grant::Later) | None => {
+                thread.copy.not_before = Some(Instant::now() + RETRY / 5);
+                self.quota.short.remove(&key);
+            }
+        }
+        self.stir(key);
+    }
+}
+
+/// One request of one thread.
+pub struct Asker {
+    key: ThreadKey,
+    need: Option<(Need, Instant)>,
+}

@@ -1,0 +1,114 @@
+//! What a node tells the controller about itself, and what it does with the advice that it gets.
+
+use crate::jobs::Hosted;
+use crate::resident::Resident;
+use crate::session::Session;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::{JobId, ThreadKey};
+use tidewater_protocol::custody::Phase;
+use tidewater_protocol::wire::control::{Advice, Heartbeat, JobAdvice, JobLoad, Report};
+use tidewater_protocol::wire::peer::{ThreadState, ThreadStatus};
+use tidewater_protocol::wire::worker::ToWorker;
+
+impl Session {
+    pub fn heartbeat(&mut self) -> Heartbeat {
+        let mut also_jobs = self.node.chains.jobs();
+        also_jobs.extend(self.mail.jobs());
+        also_jobs.retain(|job| !self.jobs.contains_key(job));
+        let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
+        let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
+        let report = Report {
+            jobs: self.jobs.values().map(|hosted| self.load_of(hosted)).chain(left).collect(),
+            cpu_used: self.cpu_used(),
+            memory_bytes: self.quota.charged_bytes,
+            memory_wanted_bytes: self.quota.wanted_bytes(),
+            orders_done: self.moves.orders_done(),
+            counters: self.counters,
+        };
+        Heartbeat { seat: self.seat, members_version: self.members_version, report, also_jobs }
+    }
+
+    fn load_of(&self, hosted: &Hosted) -> JobLoad {
+        let job = hosted.job.id;
+        let progress = hosted.worker.as_ref().map_or(0, |worker| worker.process.load().progress);
+        let mut load = JobLoad {
+            job,
+            runnable: self.cpu.governor.runnable(job),
+            progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
+            ..JobLoad::default()
+        };
+        let mut warm = BTreeMap::new();
+        let threads =
+            hosted.threads.iter().map(|&thread| &self.threads[&ThreadKey { job, thread }]);
+        for thread in threads.filter(|thread| thread.is_living()) {
+            load.threads += 1;
+            load.memory_bytes += thread.copy.charge_bytes;
+            load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);
+            for node in thread.copy.warm_nodes().filter(|node| *node != self.seat.node) {
+                *warm.entry(node).or_default() += 1;
+            }
+        }
+        load.warm = warm.into_iter().collect();
+        load
+    }
+
+    pub fn on_advice(&mut self, deadline: Duration, advice: Advice) {
+        self.deadline = deadline;
+        for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {
+            worker.process.set_lease(deadline);
+        }
+        self.members_version = advice.members_version;
+        if !advice.members.is_empty() {
+            self.roster.update(advice.members);
+            self.check_holders();
+        }
+        self.cpu.set_weights(advice.weights);
+        for job in advice.ended {
+            self.mail.note_ended(job);
+            self.end_job(job);
+            let chains = self.node.chains.clone();
+            tokio::task::spawn_blocking(move || chains.forget_job(job));
+        }
+        advice.jobs.into_iter().for_each(|job| self.on_job_advice(job));
+        advice.recall.into_iter().for_each(|tenant| self.trim_quota(tenant));
+        self.on_orders(advice.orders);
+    }
+
+    fn on_job_advice(&mut self, JobAdvice { job, recoveries, retreat }: JobAdvice) {
+        let Some(hosted) = self.jobs.get_mut(&job) else { return };
+        hosted.retreat = retreat;
+        if std::mem::replace(&mut hosted.recoveries, recoveries) != recoveries {
+            self.tell_worker(job, ToWorker::Recoveries(recoveries));
+        }
+    }
+
+    pub fn inspect(&self, job: JobId) -> Vec<ThreadStatus> {
+        let status = |key: ThreadKey| {
+            let thread = &self.threads[&key];
+            Some(ThreadStatus {
+                thread: key.thread,
+                epoch: thread.custody.epoch(),
+                state: state_of(thread)?,
+                memory_bytes: thread.copy.charge_bytes,
+                checkpoint_age: thread
+                    .copy
+                    .saving
+                    .age()
+                    .filter(|_| !thread.copy.keeper.history().base.is_birth()),
+            })
+        };
+        self.keys_of(job).into_iter().filter_map(status).collect()
+    }
+}
+
+fn state_of(thread: &Resident) -> Option<ThreadState> {
+    Some(match thread.custody.phase() {
+        Phase::Absent | Phase::Arriving | Phase::Awaiting => return None,
+        Phase::Starting if thread.entry().holders.is_empty() => ThreadState::Starting,
+        Phase::Starting => ThreadState::Restoring,
+        Phase::Leaving { .. } | Phase::Released => ThreadState::Moving,
+        _ if thread.copy.wishes.exit.is_some() => ThreadState::Exited,
+        Phase::Settled | Phase::Unsettled { .. } => ThreadState::Running,
+    })
+}

@@ -1,0 +1,331 @@
+//! When a thread is checkpointed and onto which holders, and what follows once it is safe.
+//!
+//! A checkpoint is *urgent* if a thread is blocked until there is one. The others are taken in the
+//! background, a few at a time, and give way to moves.
+
+mod append;
+mod write;
+
+use crate::errand::Kind;
+use crate::resident::Copy;
+use crate::session::Session;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+use tidewater_model::{NodeId, ThreadKey};
+use tidewater_protocol::chain::{Append, Stamp};
+use tidewater_protocol::durability::{Next, Safe};
+use tidewater_protocol::entry::Holder;
+use tidewater_protocol::wire::peer::Notice;
+use tidewater_protocol::wire::worker::{Capture, Command};
+use tidewater_transport::{Class, Flow};
+
+/// Batches under way at once: in the background, and urgent.
+const CREWS: [usize; 2] = [2, 8];
+const BATCH_THREADS: usize = 64;
+const BATCH_BYTES: u64 = 32 << 20;
+/// How far down the queue to look for threads with the same holders.
+const LOOK_AHEAD: usize = 256;
+const RETRY: Duration = Duration::from_millis(100);
+/// How long a holder that has failed us is passed over, though the controller thinks it well.
+const SHUNNED_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct State {
+    /// Indexed by urgency.
+    queues: [VecDeque<ThreadKey>; 2],
+    crews: [usize; 2],
+    appends: BTreeMap<Vec<Holder>, Vec<(ThreadKey, append::Ticket, Append)>>,
+    shunned: BTreeMap<NodeId, Instant>,
+}
+
+/// One thread's need of a checkpoint.
+#[derive(Default)]
+pub struct Schedule {
+    /// That one is wanted, and whether urgently.
+    wanted: Option<bool>,
+    queued: [bool; 2],
+    /// When the last confirmed checkpoint was captured, or the thread was born.
+    last: Option<Instant>,
+    /// The part of the period that it waits, so that threads born together spread out.
+    patience: f64,
+    captured: Option<Captured>,
+    /// One has been tried since the thread came here, so a move may go ahead of the next.
+    tried: bool,
+    /// A holder could not build on its last checkpoint.
+    in_full: bool,
+}
+
+/// A capture that is being written.
+#[derive(Clone, Copy)]
+struct Captured {
+    at: Instant,
+    exited: bool,
+    log_end: u64,
+    /// The wish that it meets.
+    wanted: Option<bool>,
+}
+
+impl Schedule {
+    pub fn begin(&mut self, age: Duration) {
+        self.last = Instant::now().checked_sub(age);
+        self.patience = rand::random_range(0.7..1.0);
+    }
+
+    pub fn age(&self) -> Option<Duration> {
+        self.last.map(|last| last.elapsed())
+    }
+
+    pub fn want(&mut self, urgent: bool) {
+        self.wanted = self.wanted.max(Some(urgent));
+    }
+
+    pub fn want_exit_saved(&mut self) {
+        if !self.captured.is_some_and(|captured| captured.exited) {
+            self.want(true);
+        }
+    }
+}
+
+impl Copy {
+    pub fn note_capture(&mut self, capture: &Capture) {
+        let (exited, log_end, wanted) =
+            (capture.exited, capture.log_end, self.saving.wanted.take());
+        self.saving.captured = Some(Captured { at: Instant::now(), exited, log_end, wanted });
+        self.wishes.extents.withheld.clone_from(&capture.unused);
+    }
+
+    /// The nodes that hold a checkpoint of it.
+    pub fn warm_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let saved = !self.keeper.history().base.is_birth();
+        self.keeper.holders().iter().filter(move |_| saved).map(|holder| holder.node)
+    }
+
+    /// Whether moving now would spoil a write that the thread is waiting for. Each waits for at
+    /// most one of the other, so neither constant moves nor constant checkpoints starve.
+    pub fn is_owed_a_write(&self) -> bool {
+        match self.duty.as_ref().map(|duty| duty.kind) {
+            Some(Kind::Save { urgent }) => urgent || self.keeper.is_recording(),
+            _ => self.keeper.is_changing() || (self.saving.queued[1] && !self.saving.tried),
+        }
+    }
+}
+
+impl Session {
+    pub fn schedule_writes(&mut self, key: ThreadKey, now: Instant) {
+        let period = self.hosted(key.job).job.spec.checkpoint_every;
+        let thread = self.threads.get_mut(&key).expect("the thread is resident");
+        let (settled, copy) = (thread.custody.is_settled(), &mut thread.copy);
+        if copy.not_before.is_some() || !copy.started || copy.wishes.drained {
+            return;
+        }
+        if settled && copy.keeper.may_save() && !self.roster.are_sound(copy.keeper.holders()) {
+            copy.keeper.mark_broken();
+        }
+        if settled && copy.duty.is_none() {
+            if copy.keeper.must_save() {
+                let restored = copy.keeper.history().base.lineage != copy.keeper.history().lineage;
+                copy.saving.want(restored || copy.keeper.unconfirmed_bytes() > 0);
+            }
+            let due = period
+                .zip(copy.saving.last)
+                .and_then(|(period, last)| last.checked_add(period.mul_f64(copy.saving.patience)));
+            let due = due.filter(|_| copy.wishes.exit.is_none());
+            if due.is_some_and(|due| due <= now) {
+                copy.saving.want(false);
+            }
+            match copy.saving.wanted.map(usize::from) {
+                Some(urgency) if !copy.saving.queued[urgency] => {
+                    copy.saving.queued[urgency] = true;
+                    self.saves.queues[urgency].push_back(key);
+                }
+                Some(_) => {}
+                None => due.into_iter().for_each(|due| self.stir_at(key, due)),
+            }
+        }
+        self.queue_append(key);
+    }
+
+    /// Where the thread's chain should be. If nowhere will do, the thread is tried again later.
+    fn choose_holders(&mut self, key: ThreadKey) -> Option<Vec<Holder>> {
+        let now = Instant::now();
+        self.saves.shunned.retain(|_, until| *until > now);
+        let (current, retreat) =
+            (self.threads[&key].copy.keeper.holders(), &self.jobs[&key.job].retreat);
+        let choose = |usable: &dyn Fn(NodeId) -> bool| {
+            self.roster.choose(key, self.seat.node, current, retreat, usable)
+        };
+        let holders =
+            choose(&|node| !self.saves.shunned.contains_key(&node)).or_else(|| choose(&|_| true));
+        if holders.is_none() {
+            self.hold_back(key);
+        }
+        holders
+    }
+
+    fn hold_back(&mut self, key: ThreadKey) {
+        let copy = &mut self.thread(key).copy;
+        (copy.not_before, copy.saving.tried) = (Some(Instant::now() + RETRY), true);
+        self.stir(key);
+    }
+
+    fn shun(&mut self, node: NodeId) {
+        self.saves.shunned.insert(node, Instant::now() + SHUNNED_FOR);
+    }
+
+    /// Each holder with its address, or `None` if it is this node.
+    fn addresses(&self, holders: &[Holder]) -> Vec<(Holder, Option<String>)> {
+        let address = |node| {
+            self.roster.get(node).map(|member| member.spec.address.clone()).unwrap_or_default()
+        };
+        holders
+            .iter()
+            .map(|holder| (*holder, (holder.node != self.seat.node).then(|| address(holder.node))))
+            .collect()
+    }
+
+    pub fn start_saves(&mut self) {
+        for urgency in [1, 0] {
+            while self.saves.crews[urgency] < CREWS[urgency]
+                && !self.saves.queues[urgency].is_empty()
+            {
+                self.start_batch(urgency);
+            }
+        }
+    }
+
+    /// Starts on the first thread in a queue, and on those near it that go to the same holders.
+    fn start_batch(&mut self, urgency: usize) {
+        let (mut batch, mut passed_over, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut target = None;
+        while batch.len() < BATCH_THREADS
+            && bytes < BATCH_BYTES
+            && passed_over.len() < LOOK_AHEAD
+            && let Some(key) = self.saves.queues[urgency].pop_front()
+        {
+            let Some(thread) = self.threads.get_mut(&key) else { continue };
+            let copy = &mut thread.copy;
+            let ready = std::mem::take(&mut copy.saving.queued[urgency])
+                && copy.saving.wanted.is_some()
+                && thread.custody.is_settled()
+                && copy.duty.is_none()
+                && !copy.is_packed()
+                && copy.keeper.may_save();
+            let Some(holders) = ready.then(|| self.choose_holders(key)).flatten() else { continue };
+            if *target.get_or_insert((key.job, holders.clone())) != (key.job, holders.clone()) {
+                self.thread(key).copy.saving.queued[urgency] = true;
+                passed_over.push(key);
+                continue;
+            }
+            let errand = self.begin_errand(key, Kind::Save { urgent: urgency == 1 });
+            let thread = self.thread(key);
+            let mut save = thread.copy.keeper.begin_save(thread.custody.epoch(), &holders);
+            save.base.take_if(|_| thread.copy.saving.in_full);
+            bytes += thread.copy.charge_bytes;
+            batch.push((errand, save));
+        }
+        passed_over.into_iter().rev().for_each(|key| self.saves.queues[urgency].push_front(key));
+        let Some((job, holders)) = target else { return };
+        let class = if urgency == 1 { Class::Checkpoint } else { Class::Background };
+        let flow = Flow { tenant: self.hosted(job).job.tenant, weight: 1.0, class };
+        let (node, handle, holders) =
+            (self.node.clone(), self.handle.clone(), self.addresses(&holders));
+        self.saves.crews[urgency] += 1;
+        tokio::task::spawn_blocking(move || {
+            let outcome = write::write(&node, flow, &holders, &batch);
+            handle.post(move |session| {
+                session.saves.crews[urgency] -= 1;
+                session.counters.bytes_replicated += outcome.sent_bytes;
+                outcome.at_fault.into_iter().for_each(|node| session.shun(node));
+            });
+            for ((errand, _), fate) in batch.iter().zip(outcome.fates) {
+                errand.post(move |session, key| session.on_written(key, fate));
+            }
+        });
+    }
+
+    fn on_written(&mut self, key: ThreadKey, fate: write::Fate) {
+        let copy = &mut self.thread(key).copy;
+        if fate == write::Fate::Synced {
+            let captured =
+                copy.saving.captured.expect("a checkpoint is captured before it is written");
+            let next = copy.keeper.saved(captured.log_end);
+            return self.follow(key, next);
+        }
+        copy.saving.in_full |= fate == write::Fate::NeedsAllPages;
+        self.call_off_save(key);
+        self.hold_back(key);
+    }
+
+    /// Ends the thread's checkpoint without confirming it. It is still wanted.
+    pub fn call_off_save(&mut self, key: ThreadKey) {
+        let copy = &mut self.thread(key).copy;
+        copy.keeper.save_failed();
+        copy.wishes.extents.withheld.clear();
+        if let Some(Captured { wanted: Some(urgent), .. }) = copy.saving.captured.take() {
+            copy.saving.want(urgent);
+        }
+        self.end_errand(key);
+    }
+
+    fn follow(&mut self, key: ThreadKey, next: Next) {
+        match next {
+            Next::Confirm(safe) => self.confirm(key, safe),
+            Next::Record(op) => self.petition_now(key, op),
+        }
+    }
+
+    fn confirm(&mut self, key: ThreadKey, safe: Safe) {
+        self.stir(key);
+        if let Safe::Log(upto) = safe {
+            return self.command(key, Command::Logged(upto));
+        }
+        let copy = &mut self.thread(key).copy;
+        let Captured { at, exited, .. } = copy.saving.captured.take().expect("it has been written");
+        copy.saving.begin(at.elapsed());
+        (copy.saving.tried, copy.saving.in_full, copy.wishes.exit_saved) = (true, false, exited);
+        let extents = &mut copy.wishes.extents;
+        extents.surplus.append(&mut extents.withheld);
+        copy.tracker.lock().confirm_capture();
+        self.counters.checkpoints += 1;
+        self.end_errand(key);
+        self.command(key, Command::Saved);
+    }
+
+    /// The directory has recorded the holders that `safe` was written to.
+    pub fn on_holders_changed(&mut self, key: ThreadKey, mut old: Vec<Holder>, safe: Safe) {
+        if let Safe::Checkpoint(stamp, _) = safe {
+            let new = self.thread(key).copy.keeper.holders();
+            old.retain(|old| new.iter().all(|new| new.node != old.node));
+            self.dismiss_holders(key, &old, stamp);
+        }
+        self.confirm(key, safe);
+    }
+
+    /// Lets holders drop what they have from before `stamp`.
+    pub fn dismiss_holders(&self, key: ThreadKey, holders: &[Holder], stamp: Stamp) {
+        holders
+            .iter()
+            .for_each(|holder| self.notify(holder.node, &Notice::Forget(vec![(key, stamp)])));
+    }
+
+    /// The membership has changed, so some chains may have lost a holder.
+    pub fn check_holders(&mut self) {
+        let unsound = |holders: &[Holder]| !holders.is_empty() && !self.roster.are_sound(holders);
+        let keys: Vec<_> = self
+            .threads
+            .iter()
+            .filter(|(_, thread)| unsound(thread.copy.keeper.holders()))
+            .map(|(key, _)| *key)
+            .collect();
+        keys.into_iter().for_each(|key| self.stir(key));
+    }
+
+    pub fn on_damaged(&mut self, keys: Vec<ThreadKey>) {
+        for key in keys {
+            if let Some(thread) = self.threads.get_mut(&key) {
+                thread.copy.keeper.mark_broken();
+                self.stir(key);
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Writes a batch of checkpoints to the same holders. All of it blocks.
+//!
+//! A thread is stopped only while its changed pages are copied into a buffer. If they are many,
+//! most are written first, while it runs.
+
+use crate::errand::{CHUNK_BYTES, CalledOff, Errand};
+use crate::holder::{self, Intake};
+use crate::streams::{Committed, Deposit, Opening, chunk_buffer};
+use crate::{Node, session::Session};
+use std::io;
+use tidewater_model::{NodeId, PageSet, ThreadKey};
+use tidewater_protocol::chain::{Refusal, Save, Stamp};
+use tidewater_protocol::entry::Holder;
+use tidewater_protocol::precopy::Precopy;
+use tidewater_protocol::wire::worker::Purpose;
+use tidewater_transport::{BulkReader, BulkWriter, Flow};
+
+/// No more than this is worth writing ahead of the pause.
+const ENOUGH_BYTES: u64 = 16 << 20;
+/// The most that is buffered. Beyond it, a thread stays stopped while its pages are written.
+const BUFFER_BYTES: u64 = 128 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fate {
+    Synced,
+    Failed,
+    NeedsAllPages,
+}
+
+pub struct Outcome {
+    /// One for each thread.
+    pub fates: Vec<Fate>,
+    /// Holders that could not be reached, or whose disks failed.
+    pub at_fault: Vec<NodeId>,
+    pub sent_bytes: u64,
+}
+
+enum Sink {
+    Here(Intake),
+    There(BulkWriter, BulkReader),
+}
+
+enum Halt {
+    Thread,
+    Holder(NodeId, io::Error),
+}
+
+impl From<CalledOff> for Halt {
+    fn from(_: CalledOff) -> Self {
+        Self::Thread
+    }
+}
+
+struct Crew {
+    sinks: Vec<(NodeId, Sink)>,
+    sent_bytes: u64,
+}
+
+pub fn write(
+    node: &Node,
+    flow: Flow,
+    holders: &[(Holder, Option<String>)],
+    batch: &[(Errand, Save)],
+) -> Outcome {
+    let mut crew = Crew { sinks: Vec::new(), sent_bytes: 0 };
+    let mut outcome =
+        Outcome { fates: vec![Fate::Failed; batch.len()], at_fault: Vec::new(), sent_bytes: 0 };
+    match crew.run(node, flow, holders, batch) {
+        Ok(answers) => {
+            for ((errand, _), fate) in batch.iter().zip(&mut outcome.fates) {
+                let judge = |(holder, answers): &(NodeId, Committed)| match answers
+                    .iter()
+                    .find(|(key, _)| *key == errand.key)
+                {
+                    Some((_, Ok(()))) => Fate::Synced,
+                    Some((_, Err(Refusal::Gap | Refusal::Corrupt))) => Fate::NeedsAllPages,
+                    Some((_, Err(refusal))) => {
+                        tracing::warn!(
+                            "{holder} refused a checkpoint of {}: {refusal}",
+                            errand.key
+                        );
+                        outcome.at_fault.push(*holder);
+                        Fate::Failed
+                    }
+                    None => Fate::Failed,
+                };
+                *fate = answers.iter().map(judge).max().expect("there is a holder");
+            }
+        }
+        Err((holder, error)) => {
+            tracing::info!("cannot write checkpoints to {holder}: {error}");
+            outcome.at_fault.push(holder);
+        }
+    }
+    outcome.sent_bytes = crew.sent_bytes;
+    outcome
+}
+
+impl Crew {
+    fn run(
+        &mut self,
+        node: &Node,
+        flow: Flow,
+        holders: &[(Holder, Option<String>)],
+        batch: &[(Errand, Save)],
+    ) -> Result<Vec<(NodeId, Committed)>, (NodeId, io::Error)> {
+        let keys: Vec<_> = batch.iter().map(|(errand, _)| errand.key).collect();
+        let mut saves: Vec<_> = batch.iter().map(|(_, save)| *save).collect();
+        for (holder, address) in holders {
+            let (sink, stamps) = open(node, flow, *holder, address.as_deref(), &keys)
+                .map_err(|error| (holder.node, error))?;
+            for (save, held) in saves.iter_mut().zip(stamps) {
+                save.base.take_if(|base| {
+                    !held.is_some_and(|held| held.serves_as(*base, save.stamp.lineage))
+                });
+            }
+            self.sinks.push((holder.node, sink));
+        }
+        for ((errand, _), save) in batch.iter().zip(saves) {
+            match self.capture(errand, save) {
+                Ok(()) => {}
+                Err(Halt::Thread) => errand.post(Session::thaw),
+                Err(Halt::Holder(holder, error)) => return Err((holder, error)),
+            }
+        }
+        if let Err(Halt::Holder(holder, error)) = self.deposit(&Deposit::Commit, &[]) {
+            return Err((holder, error));
+        }
+        // This disk syncs first, while the other holder is doing the same.
+        self.sinks.sort_by_key(|(_, sink)| matches!(sink, Sink::There(..)));
+        let commit = |(holder, sink)| match sink {
+            Sink::Here(intake) => Ok((holder, intake.commit())),
+            Sink::There(writer, mut reader) => {
+                let committed = reader.recv().map_err(|error| (holder, error))?;
+                let _ = writer.finish();
+                Ok((holder, committed))
+            }
+        };
+        self.sinks.drain(..).map(commit).collect()
+    }
+
+    fn capture(&mut self, errand: &Errand, save: Save) -> Result<(), Halt> {
+        let mut scan = errand.scan()?;
+        let held = if save.base.is_some() {
+            scan.present.difference(&errand.unsaved()?)
+        } else {
+            PageSet::default()
+        };
+        self.deposit(&Deposit::Begin(errand.key, save), &[])?;
+        let mut precopy = Precopy::new(held, ENOUGH_BYTES);
+        // What the first scan found written is already left out of `held`, and is not hot for that.
+        scan.written = PageSet::default();
+        while let Some(slice) = precopy.next(&scan.present, &scan.written) {
+            self.stream(errand, &slice)?;
+            scan = errand.scan()?;
+        }
+
+        let capture = errand.freeze(Purpose::Checkpoint)?;
+        let scan = errand.scan()?;
+        errand.mark_capture()?;
+        let rest = precopy.missing(&scan.present, &scan.written);
+        let mut buffered = Vec::new();
+        let streamed_bytes = rest.bytes().saturating_sub(BUFFER_BYTES);
+        for (pages, at) in rest.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES as usize)) {
+            if at < streamed_bytes {
+                self.stream(errand, &pages)?;
+            } else {
+                let mut bytes = vec![0; pages.bytes() as usize];
+                errand.read(&pages, &mut bytes)?;
+                buffered.push((pages, bytes));
+            }
+        }
+        errand.post(Session::thaw);
+        for (pages, bytes) in buffered {
+            self.deposit(&Deposit::Pages(pages), &bytes)?;
+        }
+        self.deposit(
+            &Deposit::Finish {
+                record: capture.record,
+                present: scan.present,
+                log_from: capture.log_end,
+            },
+            &[],
+        )
+    }
+
+    fn stream(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
+        let mut buffer = chunk_buffer();
+        pages.chunks(CHUNK_BYTES).try_for_each(|pages| {
+            let bytes = errand.read(&pages, &mut buffer)?;
+            self.deposit(&Deposit::Pages(pages), bytes)
+        })
+    }
+
+    fn deposit(&mut self, deposit: &Deposit, bytes: &[u8]) -> Result<(), Halt> {
+        for (holder, sink) in &mut self.sinks {
+            match sink {
+                Sink::Here(intake) => intake.take(deposit, bytes),
+                Sink::There(writer, _) => {
+                    let record_bytes =
+                        if let Deposit::Finish { record, .. } = deposit { record.len() } else { 0 };
+                    self.sent_bytes += (bytes.len() + record_bytes) as u64;
+                    let sent = writer.send(deposit).and_then(|()| writer.write_all(bytes));
+                    let flushed = sent.and_then(|()| {
+                        if matches!(deposit, Deposit::Commit) { writer.flush() } else { Ok(()) }
+                    });
+                    flushed.map_err(|error| Halt::Holder(*holder, error))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reaches a holder, and learns which checkpoint it has of each thread.
+fn open(
+    node: &Node,
+    flow: Flow,
+    holder: Holder,
+    address: Option<&str>,
+    keys: &[ThreadKey],
+) -> io::Result<(Sink, Vec<Option<Stamp>>)> {
+    let (sink, stamps) = match address {
+        None => (Sink::Here(Intake::new(node.chains.clone())), holder::stamps(node, holder, keys)),
+        Some(address) => {
+            let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
+            writer.send(&Opening::Save { holder, keys: keys.to_vec() })?;
+            writer.flush()?;
+            let stamps = reader.recv()?;
+            (Sink::There(writer, reader), stamps)
+        }
+    };
+    Ok((sink, stamps.map_err(io::Error::other)?))
+}

@@ -1,0 +1,229 @@
+//! All that a node knows as an owner of threads, and the loop that keeps it moving.
+//!
+//! Everything that happens is a task: a closure run on the session. A task changes state and
+//! *stirs* the threads that it concerns. After each batch of tasks, every stirred thread is taken
+//! as far as it can go, and then whatever has piled up for the outside is sent together.
+
+use crate::jobs::Hosted;
+use crate::resident::Resident;
+use crate::{Node, cpu, mail, moves, output, quota, restore, saves, sync};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tidewater_model::{JobId, NodeId, ThreadKey};
+use tidewater_protocol::entry::Seat;
+use tidewater_protocol::holders::Roster;
+use tidewater_protocol::wire::control::Counters;
+use tidewater_protocol::wire::peer::Notice;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+type Task = Box<dyn FnOnce(&mut Session) + Send>;
+
+pub struct Session {
+    pub node: Arc<Node>,
+    pub seat: Seat,
+    pub handle: Handle,
+    /// On the lease clock.
+    pub deadline: Duration,
+    /// Sends the next heartbeat at once.
+    pub urge_heartbeat: Arc<Notify>,
+    pub expired: bool,
+    pub roster: Roster,
+    pub members_version: u64,
+    pub counters: Counters,
+    /// The progress made in each job's ended workers, which is reported until the job ends.
+    pub past_progress: BTreeMap<JobId, u64>,
+
+    pub jobs: BTreeMap<JobId, Hosted>,
+    pub threads: HashMap<ThreadKey, Resident>,
+    stirred: BTreeSet<ThreadKey>,
+    alarms: BTreeSet<(Instant, ThreadKey)>,
+    serial: u64,
+
+    pub cpu: cpu::State,
+    pub mail: mail::State,
+    pub moves: moves::State,
+    pub output: output::State,
+    pub quota: quota::State,
+    pub restores: restore::State,
+    pub saves: saves::State,
+    pub sync: sync::State,
+}
+
+/// Runs tasks on a session, from any kernel thread. Once the session is over they are dropped.
+///
+/// The queue has no bound of its own: the session empties it every time that it is polled, and
+/// all who post either share its kernel thread or wait for an answer.
+#[derive(Clone)]
+pub struct Handle(mpsc::UnboundedSender<Task>);
+
+impl Handle {
+    pub fn post(&self, task: impl FnOnce(&mut Session) + Send + 'static) {
+        let _ = self.0.send(Box::new(task));
+    }
+
+    pub fn post_after(&self, delay: Duration, task: impl FnOnce(&mut Session) + Send + 'static) {
+        let handle = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            handle.post(task);
+        });
+    }
+
+    pub async fn query<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Session) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.answer_to(task).await.ok()
+    }
+
+    pub fn query_blocking<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Session) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.answer_to(task).blocking_recv().ok()
+    }
+
+    fn answer_to<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Session) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let (answer, answered) = oneshot::channel();
+        self.post(|session| drop(answer.send(task(session))));
+        answered
+    }
+}
+
+impl Session {
+    pub fn new(
+        node: Arc<Node>,
+        seat: Seat,
+        urge_heartbeat: Arc<Notify>,
+    ) -> (Self, mpsc::UnboundedReceiver<Task>) {
+        let (sender, tasks) = mpsc::unbounded_channel();
+        let session = Self {
+            cpu: cpu::State::new(node.spec.cpus),
+            node,
+            seat,
+            handle: Handle(sender),
+            deadline: Duration::ZERO,
+            urge_heartbeat,
+            expired: false,
+            roster: Default::default(),
+            members_version: 0,
+            counters: Default::default(),
+            past_progress: Default::default(),
+            jobs: Default::default(),
+            threads: Default::default(),
+            stirred: Default::default(),
+            alarms: Default::default(),
+            serial: 0,
+            mail: Default::default(),
+            moves: Default::default(),
+            output: Default::default(),
+            quota: Default::default(),
+            restores: Default::default(),
+            saves: Default::default(),
+            sync: Default::default(),
+        };
+        (session, tasks)
+    }
+
+    /// Returns when the session has expired.
+    pub async fn run(mut self, mut tasks: mpsc::UnboundedReceiver<Task>) {
+        let mut batch = Vec::new();
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        while !self.expired {
+            tokio::select! {
+                biased;
+                _ = tasks.recv_many(&mut batch, usize::MAX) => batch.drain(..).for_each(|task| task(&mut self)),
+                () = &mut timer => {}
+            }
+            self.follow_through();
+            let wake = self
+                .alarms
+                .first()
+                .map_or(self.cpu.next_step, |alarm| alarm.0.min(self.cpu.next_step));
+            if timer.is_elapsed() || timer.deadline() != wake.into() {
+                timer.as_mut().reset(wake.into());
+            }
+        }
+    }
+
+    fn follow_through(&mut self) {
+        let now = Instant::now();
+        while let Some(&(when, key)) = self.alarms.first()
+            && when <= now
+        {
+            self.alarms.pop_first();
+            self.stirred.insert(key);
+        }
+        loop {
+            while let Some(key) = self.stirred.pop_first() {
+                self.advance(key, now);
+            }
+            self.load_convoys();
+            self.start_saves();
+            if self.stirred.is_empty() {
+                break;
+            }
+        }
+        self.send_appends();
+        self.start_restores();
+        self.send_output();
+        self.send_lookups();
+        self.send_sync();
+        self.govern(now);
+    }
+
+    pub fn stir(&mut self, key: ThreadKey) {
+        self.stirred.insert(key);
+    }
+
+    /// Stirs the thread at `when`, or earlier if it has already asked for that.
+    pub fn stir_at(&mut self, key: ThreadKey, when: Instant) {
+        let Some(thread) = self.threads.get_mut(&key) else { return };
+        if let Some(set) = thread.alarm {
+            if set <= when && self.alarms.contains(&(set, key)) {
+                return;
+            }
+            self.alarms.remove(&(set, key));
+        }
+        thread.alarm = Some(when);
+        self.alarms.insert((when, key));
+    }
+
+    pub fn cancel_alarm(&mut self, key: ThreadKey, alarm: Option<Instant>) {
+        if let Some(when) = alarm {
+            self.alarms.remove(&(when, key));
+        }
+    }
+
+    /// A number that this session has not used before.
+    pub fn serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    /// The thread, which the caller knows to be here.
+    pub fn thread(&mut self, key: ThreadKey) -> &mut Resident {
+        self.threads.get_mut(&key).expect("the thread is resident")
+    }
+
+    /// The job, which is hosted for as long as any of its threads is resident.
+    pub fn hosted(&mut self, job: JobId) -> &mut Hosted {
+        self.jobs.get_mut(&job).expect("the job is hosted")
+    }
+
+    pub fn notify(&self, node: NodeId, notice: &Notice) {
+        if let Some(member) = self.roster.live(node) {
+            self.node.endpoint.send(&member.spec.address, notice);
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.threads.values().for_each(Resident::revoke_pages);
+    }
+}

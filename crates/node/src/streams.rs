@@ -1,0 +1,116 @@
+//! What travels on bulk streams between nodes. A frame that names pages is followed by their bytes.
+
+use crate::errand::CHUNK_BYTES;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::time::{Duration, SystemTime};
+use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, ThreadId, ThreadKey};
+use tidewater_protocol::chain::{Refusal, Save, Stamp};
+use tidewater_protocol::durability::History;
+use tidewater_protocol::entry::{Holder, Seat};
+use tidewater_transport::BulkReader;
+
+/// The first frame of every stream.
+#[derive(Serialize, Deserialize)]
+pub enum Opening {
+    /// [`Shipment`]s follow, and [`Receipt`]s come back.
+    Move { job: Box<Job>, from: NodeId, to: Seat },
+    /// Answered by each chain's stamp, as `Result<Vec<Option<Stamp>>, Refusal>`. [`Deposit`]s follow.
+    Save { holder: Holder, keys: Vec<ThreadKey> },
+    /// Each is answered by an `Option<Head>`, and then for each chunk of its pages by `true` and
+    /// the bytes, or by `false`, which ends that checkpoint.
+    Fetch(Vec<(ThreadKey, Stamp)>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Shipment {
+    Offer(Offer),
+    Pages(ThreadId, PageSet),
+    /// The source's last word on the thread.
+    Release(ThreadId, Box<Release>),
+    /// There will be no release.
+    Withdraw(ThreadId),
+    End,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    pub thread: ThreadId,
+    pub epoch: Epoch,
+    pub extents: Vec<Extent>,
+    pub charge_bytes: u64,
+    pub history: History,
+    /// Pages that have not changed since `history.base`, if the destination holds that checkpoint.
+    pub unchanged: PageSet,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Release {
+    pub record: Bytes,
+    pub present: PageSet,
+    pub effects: Effects,
+    pub sent_bytes: u64,
+    pub frozen_at: SystemTime,
+    pub frozen_for: Duration,
+}
+
+/// What the node itself knows of a thread, and must pass on.
+#[derive(Serialize, Deserialize)]
+pub struct Effects {
+    pub history: History,
+    pub unsaved: PageSet,
+    pub checkpoint_age: Duration,
+    pub charge_bytes: u64,
+    pub tickets: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Receipt {
+    /// Memory is reserved, and these pages are already in place.
+    Accepted(ThreadId, PageSet),
+    /// With a reason if trying again will not help.
+    Refused(ThreadId, Option<String>),
+    Landed(ThreadId),
+    End,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Deposit {
+    /// Abandons any checkpoint that was begun and not finished.
+    Begin(ThreadKey, Save),
+    Pages(PageSet),
+    Finish {
+        record: Bytes,
+        present: PageSet,
+        log_from: u64,
+    },
+    /// Answered by [`Committed`]. Ends the stream.
+    Commit,
+}
+
+/// The fate of each checkpoint that was finished.
+pub type Committed = Vec<(ThreadKey, Result<(), Refusal>)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Head {
+    pub record: Bytes,
+    pub present: PageSet,
+}
+
+pub fn chunk_buffer() -> Vec<u8> {
+    vec![0; CHUNK_BYTES as usize]
+}
+
+/// Reads the bytes that follow a frame into the front of `buffer`.
+pub fn read_pages<'a>(
+    reader: &mut BulkReader,
+    pages: &PageSet,
+    buffer: &'a mut [u8],
+) -> io::Result<&'a [u8]> {
+    let bytes = buffer
+        .get_mut(..pages.bytes() as usize)
+        .ok_or_else(|| io::Error::other("a chunk is too large"))?;
+    reader.read_exact(bytes)?;
+    Ok(bytes)
+}

@@ -1,0 +1,109 @@
+//! The node's one conversation with the directory.
+//!
+//! Invariant: one request is in flight at a time, and ops are sent again, in order, until a reply
+//! covers them. So the node sees each entry's states in order, and ops batch themselves.
+
+use crate::controllers::RETRY;
+use crate::quota::Asker;
+use crate::session::Session;
+use std::collections::{BTreeMap, HashSet};
+use tidewater_model::{Epoch, ThreadKey};
+use tidewater_protocol::custody::Petition;
+use tidewater_protocol::entry::Op;
+use tidewater_protocol::wire::control::{Reply, Request, Sync, Synced};
+
+pub struct State {
+    /// Bounded by the threads here: each has only so much to ask before it needs an answer.
+    ops: Vec<(ThreadKey, Epoch, Op)>,
+    sequence: u64,
+    in_flight: bool,
+    requested: bool,
+    missed_reply: bool,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self { ops: Vec::new(), sequence: 0, in_flight: false, requested: true, missed_reply: true }
+    }
+}
+
+impl State {
+    /// Has a request sent even if there are no ops.
+    pub fn request(&mut self) {
+        self.requested = true;
+    }
+}
+
+impl Session {
+    pub fn petition(&mut self, key: ThreadKey, (epoch, op): Petition) {
+        self.sync.ops.push((key, epoch, op));
+    }
+
+    pub fn send_sync(&mut self) {
+        if self.sync.in_flight
+            || !(self.sync.requested || !self.sync.ops.is_empty() || self.quota.is_short())
+        {
+            return;
+        }
+        let (askers, wants): (Vec<_>, Vec<_>) = self.take_wants().into_iter().unzip();
+        (self.sync.in_flight, self.sync.requested) = (true, false);
+        self.sync.sequence += 1;
+        let request = Request::Sync(Sync {
+            seat: self.seat,
+            sequence: self.sync.sequence,
+            everything: self.sync.missed_reply,
+            ops: std::mem::take(&mut self.sync.ops),
+            leased: self.quota.leased(),
+            wants,
+        });
+        let (node, handle) = (self.node.clone(), self.handle.clone());
+        tokio::spawn(async move {
+            let reply = node.controllers.ask_patiently(&request).await;
+            if reply.is_none() {
+                tokio::time::sleep(RETRY).await;
+            }
+            let Request::Sync(sent) = request else { unreachable!("built above") };
+            handle.post(move |session| session.on_sync_reply(sent, askers, reply));
+        });
+    }
+
+    fn on_sync_reply(&mut self, mut sent: Sync, askers: Vec<Asker>, reply: Option<Reply>) {
+        self.sync.in_flight = false;
+        self.sync.missed_reply = !matches!(reply, Some(Reply::Sync(_)));
+        let grants = match reply {
+            Some(Reply::Sync(mut synced)) => {
+                let grants = std::mem::take(&mut synced.grants);
+                self.on_synced(synced);
+                grants
+            }
+            Some(Reply::Expired) => return self.expired = true,
+            _ => {
+                sent.ops.append(&mut self.sync.ops);
+                (self.sync.ops, self.sync.requested) = (sent.ops, true);
+                Vec::new()
+            }
+        };
+        let mut grants = grants.into_iter();
+        for (asker, want) in askers.into_iter().zip(sent.wants) {
+            self.on_grant(asker, want.tenant, grants.next());
+        }
+    }
+
+    fn on_synced(&mut self, synced: Synced) {
+        if synced.everything {
+            let shown: HashSet<_> = synced.entries.iter().map(|(key, _)| *key).collect();
+            let unshown = self.threads.keys().filter(|key| !shown.contains(key));
+            self.sync.ops.extend(unshown.map(|key| (*key, Epoch(0), Op::Ask)));
+        }
+        let jobs: BTreeMap<_, _> = synced.jobs.into_iter().map(|job| (job.id, job)).collect();
+        for (key, entry) in synced.entries {
+            let mine = entry.as_ref().is_some_and(|entry| entry.owner == Some(self.seat));
+            if let Some(job) = jobs.get(&key.job).filter(|_| mine && !self.has_ended(key.job)) {
+                self.admit(key, job);
+            }
+            if self.threads.contains_key(&key) {
+                self.on_entry(key, entry);
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! What a thread is waiting for from its node, and how each is served.
+//!
+//! An op is ignored if the entry's epoch has changed since it was sent, which can happen only
+//! around a move. So a wish stays until the entry shows it granted, ops go out only while custody
+//! is settled, and they go out again after each new epoch.
+
+use crate::output::Backlog;
+use crate::session::Session;
+use std::time::Instant;
+use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
+use tidewater_protocol::entry::Op;
+use tidewater_protocol::wire::worker::{Command, Need};
+
+#[derive(Default)]
+pub struct Wishes {
+    /// And since when.
+    pub need: Option<(Need, Instant)>,
+    /// Ordinals and ids, in order.
+    pub children: Vec<(u64, ThreadId)>,
+    children_sent: usize,
+    pub output: Backlog,
+    pub extents: Extents,
+    pub exit: Option<Exit>,
+    /// A confirmed checkpoint holds the thread as it was after its exit.
+    pub exit_saved: bool,
+    pub drained: bool,
+    pub broken: Option<String>,
+    end_sent: End,
+    restored_sent: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+enum End {
+    #[default]
+    Nothing,
+    Exit,
+    Final,
+}
+
+#[derive(Default)]
+pub struct Extents {
+    /// What the worker believes that the thread may use.
+    pub told: Vec<Extent>,
+    /// Given up at the newest capture, and so not to be listed while that may yet be confirmed.
+    pub withheld: Vec<Extent>,
+    /// Named by no confirmed checkpoint, and on their way back to the directory.
+    pub surplus: Vec<Extent>,
+    /// The `extents_version` at which an op was sent, and whether it was `Grow`.
+    asked: Option<(u64, bool)>,
+}
+
+impl Extents {
+    pub fn give_up(&mut self, unused: &[Extent]) {
+        self.told.retain(|extent| !unused.contains(extent));
+    }
+
+    /// Whether the entry's extents may be about to change.
+    pub fn in_flux(&self) -> bool {
+        self.asked.is_some()
+    }
+}
+
+impl Wishes {
+    /// The worker will say again whatever it still wants.
+    pub fn forget_requests(&mut self) {
+        self.need = None;
+        self.children.clear();
+        self.children_sent = 0;
+        self.output = Backlog::default();
+    }
+
+    /// Ops that were sent may have been ignored.
+    pub fn forget_petitions(&mut self) {
+        (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
+        self.restored_sent = false;
+    }
+}
+
+impl Session {
+    pub fn serve_wishes(&mut self, key: ThreadKey, now: Instant) {
+        self.queue_output(key);
+        let thread = self.thread(key);
+        let settled = thread.custody.is_settled();
+        match thread.copy.wishes.need {
+            Some((Need::Memory { .. } | Need::Child, _)) => self.serve_from_quota(key, now),
+            _ => self.stop_waiting_for_room(key),
+        }
+        if settled {
+            self.record_restored(key);
+            self.record_children(key);
+            self.adjust_extents(key);
+            self.record_end(key);
+        }
+    }
+
+    pub fn petition_now(&mut self, key: ThreadKey, op: Op) {
+        let epoch = self.thread(key).custody.epoch();
+        self.petition(key, (epoch, op));
+    }
+
+    fn record_restored(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        if thread.entry().restoring && thread.copy.started && !thread.copy.wishes.restored_sent {
+            thread.copy.wishes.restored_sent = true;
+            self.petition_now(key, Op::Restored);
+        }
+    }
+
+    fn record_children(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let spawned = thread.entry().spawned;
+        let wishes = &mut thread.copy.wishes;
+        let recorded = wishes.children.iter().take_while(|(ordinal, _)| *ordinal < spawned).count();
+        wishes.children.drain(..recorded);
+        let unsent = wishes.children[wishes.children_sent.saturating_sub(recorded)..].to_vec();
+        wishes.children_sent = wishes.children.len();
+        if recorded > 0 {
+            self.command(key, Command::Spawned(spawned));
+        }
+        for (ordinal, child) in unsent {
+            self.spend_ticket(key);
+            self.petition_now(key, Op::Spawn { ordinal, child });
+        }
+    }
+
+    fn adjust_extents(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let entry = thread.entry.as_ref().expect("custody is settled");
+        let (version, wishes) = (entry.extents_version, &mut thread.copy.wishes);
+        let state = &mut wishes.extents;
+        let has_grown = match state.asked {
+            Some((asked, _)) if asked == version => return,
+            Some((_, grow)) => grow,
+            None => false,
+        };
+        state.asked = None;
+        state.surplus.retain(|extent| entry.extents.contains(extent));
+        let op = if !state.surplus.is_empty() && !has_grown {
+            Op::Shrink { version, extents: state.surplus.clone() }
+        } else if let Some((Need::Extent { len }, _)) = wishes.need {
+            let usable = |extent: &Extent| {
+                !state.withheld.contains(extent) && !state.surplus.contains(extent)
+            };
+            let usable: Vec<_> = entry.extents.iter().copied().filter(usable).collect();
+            if has_grown
+                || usable.iter().any(|extent| extent.len >= len && !state.told.contains(extent))
+            {
+                wishes.need = None;
+                state.told.clone_from(&usable);
+                self.stir(key);
+                return self.command(key, Command::Extents(usable));
+            }
+            Op::Grow { version, len }
+        } else {
+            return;
+        };
+        state.asked = Some((version, matches!(op, Op::Grow { .. })));
+        self.petition_now(key, op);
+    }
+
+    fn record_end(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let recorded = thread.entry().exited;
+        let wishes = &mut thread.copy.wishes;
+        let mut ops = Vec::new();
+        if let Some(reason) = wishes.broken.clone().filter(|_| wishes.end_sent < End::Final) {
+            wishes.end_sent = End::Final;
+            ops.push(Op::FailJob { reason });
+        }
+        if let Some(exit) = &wishes.exit {
+            // Once the exit is recorded the thread cannot run again, so its mail must be safe
+            // first, unless nobody will ever want it.
+            let fails_job = exit.status != 0 && key.thread.rank().is_some();
+            if wishes.drained || wishes.exit_saved || recorded || fails_job {
+                if wishes.end_sent < End::Exit {
+                    wishes.end_sent = End::Exit;
+                    ops.push(Op::Exit(exit.clone()));
+                }
+            } else {
+                thread.copy.saving.want_exit_saved();
+            }
+            if wishes.drained && wishes.end_sent < End::Final {
+                wishes.end_sent = End::Final;
+                ops.push(Op::Retire);
+            }
+        }
+        ops.into_iter().for_each(|op| self.petition_now(key, op));
+    }
+}

@@ -1,0 +1,109 @@
+//! Chooses which of a node's threads each of the planner's orders takes.
+//!
+//! A thread goes where it has a checkpoint whenever an order there has a place for it. The rest are
+//! spread so that each order gets bytes in proportion to its threads, and all finish together.
+
+use crate::wire::control::Order;
+use tidewater_model::{NodeId, ThreadId};
+
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub thread: ThreadId,
+    pub bytes: u64,
+    /// The nodes that hold a checkpoint of it.
+    pub warm: Vec<NodeId>,
+}
+
+/// The threads for each order, largest first. The orders are all for one job.
+pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadId>> {
+    let places = orders.iter().fold(0u64, |sum, order| sum.saturating_add(order.threads));
+    if places < candidates.len() as u64 {
+        // Only some go: the warm ones, then neighbours in rank, which tend to talk to each other.
+        let is_warm =
+            |candidate: &Candidate| orders.iter().any(|order| candidate.warm.contains(&order.to));
+        candidates
+            .sort_by_key(|candidate| std::cmp::Reverse((is_warm(candidate), candidate.thread)));
+        candidates.truncate(places as usize);
+    }
+    candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.bytes));
+
+    let mut hands: Vec<(u64, Vec<(u64, ThreadId)>)> = vec![Default::default(); orders.len()];
+    for only_warm in [true, false] {
+        candidates.retain(|candidate| {
+            let takes = |&at: &usize| {
+                let (order, (bytes, hand)) = (&orders[at], &hands[at]);
+                (hand.len() as u64) < order.threads
+                    && *bytes < order.bytes
+                    && (!only_warm || candidate.warm.contains(&order.to))
+            };
+            let load =
+                |at: usize| (hands[at].0 + candidate.bytes) as f64 / orders[at].threads as f64;
+            let Some(at) =
+                (0..orders.len()).filter(takes).min_by(|&a, &b| load(a).total_cmp(&load(b)))
+            else {
+                return true;
+            };
+            hands[at].0 += candidate.bytes;
+            hands[at].1.push((candidate.bytes, candidate.thread));
+            false
+        });
+    }
+    let largest_first = |(_, mut hand): (u64, Vec<(u64, ThreadId)>)| {
+        hand.sort_by_key(|(bytes, _)| std::cmp::Reverse(*bytes));
+        hand.into_iter().map(|(_, thread)| thread).collect()
+    };
+    hands.into_iter().map(largest_first).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::JobId;
+
+    fn check(threads: &[(u64, Option<u32>)], orders: &[(u64, u64)], expected: &[&[u64]]) {
+        let candidates = threads.iter().zip(0..).map(|(&(bytes, warm), id)| Candidate {
+            thread: ThreadId(id),
+            bytes,
+            warm: warm.map(NodeId).into_iter().collect(),
+        });
+        let orders: Vec<_> = orders
+            .iter()
+            .zip(0..)
+            .map(|(&(threads, bytes), to)| Order {
+                id: 0,
+                job: JobId(0),
+                to: NodeId(to),
+                threads,
+                bytes,
+            })
+            .collect();
+        let hands: Vec<Vec<_>> = deal(candidates.collect(), &orders)
+            .iter()
+            .map(|hand| hand.iter().map(|id| id.0).collect())
+            .collect();
+        assert_eq!(hands, expected);
+    }
+
+    #[test]
+    fn an_emptied_node_spreads_its_bytes_evenly() {
+        check(
+            &[(9, None), (8, None), (2, None), (1, None)],
+            &[(2, u64::MAX), (2, u64::MAX)],
+            &[&[0, 3], &[1, 2]],
+        );
+    }
+
+    #[test]
+    fn a_thread_goes_where_its_checkpoint_is() {
+        check(
+            &[(9, Some(1)), (8, Some(0)), (2, None)],
+            &[(1, u64::MAX), (1, u64::MAX)],
+            &[&[1], &[0]],
+        );
+    }
+
+    #[test]
+    fn an_order_for_room_stops_once_it_has_made_enough() {
+        check(&[(9, None), (8, None), (2, None)], &[(u64::MAX, 10)], &[&[0, 1]]);
+    }
+}

@@ -1,0 +1,169 @@
+//! Chooses the nodes that keep a thread's chain.
+//!
+//! Invariant: two holders are never on one machine, and there is only one if the cluster has only
+//! ever had one machine. One copy stays with the owner and the other goes where the thread would
+//! retreat to, so that a move there, and the move back, need send only what has changed.
+
+use crate::entry::Holder;
+use std::collections::BTreeMap;
+use tidewater_model::{Member, NodeId, ThreadKey};
+
+/// The cluster's nodes, as far as one node has heard.
+#[derive(Clone, Debug, Default)]
+pub struct Roster {
+    members: BTreeMap<NodeId, Member>,
+    several_machines: bool,
+}
+
+impl Roster {
+    pub fn update(&mut self, changed: impl IntoIterator<Item = Member>) {
+        self.members.extend(changed.into_iter().map(|member| (member.id, member)));
+        let mut machines = self.members.values().map(|member| &member.spec.machine);
+        let first = machines.next();
+        self.several_machines = machines.any(|machine| Some(machine) != first);
+    }
+
+    pub fn get(&self, node: NodeId) -> Option<&Member> {
+        self.members.get(&node)
+    }
+
+    /// The node, if it holds a lease.
+    pub fn live(&self, node: NodeId) -> Option<&Member> {
+        self.get(node).filter(|member| member.session.is_some())
+    }
+
+    fn copies(&self) -> usize {
+        if self.several_machines { 2 } else { 1 }
+    }
+
+    /// Whether there are enough of these holders, all up and none restarted. A holder that this
+    /// node has not heard of yet gets the benefit of the doubt.
+    pub fn are_sound(&self, holders: &[Holder]) -> bool {
+        let sound = |holder: &Holder| {
+            self.get(holder.node)
+                .is_none_or(|member| member.session.is_some() && as_holder(member) == *holder)
+        };
+        holders.len() >= self.copies() && holders.iter().all(sound)
+    }
+
+    /// The best holders for a thread owned by `here`, in order of node. `None` if too few are up.
+    pub fn choose(
+        &self,
+        key: ThreadKey,
+        here: NodeId,
+        current: &[Holder],
+        retreat: &[(NodeId, f64)],
+        usable: impl Fn(NodeId) -> bool,
+    ) -> Option<Vec<Holder>> {
+        let mut retreat: Vec<_> =
+            retreat.iter().map(|&(node, part)| (affinity(key, node, part), node)).collect();
+        retreat.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let preferred = std::iter::once(here)
+            .chain(retreat.into_iter().map(|(_, node)| node))
+            .chain(current.iter().map(|holder| holder.node));
+
+        let mut chosen: Vec<&Member> = Vec::new();
+        let fits = |member: &Member, chosen: &[&Member]| {
+            member.session.is_some()
+                && usable(member.id)
+                && chosen.iter().all(|other| other.spec.machine != member.spec.machine)
+        };
+        for member in preferred.filter_map(|node| self.get(node)) {
+            if chosen.len() < self.copies() && !member.draining && fits(member, &chosen) {
+                chosen.push(member);
+            }
+        }
+        while chosen.len() < self.copies() {
+            // Few partners for each node and job keep connections few, and writes batched.
+            let lot = ThreadKey {
+                thread: tidewater_model::ThreadId(u64::from(here.0) << 2 | key.thread.0 & 3),
+                ..key
+            };
+            let rank = |member: &Member| (!member.draining, mix(lot, member.id));
+            chosen.push(
+                self.members
+                    .values()
+                    .filter(|member| fits(member, &chosen))
+                    .max_by_key(|member| rank(member))?,
+            );
+        }
+        let mut holders: Vec<_> = chosen.into_iter().map(as_holder).collect();
+        holders.sort();
+        Some(holders)
+    }
+}
+
+fn as_holder(member: &Member) -> Holder {
+    Holder { node: member.id, disk: member.spec.disk, boot: member.spec.boot }
+}
+
+fn mix(key: ThreadKey, node: NodeId) -> u64 {
+    let words = [key.job.0, key.thread.0, node.0.into()].map(u64::to_le_bytes);
+    xxhash_rust::xxh3::xxh3_64(words.as_flattened())
+}
+
+/// Weighted rendezvous hashing: a node wins its `part` of the threads, and a small change in the
+/// parts gives few threads a new winner.
+fn affinity(key: ThreadKey, node: NodeId, part: f64) -> f64 {
+    let uniform = ((mix(key, node) >> 11) as f64 + 0.5) / (1u64 << 53) as f64;
+    -part / uniform.ln()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::{Cpu, JobId, NodeSpec, SessionId, ThreadId};
+
+    fn roster(nodes: &[(&str, bool)]) -> Roster {
+        let mut roster = Roster::default();
+        roster.update(nodes.iter().zip(0..).map(|(&(machine, up), id)| Member {
+            id: NodeId(id),
+            session: up.then_some(SessionId(id + 1)),
+            draining: false,
+            spec: NodeSpec {
+                name: format!("node-{id}"),
+                address: String::new(),
+                machine: machine.into(),
+                rack: String::new(),
+                cpus: 1.0,
+                memory_bytes: 0,
+                link_bits_per_s: None,
+                cpu: Cpu { kind: 0, level: 1, can_mask: false },
+                pid: 0,
+                disk: 0,
+                boot: 0,
+            },
+        }));
+        roster
+    }
+
+    fn choose(roster: &Roster, thread: u64, retreat: &[(NodeId, f64)]) -> Option<Vec<u32>> {
+        let key = ThreadKey { job: JobId(1), thread: ThreadId(thread) };
+        let holders = roster.choose(key, NodeId(0), &[], retreat, |_| true)?;
+        Some(holders.iter().map(|holder| holder.node.0).collect())
+    }
+
+    #[test]
+    fn copies_lie_on_distinct_machines_or_wait() {
+        let neighbour = [(NodeId(1), 1.0)];
+        assert_eq!(
+            choose(&roster(&[("a", true), ("a", true), ("b", true)]), 0, &neighbour),
+            Some(vec![0, 2])
+        );
+        assert_eq!(choose(&roster(&[("a", true), ("a", true), ("b", false)]), 0, &neighbour), None);
+        assert_eq!(choose(&roster(&[("a", true), ("a", true)]), 0, &neighbour), Some(vec![0]));
+    }
+
+    #[test]
+    fn second_copies_follow_the_retreat_in_proportion() {
+        let roster = roster(&[("a", true), ("b", true), ("c", true), ("d", true)]);
+        let retreat = [(NodeId(1), 0.75), (NodeId(2), 0.25)];
+        let on = |node| {
+            (0..1000)
+                .filter(|&thread| choose(&roster, thread, &retreat) == Some(vec![0, node]))
+                .count()
+        };
+        assert!((700..800).contains(&on(1)));
+        assert_eq!(on(1) + on(2), 1000);
+    }
+}

@@ -1,0 +1,124 @@
+//! Decides what a lost thread is restored from, given what its holders say.
+//!
+//! Invariant: the choice holds every confirmed write, provided that at most one holder's disk is
+//! old, empty or corrupt. An old disk looks like any restart, so a holder that has restarted is
+//! believed alone only when the one allowed fault is known to lie with the other.
+
+use crate::chain::{Chain, Stamp};
+use crate::entry::Holder;
+use tidewater_model::NodeId;
+
+/// What came of sealing one holder.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Testimony {
+    Silent,
+    Corrupt,
+    /// Who the holder is now, and its sealed chain.
+    Sealed(Holder, Chain),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Recovery {
+    /// The checkpoint `stamp`, which each of `sources` has, and then `log`.
+    From { stamp: Stamp, sources: Vec<NodeId>, log: Vec<u8> },
+    /// A silent holder may know better. Ask again.
+    Wait,
+    /// More disks have failed than the promises cover.
+    Lost,
+}
+
+/// `heard` pairs each holder, as the directory recorded it, with its testimony.
+pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
+    let (mut chains, mut silent, mut faulty, mut unbroken) = (Vec::new(), 0, 0, false);
+    for (recorded, testimony) in heard {
+        match testimony {
+            Testimony::Silent => silent += 1,
+            Testimony::Sealed(now, chain) if now.disk == recorded.disk => {
+                unbroken |= now.boot == recorded.boot;
+                chains.push((recorded.node, chain));
+            }
+            Testimony::Sealed(..) | Testimony::Corrupt => faulty += 1,
+        }
+    }
+    if faulty == heard.len() {
+        return Recovery::Lost;
+    }
+    if silent > 0 && !unbroken {
+        return Recovery::Wait;
+    }
+    let newest = chains.iter().map(|(_, chain)| *chain).max_by_key(|chain| chain.stamp);
+    let newest = newest.expect("a holder was neither silent nor faulty");
+    // Holders are recorded only after a write, so a blank on all of them is a loss.
+    if newest.stamp.is_birth() && chains.iter().all(|(_, chain)| chain.log.is_empty()) {
+        return if silent > 0 { Recovery::Wait } else { Recovery::Lost };
+    }
+    // The holder with the newer checkpoint may have the shorter log.
+    let log = chains
+        .iter()
+        .filter(|(_, chain)| chain.stamp.lineage == newest.stamp.lineage)
+        .filter_map(|(_, chain)| {
+            chain.log.get(newest.log_from.checked_sub(chain.log_from)? as usize..)
+        })
+        .max_by_key(|log| log.len());
+    Recovery::From {
+        stamp: newest.stamp,
+        sources: chains
+            .iter()
+            .filter(|(_, chain)| chain.stamp == newest.stamp)
+            .map(|(node, _)| *node)
+            .collect(),
+        log: log.unwrap_or_default().to_vec(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::Epoch;
+
+    const A: Holder = Holder { node: NodeId(1), disk: 1, boot: 1 };
+    const B: Holder = Holder { node: NodeId(2), disk: 2, boot: 2 };
+
+    fn stamp(number: u64) -> Stamp {
+        Stamp { lineage: Epoch(0), number }
+    }
+
+    fn sealed(now: Holder, number: u64, log_from: u64, log: &[u8]) -> Testimony {
+        Testimony::Sealed(
+            now,
+            Chain { sealed: Epoch(2), stamp: stamp(number), log_from, log: log.into() },
+        )
+    }
+
+    fn restarted(holder: Holder) -> Holder {
+        Holder { boot: 9, ..holder }
+    }
+
+    fn from(number: u64, source: Holder, log: &[u8]) -> Recovery {
+        Recovery::From { stamp: stamp(number), sources: vec![source.node], log: log.into() }
+    }
+
+    #[test]
+    fn only_a_holder_that_never_restarted_is_believed_alone() {
+        assert_eq!(decide(&[(A, sealed(A, 3, 0, b"x")), (B, Testimony::Silent)]), from(3, A, b"x"));
+        assert_eq!(
+            decide(&[(A, sealed(restarted(A), 3, 0, b"x")), (B, Testimony::Silent)]),
+            Recovery::Wait
+        );
+    }
+
+    #[test]
+    fn an_empty_disk_vouches_for_the_other_but_not_for_itself() {
+        let wiped = (B, sealed(Holder { disk: 7, ..restarted(B) }, 0, 0, b""));
+        assert_eq!(decide(&[(A, sealed(restarted(A), 3, 0, b"")), wiped.clone()]), from(3, A, b""));
+        assert_eq!(decide(&[(A, Testimony::Silent), wiped.clone()]), Recovery::Wait);
+        assert_eq!(decide(&[(A, Testimony::Corrupt), wiped]), Recovery::Lost);
+    }
+
+    #[test]
+    fn the_newer_checkpoint_is_joined_to_the_longer_log() {
+        let heard =
+            [(A, sealed(restarted(A), 5, 10, b"abcdef")), (B, sealed(restarted(B), 6, 12, b"cd"))];
+        assert_eq!(decide(&heard), from(6, B, b"cdef"));
+    }
+}
