@@ -1,9 +1,12 @@
 //! Decides who gets which CPUs. Nothing here reads a clock or does I/O, so a simulator can drive it.
 //!
-//! A [`Governor`] divides one node's CPUs among its workers, within milliseconds.
+//! A [`Governor`] divides one node's CPUs among its workers, within milliseconds. The one
+//! [`Planner`] tells each governor its weights, places new threads, and orders moves.
 
 mod governor;
 mod max_min;
+mod planner;
 
 pub use governor::{Decision, Governor, Rate, Sample};
 pub use max_min::{Claim, MaxMin};
+pub use planner::{Issued, Plan, Planner, Share, Wait};

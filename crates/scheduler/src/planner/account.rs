@@ -1,0 +1,161 @@
+//! Each tenant's CPU over time: what it is owed, what it steadily wants, and the last minute.
+
+use super::books::Books;
+use super::survey::{Survey, shares};
+use crate::Claim;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const HISTORY_S: u64 = 60;
+/// A debt is paid back over this time. It is forgotten over `HISTORY_S`.
+const PAYBACK_S: f64 = 10.0;
+/// Paying back changes a tenant's weight by this part at most.
+const MOST_CORRECTION: f64 = 0.2;
+/// Reports lag, so use is compared with entitlement only after this much unbroken contention.
+const CONTENTION_SETTLES: Duration = Duration::from_secs(1);
+/// Bursts are averaged over this time.
+const STEADY_S: f64 = 5.0;
+/// A change of this many machines' worth of CPUs is believed at once instead of being averaged.
+const JUMP_MACHINES: f64 = 1.5;
+/// So is one that many tenants make together, if it is also this part of another's entitlement.
+const JUMP_PART: f64 = 0.25;
+/// For this long after a jump, what follows is put down to it.
+const JUMP_ECHO: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub struct Account {
+    /// CPU seconds reported since the last settlement.
+    unsettled_s: f64,
+    /// CPU seconds owed to the tenant, or by it if negative.
+    owed_s: f64,
+    contending_since: Option<Duration>,
+    /// The mean of its recent entitlements.
+    usual_cpus: f64,
+    jumped_at: Option<Duration>,
+    history: VecDeque<Second>,
+}
+
+#[derive(Debug, Default)]
+struct Second {
+    number: u64,
+    elapsed_s: f64,
+    entitled_s: f64,
+    used_s: f64,
+}
+
+impl Account {
+    pub fn add_use(&mut self, used: Duration) {
+        self.unsettled_s += used.as_secs_f64();
+    }
+
+    /// Whether the tenant's call on the cluster has just changed by a lot.
+    pub fn has_jumped(&self, now: Duration) -> bool {
+        self.jumped_at.is_some_and(|at| now < at + JUMP_ECHO)
+    }
+
+    pub fn note_jump(&mut self, now: Duration) {
+        self.jumped_at = Some(now);
+    }
+
+    /// Mean CPUs over the last minute: entitled, then used.
+    pub fn means(&self) -> (f64, f64) {
+        let sum = |field: fn(&Second) -> f64| self.history.iter().map(field).sum::<f64>();
+        let elapsed_s = sum(|second| second.elapsed_s);
+        if elapsed_s > 0.0 {
+            (sum(|second| second.entitled_s) / elapsed_s, sum(|second| second.used_s) / elapsed_s)
+        } else {
+            (0.0, 0.0)
+        }
+    }
+
+    fn contends_steadily(&self, now: Duration) -> bool {
+        self.contending_since.is_some_and(|since| now >= since + CONTENTION_SETTLES)
+    }
+
+    fn record(&mut self, now: Duration, elapsed_s: f64, entitled: f64) {
+        let number = now.as_secs();
+        while self.history.front().is_some_and(|second| second.number + HISTORY_S <= number) {
+            self.history.pop_front();
+        }
+        let mut second = self
+            .history
+            .pop_back_if(|second| second.number == number)
+            .unwrap_or(Second { number, ..Second::default() });
+        second.elapsed_s += elapsed_s;
+        second.entitled_s += entitled * elapsed_s;
+        second.used_s += std::mem::take(&mut self.unsettled_s);
+        self.history.push_back(second);
+    }
+}
+
+/// Books the time since `past` was taken against the entitlements that held then.
+pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books) {
+    let elapsed_s = elapsed.as_secs_f64();
+    let fade = |over_s: f64| (-elapsed_s / over_s).exp();
+    // Contenders are measured against one another, so that a machine which delivers less than it
+    // declared puts nobody in debt.
+    let (mut all_used_s, mut all_entitled) = (0.0, 0.0);
+    for tenant in &past.tenants {
+        if let Some(book) = books.tenants.get(&tenant.id)
+            && book.account.contends_steadily(now)
+        {
+            all_used_s += book.account.unsettled_s;
+            all_entitled += tenant.entitled;
+        }
+    }
+    for tenant in &past.tenants {
+        let Some(book) = books.tenants.get_mut(&tenant.id) else { continue };
+        let account = &mut book.account;
+        if account.contends_steadily(now) && all_entitled > 0.0 {
+            let due_s = all_used_s * tenant.entitled / all_entitled;
+            let most_s = MOST_CORRECTION * PAYBACK_S * tenant.entitled;
+            account.owed_s = (account.owed_s * fade(HISTORY_S as f64) + due_s
+                - account.unsettled_s)
+                .clamp(-most_s, most_s);
+        } else {
+            account.owed_s *= fade(PAYBACK_S);
+        }
+        account.usual_cpus += (1.0 - fade(STEADY_S)) * (tenant.entitled - account.usual_cpus);
+        account.record(now, elapsed_s, tenant.entitled);
+    }
+}
+
+/// Fills in each tenant's `target` and `steady`.
+pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
+    let jump_cpus = JUMP_MACHINES * survey.machine_cpus;
+    let (mut corrected, mut usual) = (Vec::new(), Vec::new());
+    for (tenant, book) in survey.tenants.iter().zip(books.tenants.values_mut()) {
+        let account = &mut book.account;
+        let was_steady = account.contends_steadily(now);
+        account.contending_since =
+            tenant.contends().then(|| account.contending_since.unwrap_or(now));
+        let correction = account.owed_s / (PAYBACK_S * tenant.entitled.max(f64::EPSILON));
+        let weight = tenant.weight * (1.0 + correction.clamp(-MOST_CORRECTION, MOST_CORRECTION));
+        corrected.push(Claim { weight, demand: tenant.demand });
+
+        // A steady contender's entitlement moves because of what others do, not what it does.
+        let steady = was_steady && tenant.contends();
+        if !steady && (tenant.entitled - account.usual_cpus).abs() > jump_cpus {
+            account.note_jump(now);
+        }
+        let believed = steady || account.has_jumped(now);
+        if believed {
+            account.usual_cpus = tenant.entitled;
+        }
+        let demand = if believed { tenant.demand } else { account.usual_cpus };
+        usual.push(Claim { weight: tenant.weight, demand });
+    }
+
+    let mut steady = shares(survey.cpus, &usual);
+    let jumped_together = survey.tenants.iter().zip(&steady).any(|(tenant, steady)| {
+        (tenant.entitled - steady).abs() > jump_cpus.max(JUMP_PART * steady)
+    });
+    if jumped_together {
+        steady = survey.tenants.iter().map(|tenant| tenant.entitled).collect();
+        books.tenants.values_mut().for_each(|book| book.account.note_jump(now));
+    }
+    let targets = shares(survey.cpus, &corrected);
+    for ((tenant, steady), target) in survey.tenants.iter_mut().zip(steady).zip(targets) {
+        (tenant.steady, tenant.target) = (steady, target);
+    }
+}

@@ -1,0 +1,150 @@
+//! Works out how many of each job's threads should leave and reach each site, so that a tenant's
+//! threads all run about equally fast on the CPUs that it is to have.
+//!
+//! Invariant: no site both sends and receives, and none receives more than it has memory for now.
+//! So no move waits for another, and full nodes cannot deadlock.
+
+use super::books::{Books, JobBook};
+use super::queue::Queue;
+use super::room::Berth;
+use super::survey::Survey;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::{CpuNeed, JobId};
+
+/// A sleeping thread counts for this much demand, so that sleepers are spread too.
+pub const LEAST_DEMAND: f64 = 0.01;
+/// A thread is moved by choice only if it would run this much faster.
+const WORTHWHILE: f64 = 1.03;
+
+/// The threads of one job on one site.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    pub site: usize,
+    pub job: JobId,
+    pub threads: u64,
+    pub thread_demand: f64,
+    pub thread_bytes: u64,
+}
+
+/// How many threads of one job leave and reach each site.
+#[derive(Debug, Default)]
+pub struct Flow {
+    pub out: BTreeMap<usize, u64>,
+    pub into: BTreeMap<usize, u64>,
+}
+
+/// The parts of a tenant that `movable` admits, grouped by the processors that they can run on.
+pub fn parts(
+    survey: &Survey,
+    books: &Books,
+    tenant: usize,
+    movable: impl Fn(usize, &JobBook) -> bool,
+) -> BTreeMap<CpuNeed, Vec<Part>> {
+    let loads = survey.cells_of(tenant).flat_map(|cell| {
+        let loads = books.nodes[&survey.sites[cell.site].id].loads.iter();
+        loads.map(|(&job, load)| (cell.site, job, load))
+    });
+    let loads = loads.filter(|(_, job, load)| {
+        books.jobs[job].tenant == survey.tenants[tenant].id && load.reported.threads > 0
+    });
+    let mut totals: BTreeMap<JobId, (f64, f64)> = BTreeMap::new();
+    for (_, job, load) in loads.clone() {
+        let (runnable, threads) = totals.entry(job).or_default();
+        *runnable += load.reported.runnable;
+        *threads += load.reported.threads as f64;
+    }
+    let mut groups: BTreeMap<CpuNeed, Vec<Part>> = BTreeMap::new();
+    for (site, job, load) in loads.filter(|(site, job, _)| movable(*site, &books.jobs[job])) {
+        // In lockstep, threads look busy wherever they are slow. Otherwise they are as they look.
+        let here = load.reported.runnable / load.reported.threads as f64;
+        let everywhere = totals[&job].0 / totals[&job].1;
+        groups.entry(books.jobs[&job].need).or_default().push(Part {
+            site,
+            job,
+            threads: load.reported.threads,
+            thread_demand: ((here + everywhere) / 2.0).max(LEAST_DEMAND),
+            thread_bytes: load.thread_bytes(),
+        });
+    }
+    groups
+}
+
+/// The mean demand and size of the parts' threads, and their number.
+pub fn typical(parts: &[Part]) -> (f64, u64, u64) {
+    let threads: u64 = parts.iter().map(|part| part.threads).sum();
+    let demand: f64 = parts.iter().map(|part| part.threads as f64 * part.thread_demand).sum();
+    let bytes: u64 = parts.iter().map(|part| part.threads * part.thread_bytes).sum();
+    (demand / threads as f64, bytes / threads, threads)
+}
+
+/// Moves threads one at a time, on paper, from the slowest site to the one where they would run
+/// fastest. Parts on sites with no berth must all go, if there is memory for them.
+pub fn balance(
+    survey: &Survey,
+    parts: Vec<Part>,
+    mut berths: BTreeMap<usize, Berth>,
+) -> BTreeMap<JobId, Flow> {
+    let (usual_demand, _, _) = typical(&parts);
+    let mut present: BTreeSet<(usize, JobId)> = parts.iter().map(|p| (p.site, p.job)).collect();
+    let mut waiting: BTreeMap<usize, Vec<Part>> = BTreeMap::new();
+    parts.into_iter().for_each(|part| waiting.entry(part.site).or_default().push(part));
+    let mut spare_bytes: Vec<u64> = survey.sites.iter().map(|site| site.spare_bytes()).collect();
+
+    let slowness = |berth: Option<&Berth>| berth.map_or(f64::MAX, |b| b.demand / b.cpus.max(1e-9));
+    let promise = |berth: &Berth| berth.cpus / (berth.demand + usual_demand);
+    let (mut sources, mut sinks) = (Queue::default(), Queue::default());
+    waiting.keys().for_each(|site| sources.push(slowness(berths.get(site)), *site));
+    berths.iter().for_each(|(&site, berth)| sinks.push(promise(berth), site));
+
+    let mut flows: BTreeMap<JobId, Flow> = BTreeMap::new();
+    let (mut senders, mut receivers) = (BTreeSet::new(), BTreeSet::new());
+    while let Some((slow, from)) = sources.pop() {
+        let Some(parts) = waiting.get_mut(&from).filter(|_| !receivers.contains(&from)) else {
+            continue;
+        };
+        let smallest = parts.iter().map(|part| part.thread_bytes).min().unwrap_or(0);
+        let mut too_full = Vec::new();
+        let sink = std::iter::from_fn(|| sinks.pop())
+            .filter(|(_, to)| berths[to].fit > 0 && !senders.contains(to))
+            .find(|&(rate, to)| {
+                let fits = spare_bytes[to] >= smallest;
+                too_full.extend((!fits).then_some((rate, to)));
+                fits
+            });
+        too_full.into_iter().for_each(|(rate, to)| sinks.push(rate, to));
+        let Some((rate, to)) = sink else { continue };
+        if berths.contains_key(&from) && rate.min(1.0) * slow <= WORTHWHILE {
+            break;
+        }
+
+        // A job's threads talk to one another, so one goes where its fellows are.
+        let best = (0..parts.len()).filter(|&at| parts[at].thread_bytes <= spare_bytes[to]);
+        let Some(at) = best.max_by_key(|&at| {
+            let part = &parts[at];
+            ((4.0 * part.thread_demand).round() as u32, present.contains(&(to, part.job)))
+        }) else {
+            continue;
+        };
+        let part = parts[at];
+        let flow = flows.entry(part.job).or_default();
+        *flow.out.entry(from).or_default() += 1;
+        *flow.into.entry(to).or_default() += 1;
+        senders.insert(from);
+        receivers.insert(to);
+        present.insert((to, part.job));
+        spare_bytes[to] -= part.thread_bytes;
+
+        berths.entry(to).and_modify(|berth| {
+            berth.demand += part.thread_demand;
+            berth.fit -= 1;
+        });
+        sinks.push(promise(&berths[&to]), to);
+        berths.entry(from).and_modify(|b| b.demand = (b.demand - part.thread_demand).max(0.0));
+        parts[at].threads -= 1;
+        parts.retain(|part| part.threads > 0);
+        if !parts.is_empty() {
+            sources.push(slowness(berths.get(&from)), from);
+        }
+    }
+    flows
+}

@@ -1,0 +1,274 @@
+//! What the planner has been told, and what it has placed but not yet seen reported.
+//!
+//! Invariant: only nodes that hold a lease are here, and only loads of jobs that are running.
+
+use super::account::Account;
+use super::grow::Pressure;
+use super::patience::Patience;
+use super::retreat::Retreat;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tidewater_model::{CpuNeed, JobId, Member, NodeId, NodeSpec, SessionId, TenantId};
+use tidewater_protocol::wire::control::{JobLoad, Report};
+
+/// A thread just placed is taken to be busy for this long, whatever its node says.
+const PRESUMED_BUSY: Duration = Duration::from_millis(600);
+/// A placed thread that no report has shown for this long has come and gone.
+const BOOKING_LIFE: Duration = Duration::from_secs(2);
+/// Placements this close together share a booking, which bounds their number.
+const BOOKING_GRAIN: Duration = Duration::from_millis(100);
+/// The shortest time over which a rate of CPU use means anything.
+const SHORTEST_MEASUREMENT: Duration = Duration::from_millis(150);
+
+#[derive(Debug, Default)]
+pub struct Books {
+    pub nodes: BTreeMap<NodeId, NodeBook>,
+    pub tenants: BTreeMap<TenantId, TenantBook>,
+    pub jobs: BTreeMap<JobId, JobBook>,
+    /// Numbers the names of machines and racks, in the order first seen.
+    places: BTreeMap<String, u32>,
+}
+
+#[derive(Debug)]
+pub struct NodeBook {
+    session: SessionId,
+    pub spec: NodeSpec,
+    pub draining: bool,
+    pub machine: u32,
+    pub rack: u32,
+    pub used_bytes: u64,
+    pub wanted_bytes: u64,
+    pub loads: BTreeMap<JobId, Load>,
+    pub meters: BTreeMap<TenantId, Meter>,
+    reported: bool,
+    /// How often room has been ordered made here since the node last had enough.
+    pub reliefs: usize,
+}
+
+/// One tenant's use of one node's CPUs.
+#[derive(Debug)]
+pub struct Meter {
+    total: Duration,
+    /// When `cpus` was last worked out, and the total then.
+    mark: (Duration, Duration),
+    pub cpus: f64,
+}
+
+/// One job on one node.
+#[derive(Debug, Default)]
+pub struct Load {
+    pub reported: JobLoad,
+    bookings: VecDeque<Booking>,
+}
+
+#[derive(Debug)]
+struct Booking {
+    at: Duration,
+    threads: u64,
+    unseen: u64,
+    thread_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct TenantBook {
+    pub name: String,
+    pub weight: f64,
+    pub max_threads: Option<u64>,
+    pub account: Account,
+    pub retreat: Retreat,
+    pub patience: Patience,
+    pub pressure: Pressure,
+}
+
+#[derive(Debug)]
+pub struct JobBook {
+    pub tenant: TenantId,
+    pub need: CpuNeed,
+    pub birth_bytes: u64,
+    /// The mean size of its threads, when any were last seen.
+    pub thread_bytes: u64,
+    pub placed_at: Option<Duration>,
+    pub pinned_until: Duration,
+}
+
+impl Books {
+    /// Returns whether the node's session ended, and with it all that was known of its load.
+    pub fn set_member(&mut self, member: &Member) -> bool {
+        let ended = self.nodes.get(&member.id).is_some_and(|n| Some(n.session) != member.session);
+        if ended {
+            self.nodes.remove(&member.id);
+        }
+        if let Some(session) = member.session {
+            let (machine, rack) = (self.place(&member.spec.machine), self.place(&member.spec.rack));
+            let node = self.nodes.entry(member.id).or_insert_with(|| NodeBook {
+                session,
+                spec: member.spec.clone(),
+                draining: false,
+                machine,
+                rack,
+                used_bytes: 0,
+                wanted_bytes: 0,
+                loads: BTreeMap::new(),
+                meters: BTreeMap::new(),
+                reported: false,
+                reliefs: 0,
+            });
+            node.draining = member.draining;
+        }
+        ended
+    }
+
+    fn place(&mut self, name: &str) -> u32 {
+        let next = self.places.len() as u32;
+        *self.places.entry(name.to_owned()).or_insert(next)
+    }
+
+    pub fn remove_job(&mut self, job: JobId) {
+        self.jobs.remove(&job);
+        for node in self.nodes.values_mut() {
+            node.loads.remove(&job);
+        }
+    }
+
+    pub fn report(&mut self, now: Duration, node: NodeId, report: &Report) {
+        let Some(node) = self.nodes.get_mut(&node) else { return };
+        node.used_bytes = report.memory_bytes;
+        node.wanted_bytes = report.memory_wanted_bytes;
+
+        let mut before = std::mem::take(&mut node.loads);
+        for reported in report.jobs.iter().filter(|load| self.jobs.contains_key(&load.job)) {
+            let mut load = before.remove(&reported.job).unwrap_or_default();
+            load.update(reported);
+            node.loads.insert(reported.job, load);
+        }
+        for (job, mut load) in before {
+            load.update(&JobLoad { job, ..JobLoad::default() });
+            node.loads.insert(job, load);
+        }
+
+        for &(tenant, total) in &report.cpu_used {
+            // The first report may hold hours of use from before this planner's time.
+            let start = if node.reported { Duration::ZERO } else { total };
+            let meter = node.meters.entry(tenant).or_insert(Meter {
+                total: start,
+                mark: (now, total),
+                cpus: 0.0,
+            });
+            let used = meter.read(now, total);
+            if let Some(tenant) = self.tenants.get_mut(&tenant) {
+                tenant.account.add_use(used);
+            }
+        }
+        node.reported = true;
+    }
+
+    /// Counts threads as being on a node until its reports show them.
+    pub fn book(&mut self, now: Duration, job: JobId, node: NodeId, threads: u64, bytes_each: u64) {
+        let (Some(book), Some(node)) = (self.jobs.get_mut(&job), self.nodes.get_mut(&node)) else {
+            return;
+        };
+        book.placed_at.get_or_insert(now);
+        let bookings = &mut node.loads.entry(job).or_default().bookings;
+        match bookings.back_mut() {
+            Some(last) if now < last.at + BOOKING_GRAIN && last.thread_bytes == bytes_each => {
+                last.threads += threads;
+                last.unseen += threads;
+            }
+            _ => bookings.push_back(Booking {
+                at: now,
+                threads,
+                unseen: threads,
+                thread_bytes: bytes_each,
+            }),
+        }
+    }
+
+    /// Drops old bookings and empty loads, and notes how large each job's threads are.
+    pub fn tidy(&mut self, now: Duration) {
+        let mut totals: BTreeMap<JobId, (u64, u64)> = BTreeMap::new();
+        for node in self.nodes.values_mut() {
+            node.loads.retain(|&job, load| {
+                load.bookings.retain(|booking| now < booking.at + BOOKING_LIFE);
+                let (threads, bytes) = totals.entry(job).or_default();
+                *threads += load.reported.threads;
+                *bytes += load.reported.memory_bytes;
+                load.reported.threads > 0 || !load.bookings.is_empty()
+            });
+        }
+        for (job, (threads, bytes)) in totals {
+            if let (Some(job), Some(mean)) = (self.jobs.get_mut(&job), bytes.checked_div(threads)) {
+                job.thread_bytes = mean;
+            }
+        }
+    }
+}
+
+impl NodeBook {
+    pub fn free_bytes(&self) -> u64 {
+        let bookings = self.loads.values().flat_map(|load| &load.bookings);
+        let booked: u64 = bookings.map(|booking| booking.unseen * booking.thread_bytes).sum();
+        self.spec.memory_bytes.saturating_sub(self.used_bytes + self.wanted_bytes + booked)
+    }
+}
+
+impl Meter {
+    /// Returns the use since the last reading.
+    fn read(&mut self, now: Duration, total: Duration) -> Duration {
+        let used = total.saturating_sub(self.total);
+        self.total = self.total.max(total);
+        let (then, total_then) = self.mark;
+        if now >= then + SHORTEST_MEASUREMENT {
+            self.cpus = total.saturating_sub(total_then).div_duration_f64(now - then);
+            self.mark = (now, total);
+        }
+        used
+    }
+}
+
+impl Load {
+    fn update(&mut self, reported: &JobLoad) {
+        let mut arrived = reported.threads.saturating_sub(self.reported.threads);
+        for booking in &mut self.bookings {
+            let seen = arrived.min(booking.unseen);
+            booking.unseen -= seen;
+            arrived -= seen;
+        }
+        self.reported.clone_from(reported);
+        // The figure comes from a worker, which may say anything. `max` also turns NaN into zero.
+        self.reported.runnable = reported.runnable.max(0.0).min(reported.threads as f64);
+    }
+
+    fn unseen(&self) -> u64 {
+        self.bookings.iter().map(|booking| booking.unseen).sum()
+    }
+
+    /// Those here, and those placed here.
+    pub fn threads(&self) -> u64 {
+        self.reported.threads + self.unseen()
+    }
+
+    /// How many of them want a CPU.
+    pub fn demand(&self, now: Duration) -> f64 {
+        let fresh = self.bookings.iter().filter(|booking| now < booking.at + PRESUMED_BUSY);
+        let presumed = fresh.map(|booking| booking.threads).sum::<u64>().min(self.threads());
+        (self.reported.runnable + self.unseen() as f64).max(presumed as f64)
+    }
+
+    /// The mean size of those here.
+    pub fn thread_bytes(&self) -> u64 {
+        self.reported.memory_bytes.div_ceil(self.reported.threads.max(1))
+    }
+}
+
+impl JobBook {
+    pub fn is_pinned(&self, now: Duration) -> bool {
+        now < self.pinned_until
+    }
+
+    /// Whether it has run for long enough that it will probably go on running. A job that was
+    /// placed by an earlier planner has.
+    pub fn is_established(&self, now: Duration) -> bool {
+        const YOUTH: Duration = Duration::from_secs(3);
+        self.placed_at.is_none_or(|at| now >= at + YOUTH)
+    }
+}

@@ -1,0 +1,114 @@
+//! Chooses nodes for threads that have none: a new job's, spawned ones and recovered ones.
+
+use super::books::Books;
+use super::queue::Queue;
+use super::room::{Berth, Found, Housing, Search, tolerance};
+use super::survey::Survey;
+use tidewater_model::units::Size;
+use tidewater_model::{CpuNeed, NodeId};
+
+/// Why threads cannot be placed yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Wait {
+    #[error(
+        "none of the {up} nodes that are up can take it, since each is draining or has a processor \
+         of another kind; add or undrain one (see `tidewater nodes`)"
+    )]
+    NoNode { up: usize },
+    #[error(
+        "{threads} threads need {each} each, and the nodes have room for only {fit}; it goes on \
+         when memory is freed (see `tidewater jobs`) or a node is added"
+    )]
+    NoMemory { threads: u64, each: Size, fit: u64 },
+    #[error("the job or its tenant is not known to the planner")]
+    Unknown,
+}
+
+/// Threads of one job that need nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Newcomers {
+    pub tenant: usize,
+    pub need: CpuNeed,
+    pub threads: u64,
+    pub thread_bytes: u64,
+    /// Where they would best go, if there is CPU for them.
+    pub near: Option<NodeId>,
+}
+
+/// Returns a site for each thread. Every prefix of the list is itself well spread.
+pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize>, Wait> {
+    if !survey.sites.iter().any(|site| site.accepts(new.need)) {
+        return Err(Wait::NoNode { up: survey.sites.len() });
+    }
+    let demand = survey.tenants[new.tenant].demand + new.threads as f64;
+    let goal = survey.entitlements_if(new.tenant, demand)[new.tenant];
+    let search = Search {
+        tenant: new.tenant,
+        need: new.need,
+        demand,
+        goal,
+        tolerance: tolerance(survey, goal).min(0.03 * new.threads as f64 * goal / demand),
+        thread_demand: 1.0,
+        thread_bytes: new.thread_bytes,
+        housing: Housing::New(new.threads),
+    };
+    let mut found = search.run(survey, books);
+    if found.fit() < new.threads {
+        let each = Size(new.thread_bytes);
+        return Err(Wait::NoMemory { threads: new.threads, each, fit: found.fit() });
+    }
+    if let Some(site) = one_site(survey, &search, &found, new) {
+        return Ok(vec![site; new.threads as usize]);
+    }
+    if new.threads as f64 >= 8.0 * goal {
+        found.even_out(survey);
+    }
+    Ok(spread(found, new.threads))
+}
+
+/// The one site that takes all the threads, if that costs them no CPU.
+fn one_site(survey: &Survey, search: &Search, found: &Found, new: Newcomers) -> Option<usize> {
+    let threads = new.threads as f64;
+    let roomy = || found.berths.iter().filter(|(_, berth)| berth.fit >= new.threads);
+    let best_fit = roomy()
+        .filter(|(_, berth)| search.serves(berth) - berth.demand >= threads)
+        .min_by_key(|&(&at, berth)| {
+            let site = &survey.sites[at];
+            // Sleeping threads wake, and threads grow.
+            let asleep: f64 = survey.cells_at(at).iter().map(|c| c.threads as f64 - c.demand).sum();
+            let crowded = site.free_bytes < site.memory_bytes / 3;
+            let borrowed = survey.idle_cpus(at) < threads.min(berth.cpus) / 2.0;
+            let left = (1000.0 * (berth.cpus - berth.demand)) as i64;
+            (crowded, Some(site.id) != new.near, (asleep / site.cpus) as u64, borrowed, left)
+        });
+    // A tenant that fills all its sites anyway gains nothing by splitting a small job among them.
+    let all_busy = found.berths.values().all(|berth| berth.demand >= berth.cpus);
+    let least_loaded = roomy()
+        .filter(|(_, berth)| all_busy && search.serves(berth) >= threads)
+        .max_by(|(_, a), (_, b)| rate_with(a, threads).total_cmp(&rate_with(b, threads)));
+    best_fit.or(least_loaded).map(|(&site, _)| site)
+}
+
+/// Gives each thread in turn the site where it would run fastest, which makes the slowest thread
+/// as fast as it can be. Threads in lockstep all run at that one's pace.
+fn spread(mut found: Found, threads: u64) -> Vec<usize> {
+    let mut queue = Queue::default();
+    for (&site, berth) in found.berths.iter().filter(|(_, berth)| berth.fit > 0) {
+        queue.push(rate_with(berth, 1.0), site);
+    }
+    let next = || {
+        let (_, site) = queue.pop()?;
+        let berth = found.berths.get_mut(&site)?;
+        berth.demand += 1.0;
+        berth.fit -= 1;
+        if berth.fit > 0 {
+            queue.push(rate_with(berth, 1.0), site);
+        }
+        Some(site)
+    };
+    std::iter::from_fn(next).take(threads as usize).collect()
+}
+
+fn rate_with(berth: &Berth, more: f64) -> f64 {
+    berth.cpus / (berth.demand + more)
+}

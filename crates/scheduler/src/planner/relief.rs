@@ -1,0 +1,139 @@
+//! Moves that a node needs, whatever its tenants' shares: it is draining, or out of memory.
+
+use super::balance::{balance, parts, typical};
+use super::books::{Books, Load};
+use super::orders::{Open, Orders, Purpose};
+use super::retreat::FAN_OUT;
+use super::room::{Housing, Search, tolerance};
+use super::routes::Convoy;
+use super::survey::Survey;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tidewater_model::JobId;
+use tidewater_model::units::Size;
+use tidewater_protocol::wire::control::Order;
+
+/// A full node is cleared of this part of its memory beyond what is wanted, so that the next
+/// allocation does not have to wait as well.
+const HEADROOM: f64 = 0.05;
+
+/// Orders everything off draining nodes, to wherever new threads of the same tenant would go.
+pub fn drain(survey: &mut Survey, books: &Books, orders: &mut Orders) {
+    let draining = survey.cells.iter().filter(|cell| survey.sites[cell.site].draining);
+    let tenants: BTreeSet<usize> =
+        draining.filter(|c| !c.leaving).map(|cell| cell.tenant).collect();
+    for tenant in tenants {
+        let standing = &survey.tenants[tenant];
+        let (id, goal, demand) = (standing.id, standing.entitled, standing.demand);
+        let groups = parts(survey, books, tenant, |site, _| {
+            let site = &survey.sites[site];
+            site.draining && orders.from(site.id).iter().all(|open| open.tenant != id)
+        });
+        for (need, parts) in groups {
+            let (thread_demand, thread_bytes, threads) = typical(&parts);
+            let (tolerance, housing) = (tolerance(survey, goal), Housing::Evicted(threads));
+            let search = Search {
+                tenant,
+                need,
+                demand,
+                goal,
+                tolerance,
+                thread_demand,
+                thread_bytes,
+                housing,
+            };
+            let flows = balance(survey, parts, search.run(survey, books).berths);
+            let convoy = Convoy { tenant, purpose: Purpose::Drain, reason: "the node is draining" };
+            convoy.dispatch(survey, books, orders, flows);
+        }
+    }
+}
+
+/// Orders threads off nodes where allocations are waiting, into memory that is free now.
+pub fn make_room(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mut Orders) {
+    for site in 0..survey.sites.len() {
+        let id = survey.sites[site].id;
+        let Some(node) = books.nodes.get_mut(&id) else { continue };
+        if node.wanted_bytes == 0 {
+            node.reliefs = 0;
+        }
+        let on_the_way: u64 = orders.from(id).iter().map(|open| open.bytes).sum();
+        let relieving = orders.from(id).iter().any(|open| open.purpose == Purpose::MakeRoom);
+        if node.wanted_bytes <= on_the_way || relieving {
+            continue;
+        }
+        let reason = format!("threads on {} wait for {}", node.spec.name, Size(node.wanted_bytes));
+        let headroom = (HEADROOM * node.spec.memory_bytes as f64) as u64;
+        let mut bytes = node.wanted_bytes - on_the_way + headroom;
+        node.reliefs += 1;
+        for job in evictable(now, survey, books, site) {
+            bytes = evict(survey, books, orders, site, job, bytes, &reason);
+        }
+    }
+}
+
+/// The jobs on a site, those with the most memory there first, and those placed by hand last.
+/// Each attempt starts one further along, in case the last job's threads could not be moved.
+fn evictable(now: Duration, survey: &Survey, books: &Books, site: usize) -> Vec<JobId> {
+    let node = &books.nodes[&survey.sites[site].id];
+    let mut jobs: Vec<(&JobId, &Load)> = node.loads.iter().collect();
+    jobs.retain(|(_, load)| load.reported.threads > 0);
+    jobs.sort_by_key(|(job, load)| {
+        (books.jobs[job].is_pinned(now), Reverse(load.reported.memory_bytes))
+    });
+    let turn = (node.reliefs / 3).checked_rem(jobs.len()).unwrap_or(0);
+    jobs.rotate_left(turn);
+    jobs.into_iter().map(|(&job, _)| job).collect()
+}
+
+/// Orders up to `bytes` of a job off a site, and returns how many remain to be found.
+fn evict(
+    survey: &mut Survey,
+    books: &Books,
+    orders: &mut Orders,
+    site: usize,
+    job: JobId,
+    mut bytes: u64,
+    reason: &str,
+) -> u64 {
+    let from = survey.sites[site].id;
+    let (node, book) = (&books.nodes[&from], &books.jobs[&job]);
+    let load = &node.loads[&job];
+    let thread_bytes = load.thread_bytes().max(1);
+    // The last thread on a node is the one that is waiting, and takes its want along.
+    let alone = node.loads.values().map(|load| load.reported.threads).sum::<u64>() == 1;
+    let needs_each = thread_bytes + if alone { node.wanted_bytes } else { 0 };
+
+    let mut sinks: Vec<usize> = (0..survey.sites.len())
+        .filter(|&at| at != site && survey.sites[at].accepts(book.need))
+        .filter(|&at| survey.sites[at].spare_bytes() >= needs_each)
+        .collect();
+    sinks.sort_by_cached_key(|&at| {
+        let ours = survey
+            .cells_at(at)
+            .iter()
+            .any(|cell| survey.tenants[cell.tenant].id == book.tenant && !cell.leaving);
+        let spare = survey.sites[at].spare_bytes();
+        Reverse((ours && spare >= 2 * bytes, spare))
+    });
+    let mut threads_left = load.reported.threads;
+    for at in sinks.into_iter().take(FAN_OUT) {
+        let sink = &mut survey.sites[at];
+        let threads =
+            bytes.div_ceil(thread_bytes).min(threads_left).min(sink.spare_bytes() / needs_each);
+        if threads == 0 {
+            break;
+        }
+        let moved = threads * thread_bytes;
+        // Sizes vary, so the bytes decide when the node has sent enough.
+        let order = Order { id: 0, job, to: sink.id, threads: threads_left, bytes: moved };
+        let (tenant, purpose) = (book.tenant, Purpose::MakeRoom);
+        let open = Open { order, from, tenant, purpose, bytes: moved, cpus: 0.0, done_at: None };
+        orders.issue(open, reason);
+        sink.inbound_bytes += moved;
+        threads_left -= threads;
+        bytes = bytes.saturating_sub(moved);
+    }
+    bytes
+}

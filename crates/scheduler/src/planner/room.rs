@@ -1,0 +1,306 @@
+//! Finds the nodes where a tenant's share is, or will be once others are down to theirs.
+//!
+//! Room is idle CPU, or CPU that another tenant has beyond its entitlement, counted off that
+//! tenant's machines in the order in which it will give them up. So a tenant that spikes starts its
+//! threads on the very machines that the borrower is about to leave, and they never have to move.
+
+use super::books::Books;
+use super::retreat::is_warm;
+use super::survey::{Site, Survey};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use tidewater_model::CpuNeed;
+
+/// Less than this part of a node is not worth a large tenant's spreading onto.
+pub const SLIVER: f64 = 0.25;
+/// A node may be given this part of a thread more than it has the CPU for.
+const SQUEEZE: f64 = 0.1;
+
+/// What a tenant is looking for.
+#[derive(Clone, Copy, Debug)]
+pub struct Search {
+    pub tenant: usize,
+    pub need: CpuNeed,
+    /// The tenant's demand, with the threads to be housed.
+    pub demand: f64,
+    /// The CPUs that it should have.
+    pub goal: f64,
+    /// It makes do with this many fewer.
+    pub tolerance: f64,
+    /// The demand and the size of one thread.
+    pub thread_demand: f64,
+    pub thread_bytes: u64,
+    pub housing: Housing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Housing {
+    /// This many threads have no node yet.
+    New(u64),
+    /// This many must leave their nodes.
+    Evicted(u64),
+    /// Threads that are short of CPU where they are may move.
+    Crowded,
+}
+
+/// What a tenant has, or may have, on one site.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Berth {
+    pub cpus: f64,
+    /// The demand of its threads that are there already.
+    pub demand: f64,
+    /// How many more fit in memory.
+    pub fit: u64,
+}
+
+/// The sites that a search has found so far.
+pub struct Found {
+    search: Search,
+    pub berths: BTreeMap<usize, Berth>,
+    /// The demand that still has nowhere to run at the tenant's rate.
+    missing: f64,
+    fit: u64,
+}
+
+impl Search {
+    /// The part of a CPU that each runnable thread is due.
+    fn rate(&self) -> f64 {
+        if self.goal < self.demand { (self.goal / self.demand).max(1e-9) } else { 1.0 }
+    }
+
+    /// The demand that a berth can serve, in whole threads.
+    pub fn serves(&self, berth: &Berth) -> f64 {
+        let threads = (berth.cpus / self.rate() / self.thread_demand + SQUEEZE).floor();
+        (threads * self.thread_demand).min(berth.demand + berth.fit as f64 * self.thread_demand)
+    }
+
+    fn is_large(&self, survey: &Survey) -> bool {
+        self.goal > 2.0 * survey.machine_cpus
+    }
+
+    /// Returns the tenant's own sites and the fewest others that serve it, as far as any can.
+    /// A job of one machine or less is shown every site with room, so that it can pick.
+    pub fn run(self, survey: &Survey, books: &Books) -> Found {
+        let mut found = Found::own(self, survey);
+        let new_cpus = self.threads() as f64 * self.thread_demand * self.rate();
+        let browsing = matches!(self.housing, Housing::New(_))
+            && new_cpus <= survey.machine_cpus
+            && !survey.tenants[self.tenant].contends();
+        // Small jobs come and go before anything moves, so they follow the order that will last.
+        let may_follow_cost = new_cpus > survey.machine_cpus || self.is_large(survey);
+        let offers = |demand| self.offers(survey, books, demand, may_follow_cost);
+
+        let due = offers(self.demand);
+        for &(site, cpus) in &due {
+            if found.berths.contains_key(&site) {
+                found.raise(survey, site, cpus);
+            }
+        }
+        let worthwhile = |&(site, cpus): &(usize, f64)| {
+            !self.is_large(survey)
+                || self.tolerance == 0.0
+                || cpus >= SLIVER * survey.sites[site].cpus
+        };
+        for (site, cpus) in due.into_iter().filter(worthwhile) {
+            if browsing || !found.is_enough() {
+                found.raise(survey, site, cpus);
+            }
+        }
+        // Room in scraps is no use to a thread that wants a whole CPU. Look to the nodes that the
+        // tenant could claim if it wanted more, and for a small tenant, to any borrower's.
+        if !found.is_enough() {
+            let mut more = offers(survey.cpus.max(self.demand));
+            if !self.is_large(survey) {
+                more.extend(self.borrowed(survey, books));
+            }
+            for (site, cpus) in more.into_iter().filter(worthwhile) {
+                if !found.is_enough() {
+                    found.raise(survey, site, cpus);
+                }
+            }
+        }
+        found.add_memory(survey);
+        found
+    }
+
+    fn threads(&self) -> u64 {
+        match self.housing {
+            Housing::New(threads) | Housing::Evicted(threads) => threads,
+            Housing::Crowded => 0,
+        }
+    }
+
+    /// The room on each site if the tenant had this demand, the best first.
+    fn offers(
+        &self,
+        survey: &Survey,
+        books: &Books,
+        demand: f64,
+        by_cost: bool,
+    ) -> Vec<(usize, f64)> {
+        let idle = |site| (survey.idle_cpus(site), 0);
+        let mut rooms: Vec<(f64, usize)> = (0..survey.sites.len()).map(idle).collect();
+        let entitlements = survey.entitlements_if(self.tenant, demand);
+        for (other, (standing, entitled)) in survey.tenants.iter().zip(entitlements).enumerate() {
+            let mut surplus = standing.given - entitled;
+            if other == self.tenant || surplus <= 0.0 {
+                continue;
+            }
+            for (turn, at) in vacating(survey, books, other, by_cost).into_iter().enumerate() {
+                let cell = &survey.cells[at];
+                if surplus > 0.0 && survey.sites[cell.site].accepts(self.need) {
+                    let (cpus, _) = rooms[cell.site];
+                    rooms[cell.site] = (cpus + cell.given.min(surplus), 1 + turn);
+                    surplus -= cell.given;
+                }
+            }
+        }
+        let warm = self.warm_sites(survey, books);
+        let mut offers: Vec<(usize, f64)> = (survey.sites.iter().zip(&rooms).enumerate())
+            .map(|(at, (site, (cpus, _)))| (at, cpus - site.inbound_cpus))
+            .filter(|&(at, cpus)| cpus > 1e-6 && survey.sites[at].accepts(self.need))
+            .collect();
+        let grain = survey.cpus / survey.sites.len() as f64 / 4.0;
+        offers.sort_by_cached_key(|&(at, cpus)| {
+            let site = &survey.sites[at];
+            let size = (cpus / grain).round() as u64;
+            (Reverse(size), !warm[at], rooms[at].1, site.rack, site.machine)
+        });
+        offers
+    }
+
+    /// Which sites hold checkpoints of threads that might move there.
+    fn warm_sites(&self, survey: &Survey, books: &Books) -> Vec<bool> {
+        let mut warm = vec![false; survey.sites.len()];
+        if !matches!(self.housing, Housing::New(_)) {
+            let id = survey.tenants[self.tenant].id;
+            let nodes =
+                survey.cells_of(self.tenant).map(|c| &books.nodes[&survey.sites[c.site].id]);
+            let loads = nodes.flat_map(|node| &node.loads);
+            for (_, load) in loads.filter(|(job, _)| books.jobs[job].tenant == id) {
+                let holders = load.reported.warm.iter().filter_map(|&(node, _)| survey.site(node));
+                holders.for_each(|site| warm[site] = true);
+            }
+        }
+        warm
+    }
+
+    /// The first two sites that the largest contender would give up, if it can absorb the loss.
+    fn borrowed(&self, survey: &Survey, books: &Books) -> Vec<(usize, f64)> {
+        let lender = (survey.tenants.iter().enumerate())
+            .filter(|(_, other)| other.contends() && other.entitled > 2.0 * self.goal)
+            .max_by(|(_, a), (_, b)| a.entitled.total_cmp(&b.entitled));
+        let cells = lender.map(|(at, _)| vacating(survey, books, at, false)).unwrap_or_default();
+        let wanted = self.rate() * self.thread_demand;
+        (cells.into_iter().map(|at| &survey.cells[at]))
+            .map(|cell| (cell.site, cell.given + survey.idle_cpus(cell.site)))
+            .filter(|&(site, cpus)| {
+                let site = &survey.sites[site];
+                site.accepts(self.need) && cpus >= (1.0 - SQUEEZE) * wanted.min(site.cpus)
+            })
+            .take(2)
+            .collect()
+    }
+}
+
+/// A tenant's cells, in the order in which it would give them up.
+fn vacating(survey: &Survey, books: &Books, tenant: usize, may_follow_cost: bool) -> Vec<usize> {
+    let retreat = &books.tenants[&survey.tenants[tenant].id].retreat;
+    let mut machines =
+        retreat.holdings(survey, tenant, may_follow_cost && !is_warm(survey, tenant));
+    machines.sort_by_key(|held| (!held.pinned, held.leaving, held.given < held.cpus / 2.0));
+    machines.into_iter().rev().flat_map(|held| held.cells).collect()
+}
+
+impl Found {
+    fn own(search: Search, survey: &Survey) -> Self {
+        let missing = search.threads() as f64 * search.thread_demand;
+        let mut found = Self { search, berths: BTreeMap::new(), missing, fit: 0 };
+        for cell in survey.cells_of(search.tenant) {
+            let site = &survey.sites[cell.site];
+            if site.accepts(search.need) && !cell.leaving {
+                let fit = found.fit_at(site);
+                found.put(cell.site, Berth { cpus: cell.given, demand: cell.demand, fit });
+            }
+        }
+        found
+    }
+
+    fn fit_at(&self, site: &Site) -> u64 {
+        let bytes = match self.search.housing {
+            Housing::New(_) => site.free_bytes,
+            Housing::Evicted(_) => site.spare_bytes(),
+            // A move that is only for CPU must not be the cause of one for memory.
+            Housing::Crowded => site.spare_bytes().saturating_sub(site.memory_bytes / 20),
+        };
+        bytes / self.search.thread_bytes.max(1)
+    }
+
+    /// Adds room on a site to what the tenant is given there, in place of any room added before.
+    fn raise(&mut self, survey: &Survey, site: usize, room: f64) {
+        let own = survey.cells_at(site).iter().find(|cell| cell.tenant == self.search.tenant);
+        let (given, demand) = own.map_or((0.0, 0.0), |cell| (cell.given, cell.demand));
+        let berth = Berth { cpus: given + room, demand, fit: self.fit_at(&survey.sites[site]) };
+        let better = self.berths.get(&site).is_none_or(|known| known.cpus < berth.cpus);
+        if better && berth.fit > 0 && !own.is_some_and(|cell| cell.leaving) {
+            self.put(site, berth);
+        }
+    }
+
+    fn put(&mut self, site: usize, berth: Berth) {
+        let search = self.search;
+        let spare = |berth: &Berth| {
+            let spare = search.serves(berth) - berth.demand;
+            if search.housing == Housing::Crowded { spare } else { spare.max(0.0) }
+        };
+        let old = self.berths.insert(site, berth).unwrap_or_default();
+        self.missing -= spare(&berth) - spare(&old);
+        self.fit = self.fit - old.fit + berth.fit;
+    }
+
+    fn is_enough(&self) -> bool {
+        self.missing * self.search.rate() <= self.search.tolerance + 1e-9
+    }
+
+    /// Threads must go somewhere, CPU or no CPU.
+    fn add_memory(&mut self, survey: &Survey) {
+        if self.fit >= self.search.threads() {
+            return;
+        }
+        let mut others: Vec<usize> = (0..survey.sites.len())
+            .filter(|at| survey.sites[*at].accepts(self.search.need))
+            .filter(|at| !self.berths.contains_key(at))
+            .collect();
+        others.sort_by_key(|&at| Reverse(survey.sites[at].free_bytes));
+        for at in others {
+            let site = &survey.sites[at];
+            if self.fit < self.search.threads() {
+                let cpus = survey.idle_cpus(at).max(SLIVER * site.cpus / 2.0);
+                self.put(at, Berth { cpus, demand: 0.0, fit: self.fit_at(site) });
+            }
+        }
+    }
+
+    /// How many more threads the sites found have the memory for.
+    pub fn fit(&self) -> u64 {
+        self.fit
+    }
+
+    /// Has threads spread by each node's size, not by the tenant's part of it. That keeps a large
+    /// tenant's memory even, and costs nothing if it has threads to spare.
+    pub fn even_out(&mut self, survey: &Survey) {
+        if self.search.is_large(survey) {
+            for (&site, berth) in &mut self.berths {
+                let cpus = survey.sites[site].cpus;
+                if berth.cpus >= SLIVER * cpus {
+                    berth.cpus = cpus;
+                }
+            }
+        }
+    }
+}
+
+/// What a tenant makes do without, sooner than take up another machine.
+pub fn tolerance(survey: &Survey, goal: f64) -> f64 {
+    (0.03 * goal).min(survey.machine_cpus / 2.0)
+}
