@@ -1,0 +1,102 @@
+//! `cargo xtask bench`.
+
+use crate::{figures::Figures, micro, places, report, run, scenario::Scenario, trace::Trace};
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file, a name from `scenarios/`, `micro`, or one part of that such as `micro-moves`.
+    scenario: String,
+    /// Writes the figures here.
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Writes an HTML report here.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Writes all that was observed here, as JSON.
+    #[arg(long, value_name = "FILE")]
+    trace: Option<PathBuf>,
+    /// Repeats an earlier run's data and arrivals.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Divides the timeline by this, for a quick look. The figures are marked as not comparable.
+    #[arg(long, value_name = "FACTOR")]
+    shorten: Option<f64>,
+    /// Uses the running cluster that this administrator's config names, with its own nodes.
+    #[arg(long, value_name = "CONFIG")]
+    cluster: Option<PathBuf>,
+    /// One more argument for every node, such as `--node-arg=--flag`.
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true, conflicts_with = "cluster")]
+    node_arg: Vec<String>,
+}
+
+pub fn main(args: Args) -> Result<()> {
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    if let Some(parts) = micro::parts_named(&args.scenario) {
+        let figures = micro::run(&parts, seed, &args.node_arg)?;
+        return args.json.map_or(Ok(()), |path| write_json(&path, &figures));
+    }
+
+    let path = find(&args.scenario)?;
+    let mut scenario = Scenario::parse(&fs::read_to_string(&path)?)
+        .with_context(|| format!("cannot use {}", path.display()))?;
+    let mut notes = Vec::new();
+    if let Some(factor) = args.shorten {
+        ensure!(factor >= 1.0, "--shorten must be at least 1");
+        scenario.shorten(factor);
+        notes.push(format!("shortened {factor} times, so not comparable with a full run"));
+    }
+    if !args.node_arg.is_empty() {
+        notes.push(format!("nodes ran with {}", args.node_arg.join(" ")));
+    }
+    let trace = run::run(&run::Plan {
+        name: path.file_stem().unwrap_or_default().to_string_lossy().into(),
+        folder: path.parent().context("a file has a folder")?.into(),
+        scenario,
+        seed,
+        cluster: args.cluster,
+        node_args: args.node_arg,
+        notes,
+    })?;
+    if let Some(path) = &args.trace {
+        fs::write(path, serde_json::to_vec(&trace)?).with_context(|| path.display().to_string())?;
+    }
+    conclude(&trace, args.json.as_deref(), args.report.as_deref())
+}
+
+/// Shows and saves the figures, and fails if an answer was wrong.
+pub(crate) fn conclude(trace: &Trace, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
+    let figures = Figures::of(trace);
+    print!("\n{figures}");
+    if let Some(path) = json {
+        write_json(path, &figures)?;
+    }
+    if let Some(path) = html {
+        fs::write(path, report::html(trace, &figures))
+            .with_context(|| path.display().to_string())?;
+        println!("The report is in {}", path.display());
+    }
+    ensure!(figures.wrong_answers == 0, "{} jobs gave no right answer", figures.wrong_answers);
+    Ok(())
+}
+
+fn write_json(path: &Path, figures: &impl Serialize) -> Result<()> {
+    let text = serde_json::to_string_pretty(figures)? + "\n";
+    fs::write(path, text).with_context(|| path.display().to_string())
+}
+
+fn find(scenario: &str) -> Result<PathBuf> {
+    let candidates = [scenario.into(), places::scenarios().join(format!("{scenario}.toml"))];
+    let found = candidates.iter().find(|path: &&PathBuf| path.is_file()).with_context(|| {
+        format!(
+            "`{scenario}` is neither a file nor a scenario in {}",
+            places::scenarios().display()
+        )
+    })?;
+    Ok(found.canonicalize()?)
+}

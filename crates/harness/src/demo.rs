@@ -1,0 +1,56 @@
+//! `cargo xtask demo`: the spike in miniature, sized to this machine, without root.
+
+use crate::{bench, places, run, scenario::Scenario};
+use anyhow::Result;
+use std::path::PathBuf;
+
+const TEMPLATE: &str = include_str!("demo.toml");
+const NODES: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the HTML report goes. By default, `target/bench/demo.html`.
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Also writes the figures here.
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+}
+
+pub fn main(args: Args) -> Result<()> {
+    let trace = run::run(&run::Plan {
+        name: "demo".into(),
+        folder: places::scenarios(),
+        scenario: scenario(run::cores())?,
+        seed: rand::random::<u32>().into(),
+        cluster: None,
+        node_args: Vec::new(),
+        notes: vec!["the nodes talk over loopback, unshaped, so there is no floor".into()],
+    })?;
+    let report =
+        args.report.map_or_else(|| places::results().map(|it| it.join("demo.html")), Ok)?;
+    bench::conclude(&trace, args.json.as_deref(), Some(&report))
+}
+
+/// A quarter of the machine is left for the nodes themselves, the controller and the harness.
+fn scenario(cores: usize) -> Result<Scenario> {
+    let node_cpus = (cores as f64 * 0.75 / NODES as f64).min(1.0);
+    let text = (TEMPLATE.replace("NODE_CPUS", &format!("{node_cpus:.3}")))
+        .replace("MARROW_THREADS", &format!("{:.0}", 60.0 + 340.0 * node_cpus))
+        .replace("SHOT_STEPS", &format!("{:.0}", 5000.0 * node_cpus));
+    Scenario::parse(&text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_never_asks_for_more_than_the_machine_has() {
+        for cores in [1, 2, 8, 256] {
+            let nodes = &scenario(cores).unwrap().nodes[0];
+            assert_eq!(nodes.count, NODES);
+            assert!(nodes.cpus * NODES as f64 <= 0.76 * cores as f64);
+        }
+    }
+}

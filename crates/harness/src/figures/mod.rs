@@ -1,0 +1,174 @@
+//! The figures of `docs/MEASURING.md`, worked out from a [`Trace`] and nothing else.
+//!
+//! Invariant: what was never reached, or could not be observed, is `None` and never a number.
+
+mod borrower;
+mod delays;
+mod floor;
+mod ledger;
+mod placement;
+mod share;
+mod summary;
+#[cfg(test)]
+mod tests;
+mod work;
+
+pub use delays::{Pauses, percentile};
+pub use ledger::Ledger;
+
+use crate::{
+    scenario::Bystander,
+    trace::{Conditions, Outcome, Span, Trace},
+};
+use serde::Serialize;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Figures {
+    #[serde(flatten)]
+    pub conditions: Conditions,
+    #[serde(flatten)]
+    pub spike: SpikeFigures,
+    pub useful_work: Option<f64>,
+    pub pause_p99_ms: Option<f64>,
+    pub pause_max_ms: Option<f64>,
+    pub pause_up_to_8mib_p99_ms: Option<f64>,
+    pub pauses_by_size: Vec<Pauses>,
+    pub share_error: Option<f64>,
+    pub share_error_tenant: Option<String>,
+    pub share_error_uncontended: Option<f64>,
+    /// For each fault, the time that the share figures leave out.
+    pub recovery_s: Vec<f64>,
+    pub nodes: usize,
+    pub threads: u64,
+    pub threads_moved: u64,
+    pub bytes_moved: u64,
+    pub bytes_replicated: u64,
+    pub right_answers: usize,
+    pub unchecked_answers: usize,
+    pub cancelled_jobs: usize,
+    pub refused_jobs: usize,
+    pub wrong_answers: usize,
+}
+
+/// The figures that only a scenario with a spike has.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct SpikeFigures {
+    pub handover_s: Option<f64>,
+    pub floor_s: Option<f64>,
+    pub share_s: Option<f64>,
+    pub regrow_s: Option<f64>,
+    /// The part of the handover that is about placement and memory.
+    pub packed_s: Option<f64>,
+    pub share_first_s: Option<f64>,
+    pub share_lapses: Option<f64>,
+    pub displaced_bytes: u64,
+    pub handover_bytes_moved: u64,
+    pub borrowers: Vec<BorrowerFigures>,
+    pub bystander_p99_ms: Option<f64>,
+    pub bystander_quiet_p99_ms: Option<f64>,
+    pub bystander_logged_p99_ms: Option<f64>,
+    pub bystander_logged_quiet_p99_ms: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct BorrowerFigures {
+    pub tenant: String,
+    pub machines_before: usize,
+    pub fewest_machines: usize,
+    pub machines_at_spike_end: usize,
+    pub machines_at_cycle_end: usize,
+}
+
+impl Figures {
+    /// The trace must have at least one sample and one view.
+    pub fn of(trace: &Trace) -> Self {
+        let recoveries = share::recoveries(trace);
+        let fault_free = Ledger::new(trace, &recoveries);
+        let (contending, others) = share::worst_errors(trace, &fault_free);
+        let pauses = delays::pauses(trace, "any", |_| true);
+        let small_pauses = delays::pauses(trace, "small", |bytes| bytes <= 8 << 20);
+        let sent = trace.view_at(f64::INFINITY).sent();
+        let views = trace.views.iter();
+        let jobs =
+            |test: fn(&Outcome) -> bool| trace.jobs.iter().filter(|it| test(&it.outcome)).count();
+        Self {
+            conditions: trace.conditions.clone(),
+            spike: trace
+                .spike
+                .map(|it| SpikeFigures::of(trace, &fault_free, it))
+                .unwrap_or_default(),
+            useful_work: work::useful_work(trace),
+            pause_p99_ms: pauses.as_ref().map(|pauses| pauses.p99_ms),
+            pause_max_ms: pauses.map(|pauses| pauses.max_ms),
+            pause_up_to_8mib_p99_ms: small_pauses.map(|pauses| pauses.p99_ms),
+            pauses_by_size: delays::pauses_by_size(trace),
+            share_error: contending.map(|worst| worst.error),
+            share_error_tenant: contending.map(|worst| trace.tenants[worst.tenant].name.clone()),
+            share_error_uncontended: others.map(|worst| worst.error),
+            recovery_s: recoveries.iter().map(|span| span.seconds()).collect(),
+            nodes: trace.nodes.len(),
+            threads: views.map(|view| view.threads.iter().sum()).max().unwrap_or(0),
+            threads_moved: sent.threads_moved,
+            bytes_moved: sent.bytes_moved,
+            bytes_replicated: sent.bytes_replicated,
+            right_answers: jobs(|outcome| *outcome == Outcome::Right),
+            unchecked_answers: jobs(|outcome| *outcome == Outcome::Unchecked),
+            cancelled_jobs: jobs(|outcome| *outcome == Outcome::Cancelled),
+            refused_jobs: jobs(|outcome| *outcome == Outcome::Refused),
+            wrong_answers: jobs(|outcome| matches!(outcome, Outcome::Wrong(_) | Outcome::Running)),
+        }
+    }
+}
+
+impl SpikeFigures {
+    fn of(trace: &Trace, fault_free: &Ledger, spike: Span) -> Self {
+        let spiking = trace.demands.iter().filter(|demand| demand.spike);
+        let mut spiking: Vec<_> = spiking.map(|demand| demand.tenant).collect();
+        spiking.sort_unstable();
+        spiking.dedup();
+        let borrowers = borrower::borrowers(trace, &Ledger::new(trace, &[]), &spiking, spike);
+        let gained = share::gained(fault_free, &spiking, spike);
+        let floor = floor::floor(trace, &borrowers, spike);
+
+        let last_borrower = |reached: fn(_, _, _) -> Option<f64>, from: f64| {
+            let mut times = borrowers.iter().map(|borrower| reached(trace, borrower, spike));
+            times.try_fold(0.0_f64, |latest, at| Some(latest.max(at? - from)))
+        };
+        let packed_s = last_borrower(placement::packed_at, spike.from);
+
+        // The links are busy until the borrower has shrunk. Any later time would dilute the trips.
+        let storm = Span { until: packed_s.map_or(spike.until, |it| spike.from + it), ..spike };
+        let quiet = Span { from: trace.cycle.from, until: spike.from };
+        let busy = delays::busy_nodes(trace, storm);
+        let trips = |kind, span| delays::bystander_p99_ms(trace, kind, &busy, span);
+        let moved_by = |at| trace.view_at(at).sent().bytes_moved;
+
+        let describe = |borrower: &borrower::Borrower| BorrowerFigures {
+            tenant: trace.tenants[borrower.tenant].name.clone(),
+            machines_before: borrower.machines_before,
+            fewest_machines: borrower.fewest,
+            machines_at_spike_end: placement::machines_at(trace, borrower.tenant, spike.until),
+            machines_at_cycle_end: placement::machines_at(
+                trace,
+                borrower.tenant,
+                trace.cycle.until,
+            ),
+        };
+        Self {
+            handover_s: packed_s.zip(gained.kept_s).map(|(packed, share)| packed.max(share)),
+            floor_s: floor.seconds,
+            share_s: gained.kept_s,
+            regrow_s: last_borrower(placement::spread_at, spike.until),
+            packed_s,
+            share_first_s: gained.first_s,
+            share_lapses: gained.lapses,
+            displaced_bytes: floor.displaced_bytes,
+            handover_bytes_moved: moved_by(storm.until) - moved_by(storm.from),
+            borrowers: borrowers.iter().map(describe).collect(),
+            bystander_p99_ms: trips(Bystander::Named, storm),
+            bystander_quiet_p99_ms: trips(Bystander::Named, quiet),
+            bystander_logged_p99_ms: trips(Bystander::Logged, storm),
+            bystander_logged_quiet_p99_ms: trips(Bystander::Logged, quiet),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The figures as a table for a terminal.
+
+use super::Figures;
+use std::fmt;
+use tidewater_model::units::Size;
+
+/// A figure to so many decimals, or a dash if it was never reached or cannot be known.
+fn shown(value: Option<f64>, decimals: usize) -> String {
+    value.map_or("-".into(), |value| format!("{value:.decimals$}"))
+}
+
+impl Figures {
+    /// Each headline figure's key, its value, and what else helps in reading it.
+    pub fn rows(&self) -> Vec<(&'static str, String, String)> {
+        let spike = &self.spike;
+        let borrowers = spike.borrowers.iter().map(|it| {
+            format!(
+                "{} on {} > {} > {} machines (fewest {})",
+                it.tenant,
+                it.machines_before,
+                it.machines_at_spike_end,
+                it.machines_at_cycle_end,
+                it.fewest_machines
+            )
+        });
+        let by_size = self.pauses_by_size.iter().map(|it| format!("{} {:.0}", it.size, it.p99_ms));
+        let mut rows = vec![
+            (
+                "handover_s",
+                shown(spike.handover_s, 2),
+                format!("borrower packed after {} s", shown(spike.packed_s, 2)),
+            ),
+            (
+                "floor_s",
+                shown(spike.floor_s, 2),
+                format!(
+                    "{} displaced, {} sent",
+                    Size(spike.displaced_bytes),
+                    Size(spike.handover_bytes_moved)
+                ),
+            ),
+            (
+                "share_s",
+                shown(spike.share_s, 2),
+                format!(
+                    "first after {} s; {}% of later windows fell short",
+                    shown(spike.share_first_s, 2),
+                    shown(spike.share_lapses.map(|part| 100.0 * part), 1)
+                ),
+            ),
+            ("regrow_s", shown(spike.regrow_s, 2), Vec::from_iter(borrowers).join("; ")),
+            ("useful_work", shown(self.useful_work, 3), String::new()),
+            ("pause_p99_ms", shown(self.pause_p99_ms, 1), Vec::from_iter(by_size).join(", ")),
+            ("pause_max_ms", shown(self.pause_max_ms, 1), String::new()),
+            (
+                "bystander_p99_ms",
+                shown(spike.bystander_p99_ms, 2),
+                format!("{} when quiet", shown(spike.bystander_quiet_p99_ms, 2)),
+            ),
+            (
+                "bystander_logged_p99_ms",
+                shown(spike.bystander_logged_p99_ms, 2),
+                format!("{} when quiet", shown(spike.bystander_logged_quiet_p99_ms, 2)),
+            ),
+            (
+                "share_error",
+                shown(self.share_error, 3),
+                format!(
+                    "{}; {} for tenants that did not contend",
+                    self.share_error_tenant.as_deref().unwrap_or("nobody contended"),
+                    shown(self.share_error_uncontended, 3)
+                ),
+            ),
+            ("threads", self.threads.to_string(), format!("on {} nodes", self.nodes)),
+            ("threads_moved", self.threads_moved.to_string(), String::new()),
+            ("bytes_moved", Size(self.bytes_moved).to_string(), String::new()),
+            ("bytes_replicated", Size(self.bytes_replicated).to_string(), String::new()),
+            (
+                "wrong_answers",
+                self.wrong_answers.to_string(),
+                format!(
+                    "{} right, {} unchecked, {} refused, {} cancelled by the timeline",
+                    self.right_answers,
+                    self.unchecked_answers,
+                    self.refused_jobs,
+                    self.cancelled_jobs
+                ),
+            ),
+        ];
+        for &seconds in &self.recovery_s {
+            rows.push(("recovery_s", shown(Some(seconds), 2), "left out of the shares".into()));
+        }
+        rows
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let run = &self.conditions;
+        writeln!(f, "{} ({}), seed {}", run.scenario, run.tier, run.seed)?;
+        for (key, value, aside) in self.rows() {
+            writeln!(f, "{}", format!("  {key:<24}{value:>9}   {aside}").trim_end())?;
+        }
+        run.notes.iter().try_for_each(|note| writeln!(f, "  note: {note}"))
+    }
+}

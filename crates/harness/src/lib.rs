@@ -1,0 +1,23 @@
+//! Runs scenarios against a real cluster and measures it from outside.
+//!
+//! ```text
+//! scenario ──▶ run ──▶ trace ──▶ figures, report
+//!              │ testbed: the cluster and its links
+//!              │ observe: the kernel's accounting, and what a client may ask
+//! ```
+//!
+//! Invariant: the cluster is driven only as a client drives it, and nothing is computed while it
+//! runs. `docs/MEASURING.md` defines each figure.
+
+pub mod bench;
+pub mod demo;
+pub mod figures;
+pub mod interrupt;
+pub mod micro;
+mod observe;
+pub mod places;
+mod report;
+mod run;
+pub mod scenario;
+pub mod testbed;
+pub mod trace;

@@ -1,0 +1,28 @@
+//! What `cargo xtask` runs for `bench` and `demo`.
+
+use clap::Parser;
+use std::process::ExitCode;
+use tidewater_harness::{bench, demo, interrupt};
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Command {
+    /// Runs a scenario on real processes, and prints its figures.
+    Bench(bench::Args),
+    /// Runs a small spike on this machine, and writes a report.
+    Demo(demo::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = interrupt::catch().and_then(|()| match Command::parse() {
+        Command::Bench(args) => bench::main(args),
+        Command::Demo(args) => demo::main(args),
+    });
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! `cargo xtask bench micro`: single costs, each beside what the bare machine takes in the same run.
+//!
+//! Nodes talk over unshaped loopback. A repeated measurement is given as its median.
+
+mod compute;
+mod durability;
+mod messages;
+mod moves;
+mod plain;
+mod rig;
+
+use crate::{figures::percentile, places, run::workshop::Workshop};
+use anyhow::{Context, Result};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+type Measure = fn(&Bench, &mut Results) -> Result<()>;
+
+const PARTS: [(&str, Measure); 8] = [
+    ("compute", compute::against_native),
+    ("idle", compute::idle_threads),
+    ("messages", messages::round_trips),
+    ("moves", moves::single),
+    ("storm", moves::storm),
+    ("recovery", durability::recovery),
+    ("checkpoints", durability::checkpoint_cost),
+    ("overhead", compute::with_checkpoints),
+];
+
+pub struct Bench<'a> {
+    workshop: Workshop,
+    node_args: &'a [String],
+}
+
+#[derive(Serialize)]
+pub struct Results {
+    seed: u64,
+    #[serde(flatten)]
+    figures: BTreeMap<String, f64>,
+}
+
+impl Results {
+    fn add(&mut self, key: &str, value: f64) {
+        println!("  {key:<40}{value:>12.3}");
+        self.figures.insert(key.into(), value);
+    }
+
+    /// Adds `NAME_UNIT`, `NAME_OTHER_UNIT` and `NAME_ratio`.
+    fn compare(&mut self, name: &str, unit: &str, ours: &[f64], other: &str, theirs: &[f64]) {
+        self.add(&format!("{name}_{unit}"), median(ours));
+        self.add(&format!("{name}_{other}_{unit}"), median(theirs));
+        self.add(&format!("{name}_ratio"), median(ours) / median(theirs));
+    }
+}
+
+fn median(values: &[f64]) -> f64 {
+    percentile(values.iter().copied(), 0.5).unwrap_or(f64::NAN)
+}
+
+/// `micro` is every part, and `micro-NAME` is one.
+pub fn parts_named(name: &str) -> Option<Vec<(&'static str, Measure)>> {
+    let chosen = |part: &(&str, _)| name == "micro" || name.strip_prefix("micro-") == Some(part.0);
+    Some(PARTS.into_iter().filter(chosen).collect::<Vec<_>>()).filter(|parts| !parts.is_empty())
+}
+
+pub fn run(parts: &[(&str, Measure)], seed: u64, node_args: &[String]) -> Result<Results> {
+    eprintln!("micro, seed {seed}");
+    let packages = ["programs".into(), "../examples/seismic".into()];
+    let bench =
+        Bench { workshop: Workshop::new(&places::scenarios(), &packages, seed)?, node_args };
+    bench.workshop.prepare("marrow index --seed {seed} --bases 8000000")?;
+    let mut results = Results { seed, figures: BTreeMap::new() };
+    for (name, measure) in parts {
+        println!("{name}");
+        measure(&bench, &mut results).with_context(|| format!("in micro-{name}"))?;
+    }
+    Ok(results)
+}

@@ -1,0 +1,132 @@
+//! A small cluster, and the few things that every micro benchmark does with it.
+
+use super::Bench;
+use crate::{interrupt, scenario::NodeGroup, testbed::Testbed};
+use anyhow::{Result, bail, ensure};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+use tidewater_client::{Client, Launch};
+use tidewater_model::{
+    JobId,
+    api::{JobInfo, JobState},
+};
+
+const PATIENCE: Duration = Duration::from_secs(180);
+
+pub struct Rig {
+    pub testbed: Testbed,
+}
+
+impl Bench<'_> {
+    pub fn rig(&self, count: usize, cpus: f64) -> Result<Rig> {
+        let nodes = NodeGroup {
+            count,
+            cpus,
+            memory_mib: 8192,
+            link_mbit: None,
+            per_machine: 1,
+            rack: None,
+        };
+        Ok(Rig { testbed: Testbed::start(&[nodes], self.node_args)? })
+    }
+
+    /// A job that never checkpoints by itself, from a command line.
+    pub fn launch(&self, ranks: u64, command: &str) -> Result<Launch> {
+        let mut args = self.workshop.words(command, &[])?;
+        let program = self.workshop.find(args.remove(0).as_ref())?;
+        Ok(Launch { args, ranks, checkpoint_every: None, ..Launch::new(program) })
+    }
+}
+
+impl Rig {
+    pub fn client(&self) -> &Client {
+        self.testbed.cluster.client()
+    }
+
+    /// Starts `probe hold`, and waits until every rank has filled its heap.
+    pub fn hold(&self, launch: &Launch) -> Result<JobId> {
+        let job = self.client().start(launch)?.id;
+        self.until("the threads to fill their heaps", || {
+            let info = self.client().job(job)?;
+            ensure!(!info.state.has_ended(), "{}", failure(&info));
+            Ok(info.progress >= launch.ranks)
+        })?;
+        Ok(job)
+    }
+
+    /// Waits for a job to succeed.
+    pub fn finish(&self, job: JobId) -> Result<JobInfo> {
+        self.until("the job to end", || {
+            Ok(self.client().wait_for(job, Duration::from_secs(1))?.state.has_ended())
+        })?;
+        let info = self.client().job(job)?;
+        ensure!(info.state == JobState::Succeeded, "{}", failure(&info));
+        Ok(info)
+    }
+
+    pub fn stdout(&self, job: JobId) -> Result<String> {
+        Ok(String::from_utf8_lossy(&self.client().output(job)?.stdout).into_owned())
+    }
+
+    pub fn place(
+        &self,
+        job: JobId,
+        ranks: impl IntoIterator<Item = u64>,
+        node: usize,
+    ) -> Result<()> {
+        let ranks = Some(ranks.into_iter().collect());
+        Ok(self.client().move_threads(job, self.testbed.node_name(node), ranks).map(drop)?)
+    }
+
+    /// Keeps new threads off these nodes while `start` runs, so that a later move to them is cold.
+    pub fn avoiding<T>(
+        &self,
+        nodes: std::ops::Range<usize>,
+        start: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let names = || nodes.clone().map(|node| self.testbed.node_name(node));
+        names().try_for_each(|name| self.client().drain(name, PATIENCE).map(drop))?;
+        let started = start()?;
+        names().try_for_each(|name| self.client().undrain(name))?;
+        Ok(started)
+    }
+
+    /// Ends a job, and waits until its workers have given their memory back.
+    pub fn cancel(&self, job: JobId) -> Result<()> {
+        self.client().cancel(job)?;
+        let cluster = &self.testbed.cluster;
+        let nodes = || cluster.layout().nodes.iter();
+        self.until("the workers to end", || {
+            Ok(nodes().all(|it| cluster.workers(&it.name).is_empty()))
+        })
+    }
+
+    pub fn until(&self, what: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+        let began = Instant::now();
+        while !is_done()? {
+            interrupt::check()?;
+            if began.elapsed() > PATIENCE {
+                bail!("waited {} s for {what}; see target/bench/logs", PATIENCE.as_secs());
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    }
+}
+
+fn failure(info: &JobInfo) -> String {
+    format!(
+        "`{}` ended as {:?}: {}",
+        info.name,
+        info.state,
+        info.reason.as_deref().unwrap_or("no reason")
+    )
+}
+
+pub fn timed<T>(work: impl FnOnce() -> Result<T>) -> Result<(f64, T)> {
+    let began = Instant::now();
+    let value = work()?;
+    Ok((began.elapsed().as_secs_f64(), value))
+}

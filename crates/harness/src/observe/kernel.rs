@@ -1,0 +1,116 @@
+//! Samples the CPU time and memory of a local cluster's processes, without asking them.
+//!
+//! A worker that ends loses the CPU time that it used since the last sample. That counts against
+//! the cluster, never for it.
+
+use super::{Recorder, files, process};
+use crate::{
+    testbed::Testbed,
+    trace::{Memory, Sample, Trace},
+};
+use parking_lot::Mutex;
+use std::{collections::HashMap, thread, time::Duration};
+use tidewater_model::JobId;
+
+const PERIOD_S: f64 = 0.05;
+const FILES_PERIOD_S: f64 = 0.1;
+
+#[derive(Default)]
+struct Worker {
+    job: Option<JobId>,
+    counted: Duration,
+    memory_bytes: u64,
+}
+
+pub fn watch(recorder: &Recorder, testbed: &Testbed) {
+    let (nodes, tenants) = {
+        let trace = recorder.trace();
+        (trace.nodes.len(), trace.tenants.len())
+    };
+    let files_bytes = Mutex::new(vec![None; nodes]);
+    thread::scope(|scope| {
+        // Walking folders is slow, and must not hold up the CPU samples.
+        scope.spawn(|| {
+            recorder.every(FILES_PERIOD_S, || {
+                let wanted = vacated_nodes(&recorder.trace());
+                for (node, wanted) in wanted.into_iter().enumerate() {
+                    let bytes = wanted.then(|| file_memory_bytes(recorder, testbed, node));
+                    files_bytes.lock()[node] = bytes;
+                }
+            });
+        });
+
+        let mut workers: Vec<HashMap<u32, Worker>> = (0..nodes).map(|_| HashMap::new()).collect();
+        let mut cpu_s = vec![0.0; tenants];
+        recorder.every(PERIOD_S.max(nodes as f64 * 2e-4), || {
+            let pids = (0..nodes).map(|node| testbed.cluster.pid(testbed.node_name(node)));
+            let pids: Vec<_> = pids.collect();
+            for (workers, pid) in workers.iter_mut().zip(&pids) {
+                find_workers(workers, pid.map(process::children).unwrap_or_default());
+            }
+            // The clocks are read in one quick pass, so that they are all of the same moment.
+            for (&pid, worker) in workers.iter_mut().flatten() {
+                let tenant = worker.job.and_then(|job| recorder.tenant_of(job));
+                if let (Some(tenant), Some(total)) = (tenant, process::cpu_time(pid)) {
+                    cpu_s[tenant] += total.saturating_sub(worker.counted).as_secs_f64();
+                    worker.counted = total;
+                }
+            }
+            let at = recorder.now();
+            let files_bytes = files_bytes.lock().clone();
+            let memory = (workers.iter_mut().zip(pids).zip(files_bytes))
+                .map(|((workers, pid), files)| memory(recorder, workers, pid, files))
+                .collect();
+            recorder.trace().samples.push(Sample { at, cpu_s: cpu_s.clone(), memory });
+        });
+    });
+}
+
+/// The kernel's list of children can skip one while another exits, so a worker is forgotten only
+/// when it is really gone.
+fn find_workers(workers: &mut HashMap<u32, Worker>, pids: Vec<u32>) {
+    workers.retain(|pid, _| pids.contains(pid) || process::cpu_time(*pid).is_some());
+    for pid in pids {
+        let worker = workers.entry(pid).or_default();
+        worker.job = worker.job.or_else(|| process::job_of_worker(pid));
+    }
+}
+
+fn memory(
+    recorder: &Recorder,
+    workers: &mut HashMap<u32, Worker>,
+    node: Option<u32>,
+    files_bytes: Option<u64>,
+) -> Memory {
+    let node_bytes = node.and_then(process::memory_bytes).unwrap_or(0);
+    let mut memory = Memory { node_bytes, files_bytes, ..Memory::default() };
+    for (&pid, worker) in workers {
+        // A dying process stops showing its memory before the kernel has freed it.
+        worker.memory_bytes = process::memory_bytes(pid).unwrap_or(worker.memory_bytes);
+        if let Some(tenant) = worker.job.and_then(|job| recorder.tenant_of(job)) {
+            *memory.workers_bytes.entry(tenant).or_default() += worker.memory_bytes;
+        }
+    }
+    memory
+}
+
+/// For each node, whether some tenant that was there when the spike began has now left it.
+fn vacated_nodes(trace: &Trace) -> Vec<bool> {
+    let (Some(spike), Some(now)) = (trace.spike, trace.views.last()) else { return Vec::new() };
+    let spiking = spike.contains(now.at) && !trace.samples.is_empty();
+    let before = spiking.then(|| trace.sample_at(spike.from));
+    let vacated = now.nodes.iter().enumerate().map(|(node, view)| {
+        let mut tenants = before.into_iter().flat_map(|it| it.memory[node].workers_bytes.keys());
+        tenants.any(|tenant| view.loads.get(tenant).is_none_or(|load| load.threads == 0))
+    });
+    vacated.collect()
+}
+
+fn file_memory_bytes(recorder: &Recorder, testbed: &Testbed, node: usize) -> u64 {
+    let name = testbed.node_name(node);
+    let dirty = files::dirty_bytes(&testbed.cluster.dir_of(name)).unwrap_or_else(|error| {
+        recorder.note(format!("dirty page cache was not counted as memory: {error}"));
+        0
+    });
+    dirty + testbed.cluster.pid(name).map_or(0, process::anonymous_file_bytes)
+}

@@ -1,0 +1,69 @@
+//! What the kernel says about another process. Each answer is `None` once the process is gone.
+
+use nix::{time, unistd::Pid};
+use std::{fs, os::unix::fs::MetadataExt, time::Duration};
+use tidewater_model::JobId;
+
+/// A node starts its workers from its main thread.
+pub fn children(pid: u32) -> Vec<u32> {
+    let list = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
+    list.split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
+}
+
+/// From the command line `tidewater worker JOB`.
+pub fn job_of_worker(pid: u32) -> Option<JobId> {
+    let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
+    line.split('\0').skip_while(|&word| word != "worker").nth(1)?.parse().ok()
+}
+
+/// User and system time together, as in `/proc/PID/stat` but not rounded to 10 ms.
+pub fn cpu_time(pid: u32) -> Option<Duration> {
+    let clock = time::clock_getcpuclockid(Pid::from_raw(pid as i32)).ok()?;
+    Some(clock.now().ok()?.into())
+}
+
+/// Private and shared memory, resident or swapped. Mapped files are not counted.
+pub fn memory_bytes(pid: u32) -> Option<u64> {
+    status_bytes(pid, &["RssAnon", "RssShmem", "VmSwap"])
+}
+
+/// The sum of these lines of `/proc/PID/status`.
+pub fn status_bytes(pid: u32, keys: &[&str]) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = |key: &&str| {
+        let line = status.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix(':'))?;
+        line.split_whitespace().next()?.parse::<u64>().ok()
+    };
+    Some(keys.iter().map(kib).sum::<Option<u64>>()? << 10)
+}
+
+/// Memory that it keeps alive through open descriptors, whether or not it has it mapped.
+pub fn anonymous_file_bytes(pid: u32) -> u64 {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let in_memory = descriptors.map(|entry| entry.path()).filter(|path| {
+        let target = fs::read_link(path).unwrap_or_default();
+        target.starts_with("/dev/shm") || target.to_string_lossy().starts_with("/memfd:")
+    });
+    in_memory.filter_map(|path| Some(fs::metadata(path).ok()?.blocks() * 512)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::fs::{MemfdFlags, memfd_create};
+    use std::io::Write;
+
+    #[test]
+    fn memory_cannot_hide_in_a_descriptor() {
+        let mut file = fs::File::from(memfd_create("hidden", MemfdFlags::CLOEXEC).unwrap());
+        file.write_all(&vec![1; 3 << 20]).unwrap();
+        assert!(anonymous_file_bytes(std::process::id()) >= 3 << 20);
+    }
+
+    #[test]
+    fn sees_the_memory_and_time_of_a_process() {
+        let heap = std::hint::black_box(vec![1_u8; 64 << 20]);
+        assert!(memory_bytes(std::process::id()).unwrap() >= heap.len() as u64);
+        assert!(cpu_time(std::process::id()).unwrap() > Duration::ZERO);
+    }
+}

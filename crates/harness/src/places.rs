@@ -1,0 +1,35 @@
+//! Where the harness finds things and leaves them.
+
+use anyhow::{Context, Result, ensure};
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+};
+use tempfile::TempDir;
+
+pub fn repository() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("crates/harness is two deep")
+}
+
+pub fn scenarios() -> PathBuf {
+    repository().join("scenarios")
+}
+
+/// The `tidewater` binary, which is built beside this one.
+pub fn tidewater() -> Result<PathBuf> {
+    let path = env::current_exe()?.with_file_name("tidewater");
+    ensure!(path.exists(), "{} is missing; run this through `cargo xtask`", path.display());
+    Ok(path)
+}
+
+/// For reports and logs.
+pub fn results() -> Result<PathBuf> {
+    let path = repository().join("target/bench");
+    fs::create_dir_all(&path).with_context(|| path.display().to_string())?;
+    Ok(path)
+}
+
+/// A folder for one run. It is not under `/tmp`, which may be memory and make syncing free.
+pub fn scratch() -> Result<TempDir> {
+    Ok(TempDir::with_prefix_in("run-", results()?)?)
+}

@@ -1,0 +1,153 @@
+//! Submits one line's job, sees it to its end, and judges it.
+
+use super::{Stage, bystander::Placements, kind::Kind};
+use crate::trace::{Demand, Job, Outcome, Span};
+use anyhow::{Result, bail};
+use std::time::Duration;
+use tidewater_client::{Error, fresh_key};
+use tidewater_model::{
+    JobId,
+    api::{JobInfo, JobState, Submit},
+};
+
+const HTTP_CONFLICT: u16 = 409;
+const POLL_S: f64 = 0.5;
+
+/// One submission in the timeline, with its resubmissions.
+pub struct Submitter<'a> {
+    pub stage: &'a Stage<'a>,
+    pub tenant: usize,
+    pub kind: &'a str,
+    pub spike: bool,
+    pub keep_until: Option<f64>,
+}
+
+impl Submitter<'_> {
+    pub fn run(&self, due_at: f64) {
+        let recorder = self.stage.recorder;
+        let (mut first, mut admitted) = (true, false);
+        let mut ended_at = due_at;
+        while first || self.keep_until.is_some_and(|until| recorder.now() < until) {
+            first = false;
+            let outcome;
+            (outcome, ended_at) = self.run_once();
+            admitted |= outcome != Outcome::Refused;
+            if let Outcome::Wrong(why) = &outcome {
+                recorder.note(format!("a job `{}` went wrong: {why}", self.kind));
+            }
+            let failed = matches!(outcome, Outcome::Refused | Outcome::Wrong(_));
+            let pause_s = if failed && self.keep_until.is_some() { 1.0 } else { 0.0 };
+            if !recorder.sleep_until(recorder.now() + pause_s) {
+                break;
+            }
+        }
+        // A job that is kept going wants CPU in the gaps between its copies as well.
+        let during = Span { from: due_at, until: self.keep_until.unwrap_or(ended_at) };
+        let cpus = if admitted { self.kind().spec.demand_cpus() } else { 0.0 };
+        let demand = Demand { tenant: self.tenant, during, cpus, spike: self.spike };
+        recorder.trace().demands.push(demand);
+    }
+
+    fn kind(&self) -> &Kind {
+        &self.stage.kinds[self.kind].0
+    }
+
+    /// Returns how the job ended, and when.
+    fn run_once(&self) -> (Outcome, f64) {
+        let recorder = self.stage.recorder;
+        let index = {
+            let lived = Span { from: recorder.now(), until: f64::INFINITY };
+            let jobs = &mut recorder.trace().jobs;
+            jobs.push(Job { tenant: self.tenant, kind: self.kind.into(), lived, ..Job::default() });
+            jobs.len() - 1
+        };
+        let outcome = self.follow(index).unwrap_or_else(|error| match error.downcast_ref() {
+            Some(Error::Refused { status: HTTP_CONFLICT, .. }) => Outcome::Refused,
+            _ => Outcome::Wrong(format!("{error:#}")),
+        });
+        let job = &mut recorder.trace().jobs[index];
+        job.lived.until = job.lived.until.min(recorder.now());
+        job.outcome = outcome.clone();
+        (outcome, job.lived.until)
+    }
+
+    fn follow(&self, index: usize) -> Result<Outcome> {
+        let (client, recorder) = (self.stage.client, self.stage.recorder);
+        let id = client.submit(&self.submission()?)?.id;
+        recorder.name_job(id, index, self.tenant);
+        let mut placements = Placements::default();
+        let info = self.wait(id, &mut placements)?;
+        {
+            let (job, now) = (&mut recorder.trace().jobs[index], recorder.now());
+            job.lived.until = now;
+            job.add_progress(now, info.progress);
+        }
+        match info.state {
+            JobState::Succeeded => {}
+            JobState::Cancelled if self.is_over() => return Ok(Outcome::Cancelled),
+            JobState::Cancelled => bail!("it had not ended when the run did"),
+            _ => bail!("it failed: {}", info.reason.as_deref().unwrap_or("no reason was given")),
+        }
+        let stdout = String::from_utf8_lossy(&client.output(id)?.stdout).into_owned();
+        recorder.trace().jobs[index].worth_cpu_s = self.kind().worth_cpu_s(&stdout);
+        if let Some(kind) = self.kind().spec.bystander {
+            let trips = placements.trips(kind, &stdout, self.stage.began_at);
+            recorder.trace().trips.extend(trips);
+        }
+        Ok(self.kind().judge(&stdout))
+    }
+
+    fn submission(&self) -> Result<Submit> {
+        let stage = self.stage;
+        let unix = |at: f64| format!("{:.3}", stage.began_at + at);
+        let blanks = [
+            ("now", unix(stage.recorder.now())),
+            ("end", unix(stage.end_s)),
+            ("threads", self.kind().spec.run.threads.to_string()),
+        ];
+        Ok(Submit {
+            key: fresh_key(),
+            tenant: Some(stage.recorder.trace().tenants[self.tenant].name.clone()),
+            args: stage.workshop.words(&self.kind().spec.run.args, &blanks)?,
+            ..stage.kinds[self.kind].1.clone()
+        })
+    }
+
+    fn is_over(&self) -> bool {
+        self.keep_until.is_some_and(|until| self.stage.recorder.now() >= until)
+    }
+
+    fn wait(&self, id: JobId, placements: &mut Placements) -> Result<JobInfo> {
+        let (stage, spec) = (self.stage, &self.kind().spec);
+        let give_up_at = self.keep_until.map_or(stage.limit_s, |until| until.min(stage.limit_s));
+        let mut to_spread = spec.spread;
+        loop {
+            let left_s = give_up_at - stage.recorder.now();
+            if left_s <= 0.0 || stage.recorder.is_stopped() {
+                return Ok(stage.client.cancel(id)?);
+            }
+            let info = stage.client.wait_for(id, Duration::from_secs_f64(left_s.min(POLL_S)))?;
+            if info.state.has_ended() {
+                return Ok(info);
+            }
+            if to_spread && info.state == JobState::Running {
+                to_spread = false;
+                self.spread(id);
+            }
+            if spec.bystander.is_some() {
+                placements.look(stage, id);
+            }
+        }
+    }
+
+    fn spread(&self, id: JobId) {
+        let stage = self.stage;
+        let nodes = stage.recorder.trace().nodes.clone();
+        for (first, node) in nodes.iter().enumerate() {
+            let ranks = (first as u64..self.kind().launch.ranks).step_by(nodes.len()).collect();
+            if let Err(error) = stage.client.move_threads(id, &node.name, Some(ranks)) {
+                stage.recorder.note(format!("`{}` is not fully spread: {error}", self.kind));
+            }
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Runs a scenario: native runs first, then the cluster, its tenants and the timeline.
+
+mod bystander;
+mod faults;
+mod jobs;
+mod kind;
+pub mod native;
+mod progress;
+mod timeline;
+pub mod workshop;
+
+use crate::{
+    interrupt,
+    observe::{self, Recorder, reports},
+    scenario::{Scenario, Schedule},
+    testbed::Testbed,
+    trace::{Conditions, Node, Span, Tenant, Trace},
+};
+use anyhow::{Result, ensure};
+use kind::Kind;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, HashMap},
+    fs,
+    path::PathBuf,
+    thread,
+};
+use tidewater_client::{Client, Config};
+use tidewater_model::api::{NodeInfo, NodeState, Submit, TenantChange};
+use workshop::Workshop;
+
+pub struct Plan {
+    pub name: String,
+    /// Where the scenario's relative paths begin.
+    pub folder: PathBuf,
+    pub scenario: Scenario,
+    pub seed: u64,
+    /// The config of a running cluster, to be used instead of starting one.
+    pub cluster: Option<PathBuf>,
+    pub node_args: Vec<String>,
+    pub notes: Vec<String>,
+}
+
+/// What the threads of a running timeline share.
+struct Stage<'a> {
+    client: &'a Client,
+    testbed: Option<&'a Testbed>,
+    recorder: &'a Recorder,
+    workshop: &'a Workshop,
+    /// Each with a submission whose files are uploaded.
+    kinds: BTreeMap<String, (Kind, Submit)>,
+    nodes: HashMap<String, usize>,
+    /// The start of the timeline, by the cluster's clock.
+    began_at: f64,
+    end_s: f64,
+    limit_s: f64,
+    /// Why the run had to be given up.
+    failure: Mutex<Option<anyhow::Error>>,
+}
+
+pub fn run(plan: &Plan) -> Result<Trace> {
+    let scenario = &plan.scenario;
+    eprintln!("{}, seed {}", plan.name, plan.seed);
+    let workshop = Workshop::new(&plan.folder, &scenario.build, plan.seed)?;
+    scenario.prepare.iter().try_for_each(|command| workshop.prepare(command))?;
+    let cpus: f64 = scenario.nodes.iter().map(|group| group.cpus * group.count as f64).sum();
+    let native_cpus = (cpus.ceil() as usize).min(cores());
+    let kinds = scenario
+        .jobs
+        .iter()
+        .map(|(name, spec)| Ok((name.clone(), Kind::prepare(name, spec, &workshop, native_cpus)?)));
+    let kinds = kinds.collect::<Result<Vec<_>>>()?;
+
+    let mut notes = plan.notes.clone();
+    let (testbed, client) = match &plan.cluster {
+        Some(config) => {
+            ensure!(
+                scenario.timeline.iter().all(|entry| entry.fault.is_none()),
+                "the harness cannot inflict faults on other machines; take them out of the timeline"
+            );
+            notes.push(REMOTE_NOTE.into());
+            (None, Client::new(&Config::load(config)?)?)
+        }
+        None => {
+            notes.extend(crowding(cpus));
+            eprintln!("starting the cluster");
+            let testbed = Testbed::start(&scenario.nodes, &plan.node_args)?;
+            notes.extend(
+                testbed.unshaped_because.iter().map(|why| format!("links are UNSHAPED: {why}")),
+            );
+            let client = testbed.cluster.client().clone();
+            (Some(testbed), client)
+        }
+    };
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+    let conditions = Conditions {
+        scenario: plan.name.clone(),
+        tier: match &testbed {
+            Some(_) => scenario.tier.clone().unwrap_or("one machine".into()),
+            None => "separate machines".into(),
+        },
+        seed: plan.seed,
+        links_shaped: testbed.as_ref().is_some_and(Testbed::is_shaped),
+        notes,
+    };
+    let trace = Trace {
+        conditions,
+        nodes: nodes(&client, testbed.as_ref())?,
+        tenants: add_tenants(&client, scenario)?,
+        share_window_s: scenario.share_window_s,
+        ..Trace::default()
+    };
+    record(plan, trace, &client, testbed.as_ref(), &workshop, kinds)
+}
+
+const REMOTE_NOTE: &str = "CPU time and memory are as the nodes reported them, from their \
+    kernels, once a heartbeat; replicas were not dropped from the page cache; native runs were on \
+    this machine";
+
+fn record(
+    plan: &Plan,
+    mut trace: Trace,
+    client: &Client,
+    testbed: Option<&Testbed>,
+    workshop: &Workshop,
+    kinds: Vec<(String, Kind)>,
+) -> Result<Trace> {
+    let scenario = &plan.scenario;
+    let schedule = Schedule::new(scenario, plan.seed);
+    let kinds = kinds.into_iter().map(|(name, kind)| {
+        let submit = client.prepare(&kind.launch, &mut |_| ())?;
+        Ok((name, (kind, submit)))
+    });
+    let kinds = kinds.collect::<Result<_>>()?;
+    let clock_ahead_s = match testbed {
+        Some(_) => 0.0,
+        None => client.cluster()?.now_at - observe::unix_now(),
+    };
+    // If it is the jobs that decide when these end, they are put right afterwards.
+    trace.spike =
+        schedule.spike.map(|(from, until)| Span { from, until: until.unwrap_or(scenario.limit_s) });
+    trace.cycle = Schedule::cycle(trace.spike, scenario.margin_s, scenario.limit_s);
+
+    let nodes = reports::positions(trace.nodes.iter().map(|node| &node.name));
+    let recorder = Recorder::new(trace);
+    let stage = Stage {
+        client,
+        testbed,
+        recorder: &recorder,
+        workshop,
+        kinds,
+        nodes,
+        began_at: recorder.began_at + clock_ahead_s,
+        end_s: schedule.end_s,
+        limit_s: scenario.limit_s,
+        failure: Mutex::default(),
+    };
+    let (histories, ended_s) = thread::scope(|scope| {
+        let histories = scope.spawn(|| reports::watch(&recorder, client));
+        scope.spawn(|| observe::moves::watch(&recorder, client, stage.began_at));
+        scope.spawn(|| progress::show(&recorder));
+        if let Some(testbed) = testbed {
+            scope.spawn(|| observe::kernel::watch(&recorder, testbed));
+            scope.spawn(|| recorder.every(1.0, || note_deaths(&recorder, testbed)));
+        }
+        timeline::play(&stage, &schedule);
+        let ended_s = recorder.now();
+        recorder.stop();
+        (histories.join().expect("the watcher does not panic"), ended_s)
+    });
+    let Stage { failure, began_at, .. } = stage;
+    interrupt::check()?;
+    failure.into_inner().map_or(Ok(()), Err)?;
+
+    let mut trace = recorder.into_trace();
+    ensure!(!trace.views.is_empty(), "the cluster never answered");
+    if testbed.is_none() {
+        trace.samples = reports::samples(&trace, &histories, began_at);
+    }
+    if let Some(spike) = &mut trace.spike {
+        let demands = trace.demands.iter().filter(|demand| demand.spike);
+        spike.until = demands.map(|demand| demand.during.until).fold(spike.from, f64::max);
+    }
+    trace.cycle = Schedule::cycle(trace.spike, scenario.margin_s, ended_s);
+    Ok(trace)
+}
+
+fn note_deaths(recorder: &Recorder, testbed: &Testbed) {
+    for (name, status) in testbed.cluster.take_exits() {
+        recorder.note(format!("{name} DIED unasked ({status}); see its log in target/bench/logs"));
+    }
+}
+
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Figures mean less if the nodes' CPUs are not really there to be had.
+fn crowding(cpus: f64) -> Option<String> {
+    let load = fs::read_to_string("/proc/loadavg").ok()?;
+    let runnable: f64 = load.split([' ', '/']).nth(3)?.parse().ok()?;
+    let others = runnable - 1.0;
+    (cpus + others > cores() as f64).then(|| {
+        format!(
+            "the nodes have {cpus} CPUs, on {} cores with {others} other tasks runnable",
+            cores()
+        )
+    })
+}
+
+/// In the testbed's order, if there is one.
+fn nodes(client: &Client, testbed: Option<&Testbed>) -> Result<Vec<Node>> {
+    let mut infos = client.nodes()?;
+    infos.retain(|info| info.state == NodeState::Up);
+    ensure!(!infos.is_empty(), "the cluster has no node that is up");
+    if let Some(testbed) = testbed {
+        let order = reports::positions(testbed.cluster.layout().nodes.iter().map(|it| &it.name));
+        ensure!(infos.len() == order.len(), "a node went down; see target/bench/logs");
+        infos.sort_by_key(|info| order[&info.name]);
+    }
+    let node = |info: NodeInfo| Node {
+        name: info.name,
+        machine: info.machine,
+        rack: info.rack,
+        cpus: info.cpus,
+        memory_bytes: info.memory_capacity_bytes,
+        link_bits_per_s: info.link_bits_per_s,
+    };
+    Ok(infos.into_iter().map(node).collect())
+}
+
+/// A tenant that exists already is given the scenario's settings.
+fn add_tenants(client: &Client, scenario: &Scenario) -> Result<Vec<Tenant>> {
+    let existing = client.tenants()?;
+    let tenants = scenario.each_tenant().map(|(name, group)| {
+        let settings = TenantChange {
+            weight: Some(group.weight),
+            max_threads: group.max_threads.or(Some(TenantChange::UNLIMITED)),
+            max_memory_bytes: Some(
+                group.max_memory_mib.map_or(TenantChange::UNLIMITED, |mib| mib << 20),
+            ),
+        };
+        match existing.iter().any(|tenant| tenant.name == name) {
+            true => client.set_tenant(&name, &settings)?,
+            false => client.add_tenant(&name, &settings)?,
+        };
+        let (weight, max_threads) = (group.weight, group.max_threads);
+        Ok(Tenant { name, group: group.name.clone(), weight, max_threads })
+    });
+    tenants.collect()
+}

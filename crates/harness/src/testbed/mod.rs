@@ -1,0 +1,116 @@
+//! A cluster on this machine, laid out as a scenario says.
+//!
+//! Invariant: dropping it leaves no process, namespace or checkpoint behind, only the logs.
+
+mod network;
+
+use crate::{
+    places,
+    scenario::{Fault, Label, NodeGroup},
+};
+use anyhow::Result;
+use network::Network;
+use std::{fs, path::PathBuf};
+use tempfile::TempDir;
+use tidewater_local::{Cluster, Layout, NodeOptions};
+
+pub struct Testbed {
+    // Dropped in this order.
+    pub cluster: Cluster,
+    network: Option<Network>,
+    _folder: TempDir,
+    /// Why links that should have been shaped are not.
+    pub unshaped_because: Option<String>,
+}
+
+impl Testbed {
+    pub fn start(groups: &[NodeGroup], node_args: &[String]) -> Result<Self> {
+        let folder = places::scratch()?;
+        let mut layout = Layout::new(places::tidewater()?, folder.path(), 0);
+        layout.nodes = nodes(groups);
+        let links: Vec<_> = layout.nodes.iter().map(|node| node.link_bits_per_s).collect();
+        let (network, unshaped_because) =
+            match links.iter().any(Option::is_some).then(|| Network::create(&links)).transpose() {
+                Ok(network) => (network, None),
+                Err(error) => (None, Some(format!("{error:#}"))),
+            };
+        for (index, node) in layout.nodes.iter_mut().enumerate() {
+            node.args.extend_from_slice(node_args);
+            if let Some(network) = &network {
+                layout.controller_ip = network.host_ip();
+                (node.ip, node.prefix) = (network.node_ip(index), network.prefix(index));
+            }
+        }
+        Ok(Self { cluster: Cluster::start(layout)?, network, _folder: folder, unshaped_because })
+    }
+
+    pub fn is_shaped(&self) -> bool {
+        self.network.is_some()
+    }
+
+    pub fn node_name(&self, node: usize) -> &str {
+        &self.cluster.layout().nodes[node].name
+    }
+
+    /// Without namespaces nothing can be cut off, and the nearest thing is a pause.
+    pub fn nearest_fault(&self, fault: Fault) -> Fault {
+        if fault == Fault::Isolate && self.network.is_none() { Fault::Pause } else { fault }
+    }
+
+    pub fn strike(&self, node: usize, fault: Fault) -> Result<()> {
+        match (fault, &self.network) {
+            (Fault::Crash, _) => self.cluster.kill(self.node_name(node)),
+            (Fault::Isolate, Some(network)) => network.set_connected(node, false),
+            _ => self.cluster.pause(self.node_name(node)),
+        }
+    }
+
+    pub fn heal(&self, node: usize, fault: Fault) -> Result<()> {
+        match (fault, &self.network) {
+            (Fault::Crash, _) => self.cluster.restart(self.node_name(node)),
+            (Fault::Isolate, Some(network)) => network.set_connected(node, true),
+            _ => self.cluster.resume(self.node_name(node)),
+        }
+    }
+
+    /// Copies every process's log to where it outlasts the run, replacing the last run's.
+    fn keep_logs(&self) -> Result<PathBuf> {
+        let kept = places::results()?.join("logs");
+        if kept.exists() {
+            fs::remove_dir_all(&kept)?;
+        }
+        fs::create_dir_all(&kept)?;
+        let nodes = self.cluster.layout().nodes.iter().map(|node| node.name.as_str());
+        for name in nodes.chain(["controller-0"]) {
+            fs::copy(self.cluster.log_of(name), kept.join(format!("{name}.log")))?;
+        }
+        Ok(kept)
+    }
+}
+
+impl Drop for Testbed {
+    fn drop(&mut self) {
+        if let Err(error) = self.keep_logs() {
+            eprintln!("cannot keep the cluster's logs: {error:#}");
+        }
+    }
+}
+
+fn nodes(groups: &[NodeGroup]) -> Vec<NodeOptions> {
+    let mut nodes = Vec::new();
+    for group in groups {
+        for nth in 0..group.count {
+            nodes.push(NodeOptions {
+                // A machine is named after its first node.
+                machine: format!("machine-{}", nodes.len() - nth % group.per_machine),
+                rack: group.rack.as_ref().map(|rack| match rack {
+                    Label::Number(number) => format!("rack-{number}"),
+                    Label::Name(name) => name.clone(),
+                }),
+                link_bits_per_s: group.link_mbit.map(|mbit| mbit * 1_000_000),
+                ..NodeOptions::new(nodes.len(), group.cpus, group.memory_mib << 20)
+            });
+        }
+    }
+    nodes
+}

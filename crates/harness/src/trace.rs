@@ -1,0 +1,256 @@
+//! All that was observed in one run. Every figure is a pure function of this.
+//!
+//! Times are seconds from the start of the timeline, and an observation is dated by when it was
+//! *complete*, so that nothing is seen earlier than it happened. Nodes, tenants and jobs are
+//! named by their positions in the lists here.
+
+use crate::scenario::{Bystander, Fault};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Trace {
+    pub conditions: Conditions,
+    pub nodes: Vec<Node>,
+    pub tenants: Vec<Tenant>,
+    pub jobs: Vec<Job>,
+    pub spike: Option<Span>,
+    pub cycle: Span,
+    pub share_window_s: f64,
+    pub demands: Vec<Demand>,
+    pub outages: Vec<Outage>,
+    pub samples: Vec<Sample>,
+    pub views: Vec<View>,
+    /// Where every thread was just before the spike.
+    pub before: Vec<PlacedThread>,
+    pub moves: Vec<Move>,
+    pub trips: Vec<Trip>,
+}
+
+/// What a reader must know in order to judge the figures.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Conditions {
+    pub scenario: String,
+    pub tier: String,
+    pub seed: u64,
+    pub links_shaped: bool,
+    pub notes: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub from: f64,
+    pub until: f64,
+}
+
+impl Span {
+    pub fn seconds(self) -> f64 {
+        (self.until - self.from).max(0.0)
+    }
+
+    pub fn contains(self, at: f64) -> bool {
+        (self.from..=self.until).contains(&at)
+    }
+
+    pub fn overlap_s(self, other: Self) -> f64 {
+        Self { from: self.from.max(other.from), until: self.until.min(other.until) }.seconds()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub machine: String,
+    pub rack: String,
+    pub cpus: f64,
+    pub memory_bytes: u64,
+    pub link_bits_per_s: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tenant {
+    pub name: String,
+    /// Like tenants share a group, and a colour in the report.
+    pub group: String,
+    pub weight: f64,
+    pub max_threads: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Job {
+    pub tenant: usize,
+    pub kind: String,
+    pub lived: Span,
+    pub outcome: Outcome,
+    /// Each new high in the sum of its `progress` calls.
+    pub progress: Vec<(f64, u64)>,
+    /// The native CPU time of all the work that it did, had it run to its end.
+    pub worth_cpu_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Right,
+    /// It succeeded, and the scenario expects no answer of it.
+    Unchecked,
+    /// The timeline cancelled it.
+    Cancelled,
+    /// It would have exceeded a quota.
+    Refused,
+    /// It gave another answer or none, failed, or overran the time limit.
+    Wrong(String),
+    #[default]
+    Running,
+}
+
+/// CPUs that the scenario has a tenant ask for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Demand {
+    pub tenant: usize,
+    pub during: Span,
+    pub cpus: f64,
+    pub spike: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Outage {
+    pub node: usize,
+    pub fault: Fault,
+    pub during: Span,
+}
+
+/// What the kernel said at one moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    pub at: f64,
+    /// For each tenant, its workers' CPU time so far.
+    pub cpu_s: Vec<f64>,
+    /// For each node. Empty if the nodes are on other machines.
+    pub memory: Vec<Memory>,
+}
+
+/// One node's private and shared memory, as seen from outside.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Memory {
+    /// By tenant.
+    pub workers_bytes: BTreeMap<usize, u64>,
+    pub node_bytes: u64,
+    /// Dirty page cache and files that live in memory. Dear to find, so not always known.
+    pub files_bytes: Option<u64>,
+}
+
+/// What the cluster said at one moment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    pub at: f64,
+    pub nodes: Vec<NodeView>,
+    /// For each tenant, its living threads according to the directory.
+    pub threads: Vec<u64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeView {
+    pub up: bool,
+    /// By tenant.
+    pub loads: BTreeMap<usize, Load>,
+    /// Since the timeline began, across restarts.
+    pub sent: Sent,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub threads: u64,
+    pub bytes: u64,
+    /// Used since the node's previous report.
+    pub cpus: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sent {
+    pub threads_moved: u64,
+    pub bytes_moved: u64,
+    pub bytes_replicated: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PlacedThread {
+    pub tenant: usize,
+    pub node: usize,
+    /// Its charge, which may be more than it has touched.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Move {
+    pub landed_at: f64,
+    pub tenant: usize,
+    pub from: usize,
+    pub to: usize,
+    pub size_bytes: u64,
+    pub sent_bytes: u64,
+    pub pause_ms: f64,
+}
+
+/// One round trip of a bystander, timed from when it was due to be sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Trip {
+    pub kind: Bystander,
+    pub due_at: f64,
+    pub took_ms: f64,
+    pub from: usize,
+    pub via: usize,
+}
+
+impl Trace {
+    /// Whether a node can run threads: the cluster says so, and the harness has not struck it.
+    pub fn usable(&self, view: &View, node: usize) -> bool {
+        let struck = |outage: &Outage| outage.node == node && outage.during.contains(view.at);
+        view.nodes[node].up && !self.outages.iter().any(struck)
+    }
+
+    /// The first tenant of this one's group, who stands for it.
+    pub fn group_of(&self, tenant: usize) -> usize {
+        let alike = |other: &Tenant| other.group == self.tenants[tenant].group;
+        self.tenants.iter().position(alike).unwrap_or(tenant)
+    }
+
+    /// The newest view at `at`, or else the first.
+    pub fn view_at(&self, at: f64) -> &View {
+        &self.views[self.views.partition_point(|view| view.at <= at).saturating_sub(1)]
+    }
+
+    /// The newest sample at `at`, or else the first.
+    pub fn sample_at(&self, at: f64) -> &Sample {
+        &self.samples[self.samples.partition_point(|sample| sample.at <= at).saturating_sub(1)]
+    }
+
+    pub fn views_during(&self, span: Span) -> &[View] {
+        let first = self.views.partition_point(|view| view.at < span.from);
+        &self.views[first..self.views.partition_point(|view| view.at <= span.until).max(first)]
+    }
+
+    /// Whether all a tenant's threads have their memory on nodes that can run them.
+    pub fn is_whole(&self, view: &View, tenant: usize) -> bool {
+        let nodes = (0..self.nodes.len()).filter(|&node| self.usable(view, node));
+        let loads = nodes.filter_map(|node| view.nodes[node].loads.get(&tenant));
+        loads.map(|load| load.threads).sum::<u64>() >= view.threads[tenant]
+    }
+}
+
+impl View {
+    pub fn sent(&self) -> Sent {
+        self.nodes.iter().fold(Sent::default(), |sum, node| Sent {
+            threads_moved: sum.threads_moved + node.sent.threads_moved,
+            bytes_moved: sum.bytes_moved + node.sent.bytes_moved,
+            bytes_replicated: sum.bytes_replicated + node.sent.bytes_replicated,
+        })
+    }
+}
+
+impl Job {
+    pub fn add_progress(&mut self, at: f64, units: u64) {
+        if self.progress.last().map_or(0, |&(_, last)| last) < units {
+            self.progress.push((at, units));
+        }
+    }
+}
