@@ -212,7 +212,8 @@ impl Inbox {
     pub fn confirm_capture(&mut self, post: &mut Post) {
         for key in self.keys() {
             let stream = self.streams.get_mut(&key).expect("the key was just listed");
-            if stream.confirm_capture() || post.from.departed {
+            // An ended stream can be dropped once an ack brings word that its sender has retired.
+            if stream.confirm_capture() || stream.has_ended() || post.from.departed {
                 self.send_ack(key, false, post);
             }
         }

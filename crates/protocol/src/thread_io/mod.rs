@@ -25,6 +25,8 @@ mod output;
 mod post;
 mod receive;
 mod saves;
+#[cfg(test)]
+mod tests;
 
 pub use receive::Envelope;
 

@@ -1,0 +1,235 @@
+//! Whole jobs of mailboxes, in a seeded world. `MAIL_SEEDS` says how many seeds each test tries.
+
+mod program;
+mod world;
+
+use super::MailError;
+use super::limits::*;
+use program::{Call, Program, receive, send};
+use std::iter::{repeat_n, repeat_with};
+use std::panic::catch_unwind;
+use std::time::Duration;
+use tidewater_model::ThreadId;
+use world::{Weather, World};
+
+const CALM: Weather = Weather {
+    loss: 0.0,
+    repeat: 0.0,
+    straggle: 0.0,
+    moves: 0.0,
+    crashes: 0.0,
+    captures: 0.0,
+    forgetful_log: false,
+    escapes: false,
+};
+const LOSSY: Weather = Weather { loss: 0.05, repeat: 0.05, straggle: 0.02, moves: 0.005, ..CALM };
+const STORMY: Weather = Weather { crashes: 0.002, captures: 0.005, ..LOSSY };
+
+const ANYONE: Call = Call::Receive { from: None, port: 0 };
+const HUGE: usize = 2 * INBOX_BYTES as usize;
+
+/// Runs the job to its end in each kind of weather, under many seeds.
+fn in_all_weathers(programs: &[Program], check: impl Fn(&World) + std::panic::RefUnwindSafe) {
+    let seeds = std::env::var("MAIL_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let weather = [CALM, LOSSY, STORMY, STORMY][seed as usize % 4];
+        let run = catch_unwind(|| check(&finished(seed, weather, programs)));
+        assert!(run.is_ok(), "seed {seed} failed");
+    }
+}
+
+fn finished(seed: u64, weather: Weather, programs: &[Program]) -> World {
+    let mut world = World::new(seed, weather, programs.to_vec());
+    world.run();
+    assert_eq!(world.broken, None);
+    world
+}
+
+fn times(count: usize, calls: &[Call]) -> impl Iterator<Item = Call> {
+    repeat_n(calls, count).flatten().cloned()
+}
+
+/// Waits in vain for a silent rank.
+fn pause(silent: u64, seconds: u64) -> Call {
+    let timeout = Some(Duration::from_secs(seconds));
+    Call::Fail { from: ThreadId(silent), timeout, error: MailError::TimedOut }
+}
+
+fn gossip() -> Vec<Program> {
+    let first = |to| Call::Send { to: ThreadId(to), port: 0, len: 1, hops: 60 };
+    (0..5).map(|rank| Program::of([first((rank + 1) % 5), Call::Gossip { retired: 0 }])).collect()
+}
+
+fn ping_pong(trips: usize, len: usize) -> [Program; 2] {
+    [[send(1, len), receive(1)], [receive(0), send(0, len)]]
+        .map(|calls| Program::of(times(trips, &calls)))
+}
+
+#[test]
+fn nothing_that_left_a_thread_is_taken_back_whatever_its_sends_depend_on() {
+    in_all_weathers(&gossip(), |world| {
+        for child in world.threads.values().flat_map(|thread| &thread.children) {
+            assert_eq!(world.threads[child].output, b"child\n");
+        }
+    });
+}
+
+#[test]
+fn losing_the_log_is_caught() {
+    let weather = Weather { forgetful_log: true, ..STORMY };
+    let caught =
+        (0..10).filter(|&seed| catch_unwind(|| finished(seed, weather, &gossip())).is_err());
+    assert!(caught.count() >= 8);
+}
+
+#[test]
+fn two_threads_that_each_send_a_huge_message_and_then_receive_both_finish() {
+    let swap =
+        |to| [send(to, 5), send(to, HUGE), send(to, 0), receive(to), receive(to), receive(to)];
+    in_all_weathers(&[1, 0].map(|to| Program::of(times(2, &swap(to)))), |_| ());
+}
+
+#[test]
+fn a_full_inbox_stays_bounded_and_still_admits_the_message_that_is_waited_for() {
+    const SENDERS: usize = 24;
+    let own = Call::Fail {
+        from: ThreadId(0),
+        timeout: Some(Duration::ZERO),
+        error: MailError::SenderEnded,
+    };
+    let mut programs = vec![
+        Program::of(
+            [own, receive(1)].into_iter().chain(repeat_n(ANYONE, 4 * SENDERS)).chain([send(1, 0)]),
+        ),
+        Program::of([pause(0, 5), send(0, HUGE), receive(0)]),
+    ];
+    let flood = [send(0, 3_000), send(0, INBOX_STREAM_BYTES as usize)];
+    programs.extend(repeat_with(|| Program::of(times(2, &flood))).take(SENDERS));
+    in_all_weathers(&programs, |world| {
+        let largest = world.counts.largest_inbox_bytes;
+        assert!((INBOX_BYTES..INBOX_BYTES + HUGE as u64 * 3 / 2).contains(&largest), "{largest}");
+    });
+}
+
+#[test]
+fn a_slow_receiver_blocks_its_sender_and_a_long_stream_keeps_little() {
+    let programs = [
+        Program::of(repeat_n(send(1, 900), 500)),
+        Program::of([pause(2, 9), send(2, 0)].into_iter().chain(repeat_n(receive(0), 500))),
+        Program::of([receive(1)]),
+    ];
+    in_all_weathers(&programs, |world| {
+        assert!(world.counts.largest_inbox_bytes < INBOX_STREAM_BYTES + 2_000);
+        assert!(
+            world.counts.largest_outbox_bytes < 3 * kept_bytes(0) + BACKLOG_STREAM_BYTES + 2_000
+        );
+    });
+}
+
+#[test]
+fn a_named_ping_pong_is_one_packet_each_way_and_logs_nothing() {
+    let counts = finished(0, CALM, &ping_pong(200, 8)).counts;
+    assert!(counts.packets < 2 * 200 + 30, "{counts:?}");
+    assert_eq!(counts.log_bytes, 0);
+}
+
+#[test]
+fn a_stream_on_a_good_network_sends_each_byte_about_once() {
+    for len in [1_000, 10_000, HUGE] {
+        let counts = finished(0, CALM, &ping_pong(10, len)).counts;
+        assert!(counts.payload_bytes < (20 * len as u64) * 115 / 100, "{len}: {counts:?}");
+    }
+}
+
+#[test]
+fn quiet_streams_have_no_timers() {
+    let programs = [1, 0].map(|to| Program::of([send(to, 8), receive(to), ANYONE]));
+    let mut world = World::new(0, LOSSY, programs);
+    world.run_for(Duration::from_secs(60));
+    for thread in world.threads.values() {
+        assert_eq!(thread.program.calls.len(), 1);
+        assert_eq!(thread.io.as_ref().unwrap().timer(), None);
+    }
+}
+
+#[test]
+fn a_receiver_that_rolls_back_to_before_it_knew_its_sender_is_sent_everything_again() {
+    let programs = [Program::of([send(1, 8), ANYONE]), Program::of([ANYONE, ANYONE])];
+    let mut world = World::new(0, CALM, programs);
+    for _ in 0..3 {
+        world.run_for(Duration::from_secs(60));
+        assert_eq!(world.threads[&ThreadId(1)].program.calls.len(), 1);
+        world.crash(ThreadId(1));
+    }
+}
+
+#[test]
+fn waiting_for_a_sender_that_has_ended_or_never_was_is_an_error() {
+    let fail = |from, error| Call::Fail { from: ThreadId(from), timeout: None, error };
+    let programs = [
+        Program::of([
+            receive(1),
+            fail(1, MailError::SenderEnded),
+            fail(2, MailError::SenderEnded),
+            fail(3, MailError::NoSuchThread),
+        ]),
+        Program::of([Call::Clock, send(0, 8)]),
+        Program::of([Call::Clock]),
+    ];
+    in_all_weathers(&programs, |_| ());
+}
+
+#[test]
+fn mail_for_a_thread_that_has_ended_blocks_nobody() {
+    let programs =
+        [Program::of(repeat_n(send(1, 9_000), 40)), Program::of([receive(0), send(0, 1)])];
+    in_all_weathers(&programs, |_| ());
+}
+
+#[test]
+fn a_parent_forgets_the_children_that_it_has_joined() {
+    // One checkpoint lets the last children retire, and the next finds that they have.
+    let end = [Call::Checkpoint, pause(1, 10), Call::Checkpoint, ANYONE];
+    let programs = [Program::of(repeat_n(Call::Spawn, 300).chain(end)), Program::of([ANYONE])];
+    let mut world = World::new(0, CALM, programs);
+    world.run_for(Duration::from_secs(600));
+    let parent = &world.threads[&ThreadId(0)];
+    let io = parent.io.as_ref().unwrap();
+    assert!(parent.children.len() > 200);
+    for &child in &parent.children {
+        assert!(world.threads[&child].retired);
+        assert!(!io.inbox.knows(child) && !io.outbox.knows(child));
+    }
+}
+
+#[test]
+fn a_thread_that_reads_the_clock_for_ever_keeps_a_bounded_log() {
+    let world = finished(0, CALM, &[Program::of(repeat_n(Call::Clock, 100_000))]);
+    assert!((log_bytes(0)..4 * log_bytes(0) + 16).contains(&world.counts.longest_log_bytes));
+    assert_eq!(world.counts.log_bytes, 0, "nothing waited for the log");
+}
+
+#[test]
+fn output_is_stored_once_and_in_order_however_it_is_cut() {
+    let pieces = ["a", "b\nc", &"d".repeat(3 * OUTPUT_BYTES as usize), "\n", "unfinished"];
+    let calls = pieces.iter().flat_map(|&piece| [Call::Print(piece.into()), Call::Clock]);
+    in_all_weathers(&[Program::of(times(20, &Vec::from_iter(calls)))], |world| {
+        assert!(world.threads[&ThreadId(0)].output == pieces.concat().repeat(20).as_bytes());
+    });
+}
+
+#[test]
+fn a_replay_that_escapes_the_log_fails_loudly() {
+    let says = |call: Call, words: &str| {
+        let sender = Program::of([Call::Escape, call, Call::Clock, send(1, 0), ANYONE]);
+        let programs = [sender, Program::of(repeat_n(receive(0), 9))];
+        let mut world = World::new(0, Weather { escapes: true, ..CALM }, programs);
+        world.run_for(Duration::from_secs(5));
+        world.crash(ThreadId(0));
+        world.run_for(Duration::from_secs(5));
+        assert!(world.broken.as_ref().is_some_and(|why| why.contains(words)), "{:?}", world.broken);
+    };
+    says(send(1, 8), "sent other messages");
+    says(Call::Print("STATE".into()), "wrote other output");
+    says(Call::Memory, "made other calls");
+}
