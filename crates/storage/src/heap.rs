@@ -9,8 +9,9 @@
 use crate::{
     PAGE, disk_failed,
     free_list::{BLOCK_SLOTS, FreeList},
+    turnstile::Turnstile,
 };
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use rustix::{
     fs::{FallocateFlags, OFlags},
     io::Errno,
@@ -30,9 +31,6 @@ use std::{
 };
 use tidewater_model::PAGE_BYTES;
 use tidewater_protocol::chain::Refusal;
-
-const READS_IN_FLIGHT: usize = 4;
-const WRITES_IN_FLIGHT: usize = 2;
 
 /// Giving space back locks the whole file, so it is done this much at a time.
 const TRIM_SLOTS: u64 = 4096;
@@ -71,8 +69,8 @@ impl Heap {
         Self {
             file,
             free: Mutex::default(),
-            reads: Turnstile::new(READS_IN_FLIGHT),
-            writes: Turnstile::new(WRITES_IN_FLIGHT),
+            reads: Turnstile::default(),
+            writes: Turnstile::default(),
             syncing: Mutex::default(),
             failed_syncs: AtomicU64::new(0),
         }
@@ -239,30 +237,6 @@ impl Deref for Block {
 impl DerefMut for Block {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.bytes[self.window.clone()]
-    }
-}
-
-/// Lets so many callers through at once, in the order that they came. The rest wait.
-#[derive(Debug)]
-struct Turnstile {
-    tickets: AtomicU64,
-    admitted: Mutex<u64>,
-    advanced: Condvar,
-}
-
-impl Turnstile {
-    fn new(width: usize) -> Self {
-        let admitted = Mutex::new(width as u64);
-        Self { tickets: AtomicU64::new(0), admitted, advanced: Condvar::new() }
-    }
-
-    fn pass<T>(&self, work: impl FnOnce() -> T) -> T {
-        let ticket = self.tickets.fetch_add(1, Ordering::Relaxed);
-        self.advanced.wait_while(&mut self.admitted.lock(), |admitted| ticket >= *admitted);
-        let result = work();
-        *self.admitted.lock() += 1;
-        self.advanced.notify_all();
-        result
     }
 }
 

@@ -28,6 +28,7 @@ mod saving;
 mod sectors;
 mod store;
 mod table;
+mod turnstile;
 
 pub use blobs::{BlobWriter, Blobs};
 pub use chains::Chains;
