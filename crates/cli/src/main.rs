@@ -81,6 +81,8 @@ For C, C++ or Fortran, pass -static-pie to gcc, g++ or gfortran instead.")]
     Doctor,
     /// Run a node, which gives this machine's CPUs and memory to a cluster
     Node(tidewater_node::Args),
+    /// Run a controller, which keeps the directory, plans moves and serves the API
+    Controller(tidewater_controller::Args),
     Certs(certs::Args),
     /// Print a script that teaches a shell these commands
     Completions {
@@ -133,6 +135,10 @@ impl Command {
             Self::Node(args) => {
                 log_to_stderr();
                 tidewater_node::main(args)
+            }
+            Self::Controller(args) => {
+                log_to_stderr();
+                tidewater_controller::main(args)
             }
             Self::Certs(args) => args.run(),
             Self::Completions { shell } => {

@@ -17,7 +17,7 @@ mod blobs;
 mod chains;
 mod checkpoint;
 mod chore;
-mod folder;
+pub mod folder;
 mod free_list;
 mod heap;
 mod image;

@@ -60,6 +60,7 @@ pub struct Tally {
 struct Session {
     /// The entries that name it, as owner or intent.
     named_in: BTreeSet<ThreadKey>,
+    living_owned: u64,
     unseen: BTreeSet<ThreadKey>,
     /// False until this directory has shown it everything once.
     caught_up: bool,
@@ -252,6 +253,10 @@ impl Directory {
         self.sessions.get(&seat).into_iter().flat_map(|session| &session.named_in).copied()
     }
 
+    pub fn living_owned_by(&self, seat: Seat) -> u64 {
+        self.sessions.get(&seat).map_or(0, |session| session.living_owned)
+    }
+
     fn threads(&mut self, job: JobId) -> &mut Threads {
         self.jobs.get_mut(&job).expect("only a running job has entries")
     }
@@ -292,6 +297,7 @@ impl Directory {
             for seat in seats(&old) {
                 let session = self.sessions.get_mut(&seat).expect("entries name live sessions");
                 session.named_in.remove(&key);
+                session.living_owned -= u64::from(old.owner == Some(seat) && !old.exited);
                 session.unseen.insert(key);
                 self.news.insert(seat);
             }
@@ -304,6 +310,7 @@ impl Directory {
             for seat in seats(&new) {
                 let session = self.sessions.get_mut(&seat).expect("entries name live sessions");
                 session.named_in.insert(key);
+                session.living_owned += u64::from(new.owner == Some(seat) && !new.exited);
                 session.unseen.insert(key);
                 self.news.insert(seat);
             }

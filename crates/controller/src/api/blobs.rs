@@ -1,0 +1,57 @@
+//! Uploads of programs and inputs.
+
+use super::Caller;
+use crate::error::{Error, Result};
+use crate::store::{Item, PIECE_BYTES};
+use axum::body::Body;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use futures::StreamExt;
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::time::Duration;
+use tidewater_model::{Digest, INPUT_SPACE};
+use tokio::task::block_in_place;
+use tokio::time::timeout;
+
+const SILENCE: Duration = Duration::from_secs(120);
+/// No larger file could be mapped by a job.
+const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
+
+pub async fn has(caller: Caller, Path(digest): Path<String>) -> Result<()> {
+    caller.leader.store.hold(Item::Blob(parse(&digest)?)).await.map_err(store_error)
+}
+
+pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> Result<StatusCode> {
+    let (store, digest) = (&caller.leader.store, parse(&digest)?);
+    let writer = block_in_place(|| store.blobs().writer(digest));
+    let mut writer = writer.map(|writer| BufWriter::with_capacity(PIECE_BYTES, writer));
+    let (mut body, mut bytes) = (body.into_data_stream(), 0);
+    let broken = || Error::Invalid("the upload broke off; send it again".into());
+    while let Some(piece) = timeout(SILENCE, body.next()).await.map_err(|_| broken())? {
+        let piece = piece.map_err(|_| broken())?;
+        bytes += piece.len() as u64;
+        if bytes > MOST_BYTES {
+            return Err(Error::Invalid(format!("an upload is at most {MOST_BYTES} bytes")));
+        }
+        // After a failure the rest is still read, or the client would never hear why.
+        writer = writer.and_then(|mut to| block_in_place(|| to.write_all(&piece)).map(|()| to));
+    }
+    block_in_place(|| writer?.into_inner()?.finish()).map_err(store_error)?;
+    store.secure(Item::Blob(digest)).await.map_err(store_error)?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub fn store_error(error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::InvalidData => Error::Invalid(error.to_string()),
+        ErrorKind::NotFound => Error::NotFound(format!("{error}; upload it again")),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+            Error::Refused(format!("the controller's disk is full ({error}); make room on it"))
+        }
+        _ => Error::Unavailable(format!("the upload cannot be stored just now: {error}")),
+    }
+}
+
+fn parse(digest: &str) -> Result<Digest> {
+    digest.parse().map_err(|error| Error::Invalid(format!("{error}")))
+}

@@ -1,0 +1,82 @@
+//! Lists, awaits and cancels jobs, and describes their threads.
+
+use super::{Caller, Patience};
+use crate::error::Result;
+use axum::Json;
+use axum::extract::{Path, Query};
+use futures::future::join_all;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::ThreadId;
+use tidewater_model::api::{JobInfo, ThreadInfo, ThreadPhase};
+use tidewater_protocol::wire::peer::{Reply, Request, ThreadState, ThreadStatus};
+use tokio::time::Instant;
+
+const INSPECT_PATIENCE: Duration = Duration::from_secs(3);
+
+pub async fn list(caller: Caller) -> Result<Json<Vec<JobInfo>>> {
+    caller.leader.decide(|state| state.jobs(caller.scope)).await.map(Json)
+}
+
+pub async fn wait(
+    caller: Caller,
+    Path(job): Path<String>,
+    Query(patience): Query<Patience>,
+) -> Result<Json<JobInfo>> {
+    let deadline = patience.deadline();
+    loop {
+        let (info, mut bell) =
+            caller.with_job(&job, |state, id| (state.job(id), state.bell(id))).await?;
+        if info.state.has_ended() || Instant::now() >= deadline {
+            return Ok(Json(info));
+        }
+        caller.leader.wait_for(bell.changed(), deadline - Instant::now()).await;
+    }
+}
+
+pub async fn cancel(caller: Caller, Path(job): Path<String>) -> Result<Json<JobInfo>> {
+    let cancelled = caller.with_job(&job, |state, job| {
+        state.cancel(job);
+        state.job(job)
+    });
+    cancelled.await.map(Json)
+}
+
+/// The directory says where each thread is, and its node says what it is doing.
+pub async fn threads(caller: Caller, Path(job): Path<String>) -> Result<Json<Vec<ThreadInfo>>> {
+    let (job, (mut threads, owners)) =
+        caller.with_job(&job, |state, id| (id, state.threads(id))).await?;
+    let leader = &caller.leader;
+    let inspections = owners.into_iter().map(async |(name, address)| {
+        match leader.ask_node(&address, &Request::Inspect(job), INSPECT_PATIENCE).await {
+            Ok(Reply::Threads(statuses)) => {
+                Some((name, BTreeMap::from_iter(statuses.into_iter().map(|s| (s.thread, s)))))
+            }
+            _ => None,
+        }
+    });
+    let answers = BTreeMap::from_iter(join_all(inspections).await.into_iter().flatten());
+    for thread in threads.iter_mut().filter(|thread| thread.state != ThreadPhase::Exited) {
+        match thread.node.as_ref().map(|node| answers.get(node)) {
+            Some(Some(statuses)) => statuses
+                .get(&ThreadId(thread.id))
+                .into_iter()
+                .for_each(|status| add_status(thread, status)),
+            Some(None) => thread.state = ThreadPhase::Unreachable,
+            None => {}
+        }
+    }
+    Ok(Json(threads))
+}
+
+fn add_status(thread: &mut ThreadInfo, status: &ThreadStatus) {
+    thread.memory_bytes = status.memory_bytes;
+    thread.checkpoint_age_s = status.checkpoint_age.map(|age| age.as_secs_f64());
+    thread.state = match status.state {
+        ThreadState::Starting => ThreadPhase::Starting,
+        ThreadState::Running => ThreadPhase::Running,
+        ThreadState::Moving => ThreadPhase::Moving,
+        ThreadState::Restoring => ThreadPhase::Restoring,
+        ThreadState::Exited => ThreadPhase::Exited,
+    };
+}

@@ -1,0 +1,104 @@
+//! The HTTPS API. `docs/API.md` describes the routes.
+//!
+//! Invariant: every handler takes a [`Caller`], so none runs without a token, and every answer
+//! comes through [`Leader::decide`](crate::leader::Leader::decide), so none shows what is not durable.
+
+mod blobs;
+mod caller;
+mod jobs;
+mod moves;
+mod nodes;
+mod output;
+mod server;
+mod submit;
+mod tenants;
+
+pub use server::serve;
+
+use crate::controller::Controller;
+use crate::error::Error;
+use axum::extract::DefaultBodyLimit;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, head, post};
+use axum::{Json, Router, middleware};
+use caller::{Admin, Caller};
+use serde::Deserialize;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::api::Problem;
+
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+const MOST_JSON_BYTES: usize = 4 << 20;
+
+fn router(controller: Arc<Controller>) -> Router {
+    let tenant = post(tenants::add).patch(tenants::change).delete(tenants::remove);
+    let routes = Router::new()
+        .route("/blobs/{digest}", head(blobs::has).put(blobs::upload))
+        .route("/jobs", get(jobs::list).post(submit::submit))
+        .route("/jobs/{job}", get(jobs::wait))
+        .route("/jobs/{job}/cancel", post(jobs::cancel))
+        .route("/jobs/{job}/threads", get(jobs::threads))
+        .route("/jobs/{job}/log", get(output::log))
+        .route("/jobs/{job}/files", get(output::files))
+        .route("/jobs/{job}/file", get(output::file))
+        .route("/jobs/{job}/move", post(moves::move_threads))
+        .route("/cluster", get(nodes::cluster))
+        .route("/nodes", get(nodes::list))
+        .route("/nodes/{name}/drain", post(moves::drain))
+        .route("/nodes/{name}/undrain", post(moves::undrain))
+        .route("/nodes/{name}/arrivals", get(nodes::arrivals))
+        .route("/share", get(nodes::shares))
+        .route("/decisions", get(nodes::decisions))
+        .route("/tenants", get(tenants::list))
+        .route("/tenants/{name}", tenant)
+        .route("/tenants/{name}/tokens", post(tenants::new_token).delete(tenants::revoke_tokens));
+    Router::new()
+        .nest("/v1", routes)
+        .layer(DefaultBodyLimit::max(MOST_JSON_BYTES))
+        .layer(middleware::map_response(as_problem))
+        .with_state(controller)
+}
+
+/// The query of a request that may be held until there is something to say.
+#[derive(Deserialize)]
+struct Patience {
+    #[serde(default)]
+    wait_s: f64,
+}
+
+impl Patience {
+    fn deadline(&self) -> tokio::time::Instant {
+        let wait = Duration::try_from_secs_f64(self.wait_s).unwrap_or_default();
+        tokio::time::Instant::now() + wait.min(LONGEST_WAIT)
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self {
+            Self::Invalid(_) => StatusCode::BAD_REQUEST,
+            Self::UnknownToken => StatusCode::UNAUTHORIZED,
+            Self::Forbidden(_) => StatusCode::FORBIDDEN,
+            Self::NotFound(_) => StatusCode::NOT_FOUND,
+            Self::Refused(_) => StatusCode::CONFLICT,
+            Self::Unavailable(_) | Self::NotLeader => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(Problem { error: self.to_string() })).into_response()
+    }
+}
+
+/// Gives the router's own refusals, such as of malformed JSON, the body that all failures have.
+async fn as_problem(response: Response) -> Response {
+    let status = response.status();
+    let is_json =
+        response.headers().get(header::CONTENT_TYPE).is_some_and(|t| t == "application/json");
+    if status.is_success() || is_json {
+        return response;
+    }
+    let said = axum::body::to_bytes(response.into_body(), 4096).await.unwrap_or_default();
+    let said =
+        if said.is_empty() { status.to_string() } else { String::from_utf8_lossy(&said).into() };
+    (status, Json(Problem { error: format!("{said}; docs/API.md lists the routes") }))
+        .into_response()
+}

@@ -1,0 +1,80 @@
+//! Shows the cluster: its nodes, its shares, and the moves that were ordered and made.
+
+use super::{Admin, Caller};
+use crate::clock;
+use crate::controller::Controller;
+use crate::error::{Error, Result};
+use crate::state::Scope;
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use serde::Deserialize;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::api::{ArrivalInfo, ClusterInfo, Decision, NodeInfo, ShareInfo};
+use tidewater_protocol::wire::peer::{Arrival, Reply, Request};
+
+const ARRIVALS_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize)]
+pub struct Since {
+    #[serde(default)]
+    from_serial: u64,
+}
+
+pub async fn cluster(
+    caller: Caller,
+    State(controller): State<Arc<Controller>>,
+) -> Result<Json<ClusterInfo>> {
+    let tenant = caller.leader.decide(|state| match caller.scope {
+        Scope::Admin => None,
+        Scope::Tenant(id) => Some(state.tenant_name(id)),
+    });
+    Ok(Json(ClusterInfo {
+        version: env!("CARGO_PKG_VERSION").into(),
+        leader: controller.address.clone(),
+        tenant: tenant.await?,
+        now_at: clock::unix_s(),
+    }))
+}
+
+pub async fn list(caller: Caller) -> Result<Json<Vec<NodeInfo>>> {
+    caller.leader.decide(|state| state.nodes(caller.scope)).await.map(Json)
+}
+
+pub async fn shares(caller: Caller) -> Result<Json<Vec<ShareInfo>>> {
+    caller.leader.decide(|state| state.shares(caller.scope)).await.map(Json)
+}
+
+pub async fn decisions(caller: Caller, Query(since): Query<Since>) -> Result<Json<Vec<Decision>>> {
+    caller.leader.decide(|state| state.decisions(caller.scope, since.from_serial)).await.map(Json)
+}
+
+pub async fn arrivals(
+    Admin(leader): Admin,
+    Path(name): Path<String>,
+    Query(Since { from_serial }): Query<Since>,
+) -> Result<Json<Vec<ArrivalInfo>>> {
+    let address = leader.decide(|state| Ok(state.address_of(state.node_id(&name)?))).await??;
+    let silent = || Error::Refused(format!("node {name} does not answer; see `tidewater nodes`"));
+    let (address, request) = (address.ok_or_else(silent)?, Request::Arrivals { from_serial });
+    let Ok(Reply::Arrivals(arrivals)) =
+        leader.ask_node(&address, &request, ARRIVALS_PATIENCE).await
+    else {
+        return Err(silent());
+    };
+    let described = leader.decide(|state| {
+        let describe = |arrival: Arrival| ArrivalInfo {
+            serial: arrival.serial,
+            job: arrival.key.job,
+            thread: arrival.key.thread.0,
+            from: state.name_of(arrival.from),
+            to: name.clone(),
+            landed_at: arrival.at.as_secs_f64(),
+            size_bytes: arrival.size_bytes,
+            sent_bytes: arrival.sent_bytes,
+            pause_ms: arrival.pause.as_secs_f64() * 1e3,
+        };
+        arrivals.into_iter().map(describe).collect()
+    });
+    described.await.map(Json)
+}

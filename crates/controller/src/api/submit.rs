@@ -1,0 +1,139 @@
+//! Checks a request for a job, makes its files safe, and has it admitted.
+
+use super::Caller;
+use super::blobs::store_error;
+use crate::error::{Error, Result};
+use crate::state::Admission;
+use crate::store::{Item, Store};
+use axum::Json;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::api::{JobInfo, Submit};
+use tidewater_model::units::Size;
+use tidewater_model::{Digest, Extent, INPUT_SPACE, Input, JobSpec};
+use tidewater_worker::program::{self, Footprint};
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep};
+
+/// A job's description is one record of the catalog, and goes to every node that runs it.
+const MOST_DESCRIPTION_BYTES: usize = 256 << 10;
+const MOST_PROGRAM_BYTES: u64 = 2 << 30;
+/// How long to hold a request while the free quota is found out. The client then asks again.
+const PATIENCE: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(5);
+
+pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<JobInfo>> {
+    let leader = &caller.leader;
+    let find = |state: &mut crate::state::State| {
+        let tenant = state.tenant_for(caller.scope, submit.tenant.as_deref())?;
+        Ok((tenant, state.submitted(tenant, &submit.key)?.map(|job| state.job(job))))
+    };
+    let tenant = match leader.decide(find).await?? {
+        (_, Some(earlier)) => return Ok(Json(earlier)),
+        (tenant, None) => tenant,
+    };
+    check(&submit).map_err(Error::Invalid)?;
+    let footprint = inspect(&leader.store, &submit).await?;
+    let key = submit.key.clone();
+    let spec = specify(&leader.store, submit).await?;
+    let admission = Admission { tenant, key, spec, footprint, seed: rand::random() };
+
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let admitted = leader.decide(|state| {
+            let job = state.admit(&admission)?;
+            state.settle();
+            Ok(state.job(job))
+        });
+        match admitted.await? {
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(ASK_EVERY).await,
+            outcome => return outcome.map(Json),
+        }
+    }
+}
+
+fn check(submit: &Submit) -> Result<(), String> {
+    let env = submit.env.iter().flat_map(|(name, value)| [name, value]);
+    let names = submit.inputs.iter().map(|input| &input.name);
+    let texts = [&submit.key, &submit.name].into_iter().chain(&submit.args).chain(env).chain(names);
+    let bytes = texts.clone().map(|text| text.len() + 2).sum::<usize>() + 40 * submit.inputs.len();
+    if submit.ranks == 0 {
+        return Err("a job needs at least one thread; raise -n".into());
+    } else if submit.key.is_empty() || submit.name.is_empty() {
+        return Err("a job needs a name, and a key that its retries share".into());
+    } else if bytes > MOST_DESCRIPTION_BYTES {
+        return Err(format!(
+            "the job's arguments, environment and input names take {}, and at most {} fit; pass \
+             them in a file with --input",
+            Size(bytes as u64),
+            Size(MOST_DESCRIPTION_BYTES as u64)
+        ));
+    } else if let Some(text) = texts.into_iter().find(|text| text.contains('\0')) {
+        return Err(format!("{text:?} holds a zero byte, which a program cannot be given"));
+    } else if let Some((name, _)) = submit.env.iter().find(|(n, _)| n.is_empty() || n.contains('='))
+    {
+        return Err(format!("{name:?} cannot be the name of an environment variable"));
+    }
+    let mut seen = BTreeSet::new();
+    for name in submit.inputs.iter().map(|input| &input.name) {
+        if name.split('/').any(|part| ["", ".", ".."].contains(&part)) {
+            return Err(format!("an input's name must be a plain relative path, not {name:?}"));
+        } else if !seen.insert(name) {
+            return Err(format!("two inputs are both named {name}; rename one"));
+        }
+    }
+    Ok(())
+}
+
+async fn inspect(store: &Arc<Store>, submit: &Submit) -> Result<Footprint> {
+    let (name, bytes) = (&submit.name, secure(store, submit.program).await?);
+    if bytes > MOST_PROGRAM_BYTES {
+        let (size, most) = (Size(bytes), Size(MOST_PROGRAM_BYTES));
+        let text = format!("{name} is {size}, and a program is at most {most}; strip it");
+        return Err(Error::Invalid(text));
+    }
+    let footprint = block_in_place(|| {
+        let file = std::fs::read(store.blobs().path(submit.program)).map_err(store_error)?;
+        program::inspect(&file).map_err(|bad| Error::Invalid(format!("cannot run {name}: {bad}")))
+    })?;
+    if let Some(cap) = submit.memory_cap_bytes.filter(|&cap| cap < footprint.birth_bytes) {
+        return Err(Error::Invalid(format!(
+            "a thread of {name} needs {} just to start, but is capped at {}; raise --memory",
+            Size(footprint.birth_bytes),
+            Size(cap)
+        )));
+    }
+    let home_bytes = Extent::class_for(footprint.home_bytes).unwrap_or(u64::MAX);
+    Ok(Footprint { home_bytes, ..footprint })
+}
+
+async fn specify(store: &Arc<Store>, submit: Submit) -> Result<JobSpec> {
+    let Submit { name, program, args, env, ranks, memory_cap_bytes, .. } = submit;
+    let every = submit.checkpoint_every_s.map(|seconds| {
+        let every = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds < 1e9);
+        every.filter(|every| !every.is_zero()).ok_or_else(|| {
+            Error::Invalid(format!("cannot checkpoint every {seconds} s; give a time, or never"))
+        })
+    });
+    let checkpoint_every = every.transpose()?;
+    let mut inputs = Vec::new();
+    for input in submit.inputs {
+        let bytes = secure(store, input.digest).await?;
+        inputs.push(Input { name: input.name, digest: input.digest, bytes });
+    }
+    let (total, most) =
+        (inputs.iter().map(|input| input.bytes).sum(), INPUT_SPACE.end - INPUT_SPACE.start);
+    if total > most {
+        let (total, most) = (Size(total), Size(most));
+        let text = format!("the inputs come to {total}, and a job can map {most}; split the job");
+        return Err(Error::Invalid(text));
+    }
+    Ok(JobSpec { name, program, args, env, inputs, ranks, memory_cap_bytes, checkpoint_every })
+}
+
+/// Returns the blob's size once a majority of the controllers hold it.
+async fn secure(store: &Arc<Store>, digest: Digest) -> Result<u64> {
+    store.secure(Item::Blob(digest)).await.map_err(store_error)?;
+    Ok(std::fs::metadata(store.blobs().path(digest)).map_err(store_error)?.len())
+}

@@ -1,0 +1,46 @@
+//! Tenants and their tokens.
+
+use super::{Admin, Caller};
+use crate::error::Result;
+use crate::state::TokenHash;
+use axum::Json;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use tidewater_model::api::{TenantChange, TenantInfo, Token};
+
+pub async fn list(caller: Caller) -> Result<Json<Vec<TenantInfo>>> {
+    caller.leader.decide(|state| state.tenants(caller.scope)).await.map(Json)
+}
+
+pub async fn add(
+    Admin(leader): Admin,
+    Path(name): Path<String>,
+    Json(change): Json<TenantChange>,
+) -> Result<Json<TenantInfo>> {
+    leader.decide(|state| state.add_tenant(&name, &change)).await?.map(Json)
+}
+
+pub async fn change(
+    Admin(leader): Admin,
+    Path(name): Path<String>,
+    Json(change): Json<TenantChange>,
+) -> Result<Json<TenantInfo>> {
+    leader.decide(|state| state.change_tenant(&name, &change)).await?.map(Json)
+}
+
+pub async fn remove(Admin(leader): Admin, Path(name): Path<String>) -> Result<StatusCode> {
+    leader.decide(|state| state.remove_tenant(&name)).await??;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+pub async fn new_token(Admin(leader): Admin, Path(name): Path<String>) -> Result<Json<Token>> {
+    let token = format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>());
+    let hash = TokenHash::of(&token);
+    leader.decide(|state| state.change_tokens(&name, |tokens| tokens.push(hash))).await??;
+    Ok(Json(Token { token }))
+}
+
+pub async fn revoke_tokens(Admin(leader): Admin, Path(name): Path<String>) -> Result<StatusCode> {
+    leader.decide(|state| state.change_tokens(&name, Vec::clear)).await??;
+    Ok(StatusCode::NO_CONTENT)
+}

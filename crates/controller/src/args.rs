@@ -1,0 +1,88 @@
+//! A controller's flags, and the checks that they make sense together.
+
+use crate::state::TokenHash;
+use anyhow::{Context, ensure};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+use tidewater_model::units::parse_duration;
+
+const SHORTEST_LEASE: Duration = Duration::from_millis(200);
+const SHORTEST_TOKEN_BYTES: usize = 16;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Where to keep programs, inputs, output and, without --etcd, the catalog
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// A folder with this controller's certificate and key, and the cluster's authority
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// Where to listen for nodes and other controllers
+    #[arg(long, value_name = "ADDR")]
+    pub listen: SocketAddr,
+    /// Where to serve the HTTPS API
+    #[arg(long, value_name = "ADDR")]
+    pub http: SocketAddr,
+    /// How nodes and other controllers reach --listen, if not by that address
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// Keep the catalog in this etcd cluster, as several controllers must
+    #[arg(long, value_name = "URLS", value_delimiter = ',')]
+    pub etcd: Vec<String>,
+    /// Every controller's advertised address. This one's own may be left out
+    #[arg(long, value_name = "A,B", value_delimiter = ',', requires = "etcd")]
+    pub peers: Vec<String>,
+    /// A file that holds the administrator's token, the same on every controller
+    #[arg(long, value_name = "FILE")]
+    pub admin_token_file: PathBuf,
+    /// How long a node may run threads without hearing from a controller
+    #[arg(long, default_value = "3s", value_parser = parse_lease)]
+    pub lease: Duration,
+}
+
+impl Args {
+    pub(crate) fn admin_token(&self) -> anyhow::Result<TokenHash> {
+        let path = self.admin_token_file.display();
+        let how = format!("make one with `openssl rand -hex 32 > {path}`");
+        let token = fs::read_to_string(&self.admin_token_file)
+            .with_context(|| format!("cannot read the administrator's token; {how}"))?;
+        ensure!(
+            token.trim().len() >= SHORTEST_TOKEN_BYTES,
+            "the token in {path} is shorter than {SHORTEST_TOKEN_BYTES} characters; {how}"
+        );
+        Ok(TokenHash::of(token.trim()))
+    }
+
+    /// Keeps a second controller out of the folder for as long as the file is open.
+    pub(crate) fn lock_dir(&self) -> anyhow::Result<File> {
+        let dir = self.dir.display();
+        let lock = tidewater_storage::folder::create(&self.dir)
+            .and_then(|()| File::create(self.dir.join("lock")))
+            .with_context(|| format!("cannot write to {dir}"))?;
+        lock.try_lock().with_context(|| format!("another controller is using {dir}"))?;
+        Ok(lock)
+    }
+
+    pub(crate) fn address(&self, bound: SocketAddr) -> anyhow::Result<String> {
+        ensure!(
+            self.advertise.is_some() || self.peers.is_empty() || !bound.ip().is_unspecified(),
+            "other controllers cannot reach this one at {bound}; give --advertise HOST:PORT"
+        );
+        Ok(self.advertise.clone().unwrap_or_else(|| bound.to_string()))
+    }
+
+    /// The other controllers, each once.
+    pub(crate) fn others(&self, own_address: &str) -> Vec<String> {
+        let others = self.peers.iter().filter(|peer| *peer != own_address);
+        BTreeSet::from_iter(others).into_iter().cloned().collect()
+    }
+}
+
+fn parse_lease(text: &str) -> anyhow::Result<Duration> {
+    let lease = parse_duration(text)?;
+    ensure!(lease >= SHORTEST_LEASE, "a lease must last at least {SHORTEST_LEASE:?}");
+    Ok(lease)
+}

@@ -1,0 +1,87 @@
+//! What a controller has whether or not it leads, and its turns at leading.
+
+use crate::clock;
+use crate::error::{Error, Result};
+use crate::leader::Leader;
+use crate::state::{State, TokenHash};
+use crate::store::Store;
+use anyhow::Context;
+use parking_lot::RwLock;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_catalog::{Catalog, Contents, Term};
+use tidewater_transport::Endpoint;
+use tokio::task::block_in_place;
+
+/// Lets another controller win after this one has failed, and keeps a full disk from spinning it.
+const REST_BETWEEN_TERMS: Duration = Duration::from_millis(200);
+
+pub struct Controller {
+    /// As nodes and other controllers reach it.
+    pub address: String,
+    pub admin_token: TokenHash,
+    pub store: Arc<Store>,
+    lease: Duration,
+    endpoint: Endpoint,
+    catalog: Catalog,
+    leader: RwLock<Option<Arc<Leader>>>,
+}
+
+impl Controller {
+    pub fn new(
+        address: String,
+        lease: Duration,
+        admin_token: TokenHash,
+        endpoint: Endpoint,
+        catalog: Catalog,
+        store: Store,
+    ) -> Self {
+        let (store, leader) = (Arc::new(store), RwLock::default());
+        Self { address, admin_token, store, lease, endpoint, catalog, leader }
+    }
+
+    /// This controller's term, if no other can have begun yet.
+    pub fn leader(&self) -> Result<Arc<Leader>> {
+        self.leader.read().clone().filter(|leader| leader.is_valid()).ok_or(Error::NotLeader)
+    }
+
+    /// The other controller that leads, if the catalog can say so quickly.
+    pub async fn who_leads(&self) -> Option<String> {
+        let leader = tokio::time::timeout(Duration::from_millis(100), self.catalog.leader()).await;
+        leader.ok()?.filter(|leader| *leader != self.address)
+    }
+
+    /// Leads whenever it can. Returns only if the catalog holds something that it cannot read.
+    pub async fn take_turns(&self) -> anyhow::Result<()> {
+        loop {
+            let why = match self.win_term().await {
+                Ok((term, saved)) => self.lead(term, saved).await?,
+                Err(error @ tidewater_catalog::Error::Damaged(_)) => return Err(error.into()),
+                Err(error) => error.to_string(),
+            };
+            tracing::warn!("not leading: {why}");
+            tokio::time::sleep(REST_BETWEEN_TERMS).await;
+        }
+    }
+
+    async fn win_term(&self) -> Result<(Term, Contents), tidewater_catalog::Error> {
+        let term = self.catalog.campaign(&self.address).await?;
+        let saved = term.load().await?;
+        Ok((term, saved))
+    }
+
+    /// Returns why the term ended.
+    async fn lead(&self, term: Term, saved: Contents) -> anyhow::Result<String> {
+        let number = term.number();
+        let state = block_in_place(|| State::load(&saved, number, self.lease, clock::now()))
+            .context("the catalog is corrupt, or was written by another version of Tidewater")?;
+        tracing::info!("leading in term {number}, from {} records", saved.len());
+        drop(saved);
+        let leader =
+            Arc::new(Leader::new(term.clone(), state, self.endpoint.clone(), self.store.clone()));
+        *self.leader.write() = Some(leader.clone());
+        let why = leader.run(term).await;
+        *self.leader.write() = None;
+        Ok(why)
+    }
+}

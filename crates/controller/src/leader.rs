@@ -1,0 +1,168 @@
+//! One term of leadership: decides in memory, saves in batches, and holds answers until then.
+//!
+//! Invariant: [`Leader::decide`] returns only once every change made up to that decision is in the
+//! catalog. If a commit fails, memory may be ahead of the catalog for good, so the term ends and
+//! no held answer is ever given.
+
+use crate::clock;
+use crate::error::{Error, Result};
+use crate::output::Outputs;
+use crate::state::State;
+use crate::store::Store;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_catalog::Term;
+use tidewater_protocol::wire::peer;
+use tidewater_transport::Endpoint;
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+
+const TICK: Duration = Duration::from_millis(20);
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Leader {
+    pub store: Arc<Store>,
+    pub outputs: Outputs,
+    /// Emptied when it is over, since the term lasts for as long as anyone holds it.
+    term: Mutex<Option<Term>>,
+    state: Mutex<State>,
+    endpoint: Endpoint,
+    unsaved: Notify,
+    /// The last batch that was saved, or `None` once the term is over.
+    saved: watch::Sender<Option<u64>>,
+}
+
+/// A decision's result, which nobody may see until [`Leader::release`] hands it over.
+pub struct Held<T> {
+    value: T,
+    batch: u64,
+}
+
+impl Leader {
+    pub fn new(term: Term, state: State, endpoint: Endpoint, store: Arc<Store>) -> Self {
+        let (state, saved) = (Mutex::new(state), watch::Sender::new(Some(0)));
+        let (outputs, unsaved) = Default::default();
+        Self { store, outputs, term: Mutex::new(Some(term)), state, endpoint, unsaved, saved }
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.term.lock().as_ref().is_some_and(Term::is_valid)
+    }
+
+    /// Reads or changes the state, and returns when all that it could have seen is durable.
+    pub async fn decide<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Result<T> {
+        self.release(self.hold(decision)).await
+    }
+
+    /// The first half of [`Leader::decide`], for a caller whose decisions must be made in order.
+    pub fn hold<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Held<T> {
+        let mut state = self.state.lock();
+        state.set_time(clock::now());
+        let value = decision(&mut state);
+        state.settle();
+        let (batch, pokes) = (state.newest_batch(), state.take_pokes());
+        if state.has_unsaved() {
+            self.unsaved.notify_one();
+        }
+        drop(state);
+        for (address, poke) in pokes {
+            self.endpoint.send(&address, &poke);
+        }
+        Held { value, batch }
+    }
+
+    pub async fn release<T>(&self, held: Held<T>) -> Result<T> {
+        let mut saved = self.saved.subscribe();
+        let is_settled = |saved: &Option<u64>| saved.is_none_or(|saved| saved >= held.batch);
+        while saved.wait_for(is_settled).await.is_ok_and(|saved| saved.is_some()) {
+            if self.is_valid() {
+                return Ok(held.value);
+            }
+            // The decision stands if the term does, so a doubt is waited out.
+            sleep(TICK).await;
+        }
+        Err(Error::NotLeader)
+    }
+
+    /// Skips the wait, for a decision that shows only what is already durable.
+    pub fn decide_at_once<T>(&self, decision: impl FnOnce(&mut State) -> T) -> T {
+        self.hold(decision).value
+    }
+
+    /// Waits for `future`, but for no longer than `patience` or the term.
+    pub async fn wait_for<T>(&self, future: impl Future<Output = T>, patience: Duration) {
+        let mut saved = self.saved.subscribe();
+        tokio::select! {
+            _ = tokio::time::timeout(patience, future) => {}
+            _ = saved.wait_for(Option::is_none) => {}
+        }
+    }
+
+    pub async fn ask_node(
+        &self,
+        address: &str,
+        request: &peer::Request,
+        patience: Duration,
+    ) -> Result<peer::Reply> {
+        let reply = self.endpoint.call(address, request, patience).await;
+        reply.map_err(|error| Error::Unavailable(error.to_string()))
+    }
+
+    /// Does the leader's standing work, and returns why the term ended.
+    pub async fn run(&self, term: Term) -> String {
+        let why = tokio::select! {
+            why = self.save_batches(&term) => why,
+            () = term.lost() => "the catalog no longer names this controller".into(),
+            never = self.tick() => never,
+            never = self.sweep() => never,
+        };
+        self.term.lock().take();
+        self.saved.send_replace(None);
+        self.outputs.retain(|_| false);
+        why
+    }
+
+    /// Group commit: whatever is decided while one batch is written makes up the next.
+    async fn save_batches(&self, term: &Term) -> String {
+        loop {
+            let Some((writes, batch)) = self.state.lock().take_batch() else {
+                self.unsaved.notified().await;
+                continue;
+            };
+            if let Err(error) = term.commit(writes).await {
+                return format!("cannot write to the catalog: {error}");
+            }
+            let number = self.decide_at_once(|state| state.publish(batch));
+            self.saved.send_replace(Some(number));
+        }
+    }
+
+    async fn tick(&self) -> String {
+        loop {
+            // Nodes are turned away while the term is in doubt, so their silence means nothing.
+            if self.is_valid() {
+                self.decide_at_once(State::tick);
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    /// Rebuilds lost copies and clears garbage, at its own pace for each controller.
+    async fn sweep(&self) -> String {
+        let sweep_one = async |controller: Option<&str>| {
+            loop {
+                if let Ok(items) = self.decide(|state| state.stored_items()).await {
+                    self.store.sweep(controller, items).await;
+                }
+                if controller.is_none() {
+                    self.outputs.retain(|job| self.state.lock().is_running(job));
+                }
+                sleep(SWEEP_EVERY).await;
+            }
+        };
+        let controllers = self.store.others().map(Some).chain([None]);
+        futures::future::join_all(controllers.map(sweep_one)).await;
+        unreachable!("a sweep never ends")
+    }
+}

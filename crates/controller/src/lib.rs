@@ -1,0 +1,93 @@
+//! The controller: it wires the directory, leases, quota and the planner to sockets and disks.
+//!
+//! ```text
+//! clients ──▶ api ───┐                       ┌─▶ state: all decisions, in memory
+//!                    ├─▶ leader (one term) ──┤
+//! nodes ──▶ port ────┘        │              └─▶ catalog: what must outlive the leader
+//! other controllers ◀─▶ store ┴ programs, inputs and output, on a majority of disks
+//! ```
+//!
+//! One controller leads at a time. The others only keep copies of the store, and wait their turn.
+
+mod api;
+mod args;
+mod clock;
+mod controller;
+mod error;
+mod leader;
+mod output;
+mod port;
+mod records;
+mod state;
+mod store;
+#[cfg(test)]
+mod tests;
+
+pub use args::Args;
+
+use anyhow::Context;
+use controller::Controller;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::sync::Arc;
+use store::Store;
+use tidewater_catalog::Catalog;
+use tidewater_transport::{Credentials, Endpoint, Options, Role};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Runs a controller until SIGINT or SIGTERM.
+pub fn main(args: Args) -> anyhow::Result<()> {
+    // A task that panics may leave a decision half made. Only the catalog can be trusted then.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+
+    let cores = std::thread::available_parallelism().map_or(2, usize::from);
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(cores.clamp(2, 8)).enable_all().build()?;
+    let outcome = runtime.block_on(run(args));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn run(args: Args) -> anyhow::Result<()> {
+    let credentials = Credentials::load(&args.credentials)?;
+    anyhow::ensure!(
+        credentials.role() == Role::Controller,
+        "{} holds a node's credentials; a controller needs its own",
+        args.credentials.display()
+    );
+    let admin_token = args.admin_token()?;
+    let _lock = args.lock_dir()?;
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+
+    let (endpoint, incoming) = Endpoint::bind(args.listen, credentials.clone(), Options::default())
+        .await
+        .with_context(|| format!("cannot listen for nodes on {}", args.listen))?;
+    let https = TcpListener::bind(args.http)
+        .await
+        .with_context(|| format!("cannot listen for clients on {}", args.http))?;
+    let address = args.address(endpoint.local_addr())?;
+    let store = Store::open(&args.dir, endpoint.clone(), address.clone(), args.others(&address))
+        .with_context(|| format!("cannot open the store in {}", args.dir.display()))?;
+    let catalog = match args.etcd.as_slice() {
+        [] => Catalog::embedded(args.dir.join("catalog"))?,
+        urls => Catalog::etcd(urls.to_vec(), credentials.controller_client_config()).await?,
+    };
+    tracing::info!("listening for nodes on {address}, and for clients on {}", https.local_addr()?);
+
+    let controller =
+        Arc::new(Controller::new(address, args.lease, admin_token, endpoint, catalog, store));
+    tokio::spawn(port::serve(controller.clone(), incoming));
+    tokio::spawn(api::serve(controller.clone(), https, credentials.https_server_config()));
+    tokio::select! {
+        outcome = controller.take_turns() => outcome,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}

@@ -1,0 +1,96 @@
+//! What jobs write: each byte stored once, in each thread's order, before it is confirmed or shown.
+//!
+//! A job's output is a row of segments, one for each leader that took some. Each frame holds a
+//! [`Record`]. An offset counts bytes across the whole row, so it survives a failover.
+
+mod reader;
+mod writer;
+
+pub use reader::{Files, Reader};
+
+use crate::error::{Error, Result};
+use crate::leader::Leader;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
+use tidewater_protocol::wire::control::OutputChunk;
+use tokio::sync::mpsc;
+use writer::Delivery;
+
+/// The listing of this many jobs' files is remembered, so that fetching each needs no scan.
+const LISTINGS_KEPT: usize = 16;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub thread: ThreadId,
+    pub chunk: OutputChunk,
+}
+
+/// A leader's writers, one for each running job that has written, and its listings.
+#[derive(Default)]
+pub struct Outputs {
+    writers: Mutex<BTreeMap<JobId, mpsc::Sender<Delivery>>>,
+    listings: Mutex<Vec<(JobId, Arc<tokio::sync::Mutex<Files>>)>>,
+}
+
+impl Outputs {
+    /// Ends the other writers. A job must never have two at once, so keep all that are running.
+    pub fn retain(&self, keep: impl Fn(JobId) -> bool) {
+        self.writers.lock().retain(|&job, _| keep(job));
+    }
+
+    /// The job's files, as far as they have been listed.
+    pub fn listing(&self, job: JobId) -> Arc<tokio::sync::Mutex<Files>> {
+        let mut listings = self.listings.lock();
+        let known = listings.extract_if(.., |(listed, _)| *listed == job).next();
+        let (_, files) = known.unwrap_or_default();
+        listings.truncate(LISTINGS_KEPT - 1);
+        listings.insert(0, (job, files.clone()));
+        files
+    }
+}
+
+impl Leader {
+    /// Returns, for each chunk, how far its thread's output is now safe.
+    pub async fn store_output(
+        self: &Arc<Self>,
+        chunks: Vec<(ThreadKey, Epoch, OutputChunk)>,
+    ) -> Result<Vec<u64>> {
+        let keys = Vec::from_iter(chunks.iter().map(|(key, ..)| *key));
+        let mut by_job = BTreeMap::<JobId, Vec<_>>::new();
+        for (key, epoch, chunk) in chunks {
+            by_job.entry(key.job).or_default().push((epoch, Record { thread: key.thread, chunk }));
+        }
+        let deliveries = by_job.into_iter().map(async |(job, records)| {
+            let (delivery, stored) = Delivery::new(records);
+            let busy = || Error::Unavailable(format!("job {job} has too much output waiting"));
+            self.writer(job)?.try_send(delivery).map_err(|_| busy())?;
+            Ok((job, stored.await.map_err(|_| Error::NotLeader)??))
+        });
+        let (mut ends, mut trouble) = (BTreeMap::new(), None);
+        for outcome in futures::future::join_all(deliveries).await {
+            match outcome {
+                Ok((job, of_job)) => _ = ends.insert(job, of_job),
+                // The job has ended, which the node is about to hear.
+                Err(Error::Refused(_)) => {}
+                Err(error) => trouble = Some(error),
+            }
+        }
+        // One job's trouble must not hold up another's confirmation.
+        if let Some(trouble) = trouble.filter(|_| ends.is_empty()) {
+            return Err(trouble);
+        }
+        let end = |key: &ThreadKey| ends.get(&key.job)?.get(&key.thread).copied();
+        Ok(keys.iter().map(|key| end(key).unwrap_or(0)).collect())
+    }
+
+    fn writer(self: &Arc<Self>, job: JobId) -> Result<mpsc::Sender<Delivery>> {
+        let mut writers = self.outputs.writers.lock();
+        if !self.is_valid() {
+            return Err(Error::NotLeader);
+        }
+        Ok(writers.entry(job).or_insert_with(|| writer::start(self.clone(), job)).clone())
+    }
+}

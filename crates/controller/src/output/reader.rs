@@ -1,0 +1,88 @@
+//! Reads confirmed output back: in order, or one file of it.
+
+use super::Record;
+use crate::error::{Error, Result};
+use crate::store::{PIECE_BYTES, Segment, Store};
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use tidewater_model::ThreadId;
+use tidewater_protocol::wire::control::Stream;
+
+pub struct Reader {
+    store: Arc<Store>,
+    segments: Vec<Segment>,
+    /// Where the next record starts.
+    pub offset: u64,
+}
+
+/// Where the pieces of each of a job's files are.
+#[derive(Default)]
+pub struct Files {
+    listed_to: u64,
+    pub files: BTreeMap<(ThreadId, String), File>,
+}
+
+#[derive(Clone, Default)]
+pub struct File {
+    pub bytes: u64,
+    /// The offset of each of its records.
+    pub records: Vec<u64>,
+}
+
+impl Reader {
+    pub fn new(store: Arc<Store>, segments: Vec<Segment>, offset: u64) -> Self {
+        Self { store, segments, offset }
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        self.offset >= self.segments.iter().map(|segment| segment.len).sum()
+    }
+
+    /// The next records with their offsets: one, and more up to `most_bytes`. `None` at the end.
+    pub async fn next(&mut self, most_bytes: usize) -> Result<Option<Vec<(u64, Record)>>> {
+        let mut start = 0;
+        for &segment in &self.segments {
+            if self.offset >= start + segment.len {
+                start += segment.len;
+                continue;
+            }
+            let no_record = || {
+                let offset = self.offset;
+                Error::Invalid(format!("no output starts at offset {offset}; read again from 0"))
+            };
+            let frames = match self.store.read(segment, self.offset - start, most_bytes).await {
+                Ok(frames) => frames,
+                Err(error) if error.kind() == ErrorKind::InvalidData => return Err(no_record()),
+                Err(error) => {
+                    let text = format!("the job's output cannot be read just now: {error}");
+                    return Err(Error::Unavailable(text));
+                }
+            };
+            let decode = |(at, payload)| Ok((start + at, postcard::from_bytes(payload)?));
+            let records: postcard::Result<_> = frames.payloads().map(decode).collect();
+            let records = records.map_err(|_| no_record())?;
+            self.offset = start + frames.end();
+            return Ok(Some(records));
+        }
+        Ok(None)
+    }
+}
+
+impl Files {
+    /// Lists whatever has been confirmed since the last call.
+    pub async fn catch_up(&mut self, store: Arc<Store>, segments: Vec<Segment>) -> Result<()> {
+        let mut reader = Reader::new(store, segments, self.listed_to);
+        while let Some(records) = reader.next(PIECE_BYTES).await? {
+            for (offset, Record { thread, chunk }) in records {
+                if let Stream::File(name) = chunk.stream {
+                    let file = self.files.entry((thread, name)).or_default();
+                    file.bytes += chunk.bytes.len() as u64;
+                    file.records.push(offset);
+                }
+            }
+            self.listed_to = reader.offset;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! The one task that appends to a job's output.
+//!
+//! Invariant: an offset is confirmed only after its bytes are synced on a majority of the
+//! controllers, and the catalog has recorded the segment's new length. What was written but never
+//! recorded is as if it had never been: the next writer starts a segment of its own, and the
+//! threads send it again.
+
+use super::{Reader, Record};
+use crate::error::{Error, Result};
+use crate::leader::Leader;
+use crate::store::{Item, PIECE_BYTES, Segment, frames};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
+use tidewater_protocol::wire::control::{OutputChunk, Stream};
+use tokio::sync::{mpsc, oneshot};
+
+/// Each node has few requests in flight. When the queue is full they are told to ask again.
+const QUEUED_DELIVERIES: usize = 2048;
+const LONGEST_FILE_NAME_BYTES: usize = 4096;
+
+/// How far each thread's output goes.
+type Ends = BTreeMap<ThreadId, u64>;
+
+/// One node's chunks for one job.
+pub struct Delivery {
+    records: Vec<(Epoch, Record)>,
+    stored: oneshot::Sender<Result<Arc<Ends>>>,
+}
+
+impl Delivery {
+    pub fn new(records: Vec<(Epoch, Record)>) -> (Self, oneshot::Receiver<Result<Arc<Ends>>>) {
+        let (stored, receiver) = oneshot::channel();
+        (Self { records, stored }, receiver)
+    }
+}
+
+/// Deliveries that come while one batch is synced share the next sync.
+pub fn start(leader: Arc<Leader>, job: JobId) -> mpsc::Sender<Delivery> {
+    let (sender, mut queue) = mpsc::channel::<Delivery>(QUEUED_DELIVERIES);
+    tokio::spawn(async move {
+        let (mut writer, mut batch) = (Writer { leader, job, open: None }, Vec::new());
+        while queue.recv_many(&mut batch, QUEUED_DELIVERIES).await > 0 {
+            let (records, waiters): (Vec<_>, Vec<_>) =
+                batch.drain(..).map(|delivery| (delivery.records, delivery.stored)).unzip();
+            let ends = writer.store(records.into_iter().flatten().collect()).await.map(Arc::new);
+            writer.note_trouble(ends.as_ref().err());
+            waiters.into_iter().for_each(|waiter| _ = waiter.send(ends.clone()));
+        }
+    });
+    sender
+}
+
+struct Writer {
+    leader: Arc<Leader>,
+    job: JobId,
+    open: Option<Open>,
+}
+
+/// The segment being written, as it is on this controller's disk.
+struct Open {
+    segment: Segment,
+    confirmed_len: u64,
+    ends: Ends,
+}
+
+impl Writer {
+    /// Returns the ends of the threads that these records name.
+    async fn store(&mut self, records: Vec<(Epoch, Record)>) -> Result<Ends> {
+        let (leader, job) = (&self.leader, self.job);
+        let current: Option<Vec<bool>> = leader.decide_at_once(|state| {
+            let is_current = |(epoch, record): &(Epoch, Record)| {
+                state.is_current(ThreadKey { job, thread: record.thread }, *epoch)
+            };
+            state.is_running(job).then(|| records.iter().map(is_current).collect())
+        });
+        let current = current.ok_or_else(|| Error::Refused(format!("job {job} has ended")))?;
+        let open = match &mut self.open {
+            Some(open) => open,
+            closed => closed.insert(Open::after_confirmed(leader, job).await?),
+        };
+
+        let (mut ends, mut frames) = (Ends::new(), Vec::new());
+        for ((_, record), current) in records.into_iter().zip(current) {
+            let known = open.ends.get(&record.thread).copied().unwrap_or(0);
+            let end = ends.entry(record.thread).or_insert(known);
+            if current {
+                take_new(record, end, &mut frames, open.segment.len);
+            }
+        }
+        if !frames.is_empty() {
+            match leader.store.extend(open.segment, &frames) {
+                Ok(longer) => open.segment = longer,
+                Err(error) => {
+                    self.open.take_if(|_| error.kind() == io::ErrorKind::InvalidData);
+                    return Err(cannot_store(error));
+                }
+            }
+            open.ends.extend(&ends);
+        }
+        if open.confirmed_len < open.segment.len {
+            let segment = open.segment;
+            if let Err(error) = leader.store.secure(Item::Output(segment)).await {
+                self.open.take_if(|_| error.kind() == io::ErrorKind::NotFound);
+                return Err(cannot_store(error));
+            }
+            leader.decide(|state| state.extend_output(job, segment)).await??;
+            open.confirmed_len = segment.len;
+        }
+        Ok(ends)
+    }
+
+    fn note_trouble(&self, error: Option<&Error>) {
+        let trouble = error.filter(|error| matches!(error, Error::Unavailable(_)));
+        let text = trouble.map(Error::to_string);
+        if self.leader.decide_at_once(|state| state.set_output_trouble(self.job, text))
+            && let Some(trouble) = trouble
+        {
+            tracing::warn!("job {}: {trouble}", self.job);
+        }
+    }
+}
+
+impl Open {
+    /// Reads all that was confirmed, to learn where each thread had got to.
+    async fn after_confirmed(leader: &Leader, job: JobId) -> Result<Self> {
+        let (segments, _) = leader.decide(|state| state.output(job)).await?;
+        let (mut reader, mut ends) = (Reader::new(leader.store.clone(), segments, 0), Ends::new());
+        while let Some(records) = reader.next(PIECE_BYTES).await? {
+            for (_, Record { thread, chunk }) in records {
+                ends.insert(thread, chunk.offset + chunk.bytes.len() as u64);
+            }
+        }
+        Ok(Self { segment: Segment { id: rand::random(), len: 0 }, confirmed_len: 0, ends })
+    }
+}
+
+/// Frames the part of a record that lies past `end`, unless it would leave a gap.
+fn take_new(Record { thread, chunk }: Record, end: &mut u64, frames: &mut Vec<u8>, start: u64) {
+    let Some(known) = end.checked_sub(chunk.offset) else { return };
+    if matches!(&chunk.stream, Stream::File(name) if name.len() > LONGEST_FILE_NAME_BYTES) {
+        return;
+    }
+    for piece in chunk.bytes.get(known as usize..).unwrap_or_default().chunks(PIECE_BYTES) {
+        let (stream, bytes) = (chunk.stream.clone(), chunk.bytes.slice_ref(piece));
+        let record = Record { thread, chunk: OutputChunk { offset: *end, stream, bytes } };
+        frames::encode(frames, start, &postcard::to_stdvec(&record).expect("it always serialises"));
+        *end += piece.len() as u64;
+    }
+}
+
+fn cannot_store(error: io::Error) -> Error {
+    Error::Unavailable(format!("its output cannot be stored just now: {error}"))
+}

@@ -1,0 +1,106 @@
+//! What the catalog holds. Keys and values are postcard, so variants and fields keep their order.
+
+use crate::state::TokenHash;
+use crate::store::Segment;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_catalog::Change;
+use tidewater_model::{Job, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
+use tidewater_protocol::directory::Outcome;
+
+/// Raised whenever a record changes shape.
+pub const FORMAT: u32 = 1;
+
+/// Each names the type of its value. A record comes after those that it refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    /// `u32`
+    Format,
+    /// [`LastIds`]
+    LastIds,
+    /// [`Tenant`]
+    Tenant(TenantId),
+    /// [`Membership`]
+    Node(NodeId),
+    /// [`Submission`]
+    Submission(JobId),
+    /// [`History`]
+    History(JobId),
+    /// `Entry`
+    Thread(ThreadKey),
+}
+
+/// Ids are never used twice, even after what they named is gone.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LastIds {
+    pub node: NodeId,
+    pub session: SessionId,
+    pub tenant: TenantId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tenant {
+    pub name: String,
+    pub weight: f64,
+    pub max_threads: Option<u64>,
+    pub max_memory_bytes: Option<u64>,
+    pub tokens: Vec<TokenHash>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Membership {
+    pub member: Member,
+    /// What its session was promised, which a leader with other flags must still wait out.
+    pub lease: Duration,
+}
+
+/// The part of a job that never changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submission {
+    pub job: Job,
+    /// The client's, so that a retry finds this job.
+    pub key: String,
+    /// The tenant may be removed once the job has ended.
+    pub tenant_name: String,
+    pub submitted_at: f64,
+}
+
+/// What has become of a job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    pub recoveries: u64,
+    pub moves: u64,
+    /// Saved only once the job has ended. Until then a new leader counts it anew from reports.
+    pub progress: u64,
+    /// The witness of how much output was confirmed, against which any disk is checked.
+    pub output: Vec<Segment>,
+    /// How and when.
+    pub end: Option<(Outcome, f64)>,
+}
+
+/// The changes that make up one commit. A later write of a key replaces an earlier one.
+#[derive(Debug, Default)]
+pub struct Writes(BTreeMap<Key, Option<Vec<u8>>>);
+
+impl Writes {
+    pub fn put(&mut self, key: Key, value: &impl Serialize) {
+        self.0.insert(key, Some(encode(value)));
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.0.insert(key, None);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn take(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.0).into_iter().map(|(key, value)| (encode(&key), value)).collect()
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("records always serialise")
+}

@@ -1,0 +1,119 @@
+//! Rebuilds the state from the catalog, at the start of a term.
+
+use super::published::{Batch, Published};
+use super::{HOUSEKEEPING_EVERY, JobState, Node, State};
+use crate::records::{FORMAT, Key, LastIds, Membership};
+use anyhow::{Context, ensure};
+use postcard::from_bytes;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_catalog::Contents;
+use tidewater_model::api::{DEFAULT_TENANT, TenantChange};
+use tidewater_model::{JobId, ThreadId};
+use tidewater_protocol::entry::Entry;
+use tidewater_protocol::leases::Leases;
+use tidewater_scheduler::Planner;
+
+type Entries = BTreeMap<JobId, Vec<(ThreadId, Entry)>>;
+
+impl State {
+    /// `now` must be a time at which no earlier leader could still grant a lease.
+    pub fn load(
+        saved: &Contents,
+        term: u64,
+        lease: Duration,
+        now: Duration,
+    ) -> anyhow::Result<Self> {
+        let records = saved.iter().map(|(key, value)| Ok((from_bytes(key)?, value.as_slice())));
+        let records: BTreeMap<Key, &[u8]> = records.collect::<postcard::Result<_>>()?;
+        let (mut state, mut entries) = (Self::empty(term, lease, now), Entries::new());
+        for (&key, value) in &records {
+            state.take_back(key, value, &mut entries).with_context(|| format!("in {key:?}"))?;
+        }
+        for (&id, job) in state.jobs.iter().filter(|(_, job)| job.history.end.is_none()) {
+            let (spec, recoveries) = (&job.submission.job, job.history.recoveries);
+            let entries = entries.remove(&id).unwrap_or_default();
+            state.directory.load_job(id, spec.home_bytes, recoveries, entries)?;
+            state.planner.add_job(spec);
+            state.published.recoveries.insert(id, recoveries);
+        }
+        if records.is_empty() {
+            state.writes.put(Key::Format, &FORMAT);
+            state.add_tenant(DEFAULT_TENANT, &TenantChange::default())?;
+        }
+        state.check_capacity();
+        state.expect_absent_nodes();
+        state.poke_to_sync.extend(state.sessions.values());
+        state.poke_to_heartbeat.extend(state.sessions.values());
+        state.absorb_directory();
+        Ok(state)
+    }
+
+    fn take_back(&mut self, key: Key, value: &[u8], entries: &mut Entries) -> anyhow::Result<()> {
+        match key {
+            Key::Format => {
+                let found: u32 = from_bytes(value)?;
+                ensure!(found == FORMAT, "its format is {found}, and this version reads {FORMAT}");
+            }
+            Key::LastIds => {
+                self.last_ids = from_bytes(value)?;
+                self.leases = Leases::new(self.leases.lease(), self.last_ids.session, self.now);
+            }
+            Key::Tenant(id) => self.install_tenant(id, from_bytes(value)?),
+            Key::Node(id) => {
+                let membership: Membership = from_bytes(value)?;
+                let node = Node::new(membership, self.now);
+                if let Some(seat) = node.seat() {
+                    self.leases.inherit(seat, node.lease);
+                    self.ledger.inherit(seat.session);
+                    self.directory.open_session(seat);
+                    self.sessions.insert(seat.session, id);
+                }
+                self.planner.set_member(&node.member);
+                self.published.set_member(node.member.clone());
+                self.node_names.insert(node.member.spec.name.clone(), id);
+                self.nodes.insert(id, node);
+            }
+            Key::Submission(id) => _ = self.jobs.insert(id, JobState::new(from_bytes(value)?)),
+            Key::History(id) => {
+                let job = self.jobs.get_mut(&id).context("the job was never submitted")?;
+                job.history = from_bytes(value)?;
+                if job.history.end.is_none() {
+                    job.history.progress = 0;
+                }
+            }
+            Key::Thread(key) => {
+                entries.entry(key.job).or_default().push((key.thread, from_bytes(value)?));
+            }
+        }
+        Ok(())
+    }
+
+    fn empty(term: u64, lease: Duration, now: Duration) -> Self {
+        let last_ids = LastIds::default();
+        Self {
+            now,
+            directory: Default::default(),
+            leases: Leases::new(lease, last_ids.session, now),
+            ledger: Default::default(),
+            planner: Planner::new(now, term << 32),
+            last_ids,
+            tenants: Default::default(),
+            tokens: Default::default(),
+            nodes: Default::default(),
+            node_names: Default::default(),
+            sessions: Default::default(),
+            jobs: Default::default(),
+            gather_until: now,
+            next_plan: now,
+            next_capacity_check: now,
+            next_housekeeping: now + HOUSEKEEPING_EVERY,
+            decisions: Default::default(),
+            writes: Default::default(),
+            batch: Batch::numbered(1),
+            published: Published::new(term),
+            poke_to_heartbeat: Default::default(),
+            poke_to_sync: Default::default(),
+        }
+    }
+}

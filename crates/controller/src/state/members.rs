@@ -1,0 +1,184 @@
+//! Nodes: how they join, leave, die and are drained.
+
+use super::State;
+use crate::error::{Error, Result};
+use crate::records::{Key, Membership};
+use std::time::Duration;
+use tidewater_model::{Member, NodeId, NodeSpec};
+use tidewater_protocol::entry::Seat;
+use tidewater_protocol::leases::StillLive;
+use tidewater_protocol::ledger::Capacity;
+use tidewater_protocol::wire::control::{Reply, Report};
+
+/// A node that has been down for less than this is expected back.
+const ABSENCE: Duration = Duration::from_secs(300);
+/// When most nodes are down, placing waits this long after the last one went or came. Otherwise
+/// the first to return would be given every thread, and hold none of their checkpoints.
+const GATHERING: Duration = Duration::from_millis(1500);
+const CAPACITY_CHECK_EVERY: Duration = Duration::from_secs(1);
+
+pub(super) struct Node {
+    pub member: Member,
+    pub lease: Duration,
+    /// When its session began or ended, or this leader took over.
+    pub since: Duration,
+    /// It joined under this leader and has said nothing since, so the reply may have been lost.
+    pub unheard: bool,
+    pub last_sync: Option<u64>,
+    pub report: Report,
+    pub reported_at: f64,
+    /// When it last had an order to carry out, or began to drain.
+    pub last_ordered: Duration,
+}
+
+impl Node {
+    pub fn new(Membership { member, lease }: Membership, now: Duration) -> Self {
+        Self {
+            member,
+            lease,
+            since: now,
+            unheard: false,
+            last_sync: None,
+            report: Report::default(),
+            reported_at: 0.0,
+            last_ordered: now,
+        }
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        Some(Seat { node: self.member.id, session: self.member.session? })
+    }
+
+    /// Whether it can be given threads.
+    pub fn is_usable(&self) -> bool {
+        self.member.session.is_some() && !self.member.draining
+    }
+
+    pub fn is_absent(&self, now: Duration) -> bool {
+        self.member.session.is_none() && !self.member.draining && now < self.since + ABSENCE
+    }
+}
+
+impl State {
+    pub fn join(&mut self, spec: NodeSpec) -> Reply {
+        if !(spec.cpus.is_finite() && spec.cpus > 0.0 && (1..1 << 50).contains(&spec.memory_bytes))
+        {
+            return Reply::Busy("a node must declare some CPU and some memory".into());
+        }
+        let known = self.node_names.get(&spec.name).map(|id| &self.nodes[id].member);
+        let id = known.map_or(NodeId(self.last_ids.node.0 + 1), |member| member.id);
+        let draining = known.is_some_and(|member| member.draining);
+        let lease = self.leases.lease();
+        let seat = match self.leases.join(id, self.now) {
+            Ok(seat) => seat,
+            Err(StillLive(seat)) => return self.join_again(seat, &spec),
+        };
+        tracing::info!("{} joined as {id} in session {}", spec.name, seat.session);
+        (self.last_ids.node, self.last_ids.session) = (self.last_ids.node.max(id), seat.session);
+        self.writes.put(Key::LastIds, &self.last_ids);
+        self.node_names.insert(spec.name.clone(), id);
+        let member = Member { id, spec, session: Some(seat.session), draining };
+        let node = Node { unheard: true, ..Node::new(Membership { member, lease }, self.now) };
+        self.nodes.insert(id, node);
+
+        let gathering = self.sessions.is_empty() || self.now < self.gather_until;
+        let more_to_come = gathering && self.nodes.values().any(|node| node.is_absent(self.now));
+        self.gather_until = self.now + if more_to_come { GATHERING } else { Duration::ZERO };
+        self.sessions.insert(seat.session, id);
+        self.directory.open_session(seat);
+        self.save_member(id);
+        Reply::Joined { seat, lease }
+    }
+
+    /// The name has a live session. It may be this very process's, if the last reply was lost.
+    fn join_again(&mut self, seat: Seat, spec: &NodeSpec) -> Reply {
+        let node = &self.nodes[&seat.node];
+        if node.unheard && node.member.spec == *spec && self.leases.renew(seat, self.now) {
+            return Reply::Joined { seat, lease: node.lease };
+        }
+        Reply::Busy(format!(
+            "a node named {} (pid {} at {}) may still hold a lease; if that was this one it runs \
+             out within seconds, and otherwise choose another --name",
+            spec.name, node.member.spec.pid, node.member.spec.address
+        ))
+    }
+
+    pub fn leave(&mut self, seat: Seat) -> Reply {
+        if self.leases.leave(seat) {
+            self.end_session(seat, "it left");
+        }
+        Reply::Left
+    }
+
+    pub(super) fn end_session(&mut self, seat: Seat, why: &str) {
+        let threads = self.directory.named_in(seat).count();
+        self.directory.end_session(seat);
+        self.absorb_directory();
+        self.ledger.end_session(seat.session);
+        self.sessions.remove(&seat.session);
+        let node = self.nodes.get_mut(&seat.node).expect("a session belongs to a member");
+        tracing::warn!("{} is down, with {threads} threads: {why}", node.member.spec.name);
+        (node.member.session, node.since, node.report) = (None, self.now, Report::default());
+        self.save_member(seat.node);
+        self.expect_absent_nodes();
+    }
+
+    pub(super) fn expect_absent_nodes(&mut self) {
+        if self.nodes.values().filter(|node| node.is_absent(self.now)).count() > self.sessions.len()
+        {
+            self.gather_until = self.now + GATHERING;
+        }
+    }
+
+    pub fn set_draining(&mut self, name: &str, draining: bool) -> Result<()> {
+        let id = self.node_named(name)?.member.id;
+        let node = self.nodes.get_mut(&id).expect("it was just found");
+        if node.member.draining != draining {
+            (node.member.draining, node.last_ordered) = (draining, self.now);
+            self.save_member(id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn node_named(&self, name: &str) -> Result<&Node> {
+        self.node_names.get(name).map(|id| &self.nodes[id]).ok_or_else(|| {
+            Error::NotFound(format!("there is no node named {name}; `tidewater nodes` lists them"))
+        })
+    }
+
+    /// `None` while the node is down.
+    pub fn address_of(&self, id: NodeId) -> Option<String> {
+        let member = &self.nodes.get(&id)?.member;
+        member.session.map(|_| member.spec.address.clone())
+    }
+
+    pub fn name_of(&self, id: NodeId) -> String {
+        self.nodes.get(&id).map_or_else(|| id.to_string(), |node| node.member.spec.name.clone())
+    }
+
+    pub(super) fn check_capacity(&mut self) {
+        let mut capacity = Capacity::default();
+        for node in self.nodes.values() {
+            let bytes = node.member.spec.memory_bytes;
+            if node.is_usable() {
+                capacity.usable_bytes += bytes;
+            } else if node.is_absent(self.now) {
+                capacity.absent_bytes += bytes;
+            } else {
+                continue;
+            }
+            capacity.largest_node_bytes = capacity.largest_node_bytes.max(bytes);
+        }
+        self.ledger.set_capacity(capacity);
+        self.next_capacity_check = self.now + CAPACITY_CHECK_EVERY;
+    }
+
+    fn save_member(&mut self, id: NodeId) {
+        let Node { member, lease, .. } = &self.nodes[&id];
+        self.writes.put(Key::Node(id), &Membership { member: member.clone(), lease: *lease });
+        self.batch.members.insert(id, member.clone());
+        self.planner.set_member(member);
+        self.check_capacity();
+        self.plan_soon();
+    }
+}

@@ -1,0 +1,147 @@
+//! All that a leader knows, and every decision that it makes. No I/O happens here.
+//!
+//! Invariant: whatever must outlive the leader is written to `writes` by the decision that changes
+//! it, so a batch always holds whole decisions. The rest is rebuilt: loads come with heartbeats,
+//! leased quota with syncs, and plans from both.
+//!
+//! A heartbeat's reply does not wait for the catalog, so it reads only from `published`.
+
+mod jobs;
+mod load;
+mod members;
+mod placement;
+mod published;
+mod sessions;
+mod tenants;
+mod views;
+
+pub use jobs::Admission;
+pub use published::Batch;
+pub use tenants::{Scope, TokenHash};
+
+use crate::records::{Key, LastIds, Tenant, Writes};
+use jobs::JobState;
+use members::Node;
+use published::Published;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
+use std::time::Duration;
+use tidewater_catalog::Change;
+use tidewater_model::api::Decision;
+use tidewater_model::{JobId, NodeId, SessionId, TenantId};
+use tidewater_protocol::directory::Directory;
+use tidewater_protocol::leases::Leases;
+use tidewater_protocol::ledger::Ledger;
+use tidewater_protocol::wire::peer::Notice;
+use tidewater_scheduler::Planner;
+
+const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
+
+pub struct State {
+    now: Duration,
+    directory: Directory,
+    leases: Leases,
+    ledger: Ledger,
+    planner: Planner,
+
+    last_ids: LastIds,
+    tenants: BTreeMap<TenantId, Tenant>,
+    tokens: BTreeMap<TokenHash, TenantId>,
+    nodes: BTreeMap<NodeId, Node>,
+    node_names: BTreeMap<String, NodeId>,
+    sessions: BTreeMap<SessionId, NodeId>,
+    jobs: BTreeMap<JobId, JobState>,
+
+    /// Nothing is placed before this, because most of the cluster is expected back.
+    gather_until: Duration,
+    next_plan: Duration,
+    next_capacity_check: Duration,
+    next_housekeeping: Duration,
+    /// The planner's newest orders.
+    decisions: VecDeque<Decision>,
+
+    writes: Writes,
+    /// The batch that `writes` will be saved in.
+    batch: Batch,
+    published: Published,
+    poke_to_heartbeat: BTreeSet<NodeId>,
+    poke_to_sync: BTreeSet<NodeId>,
+}
+
+impl State {
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    /// Does what is due by the clock.
+    pub fn tick(&mut self) {
+        for seat in self.leases.expire(self.now) {
+            self.end_session(seat, "its lease ran out");
+        }
+        if self.now >= self.next_capacity_check {
+            self.check_capacity();
+        }
+        if self.now >= self.next_housekeeping {
+            self.next_housekeeping = self.now + HOUSEKEEPING_EVERY;
+            self.directory.forgive_losses();
+            self.forget_old_jobs();
+        }
+    }
+
+    /// Follows through on a decision: places what needs a node, plans, and notes whom to poke.
+    pub fn settle(&mut self) {
+        self.absorb_directory();
+        self.place_and_plan();
+        self.absorb_directory();
+        self.poke_to_sync.extend(self.directory.take_news().iter().map(|seat| seat.node));
+        for session in self.ledger.take_pokes() {
+            let pokes = match self.ledger.awaits_report(session) {
+                true => &mut self.poke_to_sync,
+                false => &mut self.poke_to_heartbeat,
+            };
+            pokes.extend(self.sessions.get(&session));
+        }
+    }
+
+    /// Each poke, with the address to send it to.
+    pub fn take_pokes(&mut self) -> Vec<(String, Notice)> {
+        let (heartbeat, sync) = (take(&mut self.poke_to_heartbeat), take(&mut self.poke_to_sync));
+        let poke = |id: &NodeId| {
+            let poke = Notice::Poke { heartbeat: heartbeat.contains(id), sync: sync.contains(id) };
+            Some((self.address_of(*id)?, poke))
+        };
+        heartbeat.union(&sync).filter_map(poke).collect()
+    }
+
+    pub fn has_unsaved(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// The batch that must be saved before anything decided so far is shown.
+    pub fn newest_batch(&self) -> u64 {
+        self.batch.number - u64::from(self.writes.is_empty())
+    }
+
+    /// Closes the open batch, if it holds anything. Pass it to [`State::publish`] once it is saved.
+    pub fn take_batch(&mut self) -> Option<(Vec<Change>, Batch)> {
+        let next = Batch::numbered(self.batch.number + 1);
+        self.has_unsaved().then(|| (self.writes.take(), std::mem::replace(&mut self.batch, next)))
+    }
+
+    /// Carries the directory's changes into the catalog, the ledger and the jobs' records.
+    fn absorb_directory(&mut self) {
+        let changes = self.directory.take_changes();
+        for (key, entry) in changes.entries {
+            match entry {
+                Some(entry) => self.writes.put(Key::Thread(key), &entry),
+                None => self.writes.delete(Key::Thread(key)),
+            }
+        }
+        changes.tallies.into_iter().for_each(|(job, tally)| self.count_job(job, tally));
+        changes.ended.into_iter().for_each(|(job, outcome)| self.record_end(job, outcome));
+    }
+
+    fn plan_soon(&mut self) {
+        self.next_plan = Duration::ZERO;
+    }
+}

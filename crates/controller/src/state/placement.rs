@@ -1,0 +1,100 @@
+//! Finds owners for threads that have none, and keeps the planner turning.
+
+use super::State;
+use crate::clock;
+use std::ops::Bound::{Excluded, Unbounded};
+use tidewater_model::api::Decision;
+use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_scheduler::{Issued, Wait};
+
+const DECISIONS_KEPT: usize = 10_000;
+
+impl State {
+    pub(super) fn place_and_plan(&mut self) {
+        self.place_waiting_jobs();
+        if self.now < self.next_plan {
+            return;
+        }
+        let plan = self.planner.plan(self.now);
+        self.next_plan = plan.next;
+        self.poke_to_heartbeat.extend(plan.poke);
+        plan.issued.into_iter().for_each(|issued| self.remember(issued));
+        // The plan may have made room.
+        let mut job = None;
+        while let Some(next) = self.next_waiting_job(job) {
+            self.job_mut(next).unplaceable = None;
+            job = Some(next);
+        }
+        self.place_waiting_jobs();
+    }
+
+    /// A job that cannot be placed is left alone until the next plan.
+    fn place_waiting_jobs(&mut self) {
+        let mut job = None;
+        while self.now >= self.gather_until
+            && let Some(next) = self.next_waiting_job(job)
+        {
+            if self.jobs[&next].unplaceable.is_none() {
+                let why = self.place_job(next).err().map(|wait| wait.to_string());
+                self.job_mut(next).unplaceable = why;
+            }
+            job = Some(next);
+        }
+    }
+
+    fn next_waiting_job(&self, after: Option<JobId>) -> Option<JobId> {
+        let last = |job| Excluded(ThreadKey { job, thread: ThreadId(u64::MAX) });
+        let mut rest = self.directory.unplaced().range((after.map_or(Unbounded, last), Unbounded));
+        rest.next().map(|key| key.job)
+    }
+
+    fn place_job(&mut self, job: JobId) -> Result<(), Wait> {
+        let key = |thread| ThreadKey { job, thread };
+        let all = key(ThreadId(0))..=key(ThreadId(u64::MAX));
+        while let Some(&first) = self.directory.unplaced().range(all.clone()).next() {
+            let entry = self.directory.entry(first).expect("the index lists only entries");
+            let unborn = entry.epoch == Epoch::default();
+            let parent = entry.parent.and_then(|parent| self.directory.entry(key(parent))?.owner);
+            if unborn && first.thread.rank().is_some() {
+                // Ranks are placed all at once, so none of them has had a node.
+                let ranks = self.jobs[&job].submission.job.spec.ranks;
+                let shares = self.planner.place_ranks(self.now, job, ranks)?;
+                let nodes = shares.into_iter().flat_map(|(node, n)| (0..n).map(move |_| node));
+                nodes.zip(0..).for_each(|(node, rank)| self.give(key(ThreadId(rank)), node));
+                self.plan_soon();
+            } else if let Some(parent) = parent.filter(|_| unborn) {
+                let node = self.planner.place_spawn(self.now, job, parent.node)?;
+                self.give(first, node);
+            } else {
+                let holders = Vec::from_iter(entry.holders.iter().map(|holder| holder.node));
+                let node = self.planner.place_recovered(self.now, job, &holders)?;
+                self.give(first, node);
+                self.plan_soon();
+            }
+        }
+        Ok(())
+    }
+
+    fn give(&mut self, key: ThreadKey, node: NodeId) {
+        let seat = self.nodes[&node].seat().expect("the planner chooses only nodes that are up");
+        self.directory.place(key, seat);
+    }
+
+    fn remember(&mut self, Issued { from, tenant, order, reason }: Issued) {
+        let decision = Decision {
+            serial: self.decisions.back().map_or(0, |last| last.serial + 1),
+            decided_at: clock::unix_s(),
+            job: order.job,
+            tenant: self.tenant_name(tenant),
+            from: self.name_of(from),
+            to: self.name_of(order.to),
+            threads: order.threads,
+            reason,
+        };
+        tracing::debug!("{decision:?}");
+        if self.decisions.len() == DECISIONS_KEPT {
+            self.decisions.pop_front();
+        }
+        self.decisions.push_back(decision);
+    }
+}

@@ -1,0 +1,112 @@
+//! What a node with a session asks: heartbeats, syncs, and where threads are.
+
+use super::State;
+use crate::clock;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::{Epoch, JobId, NodeId, ThreadKey};
+use tidewater_protocol::entry::{Op, Seat};
+use tidewater_protocol::wire::control::{
+    Advice, Heartbeat, JobAdvice, Reply, Report, Sync, Synced,
+};
+
+impl State {
+    /// Renews the lease, or returns `None` if the session is over. The advice holds nothing that
+    /// a failed commit could take back, so it need not wait for one.
+    pub fn heartbeat(&mut self, heartbeat: Heartbeat) -> Option<Advice> {
+        let Heartbeat { seat, members_version, report, also_jobs } = heartbeat;
+        if !self.leases.renew(seat, self.now) {
+            return None;
+        }
+        self.planner.report(self.now, seat.node, &report);
+        let here = || report.jobs.iter().map(|load| load.job);
+        let advise = |job| {
+            let recoveries = *self.published.recoveries.get(&job)?;
+            Some(JobAdvice { job, recoveries, retreat: self.planner.retreat(seat.node, job) })
+        };
+        let has_ended = |job: &JobId| !self.published.recoveries.contains_key(job);
+        let advice = Advice {
+            members_version: self.published.members_version,
+            members: self.published.members_since(members_version),
+            weights: self.planner.weights(seat.node),
+            jobs: here().filter_map(advise).collect(),
+            ended: here().chain(also_jobs).filter(has_ended).collect(),
+            orders: self.planner.orders(seat.node),
+            recall: self.ledger.heartbeat(seat.session),
+        };
+        if self.ledger.awaits_report(seat.session) {
+            self.poke_to_sync.insert(seat.node);
+        }
+        self.count_progress(seat.node, &report);
+        let node = self.nodes.get_mut(&seat.node).expect("a session belongs to a member");
+        (node.report, node.reported_at, node.unheard) = (report, clock::unix_s(), false);
+        if !advice.orders.is_empty() {
+            node.last_ordered = self.now;
+        }
+        Some(advice)
+    }
+
+    pub fn sync(&mut self, sync: &Sync) -> Reply {
+        let seat = sync.seat;
+        let Some(node) = self.nodes.get_mut(&seat.node).filter(|node| node.seat() == Some(seat))
+        else {
+            return Reply::Expired;
+        };
+        if node.last_sync > Some(sync.sequence) {
+            return Reply::Busy("a newer sync has overtaken this one".into());
+        }
+        let repeat = node.last_sync.replace(sync.sequence) == Some(sync.sequence);
+        node.unheard = false;
+
+        for (key, epoch, op) in &sync.ops {
+            self.apply(seat, *key, *epoch, op);
+        }
+        self.absorb_directory();
+        let grants = self.ledger.sync(seat.session, &sync.leased, &sync.wants, self.now);
+        // A child that is placed on its parent's node is then in this very reply.
+        self.place_and_plan();
+
+        let shown = self.directory.show(seat, sync.everything || repeat).expect("it is live");
+        let named = shown.entries.iter().filter(|(_, entry)| {
+            entry.as_ref().is_some_and(|entry| [entry.owner, entry.intent].contains(&Some(seat)))
+        });
+        let jobs = BTreeSet::from_iter(named.map(|(key, _)| key.job));
+        let jobs = jobs.iter().map(|job| self.jobs[job].submission.job.clone()).collect();
+        Reply::Sync(Synced { entries: shown.entries, everything: shown.everything, jobs, grants })
+    }
+
+    pub fn locate(&self, keys: &[ThreadKey]) -> Reply {
+        Reply::Located(keys.iter().map(|&key| self.directory.locate(key)).collect())
+    }
+
+    /// Whether the copy at `epoch` may be the live one. A destination runs before it commits.
+    pub fn is_current(&self, key: ThreadKey, epoch: Epoch) -> bool {
+        self.directory.entry(key).is_some_and(|entry| {
+            epoch == entry.epoch || (entry.intent.is_some() && epoch == entry.epoch.moved())
+        })
+    }
+
+    /// Each worker counts the calls made in it, so a count that falls is a new worker's.
+    fn count_progress(&mut self, node: NodeId, report: &Report) {
+        let earlier = self.nodes[&node].report.jobs.iter().map(|load| (load.job, load.progress));
+        let earlier = BTreeMap::from_iter(earlier);
+        for load in &report.jobs {
+            let counted = earlier.get(&load.job).filter(|&&counted| counted <= load.progress);
+            let more = load.progress - counted.unwrap_or(&0);
+            let Some(job) = self.jobs.get_mut(&load.job).filter(|_| more > 0) else { continue };
+            job.history.progress = job.history.progress.saturating_add(more);
+            if job.history.end.is_some() {
+                self.change_history(load.job, |_| {});
+            }
+        }
+    }
+
+    /// Applies one op, and counts a move for the job, which outlives the thread's own count.
+    fn apply(&mut self, seat: Seat, key: ThreadKey, epoch: Epoch, op: &Op) {
+        let moves = |state: &Self| state.directory.entry(key).map(|entry| entry.moves);
+        let before = moves(self);
+        self.directory.apply(seat, key, epoch, op);
+        if *op == Op::Commit && moves(self) > before {
+            self.change_history(key.job, |history| history.moves += 1);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! The state, as the API shows it.
+
+use super::{JobState, Node, Scope, State};
+use crate::error::Result;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::api::{
+    self, Decision, Drained, JobInfo, NodeCounters, NodeInfo, NodeJob, NodeState, STATUS_CANCELLED,
+    STATUS_TIDEWATER_FAILED, ShareInfo, ThreadInfo, ThreadPhase,
+};
+use tidewater_model::units::Size;
+use tidewater_model::{JobId, NodeId};
+use tidewater_protocol::directory::{Outcome, Tally};
+use tidewater_protocol::wire::control::{Counters, JobLoad};
+
+/// A drain for which the planner has had no order for this long is stuck.
+const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A job's load, summed over the nodes' last reports.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    nodes: u64,
+    memory_bytes: u64,
+}
+
+impl State {
+    pub fn job(&self, id: JobId) -> JobInfo {
+        self.job_info(&self.jobs[&id], &self.loads(Some(id)))
+    }
+
+    /// Oldest first.
+    pub fn jobs(&self, scope: Scope) -> Vec<JobInfo> {
+        let loads = self.loads(None);
+        let visible = self.jobs.values().filter(|job| scope.covers(job.submission.job.tenant));
+        let mut jobs = Vec::from_iter(visible.map(|job| self.job_info(job, &loads)));
+        jobs.sort_by(|a, b| a.submitted_at.total_cmp(&b.submitted_at));
+        jobs
+    }
+
+    /// What the directory knows of each thread, with the addresses of the nodes that know more.
+    pub fn threads(&self, job: JobId) -> (Vec<ThreadInfo>, BTreeMap<String, String>) {
+        let mut owners = BTreeMap::new();
+        let threads = self.directory.entries(job).map(|(id, entry)| {
+            let node = entry.owner.map(|seat| self.name_of(seat.node));
+            if let Some(address) = entry.owner.and_then(|seat| self.address_of(seat.node)) {
+                owners.extend(node.clone().map(|name| (name, address)));
+            }
+            let state = match entry {
+                _ if entry.exited => ThreadPhase::Exited,
+                _ if entry.owner.is_none() => ThreadPhase::Waiting,
+                _ if entry.restoring => ThreadPhase::Restoring,
+                _ if entry.intent.is_some() => ThreadPhase::Moving,
+                _ => ThreadPhase::Starting,
+            };
+            ThreadInfo {
+                id: id.0,
+                rank: id.rank(),
+                node,
+                state,
+                moves: entry.moves,
+                memory_bytes: 0,
+                epoch: entry.epoch.0,
+                holders: entry.holders.iter().map(|holder| self.name_of(holder.node)).collect(),
+                checkpoint_age_s: None,
+            }
+        });
+        (threads.collect(), owners)
+    }
+
+    /// By name, with numbers in their natural order.
+    pub fn nodes(&self, scope: Scope) -> Vec<NodeInfo> {
+        let mut nodes = Vec::from_iter(self.nodes.values().map(|node| self.node_info(node, scope)));
+        nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+        nodes
+    }
+
+    pub fn node_id(&self, name: &str) -> Result<NodeId> {
+        Ok(self.node_named(name)?.member.id)
+    }
+
+    pub fn drain_progress(&self, name: &str) -> Result<Drained> {
+        let node = self.node_named(name)?;
+        let threads_left = self.living_on(node);
+        let others = || self.nodes.values().filter(|other| other.is_usable());
+        let stuck = if threads_left == 0 {
+            None
+        } else if !node.member.draining {
+            Some(format!("node {name} has been undrained"))
+        } else if others().next().is_none() {
+            Some("no other node can take them; start or undrain one".into())
+        } else if self.now > node.last_ordered + DRAIN_PATIENCE {
+            let free = |n: &Node| n.member.spec.memory_bytes.saturating_sub(n.report.memory_bytes);
+            Some(format!(
+                "they need {}, and no node that can run them has room ({} is free in all); add a \
+                 node, or wait for a job to end",
+                Size(node.report.memory_bytes),
+                Size(others().map(free).sum())
+            ))
+        } else {
+            None
+        };
+        Ok(Drained { threads_left, stuck })
+    }
+
+    pub fn shares(&self, scope: Scope) -> Vec<ShareInfo> {
+        let visible = self.planner.shares().into_iter().filter(|share| scope.covers(share.tenant));
+        let shares = visible.map(|share| ShareInfo {
+            tenant: self.tenant_name(share.tenant),
+            weight: share.weight,
+            entitled_cpus: share.entitled_cpus,
+            used_cpus: share.used_cpus,
+        });
+        shares.collect()
+    }
+
+    pub fn decisions(&self, scope: Scope, from_serial: u64) -> Vec<Decision> {
+        let recent = self.decisions.iter().filter(|decision| decision.serial >= from_serial);
+        recent.filter(|decision| self.can_see(scope, decision.job)).cloned().collect()
+    }
+
+    /// The load of one job, or of all.
+    fn loads(&self, only: Option<JobId>) -> BTreeMap<JobId, Load> {
+        let mut loads = BTreeMap::<JobId, Load>::new();
+        let reported = self.nodes.values().flat_map(|node| &node.report.jobs);
+        for part in reported.filter(|part| only.is_none_or(|job| job == part.job)) {
+            let load = loads.entry(part.job).or_default();
+            load.nodes += u64::from(part.threads > 0);
+            load.memory_bytes = load.memory_bytes.saturating_add(part.memory_bytes);
+        }
+        loads
+    }
+
+    fn can_see(&self, scope: Scope, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|job| scope.covers(job.submission.job.tenant))
+    }
+
+    fn job_info(&self, job: &JobState, loads: &BTreeMap<JobId, Load>) -> JobInfo {
+        let (submission, history) = (&job.submission, &job.history);
+        let id = submission.job.id;
+        let tally = self.directory.tally(id);
+        let load = loads.get(&id).copied().filter(|_| tally.is_some()).unwrap_or_default();
+        let (state, exit_status, reason) = match (&history.end, tally) {
+            (Some((outcome, _)), _) => describe(outcome),
+            (_, Some(all)) if all.unplaced == all.living => (api::JobState::Waiting, None, None),
+            _ => (api::JobState::Running, None, None),
+        };
+        JobInfo {
+            id,
+            tenant: submission.tenant_name.clone(),
+            name: submission.job.spec.name.clone(),
+            state,
+            ranks: submission.job.spec.ranks,
+            threads: tally.map_or(0, |tally| tally.living),
+            nodes: load.nodes,
+            memory_bytes: load.memory_bytes,
+            progress: history.progress,
+            moves: history.moves,
+            waiting: tally.and_then(|tally| why_waiting(job, tally)),
+            exit_status,
+            reason,
+            submitted_at: submission.submitted_at,
+            ended_at: history.end.as_ref().map(|end| end.1),
+        }
+    }
+
+    fn living_on(&self, node: &Node) -> u64 {
+        let named = node.seat().into_iter().flat_map(|seat| self.directory.named_in(seat));
+        named.filter_map(|key| self.directory.entry(key)).filter(|e| !e.exited).count() as u64
+    }
+
+    fn node_info(&self, node: &Node, scope: Scope) -> NodeInfo {
+        let (spec, report) = (&node.member.spec, &node.report);
+        let threads = node.seat().map_or(0, |seat| self.directory.living_owned_by(seat));
+        let state = match (node.member.session, node.member.draining) {
+            (None, _) => NodeState::Down,
+            (_, false) => NodeState::Up,
+            (_, true) if threads > 0 => NodeState::Draining,
+            (_, true) => NodeState::Drained,
+        };
+        let jobs = report.jobs.iter().filter(|load| self.can_see(scope, load.job));
+        let cpu_used = report.cpu_used.iter().filter(|(tenant, _)| scope.covers(*tenant));
+        NodeInfo {
+            name: spec.name.clone(),
+            state,
+            pid: spec.pid,
+            threads,
+            memory_bytes: report.memory_bytes,
+            memory_capacity_bytes: spec.memory_bytes,
+            cpus: spec.cpus,
+            address: spec.address.clone(),
+            machine: spec.machine.clone(),
+            rack: spec.rack.clone(),
+            link_bits_per_s: spec.link_bits_per_s,
+            session: node.member.session.map(|session| session.0),
+            reported_at: node.reported_at,
+            jobs: jobs.map(|load| self.node_job(load)).collect(),
+            cpu_s: cpu_used.map(|(id, used)| (self.tenant_name(*id), used.as_secs_f64())).collect(),
+            counters: counters(report.counters),
+        }
+    }
+
+    fn node_job(&self, load: &JobLoad) -> NodeJob {
+        NodeJob {
+            job: load.job,
+            tenant: self.jobs[&load.job].submission.tenant_name.clone(),
+            threads: load.threads,
+            runnable: load.runnable,
+            memory_bytes: load.memory_bytes,
+            largest_thread_bytes: load.largest_thread_bytes,
+            progress: load.progress,
+        }
+    }
+}
+
+fn counters(counted: Counters) -> NodeCounters {
+    NodeCounters {
+        threads_moved: counted.threads_moved,
+        bytes_moved: counted.bytes_moved,
+        bytes_replicated: counted.bytes_replicated,
+        checkpoints: counted.checkpoints,
+        threads_restored: counted.threads_restored,
+    }
+}
+
+fn why_waiting(job: &JobState, Tally { unplaced, restoring, .. }: Tally) -> Option<String> {
+    if unplaced > 0 {
+        let why = job.unplaceable.as_deref().unwrap_or("most nodes are down, and expected back");
+        Some(format!("{unplaced} threads have no node: {why}"))
+    } else if restoring > 0 {
+        Some(format!("{restoring} threads are being restored from their checkpoints"))
+    } else {
+        job.output_trouble.clone()
+    }
+}
+
+/// The state, exit status and reason of a job that has ended.
+fn describe(outcome: &Outcome) -> (api::JobState, Option<u8>, Option<String>) {
+    use api::JobState::{Cancelled, Failed, Succeeded};
+    match outcome {
+        Outcome::Succeeded => (Succeeded, Some(0), None),
+        Outcome::Cancelled => (Cancelled, Some(STATUS_CANCELLED), None),
+        Outcome::Broken(reason) => (Failed, Some(STATUS_TIDEWATER_FAILED), Some(reason.clone())),
+        Outcome::RankFailed { rank, exit } => {
+            let why = exit.reason.clone();
+            let why = why.unwrap_or_else(|| format!("exited with status {}", exit.status));
+            (Failed, Some(exit.status), Some(format!("rank {rank}: {why}")))
+        }
+    }
+}

@@ -1,0 +1,284 @@
+//! Programs, inputs and output, kept on a majority of the controllers' disks.
+//!
+//! Invariant: copies never disagree. A blob is named by its hash. A segment of output has one
+//! writer ever, who only appends, so every copy is a prefix of the same bytes. Copying therefore
+//! needs no fence and no truncation: whoever lacks something pulls it from whoever has it.
+//!
+//! The catalog is the witness of what must exist. A controller checks its disk against that before
+//! it answers, so one with an old or empty disk catches up first, or says that it cannot.
+
+mod disk;
+pub mod frames;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+use disk::Disk;
+use frames::Frames;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::Digest;
+use tidewater_storage::Blobs;
+use tidewater_transport::Endpoint;
+use tokio::task::block_in_place;
+
+/// How much is read or copied at a time.
+pub const PIECE_BYTES: usize = 1 << 20;
+const MOST_SERVED_BYTES: u32 = 16 << 20;
+const PIECE_PATIENCE: Duration = Duration::from_secs(30);
+/// For a controller that is alive and copying. The transport notices a silent one much sooner.
+const COPY_PATIENCE: Duration = Duration::from_secs(3600);
+
+pub struct Store {
+    disk: Disk,
+    endpoint: Endpoint,
+    address: String,
+    others: Vec<String>,
+}
+
+/// The first `len` bytes of one file of output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    /// Drawn at random by its writer.
+    pub id: u64,
+    pub len: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    Blob(Digest),
+    Output(Segment),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    Blob(Digest),
+    Output(u64),
+}
+
+/// What one controller asks of another.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answer once you hold this. `source` has it.
+    Hold { item: Item, source: String },
+    /// These are all that is needed: fetch what you lack, and let the rest age.
+    Sweep { items: Vec<Item>, source: String },
+    /// The next piece of this. At the end of a blob it is empty.
+    Read { item: Item, from: u64 },
+}
+
+pub type Reply = Result<Bytes, String>;
+
+impl Store {
+    pub fn open(
+        dir: &Path,
+        endpoint: Endpoint,
+        address: String,
+        others: Vec<String>,
+    ) -> io::Result<Self> {
+        Ok(Self { disk: Disk::open(dir)?, endpoint, address, others })
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = &str> {
+        self.others.iter().map(String::as_str)
+    }
+
+    pub fn blobs(&self) -> &Blobs {
+        &self.disk.blobs
+    }
+
+    /// Returns once this controller holds the item. `NotFound`: nobody who answered has it.
+    pub async fn hold(&self, item: Item) -> io::Result<()> {
+        self.hold_from(item, None).await
+    }
+
+    /// Returns once a majority of the controllers hold the item, this one among them.
+    pub async fn secure(self: &Arc<Self>, item: Item) -> io::Result<()> {
+        self.hold(item).await?;
+        let ask = |other: &String| {
+            let (store, other) = (self.clone(), other.clone());
+            let hold = Request::Hold { item, source: self.address.clone() };
+            tokio::spawn(async move { store.ask(&other, &hold, COPY_PATIENCE).await })
+        };
+        let mut replies = FuturesUnordered::from_iter(self.others.iter().map(ask));
+        let (mut needed, mut troubles) = (self.others.len().div_ceil(2), Vec::new());
+        while needed > 0 {
+            match replies.next().await.transpose()? {
+                Some(Ok(_)) => needed -= 1,
+                Some(Err(trouble)) => troubles.push(trouble.to_string()),
+                None => {
+                    let troubles = troubles.join("; ");
+                    let text = format!("{needed} more controllers must take a copy: {troubles}");
+                    return Err(io::Error::other(text));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends frames to this controller's copy of a segment that the caller alone writes.
+    pub fn extend(&self, segment: Segment, frames: &[u8]) -> io::Result<Segment> {
+        block_in_place(|| self.disk.extend(segment.id, segment.len, frames))?;
+        Ok(Segment { len: segment.len + frames.len() as u64, ..segment })
+    }
+
+    /// Frames from `from` on. Rot that the read finds is mended from another controller.
+    pub async fn read(&self, segment: Segment, from: u64, most_bytes: usize) -> io::Result<Frames> {
+        let attempt = async || {
+            self.hold(Item::Output(segment)).await?;
+            block_in_place(|| self.disk.read(segment.id, from..segment.len, most_bytes))
+        };
+        match attempt().await {
+            Err(error) if error.kind() == ErrorKind::InvalidData => attempt().await,
+            outcome => outcome,
+        }
+    }
+
+    pub fn has_blob(&self, digest: Digest) -> bool {
+        self.disk.blobs.has(digest)
+    }
+
+    /// Part of a blob and the size of the whole, for a node. If it is not here, starts to fetch it.
+    pub fn serve_blob(
+        self: &Arc<Self>,
+        digest: Digest,
+        at: u64,
+        len: u32,
+    ) -> io::Result<(Bytes, u64)> {
+        let Some(total) = block_in_place(|| self.disk.blob_bytes(digest))? else {
+            let store = self.clone();
+            if self.disk.slot(Name::Blob(digest)).fetching.try_lock().is_ok() {
+                tokio::spawn(async move { store.hold(Item::Blob(digest)).await });
+            }
+            return Err(missing(Item::Blob(digest)));
+        };
+        let len = len.min(MOST_SERVED_BYTES) as usize;
+        Ok((block_in_place(|| self.disk.blobs.read(digest, at.min(total), len))?.into(), total))
+    }
+
+    /// Brings one controller, or with `None` this one, up to date with all that is needed.
+    pub async fn sweep(&self, controller: Option<&str>, items: Vec<Item>) {
+        match controller {
+            Some(other) => {
+                let sweep = Request::Sweep { items, source: self.address.clone() };
+                // One that is down is swept when it returns, and one that fails says why itself.
+                _ = self.ask(other, &sweep, COPY_PATIENCE).await;
+            }
+            None => self.sweep_here(&items, None).await,
+        }
+    }
+
+    pub async fn answer(&self, request: Request) -> Reply {
+        let answer = match request {
+            Request::Hold { item, source } => {
+                self.hold_from(item, Some(&source)).await.map(|()| Bytes::new())
+            }
+            Request::Sweep { items, source } => {
+                self.sweep_here(&items, Some(&source)).await;
+                Ok(Bytes::new())
+            }
+            Request::Read { item, from } => block_in_place(|| self.piece(item, from)),
+        };
+        answer.map_err(|error| format!("{}: {error}", self.address))
+    }
+
+    async fn sweep_here(&self, items: &[Item], source: Option<&str>) {
+        let mut troubles = Vec::new();
+        for &item in items {
+            troubles.extend(self.hold_from(item, source).await.err());
+        }
+        troubles.extend(block_in_place(|| self.disk.collect_garbage()).err());
+        if let Some(first) = troubles.first() {
+            tracing::warn!("{} stored files could not be seen to: {first}", troubles.len());
+        }
+    }
+
+    async fn hold_from(&self, item: Item, source: Option<&str>) -> io::Result<()> {
+        let slot = self.disk.slot(match item {
+            Item::Blob(digest) => Name::Blob(digest),
+            Item::Output(segment) => Name::Output(segment.id),
+        });
+        let _once = slot.fetching.lock().await;
+        let mut sources = Vec::from_iter(self.others());
+        sources.sort_by_key(|&other| Some(other) != source);
+        let mut sources = sources.into_iter();
+        while let Some(lacking) = block_in_place(|| self.lacking(item))? {
+            let source = sources.next().ok_or_else(|| missing(item))?;
+            match self.fetch(item, lacking, source).await {
+                // The trouble is the source's, and another may do better.
+                Err(error)
+                    if [ErrorKind::NotFound, ErrorKind::InvalidData].contains(&error.kind()) => {}
+                outcome => outcome?,
+            }
+        }
+        Ok(())
+    }
+
+    /// The first byte of the item that is not here.
+    fn lacking(&self, item: Item) -> io::Result<Option<u64>> {
+        Ok(match item {
+            Item::Blob(digest) => self.disk.blob_bytes(digest)?.is_none().then_some(0),
+            Item::Output(Segment { id, len }) => {
+                Some(self.disk.segment_bytes(id)?).filter(|&here| here < len)
+            }
+        })
+    }
+
+    async fn fetch(&self, item: Item, mut from: u64, source: &str) -> io::Result<()> {
+        let piece_at =
+            async |from| self.ask(source, &Request::Read { item, from }, PIECE_PATIENCE).await;
+        match item {
+            Item::Output(segment) => {
+                while from < segment.len {
+                    from =
+                        self.extend(Segment { len: from, ..segment }, &piece_at(from).await?)?.len;
+                }
+                Ok(())
+            }
+            Item::Blob(digest) => {
+                let mut writer = block_in_place(|| self.blobs().writer(digest))?;
+                loop {
+                    let piece = piece_at(from).await?;
+                    if piece.is_empty() {
+                        return block_in_place(|| writer.finish());
+                    }
+                    block_in_place(|| writer.write_all(&piece))?;
+                    from += piece.len() as u64;
+                }
+            }
+        }
+    }
+
+    fn piece(&self, item: Item, from: u64) -> io::Result<Bytes> {
+        match item {
+            Item::Blob(digest) => Ok(self.blobs().read(digest, from, PIECE_BYTES)?.into()),
+            Item::Output(Segment { id, len }) => {
+                let end = len.min(self.disk.segment_bytes(id)?);
+                if from >= end {
+                    return Err(missing(item));
+                }
+                Ok(self.disk.read(id, from..end, PIECE_BYTES)?.bytes)
+            }
+        }
+    }
+
+    /// Any failure is `NotFound`: to the asker, that controller has nothing.
+    async fn ask(&self, other: &str, request: &Request, patience: Duration) -> io::Result<Bytes> {
+        let reply = self.endpoint.call::<Reply>(other, request, patience).await;
+        let reply = reply.map_err(|error| error.to_string()).flatten();
+        reply.map_err(|trouble| io::Error::new(ErrorKind::NotFound, trouble))
+    }
+}
+
+fn missing(item: Item) -> io::Error {
+    let what = match item {
+        Item::Blob(digest) => format!("the upload {digest}"),
+        Item::Output(Segment { id, len }) => format!("all {len} bytes of the output {id:016x}"),
+    };
+    io::Error::new(ErrorKind::NotFound, format!("no controller that is up holds {what}"))
+}

@@ -1,0 +1,134 @@
+use super::disk::GARBAGE_AFTER_SWEEPS;
+use super::*;
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use tempfile::TempDir;
+use tidewater_transport::{Authority, Inbound, Options, Role, decode};
+
+/// A store on a real port, which can be told to drop every call.
+struct Peer {
+    store: Arc<Store>,
+    down: Arc<AtomicBool>,
+    _dir: TempDir,
+}
+
+async fn three_peers() -> [Peer; 3] {
+    let credentials = Authority::generate().unwrap().issue(Role::Controller, "any").unwrap();
+    let bind =
+        || Endpoint::bind(([127, 0, 0, 1], 0).into(), credentials.clone(), Options::default());
+    let bound = [bind().await.unwrap(), bind().await.unwrap(), bind().await.unwrap()];
+    let addresses = bound.each_ref().map(|(endpoint, _)| endpoint.local_addr().to_string());
+    bound.map(|(endpoint, mut incoming)| {
+        let (dir, address) = (TempDir::new().unwrap(), endpoint.local_addr().to_string());
+        let others = addresses.iter().filter(|other| **other != address).cloned().collect();
+        let store = Arc::new(Store::open(dir.path(), endpoint, address, others).unwrap());
+        let peer = Peer { store: store.clone(), down: Arc::default(), _dir: dir };
+        let down = peer.down.clone();
+        tokio::spawn(async move {
+            while let Some(Inbound::Call { bytes, responder, .. }) = incoming.recv().await {
+                let store = store.clone();
+                if !down.load(SeqCst) {
+                    let request = decode(&bytes).unwrap();
+                    tokio::spawn(async move { responder.reply(&store.answer(request).await) });
+                }
+            }
+        });
+        peer
+    })
+}
+
+fn append(store: &Store, segment: Segment, payloads: &[&[u8]]) -> Segment {
+    let mut bytes = Vec::new();
+    payloads.iter().for_each(|payload| frames::encode(&mut bytes, segment.len, payload));
+    store.extend(segment, &bytes).unwrap()
+}
+
+async fn contents(store: &Store, segment: Segment) -> io::Result<Vec<u8>> {
+    let (mut all, mut at) = (Vec::new(), 0);
+    while at < segment.len {
+        let frames = store.read(segment, at, PIECE_BYTES).await?;
+        frames.payloads().for_each(|(_, payload)| all.extend(payload));
+        at = frames.end();
+    }
+    Ok(all)
+}
+
+fn upload(store: &Store, bytes: &[u8]) -> Digest {
+    let digest = Digest(*blake3::hash(bytes).as_bytes());
+    let mut writer = store.blobs().writer(digest).unwrap();
+    writer.write_all(bytes).unwrap();
+    writer.finish().unwrap();
+    digest
+}
+
+const EMPTY: Segment = Segment { id: 1, len: 0 };
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_secured_without_a_majority_and_what_was_outlives_its_writer() {
+    let [a, b, c] = three_peers().await;
+    let big = Vec::from_iter((0..3 * PIECE_BYTES).map(|n| (n % 251) as u8));
+    let segment = append(&a.store, EMPTY, &Vec::from_iter(big.chunks(PIECE_BYTES)));
+    let digest = upload(&a.store, &big);
+    for item in [Item::Output(segment), Item::Blob(digest)] {
+        [&b, &c].iter().for_each(|peer| peer.down.store(true, SeqCst));
+        assert!(a.store.secure(item).await.is_err());
+        b.down.store(false, SeqCst);
+        a.store.secure(item).await.unwrap();
+    }
+    a.down.store(true, SeqCst);
+    assert_eq!(contents(&c.store, segment).await.unwrap(), big);
+    c.store.hold(Item::Blob(digest)).await.unwrap();
+    assert_eq!(c.store.serve_blob(digest, 0, u32::MAX).unwrap().0, big);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_copy_is_not_served_while_the_holders_of_the_rest_are_down() {
+    let [a, b, c] = three_peers().await;
+    let old = append(&a.store, EMPTY, &[b"old "]);
+    c.store.hold(Item::Output(old)).await.unwrap();
+    let new = append(&a.store, old, &[b"new"]);
+    b.store.hold(Item::Output(new)).await.unwrap();
+
+    [&a, &b].iter().for_each(|peer| peer.down.store(true, SeqCst));
+    assert_eq!(contents(&c.store, new).await.unwrap_err().kind(), ErrorKind::NotFound);
+    b.down.store(false, SeqCst);
+    assert_eq!(contents(&c.store, new).await.unwrap(), b"old new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotten_copy_is_mended_and_never_passed_on() {
+    let [a, b, c] = three_peers().await;
+    let segment = append(&a.store, EMPTY, &[b"first ", b"second"]);
+    a.store.sweep(Some(&b.store.address), vec![Item::Output(segment)]).await;
+    let mut file = fs::read(a.store.disk.path(segment.id)).unwrap();
+    *file.last_mut().unwrap() ^= 1;
+    fs::write(a.store.disk.path(segment.id), file).unwrap();
+
+    assert_eq!(contents(&c.store, segment).await.unwrap(), b"first second");
+    assert_eq!(contents(&a.store, segment).await.unwrap(), b"first second");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_takes_no_more_counts_for_nothing() {
+    let [a, b, c] = three_peers().await;
+    for peer in [&b, &c] {
+        std::os::unix::fs::symlink("/dev/full", peer.store.disk.path(EMPTY.id)).unwrap();
+    }
+    let segment = append(&a.store, EMPTY, &[b"output"]);
+    assert!(a.store.secure(Item::Output(segment)).await.is_err());
+    fs::remove_file(b.store.disk.path(EMPTY.id)).unwrap();
+    a.store.secure(Item::Output(segment)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_what_nobody_has_wanted_for_many_sweeps_is_removed() {
+    let [Peer { store, _dir, .. }, ..] = three_peers().await;
+    let (wanted, unwanted) = (upload(&store, b"wanted"), upload(&store, b"unwanted"));
+    let orphan = append(&store, EMPTY, &[b"never confirmed"]);
+    for _ in 0..=GARBAGE_AFTER_SWEEPS {
+        assert!(store.has_blob(unwanted));
+        store.sweep(None, vec![Item::Blob(wanted)]).await;
+    }
+    assert!(store.has_blob(wanted) && !store.has_blob(unwanted));
+    assert!(!store.disk.path(orphan.id).exists());
+}

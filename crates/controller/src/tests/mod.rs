@@ -1,0 +1,190 @@
+//! One real controller, spoken to over its real ports. Each test plays the nodes' side of the
+//! conversation itself, so that it can say things in orders that a live node seldom would.
+
+mod output;
+mod sessions;
+
+use crate::Args;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+use tempfile::TempDir;
+use tidewater_client::{Client, Config, Launch};
+use tidewater_model::{Amount, Cpu, Epoch, JobId, NodeSpec, TenantId, ThreadId, ThreadKey};
+use tidewater_protocol::directory::Directory;
+use tidewater_protocol::entry::{Op, Seat};
+use tidewater_protocol::wire::control::{Advice, Heartbeat, Reply, Request, Sync, Synced, Want};
+use tidewater_transport::{Authority, Endpoint, Options, Role};
+use tokio::runtime::{Builder, Runtime};
+
+const BORN: Epoch = Directory::BIRTH_EPOCH;
+const DEADLINE: Duration = Duration::from_secs(120);
+/// So long that no session ends unless the test ends it.
+const LONG_LEASE: Duration = Duration::from_secs(3600);
+
+struct Rig {
+    controller: Option<Runtime>,
+    args: Args,
+    client: Client,
+    program: PathBuf,
+    nodes: (Endpoint, Runtime),
+    sequence: AtomicU64,
+    dir: TempDir,
+}
+
+fn runtime() -> Runtime {
+    Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap()
+}
+
+#[track_caller]
+fn eventually<T>(mut ask: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + DEADLINE;
+    loop {
+        if let Some(answer) = ask() {
+            return answer;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+/// Each rig has a loopback address of its own, so no other socket takes its ports while it restarts.
+fn unused_addresses() -> [SocketAddr; 2] {
+    let ip = [127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)];
+    let listeners = [(); 2].map(|()| TcpListener::bind(SocketAddr::from((ip, 0))).unwrap());
+    listeners.each_ref().map(|listener| listener.local_addr().unwrap())
+}
+
+fn spec(name: &str, boot: u64) -> NodeSpec {
+    NodeSpec {
+        name: name.into(),
+        address: "127.0.0.1:1".into(),
+        machine: name.into(),
+        rack: String::new(),
+        cpus: 4.0,
+        memory_bytes: 4 << 30,
+        link_bits_per_s: None,
+        cpu: Cpu { kind: 1, level: 3, can_mask: false },
+        pid: 1,
+        disk: 1,
+        boot,
+    }
+}
+
+fn rank(job: JobId, rank: u64) -> ThreadKey {
+    ThreadKey { job, thread: ThreadId(rank) }
+}
+
+impl Rig {
+    fn start(lease: Duration) -> Self {
+        let (dir, authority) = (TempDir::new().unwrap(), Authority::generate().unwrap());
+        let path = |name| dir.path().join(name);
+        let token = "a token that is long enough";
+        authority.issue(Role::Controller, "only").unwrap().save(path("credentials")).unwrap();
+        fs::write(path("token"), token).unwrap();
+        fs::write(path("main.c"), "int main(void) { return 0; }").unwrap();
+        let mut gcc = Command::new("gcc");
+        let gcc = gcc.args(["-static-pie", "-o", "program", "main.c"]).current_dir(&dir);
+        assert!(gcc.status().unwrap().success());
+
+        let [listen, http] = unused_addresses();
+        let args = Args {
+            dir: path("controller"),
+            credentials: path("credentials"),
+            listen,
+            http,
+            advertise: None,
+            etcd: Vec::new(),
+            peers: Vec::new(),
+            admin_token_file: path("token"),
+            lease,
+        };
+        let (controllers, ca) = (vec![format!("https://{http}")], authority.ca_pem().into());
+        let client = Client::new(&Config { controllers, token: token.into(), ca }).unwrap();
+        let (nodes, credentials) = (runtime(), authority.issue(Role::Node, "any").unwrap());
+        let bind = Endpoint::bind(([127, 0, 0, 1], 0).into(), credentials, Options::default());
+        let mut rig = Self {
+            controller: None,
+            args,
+            client: client.with_patience(DEADLINE),
+            program: path("program"),
+            nodes: (nodes.block_on(bind).unwrap().0, nodes),
+            sequence: AtomicU64::new(0),
+            dir,
+        };
+        rig.restart();
+        rig
+    }
+
+    /// Drops the controller wherever it is, and starts another on the same folder.
+    fn restart(&mut self) {
+        self.controller = None;
+        let args = self.args.clone();
+        self.controller.insert(runtime()).spawn(async move {
+            // The last one's threads may hold its port or its catalog for a moment more.
+            while let Err(error) = crate::run(args.clone()).await {
+                eprintln!("{error:#}");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+        self.client.cluster().unwrap();
+    }
+
+    fn call(&self, request: Request) -> Reply {
+        let ((endpoint, runtime), to) = (&self.nodes, self.args.listen.to_string());
+        eventually(|| runtime.block_on(endpoint.call(&to, &request, DEADLINE)).ok())
+    }
+
+    fn join(&self, name: &str, boot: u64) -> Option<Seat> {
+        match self.call(Request::Join(spec(name, boot))) {
+            Reply::Joined { seat, .. } => Some(seat),
+            Reply::Busy(_) => None,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn heartbeat(&self, seat: Seat, also_jobs: Vec<JobId>) -> Option<Advice> {
+        let heartbeat =
+            Heartbeat { seat, members_version: 0, report: Default::default(), also_jobs };
+        match self.call(Request::Heartbeat(heartbeat)) {
+            Reply::Heartbeat(advice) => Some(advice),
+            Reply::Expired => None,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn sync(&self, seat: Seat, ops: Vec<(ThreadKey, Epoch, Op)>) -> Synced {
+        self.sync_quota(seat, ops, Vec::new(), Vec::new())
+    }
+
+    fn sync_quota(
+        &self,
+        seat: Seat,
+        ops: Vec<(ThreadKey, Epoch, Op)>,
+        leased: Vec<(TenantId, Amount)>,
+        wants: Vec<Want>,
+    ) -> Synced {
+        let sequence = self.sequence.fetch_add(1, Relaxed);
+        let sync = Sync { seat, sequence, everything: false, ops, leased, wants };
+        match self.call(Request::Sync(sync)) {
+            Reply::Sync(synced) => synced,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn launch(&self, ranks: u64) -> Launch {
+        Launch { ranks, ..Launch::new(&self.program) }
+    }
+
+    /// One node, which owns all the ranks of one job.
+    fn with_job(ranks: u64) -> (Self, Seat, JobId) {
+        let rig = Self::start(LONG_LEASE);
+        let seat = rig.join("first", 1).unwrap();
+        let job = rig.client.start(&rig.launch(ranks)).unwrap().id;
+        assert_eq!(rig.sync(seat, Vec::new()).entries.len() as u64, ranks);
+        (rig, seat, job)
+    }
+}

@@ -1,0 +1,99 @@
+use super::*;
+use tidewater_model::api::{JobState, NodeState, TenantChange};
+use tidewater_protocol::wire::control::Grant;
+
+#[test]
+fn a_new_leader_has_all_that_the_last_one_confirmed() {
+    let (mut rig, first, job) = Rig::with_job(2);
+    let second = rig.join("second", 1).unwrap();
+    let grow = Op::Grow { version: 0, len: 1 << 30 };
+    let key = rank(job, 0);
+    rig.sync(first, vec![(key, BORN, grow.clone()), (key, BORN, Op::Intend { to: second })]);
+    let moved = rig.sync(second, vec![(key, BORN, Op::Commit)]);
+    rig.client.drain("first", Duration::ZERO).unwrap();
+    let before = (rig.client.jobs().unwrap(), rig.client.tenants().unwrap());
+
+    rig.restart();
+    assert_eq!((rig.client.jobs().unwrap(), rig.client.tenants().unwrap()), before);
+    assert_eq!(rig.client.nodes().unwrap()[0].state, NodeState::Draining);
+    let shown = rig.sync(second, Vec::new());
+    assert!(shown.everything);
+    assert_eq!((&shown.entries, &shown.jobs), (&moved.entries, &moved.jobs));
+    let extent = |synced: &Synced| synced.entries[0].1.as_ref().unwrap().extents[1];
+    assert_ne!(extent(&rig.sync(first, vec![(rank(job, 1), BORN, grow)])), extent(&moved));
+}
+
+#[test]
+fn a_retried_submission_makes_one_job_even_across_a_restart() {
+    let (mut rig, ..) = Rig::with_job(1);
+    let submit = rig.client.prepare(&rig.launch(1), &mut |_| ()).unwrap();
+    let ids = thread::scope(|scope| {
+        let racers = [(); 4].map(|()| scope.spawn(|| rig.client.submit(&submit).unwrap().id));
+        racers.map(|racer| racer.join().unwrap())
+    });
+    rig.restart();
+    assert_eq!([rig.client.submit(&submit).unwrap().id; 4], ids);
+    assert_eq!(rig.client.jobs().unwrap().len(), 2);
+}
+
+#[test]
+fn a_name_is_taken_until_its_lease_is_over_and_the_old_session_stays_over() {
+    let lease = Duration::from_secs(2);
+    let rig = Rig::start(lease);
+    let sent = Instant::now();
+    let old = rig.join("node", 1).unwrap();
+    let new = eventually(|| rig.join("node", 2));
+    assert!(sent.elapsed() > lease);
+    assert!(new.node == old.node && new.session > old.session);
+    assert_eq!(rig.heartbeat(old, Vec::new()), None);
+}
+
+#[test]
+fn a_join_whose_reply_was_lost_can_be_repeated() {
+    let rig = Rig::start(LONG_LEASE);
+    let seat = rig.join("node", 1).unwrap();
+    assert_eq!((rig.join("node", 1), rig.join("node", 2)), (Some(seat), None));
+    assert_eq!(rig.heartbeat(seat, Vec::new()).unwrap().members[0].session, Some(seat.session));
+    assert_eq!(rig.join("node", 1), None);
+}
+
+#[test]
+fn a_job_whose_node_has_left_says_why_it_waits_and_goes_to_the_next() {
+    let (rig, seat, job) = Rig::with_job(2);
+    rig.call(Request::Leave(seat));
+    let info = rig.client.job(job).unwrap();
+    assert_eq!(info.state, JobState::Waiting);
+    assert!(info.waiting.unwrap().starts_with("2 threads have no node"));
+
+    let next = rig.join("second", 1).unwrap();
+    let synced = eventually(|| Some(rig.sync(next, Vec::new())).filter(|s| !s.entries.is_empty()));
+    assert!(synced.entries.iter().all(|(_, entry)| entry.as_ref().unwrap().epoch > BORN));
+    assert_eq!(rig.heartbeat(next, vec![job]).unwrap().ended, []);
+    rig.client.cancel(job).unwrap();
+    assert_eq!(rig.heartbeat(next, vec![job]).unwrap().ended, [job]);
+}
+
+#[test]
+fn quota_that_the_last_leader_leased_is_not_granted_again() {
+    let (mut rig, first, job) = Rig::with_job(1);
+    let second = rig.join("second", 1).unwrap();
+    let limit = TenantChange { max_threads: Some(5), ..TenantChange::default() };
+    rig.client.set_tenant("default", &limit).unwrap();
+    let tenant = rig.sync(first, vec![(rank(job, 0), BORN, Op::Ask)]).jobs[0].tenant;
+    let need = Amount { threads: 3, bytes: 0 };
+    let want = Want { tenant, need, extra: Amount::ZERO };
+    let ask = |rig: &Rig, seat| rig.sync_quota(seat, vec![], vec![], vec![want]).grants.remove(0);
+    assert_eq!(ask(&rig, first), Grant::Granted(need));
+
+    rig.restart();
+    assert_eq!(ask(&rig, second), Grant::Later);
+    let answer = eventually(|| {
+        rig.heartbeat(first, Vec::new());
+        rig.sync_quota(first, vec![], vec![(tenant, need)], vec![]);
+        Some(ask(&rig, second)).filter(|grant| *grant != Grant::Later)
+    });
+    assert!(
+        matches!(&answer, Grant::Refused(why) if why.contains("left for 1 of 5")),
+        "{answer:?}"
+    );
+}
