@@ -7,11 +7,7 @@
 use crate::{Heap, clock, noise::fold, sizes};
 use anyhow::Result;
 use pico_args::Arguments;
-use std::{
-    sync::atomic::{AtomicU64, Ordering},
-    thread,
-    time::Duration,
-};
+use std::{sync::Barrier, thread, time::Duration};
 use tidewater::{peer, rank, recv_from, send, size};
 
 const COLLECTORS: u64 = 4;
@@ -200,29 +196,33 @@ impl Tree {
     }
 }
 
+/// Each processor takes turns among its ranks, as on the cluster. None fills or frees memory while
+/// another is timed, which would slow that one and make the cluster look better than it is.
 fn run_natively<W: Work>(options: &Options, work: &W, ranks: u64, cpus: usize) {
-    let least_s = NATIVE_S * (cpus as f64 / ranks as f64).min(1.0);
-    let next_rank = AtomicU64::new(0);
-    let do_ranks = || {
-        let (mut total, mut cpu_s) = (Total::default(), 0.0);
-        loop {
-            let rank = next_rank.fetch_add(1, Ordering::Relaxed);
-            if rank >= ranks {
-                return (total, cpu_s);
-            }
-            let mut heap = options.heap(rank, ranks);
-            let began_s = clock::thread_cpu_s();
-            while heap.passes() < options.passes || clock::thread_cpu_s() - began_s < least_s {
+    let cpus = cpus.min(ranks as usize);
+    let all_ready = &Barrier::new(cpus);
+    let do_ranks = |first: usize| {
+        let mine = (first as u64..ranks).step_by(cpus);
+        let mut heaps: Vec<_> = mine.map(|rank| options.heap(rank, ranks)).collect();
+        let mut total = Total::default();
+        all_ready.wait();
+        let began_s = clock::thread_cpu_s();
+        let mut is_early = true;
+        while is_early || heaps.iter().any(|heap| heap.passes() < options.passes) {
+            for heap in heaps.iter_mut().filter(|heap| is_early || heap.passes() < options.passes) {
                 (0..W::BATCH).for_each(|_| heap.visit(|input| work.result(input)));
                 total.pages += W::BATCH;
             }
-            cpu_s += clock::thread_cpu_s() - began_s;
-            total.add(Total { digest: heap.digest(), pages: 0 });
+            is_early = clock::thread_cpu_s() - began_s < NATIVE_S;
         }
+        let cpu_s = clock::thread_cpu_s() - began_s;
+        all_ready.wait();
+        heaps.iter().for_each(|heap| total.add(Total { digest: heap.digest(), pages: 0 }));
+        (total, cpu_s)
     };
     let (mut total, mut cpu_s) = (Total::default(), 0.0);
     thread::scope(|scope| {
-        for handle in (0..cpus).map(|_| scope.spawn(do_ranks)).collect::<Vec<_>>() {
+        for handle in (0..cpus).map(|nth| scope.spawn(move || do_ranks(nth))).collect::<Vec<_>>() {
             let (part, part_s) = handle.join().expect("a rank does not panic");
             total.add(part);
             cpu_s += part_s;

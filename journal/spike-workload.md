@@ -1,0 +1,58 @@
+# What the spike runs, and how its answers are checked
+
+The spike needs a borrower with 1,900 threads and 15 GB that keeps 18 CPUs busy for over two minutes on any
+machine, and whose answer a native run confirms. All figures here are from a shared, busy 32-core VM.
+
+## Checking a long job without running it twice
+
+**A fixed amount of work, run again natively** is the obvious check. It has two faults. The native run costs
+as much as the job, about 2,000 CPU-seconds. And the job must outlast the cycle on the fastest machine and
+the best scheduler, so it overruns by minutes on any other, with threads ending at different times.
+
+**Running `examples/align` on real FASTQ** would need 15 GB of input uploaded for each run, and FASTQ
+compresses fourfold, which would reward a compressor that real heaps would not.
+
+**Chosen: work until a deadline, with an answer that does not depend on how long that was.** Each thread
+holds noise, of which a tenth is pages of results. For each such page it aligns one read with the example's
+aligner, and rewrites the whole page with a stamp made from the page and the pass. Before rewriting it checks
+the old stamp. A page that a move or a checkpoint left stale therefore spoils the answer, even though it is
+overwritten later, and one native pass gives the right answer: 39 CPU-seconds of aligning, not 2,000.
+
+The first sketch simply stored each pass's results again. It would have given the right answer with dirty
+tracking switched off altogether, since a stale page equalled a fresh one.
+
+What is lost: the same reads are aligned in every pass. The cluster cannot tell, but it is a load and not a
+product. And one thread rolled back as a whole still gives the right answer, as it should; it only counts less work.
+
+## The native rate
+
+One rank alone took 35 µs a read, and 1,900 ranks on 12 cores took 77 µs. A slow yardstick flatters
+`useful_work`, so this mattered. My guess was that ranks being filled and freed disturbed those being timed. I
+separated the phases with barriers, and it still took 77 µs. The guess was wrong. What is left is that one
+rank's 200 reads keep their parts of the index in cache, and 380,000 reads do not. The cluster's job is like the
+second, so each kind of job gets a native run of its own shape. The barriers stayed, since they cost nothing.
+
+## Why the survey is 24 jobs
+
+A thread uses at most one CPU, and a node has 1.5. Tripling four threads to twelve would entitle `quillfield`
+to 12 CPUs, which no placement on the ten nodes that `marrow` leaves can deliver: eight lone threads and two pairs
+make 11, and in lockstep all run at the pairs' 0.75. Every figure about shares would measure that arithmetic. So
+the survey has more threads than CPUs, and it is the weights that triple its share, from 4 CPUs to 13.2. Its 24
+shots end and are resubmitted during the spike, so their answers are checked and thread starts are part of the load.
+
+## Why a bystander has three threads
+
+A clock read is logged, and the reader's next send waits for the log. A sender that timed itself would always
+measure the logged case. `rdtsc` would dodge that, but escapes replay. So the sender only sleeps until absolute
+times, and an observer on its node reads the clock and sends nothing. The trip is timed from when it was due, so
+it includes the sender's waking up, and a stall cannot hide by delaying the sends that would have seen it.
+
+## Readings that would have flattered us
+
+| choice | taken | the kinder one |
+|---|---|---|
+| `share_s` | the end of the first good window, with no later lapse in the whole spike | its start; the first good window |
+| `floor_s` | resident bytes, the cheapest machines left | charged bytes; the bytes that were sent |
+| bystander trips | only across a busy link, only until the borrower is packed | all pairs, all of the spike |
+| a job kept going | wants CPU in the gaps between its copies too | only while a copy exists |
+| entitlement of short jobs | from when they were due | from their first instruction |
