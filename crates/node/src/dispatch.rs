@@ -46,7 +46,9 @@ fn on_notice(node: &Node, notice: Notice) {
         Notice::Misdirected { key, wrong, better } => {
             post(node, move |session| session.on_misdirected(key, wrong, better))
         }
-        Notice::Damaged(keys) => post(node, move |session| session.on_damaged(keys)),
+        Notice::Holding { holder, sound, corrupt } => {
+            post(node, move |session| session.on_holding(holder, &sound, &corrupt))
+        }
         Notice::Poke { heartbeat, sync } => post(node, move |session| {
             if heartbeat {
                 session.urge_heartbeat.notify_one();

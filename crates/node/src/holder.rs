@@ -8,20 +8,12 @@ use crate::Node;
 use crate::errand::CHUNK_BYTES;
 use crate::streams::{Committed, Deposit, Head, chunk_buffer, read_pages};
 use std::io;
-use std::sync::Arc;
-use std::time::Duration;
 use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Append, Refusal, Stamp};
 use tidewater_protocol::entry::Holder;
-use tidewater_protocol::wire::control::{self, Location};
-use tidewater_protocol::wire::peer::{Notice, Reply};
+use tidewater_protocol::wire::peer::Reply;
 use tidewater_storage::{Chains, Checkpoint, Finished, Saving};
 use tidewater_transport::{BulkReader, BulkWriter};
-use tokio::task::spawn_blocking;
-
-const TEND_EVERY: Duration = Duration::from_secs(60);
-/// Read back at each tending, so that rot is found while the other copy is still good.
-const SCRUB_BYTES: u64 = 64 << 20;
 
 fn check(node: &Node, holder: Holder) -> Result<(), Refusal> {
     if (holder.disk, holder.boot) == (node.chains.disk_id(), node.spec.boot) {
@@ -162,42 +154,4 @@ pub fn give_checkpoints(
         }
     }
     writer.finish()
-}
-
-/// Clears away what nobody needs, and has owners replace what has rotted. Never returns.
-pub async fn tend(node: Arc<Node>) {
-    loop {
-        tokio::time::sleep(TEND_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
-        let store = node.clone();
-        let found = spawn_blocking(move || {
-            store.library.sweep();
-            (store.chains.scrub(SCRUB_BYTES), store.chains.keys())
-        });
-        let Ok((corrupt, keys)) = found.await else { continue };
-        for keys in keys.chunks(4096) {
-            let Some(control::Reply::Located(locations)) =
-                node.controllers.ask_patiently(&control::Request::Locate(keys.to_vec())).await
-            else {
-                break;
-            };
-            let mut gone = Vec::new();
-            for (&key, location) in keys.iter().zip(locations) {
-                match (location, &*node.session.lock()) {
-                    (Location::Gone, _) => gone.push(key),
-                    (Location::At(owner, _), Some(session))
-                        if corrupt.contains(&key) || node.chains.stamp(key).is_none() =>
-                    {
-                        session.post(move |session| {
-                            session.notify(owner, &Notice::Damaged(vec![key]))
-                        });
-                    }
-                    _ => {}
-                }
-            }
-            let chains = node.chains.clone();
-            spawn_blocking(move || {
-                gone.into_iter().for_each(|key| chains.forget(key, Stamp::LAST))
-            });
-        }
-    }
 }

@@ -28,6 +28,7 @@ mod saves;
 mod session;
 mod streams;
 mod sync;
+mod tending;
 mod wishes;
 
 pub use args::Args;
@@ -91,7 +92,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         session: Default::default(),
     });
     tokio::spawn(dispatch::serve(node.clone(), incoming));
-    tokio::spawn(holder::tend(node.clone()));
+    tokio::spawn(tending::tend(node.clone()));
 
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

@@ -87,7 +87,6 @@ impl Chains {
     /// Drops every trace of a job that has ended. Does not wait for the disk.
     pub fn forget_job(&self, job: JobId) {
         self.store().note(Change::ForgetJob(job));
-        self.store().condemned.lock().retain(|key| key.job != job);
     }
 
     /// The jobs that `forget_job` has yet to be called for.
@@ -101,7 +100,7 @@ impl Chains {
     }
 
     /// Checks about `budget_bytes` of checkpoints, going on from where the last call stopped and
-    /// stopping after the last. Returns the threads found corrupt, by any means, since that call.
+    /// stopping after the last. Returns every thread that is known to be corrupt.
     pub fn scrub(&self, mut budget_bytes: u64) -> Vec<ThreadKey> {
         let store = self.store();
         let mut from = self.0.scrub_from.lock();
@@ -120,8 +119,7 @@ impl Chains {
             };
         }
         store.tend_heap();
-        let found = std::mem::take(&mut *store.condemned.lock());
-        found.into_iter().filter(|key| store.image(*key).is_err()).collect()
+        store.ledger.lock().table.corrupt().collect()
     }
 
     fn store(&self) -> &Arc<Store> {

@@ -34,8 +34,6 @@ pub struct Store {
     heap_chore: Chore,
     to_merge: Mutex<BTreeSet<ThreadKey>>,
     last_read: Mutex<Option<Instant>>,
-    /// Threads found corrupt that no scrub has reported yet.
-    pub condemned: Mutex<BTreeSet<ThreadKey>>,
 }
 
 impl Store {
@@ -57,7 +55,6 @@ impl Store {
             heap_chore: Chore::default(),
             to_merge: Mutex::default(),
             last_read: Mutex::default(),
-            condemned: Mutex::default(),
         });
         for (key, image) in &images {
             if let Some(cut) = image.pieces().find(|piece| !piece.span.lies_below(len_slots)) {
@@ -122,7 +119,6 @@ impl Store {
         {
             drop(state);
             tracing::error!(thread = %key, ?stamp, "a checkpoint on this disk is corrupt");
-            self.condemned.lock().insert(key);
             self.tend_journal();
         }
         why

@@ -118,6 +118,11 @@ impl Table {
         self.threads.iter().filter(move |(_, held)| is_kept(held)).map(|(key, _)| *key)
     }
 
+    pub fn corrupt(&self) -> impl Iterator<Item = ThreadKey> + '_ {
+        let is_corrupt = |held: &Held| matches!(held.body, Body::Corrupt);
+        self.threads.iter().filter(move |(_, held)| is_corrupt(held)).map(|(key, _)| *key)
+    }
+
     pub fn jobs(&self) -> impl Iterator<Item = JobId> + '_ {
         let after = |job: &JobId| {
             let mut rest = self.threads.range((Bound::Excluded(last_key(*job)), Bound::Unbounded));

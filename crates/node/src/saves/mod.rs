@@ -319,13 +319,4 @@ impl Session {
             .collect();
         keys.into_iter().for_each(|key| self.stir(key));
     }
-
-    pub fn on_damaged(&mut self, keys: Vec<ThreadKey>) {
-        for key in keys {
-            if let Some(thread) = self.threads.get_mut(&key) {
-                thread.copy.keeper.mark_broken();
-                self.stir(key);
-            }
-        }
-    }
 }

@@ -18,8 +18,8 @@ pub enum Notice {
     Misdirected { key: ThreadKey, wrong: NodeId, better: Option<(NodeId, Epoch)> },
     /// The receiver may drop each chain that is older than the stamp: others hold the thread now.
     Forget(Vec<(ThreadKey, Stamp)>),
-    /// From a holder to an owner: its copies of these chains are corrupt.
-    Damaged(Vec<ThreadKey>),
+    /// From a holder to an owner, now and then: the chains that it keeps of the owner's threads.
+    Holding { holder: NodeId, sound: Vec<ThreadKey>, corrupt: Vec<ThreadKey> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,88 @@
+//! Keeps a node's disk free of rot, and of chains that nobody needs.
+//!
+//! A holder that was down when it was replaced, or whose notice was lost, cannot tell by itself. So
+//! it shows each owner what it keeps. The owner replaces the copies that are corrupt, and dismisses
+//! those that are no longer named.
+
+use crate::Node;
+use crate::session::Session;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{NodeId, ThreadKey};
+use tidewater_protocol::chain::Stamp;
+use tidewater_protocol::wire::control::{Location, Reply, Request};
+use tidewater_protocol::wire::peer::Notice;
+use tokio::task::spawn_blocking;
+
+/// There is most to find just after a restart, so the pauses start short, and double.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// Read back at each tending, so that rot is found while the other copy is still good.
+const SCRUB_BYTES: u64 = 64 << 20;
+const KEYS_AT_ONCE: usize = 4096;
+
+/// Never returns.
+pub async fn tend(node: Arc<Node>) {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+        pause = LONGEST_PAUSE.min(2 * pause);
+        let store = node.clone();
+        let found = spawn_blocking(move || {
+            store.library.sweep();
+            (store.chains.scrub(SCRUB_BYTES), store.chains.keys())
+        });
+        let Ok((corrupt, keys)) = found.await else { continue };
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            match node.controllers.ask_patiently(&Request::Locate(keys.to_vec())).await {
+                Some(Reply::Located(locations)) => show_owners(&node, keys, locations, &corrupt),
+                _ => break,
+            }
+        }
+    }
+}
+
+/// `corrupt` is in order.
+fn show_owners(node: &Node, keys: &[ThreadKey], locations: Vec<Location>, corrupt: &[ThreadKey]) {
+    let mut by_owner: BTreeMap<NodeId, Vec<ThreadKey>> = BTreeMap::new();
+    for (&key, location) in keys.iter().zip(locations) {
+        match location {
+            Location::At(owner, _) => by_owner.entry(owner).or_default().push(key),
+            Location::Gone => node.chains.forget(key, Stamp::LAST),
+            Location::Nowhere => {}
+        }
+    }
+    let Some(session) = node.session.lock().clone() else { return };
+    for (owner, keys) in by_owner {
+        let (corrupt, sound) = keys.into_iter().partition(|key| corrupt.binary_search(key).is_ok());
+        session.post(move |session| {
+            session.notify(owner, &Notice::Holding { holder: session.seat.node, sound, corrupt });
+        });
+    }
+}
+
+impl Session {
+    pub fn on_holding(&mut self, holder: NodeId, sound: &[ThreadKey], corrupt: &[ThreadKey]) {
+        let mut needless = Vec::new();
+        let sound = sound.iter().map(|key| (*key, false));
+        for (key, is_corrupt) in sound.chain(corrupt.iter().map(|key| (*key, true))) {
+            let Some(thread) = self.threads.get_mut(&key) else { continue };
+            if !thread.custody.is_settled() || !thread.copy.started {
+                continue;
+            }
+            let is_named = thread.entry().holders.iter().any(|named| named.node == holder);
+            let keeper = &mut thread.copy.keeper;
+            if !is_named {
+                // However late this arrives, it cannot touch a copy that was written later.
+                needless.push((key, keeper.history().base));
+            } else if is_corrupt {
+                keeper.mark_broken();
+                self.stir(key);
+            }
+        }
+        if !needless.is_empty() {
+            self.notify(holder, &Notice::Forget(needless));
+        }
+    }
+}
