@@ -6,6 +6,8 @@
 mod bad_input;
 mod commands;
 mod dev;
+mod disks;
+mod examples;
 mod files;
 mod moving;
 mod support;
