@@ -80,7 +80,9 @@ impl ThreadIo {
             }
         }
         // That there is no more mail is news like any other, and must not be taken back.
-        if matches!(self.life, Life::Ended(..))
+        // A rank that failed keeps quiet, or its receivers might fail first and hide the cause.
+        if let Life::Ended(exit, _) = &self.life
+            && (exit.status == 0 || self.parent.is_some())
             && !self.outbox.is_finished()
             && self.log.is_safe(self.log.end())
         {

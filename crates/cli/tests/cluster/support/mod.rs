@@ -44,6 +44,13 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
     eventually(what, || holds().then_some(()))
 }
 
+/// For the output of several threads, which may come in any order.
+pub fn sorted_lines(text: &str) -> Vec<&str> {
+    let mut lines = Vec::from_iter(text.lines());
+    lines.sort_unstable();
+    lines
+}
+
 /// A folder on a real disk, which `/tmp` may not be.
 pub fn scratch() -> TempDir {
     TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap()
@@ -149,6 +156,11 @@ impl TestCluster {
         let info = self.client().job(job).unwrap();
         assert!(!info.state.has_ended(), "{info:?}\n{}", self.stderr(job));
         info
+    }
+
+    /// Counted by each node since it last started.
+    pub fn threads_restored(&self) -> u64 {
+        self.client().nodes().unwrap().iter().map(|node| node.counters.threads_restored).sum()
     }
 
     pub fn stdout(&self, job: JobId) -> String {

@@ -1,0 +1,127 @@
+//! P3 across crashes: whatever a restored thread had let out, it does again, and nobody sees twice.
+
+use crate::support::{TestCluster, launch, programs::rust, sorted_lines, until};
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_client::Launch;
+use tidewater_model::{JobId, api::JobState};
+
+/// Runs the job again and again, until nodes have crashed under it this often. `check` is given
+/// each run's output.
+fn survives_crashes(job: &Launch, crashes: usize, check: impl Fn(&str)) {
+    let cluster = TestCluster::start(4);
+    let mut crashed = 0;
+    while crashed < crashes {
+        let id = cluster.submit(job);
+        let mut progress = 0;
+        while crashed < crashes {
+            // Every third crash strikes as soon as the last one's victims have somewhere to replay.
+            until("the job gets on", || {
+                let info = cluster.client().job(id).unwrap();
+                info.state.has_ended()
+                    || info.progress > progress
+                    || crashed % 3 == 2 && progress > 0
+            });
+            // And every third takes two nodes, so that senders and receivers die together.
+            if !crash_hosts(&cluster, id, if crashed % 3 == 1 { 2 } else { 1 }) {
+                break;
+            }
+            crashed += 1;
+            progress = cluster.client().job(id).unwrap().progress;
+        }
+        check(&cluster.succeeded(id));
+    }
+}
+
+/// Crashes and restarts nodes that have threads of the job, unless it has ended.
+fn crash_hosts(cluster: &TestCluster, job: JobId, count: usize) -> bool {
+    let mut hosts = BTreeSet::new();
+    until("the job has a node or has ended", || {
+        let threads = cluster.client().threads(job).unwrap();
+        hosts = threads.into_iter().filter_map(|thread| thread.node).collect();
+        !hosts.is_empty() || cluster.client().job(job).unwrap().state.has_ended()
+    });
+    let victims = hosts.iter().choose_multiple(&mut rand::rng(), count);
+    victims.iter().for_each(|node| cluster.kill(node).unwrap());
+    victims.iter().for_each(|node| cluster.restart(node).unwrap());
+    cluster.wait_until_up().unwrap();
+    !victims.is_empty()
+}
+
+/// Each rank's steps must form one unbroken chain of states, and each child must speak once.
+fn check_gossip(stdout: &str, ranks: usize, hops: usize) {
+    let mut chains: BTreeMap<&str, (usize, &str)> = BTreeMap::new();
+    let (mut children, mut done) = (BTreeSet::new(), 0);
+    for line in stdout.lines() {
+        match Vec::from_iter(line.split(' '))[..] {
+            ["rank", rank, "step", step, before, after] => {
+                let chain = chains.entry(rank).or_insert((0, "0"));
+                assert_eq!((step.parse().unwrap(), before), *chain, "{line}");
+                *chain = (chain.0 + 1, after);
+            }
+            ["child", ..] => assert!(children.insert(line), "twice: {line}"),
+            ["rank", _, "done"] => done += 1,
+            _ => panic!("a torn line: {line}"),
+        }
+    }
+    let steps: usize = chains.values().map(|(steps, _)| steps).sum();
+    assert_eq!((done, steps), (ranks, ranks * (hops + 1 + ranks)));
+}
+
+#[test]
+fn sends_that_depend_on_order_timeouts_clocks_and_chance_are_never_taken_back() {
+    survives_crashes(&launch(&rust("gossip"), 8, &["600"]), 9, |out| check_gossip(out, 8, 600));
+}
+
+#[test]
+fn such_sends_hold_across_moves_too() {
+    let cluster = TestCluster::start(4);
+    let job = cluster.submit(&launch(&rust("gossip"), 8, &["200"]));
+    cluster.shuffle(job);
+    check_gossip(&cluster.succeeded(job), 8, 200);
+}
+
+#[test]
+fn every_message_of_a_storm_arrives_once_and_in_order_while_nodes_crash() {
+    survives_crashes(&launch(&rust("storm"), 6, &["2000"]), 6, |stdout| {
+        let received = (0..6).map(|rank| format!("rank {rank} received 12000"));
+        assert_eq!(sorted_lines(stdout), Vec::from_iter(received));
+    });
+}
+
+#[test]
+fn a_heap_that_is_checkpointed_at_every_step_comes_back_whole() {
+    survives_crashes(&launch(&rust("counter"), 4, &["300", "4"]), 6, |stdout| {
+        for rank in 0..4 {
+            let prefix = format!("rank {rank} saved ");
+            let steps = stdout.lines().filter_map(|line| line.strip_prefix(&prefix));
+            assert!(steps.map(|step| step.parse::<u64>().unwrap()).eq(1..=300), "{stdout}");
+        }
+    });
+}
+
+#[test]
+fn children_that_have_exited_are_still_joined_by_a_parent_that_rolled_back() {
+    survives_crashes(&launch(&rust("churn"), 4, &["1000", "8", "128"]), 6, |stdout| {
+        let joined = (0..4).map(|rank| format!("rank {rank} joined 1000"));
+        assert_eq!(sorted_lines(stdout), Vec::from_iter(joined));
+    });
+}
+
+#[test]
+fn a_program_that_escapes_the_log_fails_loudly_when_it_is_replayed() {
+    let cluster = TestCluster::start(3);
+    let job = cluster.submit(&Launch { checkpoint_every: None, ..launch(&rust("escape"), 2, &[]) });
+    for (rank, node) in [(0, "node-0"), (1, "node-1")] {
+        cluster.running(job);
+        cluster.client().move_threads(job, node, Some(vec![rank])).unwrap();
+    }
+    let progress = cluster.alive(job).progress;
+    until("both have gone on", || cluster.alive(job).progress > progress + 200);
+
+    cluster.kill("node-0").unwrap();
+
+    let info = cluster.ended(job);
+    assert_eq!(info.state, JobState::Failed);
+    assert!(info.reason.as_ref().is_some_and(|reason| reason.contains("rdtsc")), "{info:?}");
+}
