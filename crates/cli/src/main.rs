@@ -83,6 +83,12 @@ For C, C++ or Fortran, pass -static-pie to gcc, g++ or gfortran instead.")]
     Node(tidewater_node::Args),
     /// Run a controller, which keeps the directory, plans moves and serves the API
     Controller(tidewater_controller::Args),
+    /// Run a job's threads for the node that started this process
+    #[command(hide = true)]
+    Worker {
+        /// Only for `ps` to show
+        job: Option<String>,
+    },
     Certs(certs::Args),
     /// Print a script that teaches a shell these commands
     Completions {
@@ -140,6 +146,7 @@ impl Command {
                 log_to_stderr();
                 tidewater_controller::main(args)
             }
+            Self::Worker { .. } => tidewater_worker::main(),
             Self::Certs(args) => args.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

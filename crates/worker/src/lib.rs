@@ -1,13 +1,30 @@
 //! The process that runs one job's threads on one node, and the node's handle on it.
+//!
+//! A node uses [`host`], [`program`] and [`probe()`], which are safe. The rest is the worker itself,
+//! entered by [`main`], and each part uses only those after it:
+//!
+//! | module | holds |
+//! |---|---|
+//! | `runtime` | the control thread, the runners, the lease, the sandbox |
+//! | `thread` | one thread's record, and the answers to its calls and faults |
+//! | `space` | its addresses, and the mappings behind them |
+//! | `cpu` | its registers, and the switch into and out of it |
+//! | `kernel` | wrappers over system calls |
 
 #![allow(unsafe_code)]
 
+mod cpu;
 mod frame;
 pub mod host;
+mod job_files;
 mod kernel;
 mod probe;
 pub mod program;
+mod runtime;
 mod shared_page;
+mod space;
+mod thread;
 
 pub use kernel::lease_clock;
 pub use probe::{Features, probe};
+pub use runtime::main;

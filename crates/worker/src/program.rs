@@ -18,7 +18,7 @@ pub(crate) const STACK_LIMIT_BYTES: u64 = 16 << 20;
 /// The stack that a thread is born with.
 pub(crate) const FIRST_STACK_BYTES: u64 = 64 << 10;
 /// The stack's room and, below it, a gap that catches a large frame which leaps the limit.
-const STACK_ZONE_BYTES: u64 = 64 << 20;
+pub(crate) const STACK_ZONE_BYTES: u64 = 64 << 20;
 /// Covers glibc's first `brk`, so that a small program never has to ask for memory.
 const FIRST_HEAP_BYTES: u64 = 192 << 10;
 const LEAST_HEAP_ROOM_BYTES: u64 = 128 << 20;
@@ -69,6 +69,8 @@ pub(crate) struct Image {
     pub end: u64,
     /// Where the image lies in a thread's first extent.
     pub home_offset: u64,
+    /// Fortran and C need this to pass nested procedures as arguments.
+    pub executable_stack: bool,
 }
 
 #[derive(Debug)]
@@ -114,6 +116,9 @@ impl Image {
             end,
             // Just past a 2 MiB boundary, so that a small thread needs a single page table.
             home_offset: (STACK_ZONE_BYTES + 2 * FIRST_STACK_BYTES).next_multiple_of(align),
+            executable_stack: headers
+                .iter()
+                .any(|h| h.p_type(LE) == elf::PT_GNU_STACK && h.p_flags(LE) & elf::PF_X != 0),
             segments,
         })
     }

@@ -36,6 +36,28 @@ impl Fields {
         self.set_limit(&self.rate_bits, cpus.max(0.0).to_bits());
     }
 
+    pub fn lease(&self) -> Duration {
+        Duration::from_nanos(self.lease_ns.load(SeqCst))
+    }
+
+    pub fn rate(&self) -> f64 {
+        f64::from_bits(self.rate_bits.load(SeqCst))
+    }
+
+    /// Adds to the count of threads that want a CPU. Callers must take turns.
+    pub fn add_runnable(&self, change: i64, now: impl Fn() -> Duration) {
+        let version = self.load_version.load(Relaxed);
+        self.load_version.store(version + 1, Relaxed);
+        fence(Release);
+        let shift = change.wrapping_mul(now().as_nanos() as i64);
+        for (field, by) in
+            [(&self.runnable_now, change), (&self.runnable_base_ns, shift.wrapping_neg())]
+        {
+            field.store(field.load(Relaxed).wrapping_add_signed(by), Relaxed);
+        }
+        self.load_version.store(version + 2, Release);
+    }
+
     fn set_limit(&self, field: &AtomicU64, value: u64) {
         if field.swap(value, SeqCst) != value {
             self.changes.fetch_add(1, SeqCst);

@@ -174,6 +174,11 @@ impl ThreadIo {
         self.parent
     }
 
+    /// Whether the thread's next answer will come from the log.
+    pub fn is_replaying(&self) -> bool {
+        self.log.is_replaying()
+    }
+
     /// The memory that its mail takes.
     pub fn mail_bytes(&self) -> u64 {
         self.inbox.bytes() + self.outbox.bytes()

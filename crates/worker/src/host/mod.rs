@@ -27,7 +27,7 @@ use tokio::process::{Child, ChildStderr, Command};
 
 #[derive(Clone, Debug)]
 pub struct Setup<'a> {
-    /// Run with the single argument `worker`, on which it must call `tidewater_worker::main`.
+    /// Run with the arguments `worker` and the job's id, which is only for `ps`. On these it must call `tidewater_worker::main`.
     pub exe: PathBuf,
     pub job: &'a Job,
     pub program: &'a Path,
@@ -82,7 +82,7 @@ impl Worker {
         let (hatch, their_hatch) = UnixDatagram::pair()?;
         descriptors::send(&hatch, &[page_file.as_fd()])?;
         let mut child = Command::new(&setup.exe)
-            .arg("worker")
+            .args(["worker", &setup.job.id.to_string()])
             .env_clear()
             .stdin(OwnedFd::from(their_channel))
             .stdout(OwnedFd::from(their_hatch))

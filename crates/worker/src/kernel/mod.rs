@@ -23,6 +23,19 @@ pub fn check(result: impl Into<i64>) -> io::Result<u64> {
     u64::try_from(result.into()).map_err(|_| io::Error::last_os_error())
 }
 
+/// Sleeps while `word` holds `expected`. A signal ends the sleep too.
+pub fn futex_wait(word: &AtomicU32, expected: u32, timeout: Option<Duration>) {
+    let timeout = timeout.map(timespec);
+    let timeout = timeout.as_ref().map_or(std::ptr::null(), std::ptr::from_ref);
+    // SAFETY: the kernel only reads the word and the timeout.
+    unsafe { libc::syscall(libc::SYS_futex, word.as_ptr(), libc::FUTEX_WAIT, expected, timeout) };
+}
+
+pub fn timespec(time: Duration) -> libc::timespec {
+    let tv_sec = time.as_secs().try_into().unwrap_or(i64::MAX);
+    libc::timespec { tv_sec, tv_nsec: time.subsec_nanos().into() }
+}
+
 /// Wakes all that wait on `word`, in any process.
 pub fn futex_wake(word: &AtomicU32) {
     // SAFETY: the kernel uses the address only as a key.

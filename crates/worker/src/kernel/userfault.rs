@@ -11,7 +11,12 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
 const API: u64 = 0xc018_aa3f;
 const COPY: u64 = 0xc028_aa03;
-pub const WRITE_PROTECT: u64 = 0xc018_aa06;
+const REGISTER: u64 = 0xc020_aa00;
+const MOVE: u64 = 0xc028_aa05;
+const WRITE_PROTECT: u64 = 0xc018_aa06;
+
+/// The requests that a worker makes of its own descriptor.
+pub const WORKER_REQUESTS: [u64; 3] = [REGISTER, MOVE, WRITE_PROTECT];
 
 #[derive(Debug)]
 pub struct Userfault(pub OwnedFd);
@@ -29,6 +34,21 @@ impl Userfault {
         let this = Self(unsafe { OwnedFd::from_raw_fd(descriptor as i32) });
         this.request(API, &mut [0xaa, WP_ASYNC | WP_UNPOPULATED, 0])?;
         Ok(this)
+    }
+
+    pub fn track(&self, range: Range<u64>) -> io::Result<()> {
+        const MODE_WRITE_PROTECT: u64 = 2;
+        self.request(REGISTER, &mut [range.start, range.end - range.start, MODE_WRITE_PROTECT, 0])
+    }
+
+    /// Hands the pages in `from` over to `to` without copying them, on Linux 6.8 and later. May
+    /// stop early, and returns how many bytes it did.
+    pub fn move_pages(&self, from: Range<u64>, to: u64) -> u64 {
+        const DONT_WAKE_AND_ALLOW_HOLES: u64 = 3;
+        let mut fields = [to, from.start, from.end - from.start, DONT_WAKE_AND_ALLOW_HOLES, 0];
+        // The last field says all that the error would.
+        let _ = self.request(MOVE, &mut fields);
+        (fields[4] as i64).max(0) as u64
     }
 
     /// Creates pages at `to` that hold `bytes` and count as unwritten. Stops early at a page that

@@ -1,0 +1,56 @@
+//! The one imaginary processor that a job sees when its machines differ.
+//!
+//! It has exactly the features of an x86-64 level. It calls itself Intel whatever it runs on,
+//! because glibc reads the features of known vendors only, and it has no RDRAND, whose answers no
+//! log could repeat.
+
+const fn bits(positions: &[u32]) -> u32 {
+    let (mut word, mut nth) = (0, 0);
+    while nth < positions.len() {
+        word |= 1 << positions[nth];
+        nth += 1;
+    }
+    word
+}
+
+/// FPU, TSC, CX8, CMOV, CLFSH, MMX, FXSR, SSE, SSE2.
+const LEVEL_1_EDX: u32 = bits(&[0, 4, 8, 15, 19, 23, 24, 25, 26]);
+/// SSE3, SSSE3, CX16, SSE4.1, SSE4.2, POPCNT.
+const LEVEL_2_ECX: u32 = bits(&[0, 9, 13, 19, 20, 23]);
+/// FMA, MOVBE, XSAVE, OSXSAVE, AVX, F16C.
+const LEVEL_3_ECX: u32 = bits(&[12, 22, 26, 27, 28, 29]);
+/// BMI1, AVX2, BMI2, and ERMS, which is only a hint.
+const LEVEL_3_LEAF_7: u32 = bits(&[3, 5, 8, 9]);
+/// AVX-512 F, DQ, CD, BW, VL.
+const LEVEL_4_LEAF_7: u32 = bits(&[16, 17, 28, 30, 31]);
+
+/// What CPUID leaves in EAX, EBX, ECX and EDX at `level`.
+pub fn answer(level: u8, leaf: u32, subleaf: u32) -> [u32; 4] {
+    let from = |least: u8, value: u32| if level >= least { value } else { 0 };
+    let word = |text: &[u8; 4]| u32::from_le_bytes(*text);
+    match (leaf, subleaf) {
+        (0, _) => [0xd, word(b"Genu"), word(b"ntel"), word(b"ineI")],
+        // A Skylake server with 64-byte lines.
+        (1, _) => [0x5_0654, 0x800, from(2, LEVEL_2_ECX) | from(3, LEVEL_3_ECX), LEVEL_1_EDX],
+        // "Leaf 4 describes the caches."
+        (2, _) => [0xff01, 0, 0, 0],
+        (4, 0) => cache(1, 1, 32 << 10),
+        (4, 1) => cache(1, 2, 32 << 10),
+        (4, 2) => cache(2, 3, 1 << 20),
+        (4, 3) => cache(3, 3, 16 << 20),
+        (7, 0) => [0, from(3, LEVEL_3_LEAF_7) | from(4, LEVEL_4_LEAF_7), 0, 0],
+        // Large enough for any vendor's layout.
+        (0xd, 0) => [from(3, 0x7) | from(4, 0xe0), from(3, 0x4000), from(3, 0x4000), 0],
+        (0x8000_0000, _) => [0x8000_0001, 0, 0, 0],
+        // LAHF and LZCNT; SYSCALL, NX and long mode.
+        (0x8000_0001, _) => [0, 0, from(2, 1) | from(3, 1 << 5), bits(&[11, 20, 29])],
+        _ => [0; 4],
+    }
+}
+
+fn cache(level: u32, kind: u32, bytes: u32) -> [u32; 4] {
+    const WAYS: u32 = 8;
+    const LINE_BYTES: u32 = 64;
+    let sets = bytes / WAYS / LINE_BYTES;
+    [1 << 8 | level << 5 | kind, (WAYS - 1) << 22 | (LINE_BYTES - 1), sets - 1, 0]
+}

@@ -1,0 +1,8 @@
+//! The processor as a thread sees it: its registers, the switch into and out of it, and CPUID.
+
+pub mod cpuid;
+mod registers;
+mod switch;
+
+pub use registers::{Reg, Registers};
+pub use switch::{Fault, INTERRUPT_SIGNAL, Station, Trap, install_gate_and_handlers};

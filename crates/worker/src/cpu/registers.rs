@@ -1,0 +1,170 @@
+//! A stopped thread's registers.
+//!
+//! In memory the vector registers are an XSAVE area in this processor's layout. Vendors place the
+//! components at different offsets, so they are serialised one by one, and only those in use.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use std::arch::x86_64::{__cpuid_count, _xgetbv};
+use std::{ops::Index, ops::IndexMut, ops::Range, slice, sync::LazyLock};
+
+/// Indexes [`Registers`], in the order of the kernel's signal frame.
+#[derive(Clone, Copy)]
+pub enum Reg {
+    R8 = 0,
+    R9 = 1,
+    R10 = 2,
+    Rdi = 8,
+    Rsi = 9,
+    Rbx = 11,
+    Rdx = 12,
+    Rax = 13,
+    Rcx = 14,
+    Rsp = 15,
+    Rip = 16,
+    Flags = 17,
+}
+
+pub(super) const GENERAL_COUNT: usize = 18;
+/// Interrupts on, and the bit that is always set.
+pub(super) const PLAIN_FLAGS: u64 = 0x202;
+
+#[repr(C)]
+#[derive(Serialize, Deserialize)]
+pub struct Registers {
+    pub(super) general: [u64; GENERAL_COUNT],
+    /// Where the thread's thread-locals are.
+    pub fs_base: u64,
+    pub(super) vectors: Vectors,
+}
+
+impl Registers {
+    /// As the kernel leaves them for a new process.
+    pub fn at_entry(entry: u64, stack: u64) -> Self {
+        let mut this = Self { general: [0; GENERAL_COUNT], fs_base: 0, vectors: Vectors::new() };
+        (this[Reg::Rip], this[Reg::Rsp], this[Reg::Flags]) = (entry, stack, PLAIN_FLAGS);
+        this
+    }
+}
+
+impl Index<Reg> for Registers {
+    type Output = u64;
+
+    fn index(&self, reg: Reg) -> &u64 {
+        &self.general[reg as usize]
+    }
+}
+
+impl IndexMut<Reg> for Registers {
+    fn index_mut(&mut self, reg: Reg) -> &mut u64 {
+        &mut self.general[reg as usize]
+    }
+}
+
+/// x87, SSE, AVX, the three of AVX-512, and APX. AMX needs a permission that threads cannot get.
+const THREAD_COMPONENTS: u64 = 0b1110_0111 | 1 << 19;
+const X87: Range<usize> = 0..160;
+const SSE: Range<usize> = 160..416;
+pub(super) const MXCSR: Range<usize> = 24..28;
+const IN_USE: Range<usize> = 512..520;
+const HEADER_END: usize = 576;
+const DEFAULT_X87_CONTROL: [u8; 2] = 0x037f_u16.to_le_bytes();
+pub(super) const DEFAULT_MXCSR: u32 = 0x1f80;
+
+/// Where this processor keeps each component.
+pub(super) struct Format {
+    pub mask: u64,
+    pub bytes: usize,
+    components: Vec<(u8, Range<usize>)>,
+}
+
+pub(super) static FORMAT: LazyLock<Format> = LazyLock::new(|| {
+    // SAFETY: a worker does not start without XSAVE.
+    let mask = unsafe { _xgetbv(0) } & THREAD_COMPONENTS;
+    let extended = (2..64u8).filter(|bit| mask >> bit & 1 == 1).map(|bit| {
+        let leaf = __cpuid_count(0xd, bit.into());
+        (bit, leaf.ebx as usize..(leaf.ebx + leaf.eax) as usize)
+    });
+    let components: Vec<_> = [(0, X87), (1, SSE)].into_iter().chain(extended).collect();
+    let bytes = components.iter().map(|(_, place)| place.end).fold(HEADER_END, usize::max);
+    Format { mask, bytes, components }
+});
+
+#[repr(C, align(64))]
+#[derive(Clone)]
+struct Line([u8; 64]);
+
+pub(super) struct Vectors(Box<[Line]>);
+
+impl Vectors {
+    fn new() -> Self {
+        let mut this = Self(vec![Line([0; 64]); FORMAT.bytes.div_ceil(64)].into());
+        this.bytes_mut()[MXCSR].copy_from_slice(&DEFAULT_MXCSR.to_le_bytes());
+        this
+    }
+
+    fn bytes(&self) -> &[u8] {
+        // SAFETY: lines are plain bytes with no padding.
+        unsafe { slice::from_raw_parts(self.0.as_ptr().cast(), size_of_val(&*self.0)) }
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as above.
+        unsafe { slice::from_raw_parts_mut(self.0.as_mut_ptr().cast(), size_of_val(&*self.0)) }
+    }
+
+    fn in_use(&self) -> u64 {
+        u64::from_le_bytes(self.bytes()[IN_USE].try_into().expect("eight bytes"))
+    }
+
+    fn set_in_use(&mut self, components: u64) {
+        self.bytes_mut()[IN_USE].copy_from_slice(&components.to_le_bytes());
+    }
+
+    /// After a copy from a signal frame: forgets the components that are not a thread's.
+    pub fn keep_thread_components(&mut self) {
+        self.set_in_use(self.in_use() & FORMAT.mask);
+    }
+
+    /// After a call at the gate, which stored just the two control words: no other vector register
+    /// outlives a function call, so they all go back to zero.
+    pub fn keep_control_words(&mut self) {
+        let bytes = self.bytes_mut();
+        let x87_is_default = bytes[..2] == DEFAULT_X87_CONTROL;
+        if !x87_is_default {
+            bytes[2..MXCSR.start].fill(0);
+            bytes[MXCSR.end..X87.end].fill(0);
+        }
+        self.set_in_use((!x87_is_default).into());
+    }
+}
+
+type Portable = ([u8; 4], Vec<(u8, bytes::Bytes)>);
+
+impl Serialize for Vectors {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let bytes = self.bytes();
+        let used = FORMAT.components.iter().filter(|(bit, _)| self.in_use() >> bit & 1 == 1);
+        let used = used.map(|(bit, place)| (*bit, bytes[place.clone()].to_vec().into()));
+        let portable: Portable = (bytes[MXCSR].try_into().expect("four bytes"), used.collect());
+        portable.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Vectors {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (mxcsr, used) = Portable::deserialize(deserializer)?;
+        let mut this = Self::new();
+        for (bit, contents) in used {
+            match FORMAT.components.iter().find(|(known, _)| *known == bit) {
+                Some((_, place)) if place.len() == contents.len() => {
+                    this.bytes_mut()[place.clone()].copy_from_slice(&contents);
+                    this.set_in_use(this.in_use() | 1 << bit);
+                }
+                None if contents.iter().all(|&byte| byte == 0) => {}
+                _ => return Err(D::Error::custom("it uses registers that this processor lacks")),
+            }
+        }
+        this.bytes_mut()[MXCSR].copy_from_slice(&mxcsr);
+        Ok(this)
+    }
+}

@@ -1,0 +1,297 @@
+//! Switches a runner into a thread, and back out of it.
+//!
+//! ```text
+//!            enter: XRSTOR, FS base, registers, IRETQ
+//!   runner ─────────────────────────────────────────────▶ thread
+//!      ▲        the gate: saves what a call must keep       │ call GATE_ADDRESS
+//!      └─ leave ◀───────────────────────────────────────────┤
+//!               the handler: copies the signal frame        │ a system call, a fault, a tick
+//! ```
+//!
+//! Invariant: registers are only ever captured while the thread's own code, or the gate's one
+//! instruction, is running. An interrupt that lands in the worker's code just raises a flag, which
+//! `enter` looks at last; one that lands after that look abandons the entry. So no thread executes
+//! an instruction between an interrupt and its runner's next look at the lease.
+//!
+//! A thread owns the FS base, so the way back finds its [`Station`] through GS. The handler leaves
+//! by a jump, not by `sigreturn`, which is sound because no signal is ever blocked.
+
+use super::registers::{DEFAULT_MXCSR, FORMAT, GENERAL_COUNT, MXCSR, PLAIN_FLAGS};
+use super::{Reg, Registers};
+use crate::kernel::check;
+use crate::probe::{ARCH_SET_CPUID, PR_SET_SYSCALL_USER_DISPATCH};
+use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
+use std::arch::{asm, global_asm};
+use std::cell::Cell;
+use std::mem::{self, offset_of};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{io, ptr};
+use tidewater_abi::GATE_ADDRESS;
+use tidewater_model::{EXTENT_SPACE, PAGE_BYTES};
+
+/// Sent by a runner's timer, and by whoever wants its attention.
+pub const INTERRUPT_SIGNAL: i32 = libc::SIGALRM;
+/// All of the worker's own code lies above this, and all of a thread's below.
+const WORKER_CODE_FROM: u64 = EXTENT_SPACE.end;
+const SIGNAL_STACK_BYTES: usize = 128 << 10;
+
+/// Why a thread gave its runner back.
+#[derive(Clone, Copy, Debug)]
+pub enum Trap {
+    Interrupt,
+    /// The registers hold the call, and the address to return to.
+    Gate,
+    /// The same, for a `syscall` instruction.
+    Syscall,
+    Fault(Fault),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub signal: i32,
+    pub code: i32,
+    pub address: u64,
+}
+
+/// What the switch keeps for one runner, at its GS base.
+#[repr(C)]
+pub struct Station {
+    gate_entry: u64,
+    runner_fs_base: u64,
+    runner_stack: Cell<u64>,
+    /// Null unless a thread is entered or being entered.
+    registers: Cell<*mut Registers>,
+    vectors: Cell<*mut u8>,
+    default_mxcsr: u32,
+    interrupted: AtomicBool,
+    came_by_gate: Cell<bool>,
+    /// Set by the handler, if it is what ends an entry.
+    trap: Cell<Option<Trap>>,
+}
+
+impl Station {
+    /// Makes the calling kernel thread a runner, for good.
+    pub fn occupy(fault_on_cpuid: bool) -> io::Result<&'static Self> {
+        let runner_fs_base;
+        // SAFETY: a worker does not start without FSGSBASE.
+        unsafe { asm!("rdfsbase {}", out(reg) runner_fs_base, options(nomem, nostack)) };
+        let station = &*Box::leak(Box::new(Self {
+            gate_entry: tidewater_gate as *const () as u64,
+            runner_fs_base,
+            runner_stack: Cell::new(0),
+            registers: Cell::new(ptr::null_mut()),
+            vectors: Cell::new(ptr::null_mut()),
+            default_mxcsr: DEFAULT_MXCSR,
+            interrupted: AtomicBool::new(false),
+            came_by_gate: Cell::new(false),
+            trap: Cell::new(None),
+        }));
+        let stack = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
+        let stack =
+            libc::stack_t { ss_sp: stack.as_mut_ptr().cast(), ss_flags: 0, ss_size: stack.len() };
+        let exempt_bytes = (1 << 47) - WORKER_CODE_FROM;
+        // SAFETY: the station and the stack are leaked, nothing else in the process uses GS, and
+        // dispatch spares every system call that the worker's own code makes.
+        unsafe {
+            asm!("wrgsbase {}", in(reg) station, options(nostack));
+            check(libc::sigaltstack(&stack, ptr::null_mut()))?;
+            let dispatch = PR_SET_SYSCALL_USER_DISPATCH;
+            check(libc::prctl(dispatch, 1u64, WORKER_CODE_FROM, exempt_bytes, 0u64))?;
+            if fault_on_cpuid {
+                check(libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 0u64))?;
+            }
+        }
+        Ok(station)
+    }
+
+    /// Whether an interrupt has come. No thread can be entered until it is taken.
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted.load(SeqCst)
+    }
+
+    pub fn take_interrupt(&self) -> bool {
+        self.is_interrupted() && self.interrupted.swap(false, SeqCst)
+    }
+
+    /// Runs a thread until it traps.
+    ///
+    /// # Safety
+    /// No Rust reference into the thread's memory may be alive. A thread can write anywhere in the
+    /// process; one that does so harms only its own job, since the sandbox is the boundary.
+    pub unsafe fn enter(&self, registers: &mut Registers) -> Trap {
+        self.vectors.set(registers.vectors.bytes_mut().as_mut_ptr());
+        // SAFETY: `occupy` made this thread's GS base `self`, which is neither `Send` nor `Sync`.
+        // Every way out of the thread restores what a C function must keep.
+        unsafe { tidewater_enter(ptr::from_mut(registers).cast(), FORMAT.mask) };
+        match (self.trap.take(), self.came_by_gate.take()) {
+            (Some(trap), _) => {
+                registers.vectors.keep_thread_components();
+                trap
+            }
+            (None, true) => {
+                registers.vectors.keep_control_words();
+                Trap::Gate
+            }
+            (None, false) => Trap::Interrupt,
+        }
+    }
+}
+
+/// Prepares the process. Call it once, before any runner starts.
+pub fn install_gate_and_handlers() -> io::Result<()> {
+    // `jmp qword ptr gs:[0]`, which holds no address of this process.
+    const GATE_CODE: [u8; 8] = [0x65, 0xff, 0x24, 0x25, 0, 0, 0, 0];
+    const _: () = assert!(offset_of!(Station, gate_entry) == 0);
+    let lowest = (tidewater_gate as *const () as u64).min(libc::getpid as *const () as u64);
+    if lowest < WORKER_CODE_FROM {
+        return Err(io::Error::other(
+            "the worker was loaded among threads' addresses; link it as a PIE",
+        ));
+    }
+    // While CPUID still works everywhere.
+    std::sync::LazyLock::force(&FORMAT);
+    let (page, len) = (GATE_ADDRESS as *mut _, PAGE_BYTES as usize);
+    // SAFETY: the mapping replaces nothing, and the handler keeps the module's invariant.
+    unsafe {
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE;
+        mm::mmap_anonymous(page, len, ProtFlags::READ | ProtFlags::WRITE, flags)?;
+        page.cast::<[u8; 8]>().write(GATE_CODE);
+        mm::mprotect(page, len, MprotectFlags::READ | MprotectFlags::EXEC)?;
+
+        let mut action: libc::sigaction = mem::zeroed();
+        action.sa_sigaction = tidewater_signal as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER;
+        let faults = [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP];
+        for signal in faults.into_iter().chain([libc::SIGSYS, INTERRUPT_SIGNAL]) {
+            check(libc::sigaction(signal, &action, ptr::null_mut()))?;
+        }
+        check(libc::sigprocmask(libc::SIG_SETMASK, &action.sa_mask, ptr::null_mut()))?;
+    }
+    Ok(())
+}
+
+/// Returns true to abandon the interrupted code and go back to the runner.
+///
+/// # Safety
+/// Only for `tidewater_signal`, which passes the kernel's arguments and has restored the FS base.
+unsafe extern "C" fn on_signal(
+    signal: i32,
+    info: &libc::siginfo_t,
+    frame: &libc::ucontext_t,
+    fs_base: u64,
+    station: &Station,
+) -> bool {
+    let general = &frame.uc_mcontext.gregs;
+    let at = general[Reg::Rip as usize] as u64;
+    let registers = station.registers.get();
+    let trap = if signal == INTERRUPT_SIGNAL {
+        station.interrupted.store(true, SeqCst);
+        let entering = tidewater_entering as *const () as u64..tidewater_gate as *const () as u64;
+        if entering.contains(&at) {
+            return true;
+        }
+        if at >= WORKER_CODE_FROM {
+            return false;
+        }
+        Trap::Interrupt
+    } else if registers.is_null() || info.si_code <= 0 {
+        // Not a thread's doing, so nothing in this process can be trusted any more.
+        eprintln!("signal {signal} at {at:#x}, outside any thread");
+        // SAFETY: ends the process.
+        unsafe { libc::_exit(128 + signal) }
+    } else if signal == libc::SIGSYS {
+        Trap::Syscall
+    } else {
+        // SAFETY: the kernel sets the address for all of these signals.
+        Trap::Fault(Fault { signal, code: info.si_code, address: unsafe { info.si_addr() } as u64 })
+    };
+    station.trap.set(Some(trap));
+    // SAFETY: `enter` lent these for as long as the thread runs. The frame holds a standard XSAVE
+    // area with every component that is enabled.
+    unsafe {
+        (*registers).general = std::array::from_fn(|nth| general[nth] as u64);
+        (*registers).fs_base = fs_base;
+        let saved = frame.uc_mcontext.fpregs.cast::<u8>();
+        saved.copy_to_nonoverlapping(station.vectors.get(), FORMAT.bytes);
+    }
+    true
+}
+
+unsafe extern "C" {
+    fn tidewater_enter(registers: *mut u64, components: u64);
+    fn tidewater_entering();
+    fn tidewater_gate();
+    fn tidewater_signal();
+}
+
+const _: () = assert!(offset_of!(Registers, general) == 0 && GENERAL_COUNT == 18);
+
+global_asm!(
+    ".globl tidewater_enter, tidewater_entering, tidewater_gate, tidewater_signal",
+    ".hidden tidewater_enter, tidewater_entering, tidewater_gate, tidewater_signal",
+    "tidewater_enter:",
+    "push rbx; push rbp; push r12; push r13; push r14; push r15",
+    "mov gs:[{runner_stack}], rsp",
+    "mov gs:[{registers}], rdi",
+    "tidewater_entering:",
+    "cmp byte ptr gs:[{interrupted}], 0",
+    "jne .Lleave",
+    "mov eax, esi; xor edx, edx",
+    "mov rsi, gs:[{vectors}]",
+    "xrstor64 [rsi]",
+    "mov rax, [rdi + {fs_base}]; wrfsbase rax",
+    // IRETQ sets the stack, the flags and the instruction pointer at once, with no scratch.
+    "mov eax, ss; push rax; push qword ptr [rdi + 15*8]; push qword ptr [rdi + 17*8]",
+    "mov eax, cs; push rax; push qword ptr [rdi + 16*8]",
+    "mov r8, [rdi]; mov r9, [rdi + 1*8]; mov r10, [rdi + 2*8]; mov r11, [rdi + 3*8]",
+    "mov r12, [rdi + 4*8]; mov r13, [rdi + 5*8]; mov r14, [rdi + 6*8]; mov r15, [rdi + 7*8]",
+    "mov rsi, [rdi + 9*8]; mov rbp, [rdi + 10*8]; mov rbx, [rdi + 11*8]; mov rdx, [rdi + 12*8]",
+    "mov rax, [rdi + 13*8]; mov rcx, [rdi + 14*8]; mov rdi, [rdi + 8*8]",
+    "iretq",
+    //
+    "tidewater_gate:",
+    "mov byte ptr gs:[{came_by_gate}], 1",
+    "mov rax, gs:[{registers}]",
+    "pop qword ptr [rax + 16*8]",
+    "mov [rax], r8; mov [rax + 1*8], r9; mov [rax + 2*8], r10; mov [rax + 3*8], r11",
+    "mov [rax + 4*8], r12; mov [rax + 5*8], r13; mov [rax + 6*8], r14; mov [rax + 7*8], r15",
+    "mov [rax + 8*8], rdi; mov [rax + 9*8], rsi; mov [rax + 10*8], rbp; mov [rax + 11*8], rbx",
+    "mov [rax + 12*8], rdx; mov [rax + 14*8], rcx; mov [rax + 15*8], rsp",
+    "mov qword ptr [rax + 17*8], {plain_flags}",
+    "rdfsbase rcx; mov [rax + {fs_base}], rcx",
+    "mov rax, gs:[{vectors}]",
+    "fnstcw [rax]; stmxcsr [rax + {mxcsr}]",
+    "ldmxcsr gs:[{default_mxcsr}]; cld",
+    "mov rax, gs:[{runner_fs_base}]; wrfsbase rax",
+    ".Lleave:",
+    "mov rsp, gs:[{runner_stack}]",
+    "mov qword ptr gs:[{registers}], 0",
+    "pop r15; pop r14; pop r13; pop r12; pop rbp; pop rbx",
+    "ret",
+    //
+    "tidewater_signal:",
+    "rdgsbase r8",
+    "test r8, r8; jz .Lnot_a_runner",
+    // The kernel leaves the alignment check as the thread had it.
+    "push {plain_flags}; popfq",
+    "rdfsbase rcx; push rcx",
+    "mov rax, gs:[{runner_fs_base}]; wrfsbase rax",
+    "call {on_signal}",
+    "test al, al; jnz .Lleave",
+    "pop rcx; wrfsbase rcx",
+    "ret",
+    ".Lnot_a_runner:",
+    "add edi, 128; mov eax, {exit_group}; syscall",
+    runner_stack = const offset_of!(Station, runner_stack),
+    runner_fs_base = const offset_of!(Station, runner_fs_base),
+    registers = const offset_of!(Station, registers),
+    vectors = const offset_of!(Station, vectors),
+    came_by_gate = const offset_of!(Station, came_by_gate),
+    interrupted = const offset_of!(Station, interrupted),
+    default_mxcsr = const offset_of!(Station, default_mxcsr),
+    fs_base = const offset_of!(Registers, fs_base),
+    mxcsr = const MXCSR.start,
+    plain_flags = const PLAIN_FLAGS,
+    exit_group = const libc::SYS_exit_group,
+    on_signal = sym on_signal,
+);

@@ -1,0 +1,126 @@
+//! The job's program and input files, opened and mapped once, before the sandbox closes.
+//!
+//! Invariant: an input's address follows from the job's list of inputs alone, so it is the same in
+//! every worker, and a pointer into it stays good wherever its thread goes.
+
+use crate::program::Image;
+use rustix::mm::{self, MapFlags, ProtFlags};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{fs::File, io, ops::Range, slice};
+use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES};
+
+pub struct JobFiles {
+    pub program: File,
+    program_bytes: &'static [u8],
+    pub image: Image,
+    /// The parts of the image that are shared with the file, each with its offset there.
+    pub code_windows: Vec<(Range<u64>, u64)>,
+    pub inputs: Inputs,
+}
+
+impl JobFiles {
+    pub fn open(program: &Path, specs: &[Input], paths: &[PathBuf]) -> io::Result<Self> {
+        let (program, len) = open(program)?;
+        let program_bytes = map(&program, None, len)?;
+        let image = Image::parse(program_bytes).map_err(io::Error::other)?;
+        let (code_windows, inputs) = (code_windows(&image), Inputs::map(specs, paths)?);
+        Ok(Self { program, program_bytes, image, code_windows, inputs })
+    }
+
+    /// What each thread gets a copy of, and where in the image.
+    pub fn private_data(&self) -> impl Iterator<Item = (u64, &'static [u8])> {
+        self.image.segments.iter().filter_map(|segment| {
+            let shared = self.image.private_from.saturating_sub(segment.memory.start);
+            let contents =
+                &self.program_bytes[segment.file.start as usize..segment.file.end as usize];
+            Some((segment.memory.start + shared, contents.get(shared as usize..)?))
+        })
+    }
+}
+
+/// Joins neighbouring segments where it can, since each window costs every thread a mapping.
+fn code_windows(image: &Image) -> Vec<(Range<u64>, u64)> {
+    let mut windows: Vec<(Range<u64>, u64)> = Vec::new();
+    for segment in &image.segments {
+        let lead = segment.memory.start % PAGE_BYTES;
+        let (start, offset) = (segment.memory.start - lead, segment.file.start - lead);
+        let end = segment.memory.end.next_multiple_of(PAGE_BYTES).min(image.private_from);
+        match windows.last_mut() {
+            _ if start >= end => {}
+            Some((last, last_offset)) if *last_offset + (start - last.start) == offset => {
+                last.end = end
+            }
+            _ => windows.push((start..end, offset)),
+        }
+    }
+    windows
+}
+
+#[derive(Default)]
+pub struct Inputs {
+    /// In the job's order, which is the order of their addresses.
+    contents: Vec<&'static [u8]>,
+    ranges: Vec<Range<u64>>,
+    /// Each one's place in that order, by its relative path.
+    pub by_name: BTreeMap<String, usize>,
+}
+
+impl Inputs {
+    fn map(specs: &[Input], paths: &[PathBuf]) -> io::Result<Self> {
+        // Lets the kernel use large pages of the page cache.
+        const ALIGN_BYTES: u64 = 2 << 20;
+        if specs.len() != paths.len() {
+            return Err(io::Error::other("the node did not give a path for each input"));
+        }
+        let (mut this, mut address) = (Self::default(), INPUT_SPACE.start);
+        for (spec, path) in specs.iter().zip(paths) {
+            let (file, len) = open(path)?;
+            if len != spec.bytes || address + len > INPUT_SPACE.end {
+                let reason = format!("input {} has {len} bytes, which it should not", spec.name);
+                return Err(io::Error::other(reason));
+            }
+            this.by_name.insert(spec.name.clone(), this.contents.len());
+            this.contents.push(map(&file, Some(address), len)?);
+            this.ranges.push(address..address + len.next_multiple_of(PAGE_BYTES));
+            address = (address + len + PAGE_BYTES).next_multiple_of(ALIGN_BYTES);
+        }
+        Ok(this)
+    }
+
+    pub fn contents(&self, nth: usize) -> &'static [u8] {
+        self.contents[nth]
+    }
+
+    /// The whole pages that the input is mapped at.
+    pub fn range(&self, nth: usize) -> Range<u64> {
+        self.ranges[nth].clone()
+    }
+
+    /// Whether `range` lies in one of them.
+    pub fn hold(&self, range: &Range<u64>) -> bool {
+        let after = self.ranges.partition_point(|input| input.start <= range.start);
+        after > 0 && range.end <= self.ranges[after - 1].end
+    }
+}
+
+fn open(path: &Path) -> io::Result<(File, u64)> {
+    let named = |error: io::Error| io::Error::other(format!("{}: {error}", path.display()));
+    let file = File::open(path).map_err(named)?;
+    let len = file.metadata().map_err(named)?.len();
+    Ok((file, len))
+}
+
+fn map(file: &File, address: Option<u64>, len: u64) -> io::Result<&'static [u8]> {
+    if len == 0 {
+        return Ok(&[]);
+    }
+    let flags = MapFlags::SHARED | address.map_or(MapFlags::empty(), |_| MapFlags::FIXED_NOREPLACE);
+    // SAFETY: the mapping replaces nothing and is never undone, and the node never changes a file
+    // that it has stored under its hash.
+    unsafe {
+        let start =
+            mm::mmap(address.unwrap_or(0) as _, len as usize, ProtFlags::READ, flags, file, 0)?;
+        Ok(slice::from_raw_parts(start.cast(), len as usize))
+    }
+}

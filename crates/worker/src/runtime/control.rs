@@ -1,0 +1,141 @@
+//! The control thread: hears the node, keeps the timers, and writes what runners leave for it.
+//!
+//! It runs no thread's code and waits for no thread, so the worker answers while it is throttled or
+//! has no lease.
+
+use super::World;
+use super::courier::Courier;
+use super::slot::Input;
+use super::uplink::KEEP_BYTES;
+use crate::frame::{self, HEADER_BYTES};
+use crate::kernel::lease_clock;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use std::mem;
+use std::sync::atomic::Ordering::SeqCst;
+use tidewater_model::ThreadId;
+use tidewater_protocol::wire::worker::ToWorker;
+
+const READ_BYTES: usize = 256 << 10;
+/// With more threads than this, news of a retirement reaches only those that write to the retired
+/// thread, since telling all of them about each would be quadratic.
+const BROADCAST_THREADS: usize = 64;
+const MOST_GONE: usize = 1 << 16;
+
+pub fn node_is_gone() -> ! {
+    // SAFETY: ends the process, without running handlers that other threads could be inside.
+    unsafe { libc::_exit(0) }
+}
+
+pub struct Control {
+    world: &'static World,
+    courier: Courier,
+    /// Read from the node, and not yet a whole frame.
+    unread: Vec<u8>,
+}
+
+impl Control {
+    pub fn new(world: &'static World) -> Self {
+        Self { world, courier: Courier::new(world), unread: Vec::new() }
+    }
+
+    pub fn run(mut self) -> ! {
+        loop {
+            let flushed = self.world.uplink.flush();
+            let readable = self.sleep(flushed);
+            for id in self.world.timers.take_due(lease_clock()) {
+                self.post(id, Input::Timer);
+            }
+            self.finish_work();
+            if readable {
+                self.read();
+            }
+        }
+    }
+
+    /// Returns whether the node has something to say.
+    fn sleep(&self, flushed: bool) -> bool {
+        let uplink = &self.world.uplink;
+        let wanted = if flushed { PollFlags::IN } else { PollFlags::IN | PollFlags::OUT };
+        let mut watched =
+            [PollFd::new(&uplink.socket, wanted), PollFd::new(&uplink.bell, PollFlags::IN)];
+        let timeout = self.world.timers.watch().map(|at| at.saturating_sub(lease_clock()));
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        match poll(&mut watched, timeout.as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => panic!("the control thread cannot wait: {error}"),
+        }
+        if !watched[1].revents().is_empty() {
+            uplink.answer_bell();
+        }
+        !watched[0].revents().difference(PollFlags::OUT).is_empty()
+    }
+
+    fn read(&mut self) {
+        let mut buffer = mem::take(&mut self.unread);
+        buffer.reserve(READ_BYTES);
+        match rustix::io::read(
+            &self.world.uplink.socket,
+            rustix::buffer::spare_capacity(&mut buffer),
+        ) {
+            Ok(1..) | Err(Errno::AGAIN | Errno::INTR) => {}
+            Ok(0) | Err(_) => node_is_gone(),
+        }
+        let mut rest = &buffer[..];
+        while let Some(body) = frame::body_len(rest).and_then(|len| rest[HEADER_BYTES..].get(..len))
+        {
+            self.hear(postcard::from_bytes(body).expect("the node speaks this version"));
+            self.finish_work();
+            rest = &rest[HEADER_BYTES + body.len()..];
+        }
+        let used = buffer.len() - rest.len();
+        if used > 0 {
+            buffer.drain(..used);
+            buffer.shrink_to(KEEP_BYTES);
+        }
+        self.unread = buffer;
+    }
+
+    fn hear(&mut self, message: ToWorker) {
+        match message {
+            ToWorker::Thread(id, command) => self.courier.command(id, command),
+            // The node knows which threads it has given this worker, so any other's mail is stale.
+            ToWorker::Mail(packets) => {
+                packets.into_iter().for_each(|packet| self.post(packet.to, Input::Packet(packet)))
+            }
+            ToWorker::Gone(peer) => {
+                let mut gone = self.world.gone.lock();
+                if gone.len() >= MOST_GONE {
+                    gone.clear();
+                }
+                gone.insert(peer);
+                drop(gone);
+                if self.world.slots.read().len() <= BROADCAST_THREADS {
+                    self.broadcast(|| Input::Gone(peer));
+                }
+            }
+            ToWorker::Recoveries(count) => {
+                if self.world.recoveries.swap(count, SeqCst) != count {
+                    self.broadcast(|| Input::Recoveries);
+                }
+            }
+        }
+    }
+
+    fn post(&mut self, id: ThreadId, input: Input) {
+        if let Some(slot) = self.courier.find(id) {
+            self.courier.post(slot, input);
+        }
+    }
+
+    fn broadcast(&mut self, input: impl Fn() -> Input) {
+        for slot in self.world.slots.read().values() {
+            self.courier.post(slot.clone(), input());
+        }
+    }
+
+    fn finish_work(&mut self) {
+        self.courier.make_rounds();
+        self.world.queue.find_runners(mem::take(&mut self.courier.woken));
+    }
+}

@@ -1,0 +1,160 @@
+//! Carries out what follows from a change to a thread: mail, events, timers, and a place in the
+//! run queue. Each kernel thread has one courier.
+//!
+//! Invariant: a thread's packets and events are queued while its seat is still held, so they keep
+//! their order. No seat is ever waited for while another is held.
+
+use super::World;
+use super::slot::{Input, Occupant, Seat, Slot};
+use crate::kernel::lease_clock;
+use parking_lot::MutexGuard;
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use tidewater_model::ThreadId;
+use tidewater_protocol::thread_io::Effects;
+use tidewater_protocol::wire::worker::{Command, FromWorker, Packet};
+
+pub struct Courier {
+    world: &'static World,
+    pub fx: Effects,
+    /// Slots that were given input, which someone must now serve.
+    rounds: Vec<Arc<Slot>>,
+    for_node: Vec<Packet>,
+    /// Something was queued for the node. The courier's owner decides when it is sent.
+    pub has_news: bool,
+    /// How many threads were made runnable. The courier's owner decides when to find them runners.
+    pub woken: usize,
+}
+
+impl Courier {
+    pub fn new(world: &'static World) -> Self {
+        let (fx, rounds, for_node) = Default::default();
+        Self { world, fx, rounds, for_node, has_news: false, woken: 0 }
+    }
+
+    pub fn command(&mut self, id: ThreadId, command: Command) {
+        let urgent = matches!(command, Command::Freeze(_) | Command::Drop);
+        // The input goes in under the table's lock, so that the slot cannot be removed first.
+        let mut slots = self.world.slots.write();
+        let slot = slots.entry(id).or_insert_with(|| Arc::new(Slot::new(id))).clone();
+        slot.inbox.lock().push_back(Input::Command(command));
+        drop(slots);
+        let runner = slot.runner.load(SeqCst);
+        if urgent && runner != Slot::NO_RUNNER {
+            self.world.queue.interrupt(runner);
+        }
+        self.rounds.push(slot);
+    }
+
+    pub fn post(&mut self, slot: Arc<Slot>, input: Input) {
+        slot.inbox.lock().push_back(input);
+        self.rounds.push(slot);
+    }
+
+    pub fn find(&self, id: ThreadId) -> Option<Arc<Slot>> {
+        self.world.slots.read().get(&id).cloned()
+    }
+
+    /// Serves every slot that was given input, but for those that someone else is holding.
+    pub fn make_rounds(&mut self) {
+        while let Some(slot) = self.rounds.pop() {
+            if let Some(mut seat) = slot.seat.try_lock() {
+                self.fx.now = lease_clock();
+                self.serve(&slot, &mut seat);
+                if seat.wants_cpu() && !mem::replace(&mut seat.queued, true) {
+                    self.world.queue.push_woken(slot.clone(), &mut seat.turn);
+                    self.woken += 1;
+                }
+                self.leave(&slot, seat);
+            }
+        }
+    }
+
+    /// Gives a seat up. Input that came while it was held goes on this courier's rounds.
+    pub fn leave(&mut self, slot: &Arc<Slot>, seat: MutexGuard<Seat>) {
+        if matches!(seat.occupant, Occupant::Nobody) {
+            let mut slots = self.world.slots.write();
+            let listed = slots.get(&slot.id).is_some_and(|listed| Arc::ptr_eq(listed, slot));
+            if listed && slot.inbox.lock().is_empty() {
+                slots.remove(&slot.id);
+            }
+        }
+        drop(seat);
+        if !slot.inbox.lock().is_empty() {
+            self.rounds.push(slot.clone());
+        }
+    }
+
+    /// Empties the slot's inbox.
+    pub fn serve(&mut self, slot: &Arc<Slot>, seat: &mut Seat) {
+        while let Some(input) = { slot.inbox.lock().pop_front() } {
+            self.for_node.extend(seat.take(slot.id, input, self.world, &mut self.fx));
+            self.dispatch(slot, seat);
+        }
+    }
+
+    /// Drains the effects of whatever was just done to the thread in `seat`.
+    pub fn dispatch(&mut self, slot: &Arc<Slot>, seat: &mut Seat) {
+        seat.blocked &= !mem::take(&mut self.fx.wake);
+        for event in self.fx.events.drain(..) {
+            self.world.uplink.push(&FromWorker::Thread(slot.id, event));
+            self.has_news = true;
+        }
+        let mut packets = mem::take(&mut self.fx.packets);
+        packets.drain(..).for_each(|packet| self.route(slot, packet));
+        self.fx.packets = packets;
+        if !self.for_node.is_empty() {
+            self.world.uplink.push_mail(mem::take(&mut self.for_node));
+            self.has_news = true;
+        }
+        self.set_timer(slot.id, seat);
+        self.publish_load(seat);
+    }
+
+    fn route(&mut self, sender: &Arc<Slot>, packet: Packet) {
+        match self.find(packet.to) {
+            Some(receiver) => self.post(receiver, Input::Packet(packet)),
+            None if self.world.gone.lock().contains(&packet.to) => {
+                self.post(sender.clone(), Input::Gone(packet.to))
+            }
+            None => self.for_node.push(packet),
+        }
+    }
+
+    fn set_timer(&mut self, id: ThreadId, seat: &mut Seat) {
+        let (blocked, now) = (seat.blocked, self.fx.now);
+        let wanted = seat.thread().and_then(|thread| {
+            let alarm = thread.alarm().filter(|_| blocked).map(|left| now + left);
+            alarm.into_iter().chain(thread.io.timer()).min()
+        });
+        // One that is too early is left, since it costs less than moving it after every message.
+        let stale = matches!(seat.occupant, Occupant::Nobody) && seat.timer.is_some();
+        let sooner = wanted.is_some_and(|wanted| seat.timer.is_none_or(|set| wanted < set));
+        if (stale || sooner)
+            && self.world.timers.replace(id, mem::replace(&mut seat.timer, wanted), wanted)
+        {
+            self.world.uplink.ring_control();
+        }
+    }
+
+    fn publish_load(&self, seat: &mut Seat) {
+        let (page, runnable) = (self.world.page, seat.wants_cpu());
+        if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
+            self.world.queue.count_runnable(page, runnable);
+        }
+        let (mail_bytes, progress) = match &mut seat.occupant {
+            Occupant::Thread(thread) => (thread.io.mail_bytes(), mem::take(&mut thread.progress)),
+            _ => (0, 0),
+        };
+        // Reported coarsely, or every message would contend for this line.
+        const GRAIN_BYTES: u64 = 4096;
+        let mail_bytes = mail_bytes / GRAIN_BYTES * GRAIN_BYTES;
+        let grown = mail_bytes.wrapping_sub(mem::replace(&mut seat.counted_mail_bytes, mail_bytes));
+        for (field, change) in [(&page.mail_bytes, grown), (&page.progress, progress)] {
+            if change != 0 {
+                field.fetch_add(change, Relaxed);
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! The worker process: one control thread, which is never throttled, and a few runners.
+//!
+//! ```text
+//!  node ──▶ control ──▶ a slot's inbox ◀── other threads' mail
+//!   ▲         │ timers        │ served by whoever holds the slot
+//!   │         ▼               ▼
+//!   └────── uplink ◀────── runners ◀──▶ run queue        the shared page: lease, rate, load
+//! ```
+
+mod control;
+mod courier;
+mod pacer;
+mod run_queue;
+mod runner;
+mod sandbox;
+mod slot;
+mod startup;
+mod timers;
+mod uplink;
+
+pub use startup::main;
+
+use crate::kernel::userfault::Userfault;
+use crate::shared_page::SharedPage;
+use crate::thread::Program;
+use parking_lot::{Mutex, RwLock};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, atomic::AtomicU64};
+use tidewater_model::ThreadId;
+
+/// All that the worker's kernel threads share. It lasts as long as the process.
+struct World {
+    program: Program,
+    tracker: Option<Userfault>,
+    page: &'static SharedPage,
+    slots: RwLock<BTreeMap<ThreadId, Arc<slot::Slot>>>,
+    /// Threads lately said to have retired. Forgetting one only costs a trip to the node.
+    gone: Mutex<BTreeSet<ThreadId>>,
+    recoveries: AtomicU64,
+    queue: run_queue::RunQueue,
+    pacer: pacer::Pacer,
+    timers: timers::Timers,
+    uplink: uplink::Uplink,
+}

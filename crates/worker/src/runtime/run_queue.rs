@@ -1,0 +1,146 @@
+//! Which thread runs next, and on which runner.
+//!
+//! Threads take turns of one slice. A thread that wakes with part of its slice left goes ahead of
+//! those that are merely ready, so one that mostly waits is served at once. Its slice is renewed
+//! only once the others have had theirs, so threads that keep waking each other starve nobody.
+
+use super::slot::Slot;
+use crate::cpu::INTERRUPT_SIGNAL;
+use crate::kernel::{futex_wait, futex_wake, lease_clock};
+use crate::shared_page::SharedPage;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::*};
+use std::time::Duration;
+
+const SLICE: Duration = Duration::from_millis(8);
+
+/// One thread's use of its slice.
+#[derive(Default)]
+pub struct Turn {
+    pub used: Duration,
+    /// The value of `Lines::slices` from which it has a new one.
+    renewed_at: u64,
+}
+
+pub struct RunQueue {
+    lines: Mutex<Lines>,
+    runners: Vec<Handle>,
+    pid: i32,
+}
+
+/// A thread is in at most one line, once.
+#[derive(Default)]
+struct Lines {
+    woken: VecDeque<Arc<Slot>>,
+    ready: VecDeque<Arc<Slot>>,
+    /// Counts the slices that were used up.
+    slices: u64,
+    idle_runners: Vec<usize>,
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Handle {
+    kernel_id: AtomicI32,
+    /// 1 while the runner is listed as idle.
+    idle: AtomicU32,
+    /// Its thread is a long runner, which a woken one may displace.
+    displaceable: AtomicBool,
+}
+
+impl Lines {
+    fn send_to_back(&mut self, slot: Arc<Slot>, turn: &mut Turn) {
+        self.slices += 1;
+        self.renew(turn);
+        self.ready.push_back(slot);
+    }
+
+    fn renew(&self, turn: &mut Turn) {
+        *turn =
+            Turn { used: Duration::ZERO, renewed_at: self.slices + self.ready.len() as u64 + 1 };
+    }
+}
+
+impl RunQueue {
+    pub fn new(runners: usize) -> Self {
+        let runners = (0..runners).map(|_| Handle::default()).collect();
+        Self { lines: Mutex::default(), runners, pid: std::process::id() as i32 }
+    }
+
+    /// Called on each runner, before any thread arrives.
+    pub fn enrol(&self, runner: usize) {
+        self.runners[runner].kernel_id.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
+    }
+
+    pub fn push_woken(&self, slot: Arc<Slot>, turn: &mut Turn) {
+        let mut lines = self.lines.lock();
+        if lines.slices >= turn.renewed_at {
+            lines.renew(turn);
+        }
+        if turn.used < SLICE { lines.woken.push_back(slot) } else { lines.send_to_back(slot, turn) }
+    }
+
+    /// Puts back a thread that could have gone on. It keeps its place if it has slice left.
+    pub fn push_displaced(&self, slot: Arc<Slot>, turn: &mut Turn, yielded: bool) {
+        let mut lines = self.lines.lock();
+        if turn.used < SLICE && !yielded {
+            lines.ready.push_front(slot)
+        } else {
+            lines.send_to_back(slot, turn)
+        }
+    }
+
+    /// The next thread, or else the runner is listed as idle and should [`RunQueue::rest`].
+    pub fn pop(&self, runner: usize) -> Option<Arc<Slot>> {
+        let (mut lines, handle) = (self.lines.lock(), &self.runners[runner]);
+        handle.displaceable.store(lines.woken.is_empty() && !lines.ready.is_empty(), Relaxed);
+        let next = lines.woken.pop_front().or_else(|| lines.ready.pop_front());
+        if next.is_none() {
+            lines.idle_runners.push(runner);
+            handle.idle.store(1, SeqCst);
+        }
+        next
+    }
+
+    /// Sleeps until the runner is called for, and says so, or until a signal.
+    pub fn rest(&self, runner: usize) -> bool {
+        let idle = &self.runners[runner].idle;
+        futex_wait(idle, 1, None);
+        idle.load(SeqCst) == 0
+    }
+
+    /// Calls idle runners for up to `count` waiting threads. Failing that, displaces long runners.
+    pub fn find_runners(&self, count: usize) {
+        for nth in 0..count.min(self.runners.len()) {
+            let mut lines = self.lines.lock();
+            if nth >= lines.woken.len() + lines.ready.len() {
+                return;
+            }
+            let (idle, any_woken) = (lines.idle_runners.pop(), !lines.woken.is_empty());
+            drop(lines);
+            if let Some(runner) = idle {
+                self.runners[runner].idle.store(0, SeqCst);
+                futex_wake(&self.runners[runner].idle);
+            } else if any_woken
+                && let Some(runner) =
+                    self.runners.iter().position(|handle| handle.displaceable.swap(false, Relaxed))
+            {
+                self.interrupt(runner);
+            }
+        }
+    }
+
+    pub fn interrupt(&self, runner: usize) {
+        let kernel_id = self.runners[runner].kernel_id.load(SeqCst);
+        // SAFETY: takes no pointer, and runners handle this signal.
+        unsafe { libc::syscall(libc::SYS_tgkill, self.pid, kernel_id, INTERRUPT_SIGNAL) };
+    }
+
+    /// Adds a thread to those that want a CPU, or takes one away.
+    pub fn count_runnable(&self, page: &SharedPage, more: bool) {
+        let _one_at_a_time = self.lines.lock();
+        page.add_runnable(if more { 1 } else { -1 }, lease_clock);
+    }
+}

@@ -1,0 +1,84 @@
+//! Shuts the worker in, before any of a tenant's code runs.
+//!
+//! A thread can take over its worker, so this is the real boundary. Inside it a process can use the
+//! descriptors that it has, private memory, and its runners' timers. It cannot open, connect, fork
+//! or execute anything, signal anyone but its own runners, or make a timer that would send it
+//! SIGCONT. Anything else fails with EPERM.
+
+use crate::cpu::INTERRUPT_SIGNAL;
+use crate::kernel::userfault::WORKER_REQUESTS;
+use landlock::{ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, Scope};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen::Dword, SeccompCmpOp, SeccompCondition,
+    SeccompFilter, SeccompRule, TargetArch,
+};
+use std::collections::BTreeMap;
+use std::error::Error;
+
+const ALWAYS_ALLOWED: [i64; 21] = [
+    libc::SYS_read,
+    libc::SYS_write,
+    libc::SYS_writev,
+    libc::SYS_sendto,
+    libc::SYS_ppoll,
+    libc::SYS_close,
+    libc::SYS_brk,
+    libc::SYS_munmap,
+    libc::SYS_mremap,
+    libc::SYS_mprotect,
+    libc::SYS_clock_gettime,
+    libc::SYS_clock_nanosleep,
+    libc::SYS_timer_settime,
+    libc::SYS_rt_sigreturn,
+    libc::SYS_restart_syscall,
+    libc::SYS_sched_yield,
+    libc::SYS_getrandom,
+    libc::SYS_getpid,
+    libc::SYS_gettid,
+    libc::SYS_exit,
+    libc::SYS_exit_group,
+];
+
+/// Denies the calling kernel thread, and those that it starts, every file and port, as far as the
+/// kernel has Landlock.
+pub fn close_file_system() -> Result<(), Box<dyn Error>> {
+    let ruleset = Ruleset::default()
+        .handle_access(AccessFs::from_all(ABI::V6))?
+        .handle_access(AccessNet::from_all(ABI::V6))?
+        .scope(Scope::from_all(ABI::V6))?;
+    ruleset.create()?.restrict_self()?;
+    Ok(())
+}
+
+/// Filters the system calls of every kernel thread in the process.
+pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
+    let masked = |arg, mask: i32, value: i32| {
+        SeccompCondition::new(
+            arg,
+            Dword,
+            SeccompCmpOp::MaskedEq((mask as u32).into()),
+            (value as u32).into(),
+        )
+    };
+    let one_of = |arg, mask, values: &[i32]| -> Result<Vec<_>, _> {
+        values.iter().map(|&value| SeccompRule::new(vec![masked(arg, mask, value)?])).collect()
+    };
+    // Shared and huge-page memory would not show as the worker's own.
+    let hiding = libc::MAP_SHARED | libc::MAP_HUGETLB | libc::MAP_LOCKED;
+    let futexes = [libc::FUTEX_WAIT, libc::FUTEX_WAKE, libc::FUTEX_WAIT_BITSET];
+    let own_runner =
+        vec![masked(0, -1, std::process::id() as i32)?, masked(2, -1, INTERRUPT_SIGNAL)?];
+
+    let mut rules: BTreeMap<_, _> = ALWAYS_ALLOWED.map(|call| (call, Vec::new())).into();
+    rules.extend([
+        (libc::SYS_mmap, one_of(3, hiding, &[0])?),
+        (libc::SYS_madvise, one_of(2, -1, &[libc::MADV_DONTNEED, libc::MADV_FREE])?),
+        (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),
+        (libc::SYS_ioctl, one_of(1, -1, &WORKER_REQUESTS.map(|request| request as i32))?),
+        (libc::SYS_fcntl, one_of(1, -1, &[libc::F_GETFD])?),
+        (libc::SYS_tgkill, vec![SeccompRule::new(own_runner)?]),
+    ]);
+    let refuse = SeccompAction::Errno(libc::EPERM as u32);
+    let filter = SeccompFilter::new(rules, refuse, SeccompAction::Allow, TargetArch::x86_64)?;
+    Ok(seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?)
+}

@@ -1,0 +1,190 @@
+//! A thread's place in the worker, and what each of the node's commands does to it.
+//!
+//! Invariant: only whoever holds a slot's seat touches its thread, and a runner holds it for as
+//! long as the thread runs. Everyone else leaves an [`Input`] in the inbox and moves on, and whoever
+//! leaves the seat empties the inbox first. So inputs take effect in order, always at a point where
+//! the thread can be captured, and the control thread never waits for a busy one.
+
+use super::World;
+use super::run_queue::Turn;
+use crate::space::Backing;
+use crate::thread::{Thread, broken};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::{io, mem, time::Duration};
+use tidewater_model::ThreadId;
+use tidewater_protocol::thread_io::{Effects, ThreadIo};
+use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose};
+
+pub struct Slot {
+    pub id: ThreadId,
+    /// Bounded by the senders' windows, and by the node's few commands.
+    pub inbox: Mutex<VecDeque<Input>>,
+    pub seat: Mutex<Seat>,
+    /// The runner that holds the seat, or [`Slot::NO_RUNNER`].
+    pub runner: AtomicUsize,
+}
+
+impl Slot {
+    pub const NO_RUNNER: usize = usize::MAX;
+
+    pub fn new(id: ThreadId) -> Self {
+        Self { id, inbox: Mutex::default(), seat: Mutex::default(), runner: Self::NO_RUNNER.into() }
+    }
+}
+
+pub enum Input {
+    Command(Command),
+    Packet(Packet),
+    Gone(ThreadId),
+    Recoveries,
+    Timer,
+}
+
+#[derive(Default)]
+pub struct Seat {
+    pub occupant: Occupant,
+    frozen: Option<Purpose>,
+    /// Nothing has happened that could let its call go ahead.
+    pub blocked: bool,
+    /// It is in the run queue, though it may no longer want to run.
+    pub queued: bool,
+    pub turn: Turn,
+    /// When it last woke another thread, it blocked straight after.
+    pub hands_over: bool,
+    pub timer: Option<Duration>,
+    /// What it has contributed to the shared page.
+    pub counted_runnable: bool,
+    pub counted_mail_bytes: u64,
+}
+
+#[derive(Default)]
+pub enum Occupant {
+    #[default]
+    Nobody,
+    /// The node is writing a thread's pages.
+    Expected(Backing),
+    Thread(Box<Thread>),
+}
+
+impl Seat {
+    pub fn wants_cpu(&self) -> bool {
+        let alive = matches!(&self.occupant, Occupant::Thread(thread) if thread.is_alive());
+        alive && !self.blocked && self.frozen.is_none()
+    }
+
+    /// The thread, unless it has been captured for a move, after which nothing may change it.
+    pub fn thread(&mut self) -> Option<&mut Thread> {
+        match &mut self.occupant {
+            Occupant::Thread(thread) if self.frozen != Some(Purpose::Move) => Some(thread),
+            _ => None,
+        }
+    }
+
+    /// Returns a packet that must go to the node instead.
+    pub fn take(
+        &mut self,
+        id: ThreadId,
+        input: Input,
+        world: &'static World,
+        fx: &mut Effects,
+    ) -> Option<Packet> {
+        if let Input::Timer = input {
+            self.timer = None;
+        }
+        match (input, self.thread()) {
+            (Input::Command(command), _) => self.obey(id, command, world, fx),
+            (Input::Packet(packet), None) => return Some(packet),
+            (_, None) => {}
+            (Input::Packet(packet), Some(thread)) => thread.io.packet(packet, fx),
+            (Input::Gone(peer), Some(thread)) => thread.io.gone(peer, fx),
+            (Input::Recoveries, Some(thread)) => {
+                thread.io.recoveries(world.recoveries.load(SeqCst), fx)
+            }
+            (Input::Timer, Some(thread)) => {
+                thread.io.tick(fx);
+                fx.wake |= thread.alarm() == Some(Duration::ZERO);
+            }
+        }
+        None
+    }
+
+    fn obey(&mut self, id: ThreadId, command: Command, world: &'static World, fx: &mut Effects) {
+        let program = &world.program;
+        match command {
+            Command::Prepare { extents } => {
+                let mut backing = self.vacate(world);
+                let mapped = extents.into_iter().try_for_each(|extent| backing.add(extent));
+                self.occupant = Occupant::Expected(backing);
+                fx.events.push(
+                    mapped.map_or_else(
+                        |error| broken("make room for it", &error),
+                        |()| Event::Prepared,
+                    ),
+                );
+            }
+            Command::Birth { epoch, extents, parent, replay } => {
+                let mut backing = self.vacate(world);
+                backing.keep_only(&[]);
+                let io = ThreadIo::new(id, program.job.spec.ranks, parent, epoch, replay, fx);
+                self.start(Thread::birth(program, backing, extents, io), world, fx);
+            }
+            Command::Land { epoch, extents, record, present, replay } => {
+                let mut landed =
+                    Thread::land(program, self.vacate(world), extents, &record, &present);
+                if let Ok(thread) = &mut landed {
+                    thread.io.land(epoch, replay, fx);
+                }
+                self.start(landed, world, fx);
+            }
+            Command::Drop => {
+                drop(self.vacate(world));
+                fx.events.push(Event::Dropped);
+            }
+            Command::Freeze(purpose) => {
+                if let Occupant::Thread(thread) = &mut self.occupant {
+                    self.frozen = self.frozen.filter(|&was| was == Purpose::Move).or(Some(purpose));
+                    fx.events.push(Event::Frozen(thread.capture(purpose, fx.now)));
+                }
+            }
+            Command::Thaw => {
+                if let (Some(Purpose::Move), Some(thread)) = (self.frozen.take(), self.thread()) {
+                    thread.io.thaw(fx);
+                    thread.io.recoveries(world.recoveries.load(SeqCst), fx);
+                }
+            }
+            Command::Epoch(epoch) => {
+                if let Occupant::Thread(thread) = &mut self.occupant {
+                    thread.io.set_epoch(epoch);
+                }
+            }
+            answer => {
+                if let Some(thread) = self.thread() {
+                    thread.io.command(answer, fx);
+                }
+            }
+        }
+    }
+
+    /// Frees any thread, and returns the memory that was prepared for the next, or else none.
+    fn vacate(&mut self, world: &'static World) -> Backing {
+        (self.frozen, self.blocked) = (None, false);
+        match mem::take(&mut self.occupant) {
+            Occupant::Expected(backing) => backing,
+            _ => Backing::new(world.tracker.as_ref()),
+        }
+    }
+
+    fn start(&mut self, thread: io::Result<Thread>, world: &World, fx: &mut Effects) {
+        match thread {
+            Ok(mut thread) => {
+                thread.io.recoveries(world.recoveries.load(SeqCst), fx);
+                // The node must hear of the thread before it hears what the thread wants.
+                fx.events.insert(0, Event::Started { charge_bytes: thread.charge_bytes() });
+                self.occupant = Occupant::Thread(Box::new(thread));
+            }
+            Err(error) => fx.events = vec![broken("start it", &error)],
+        }
+    }
+}

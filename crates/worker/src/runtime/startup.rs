@@ -1,0 +1,152 @@
+//! Takes a fresh process to a sandboxed worker.
+//!
+//! Its standard input is the socket to the node, and its standard output a second socket, over
+//! which the shared page comes in and the handles on its memory go out.
+
+use super::control::{Control, node_is_gone};
+use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, uplink::Uplink};
+use crate::frame::{self, Greeting, HEADER_BYTES};
+use crate::job_files::JobFiles;
+use crate::kernel::{descriptors, userfault::Userfault};
+use crate::shared_page::SharedPage;
+use crate::thread::Program;
+use crate::{cpu, probe};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use std::os::fd::{AsFd, FromRawFd, OwnedFd};
+use std::os::unix::{net::UnixStream, process::CommandExt};
+use std::{convert::Infallible, error::Error, fs::File, io::Read, sync::mpsc};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+const RUNNER_STACK_BYTES: usize = 512 << 10;
+
+/// Runs a worker. Call it first thing, in a process that `host::Worker::spawn` started.
+pub fn main() -> ! {
+    std::panic::set_hook(Box::new(|panic| die(&panic)));
+    let Err(error) = start();
+    die(&format_args!("a worker, which only a node can start, could not: {error}"))
+}
+
+fn die(reason: &dyn std::fmt::Display) -> ! {
+    eprintln!("{reason}");
+    // SAFETY: ends the process, without running handlers that other threads could be inside.
+    unsafe { libc::_exit(125) }
+}
+
+fn start() -> Result<Infallible> {
+    keep_libraries_high()?;
+    if let Some(missing) = probe::missing() {
+        return Err(format!("this machine lacks {missing}").into());
+    }
+    let (mut socket, hatch) = take_descriptors();
+    let page = descriptors::receive(&hatch)?.pop().ok_or("it was sent no page")?;
+    let page = &*Box::leak(Box::new(SharedPage::map(page)?));
+    let greeting = read_greeting(&mut socket)?;
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if std::os::unix::process::parent_id() != greeting.node_pid {
+        node_is_gone();
+    }
+    tune_process()?;
+    let tracker = probe::dirty_tracker().filter(|_| greeting.dirty_tracking);
+    send_handles(hatch, tracker.as_ref())?;
+    let files = JobFiles::open(&greeting.program, &greeting.job.spec.inputs, &greeting.inputs)?;
+    let world = &*Box::leak(Box::new(World {
+        program: Program { job: greeting.job, files },
+        tracker,
+        page,
+        slots: Default::default(),
+        gone: Default::default(),
+        recoveries: Default::default(),
+        queue: RunQueue::new(greeting.runners),
+        pacer: Pacer::new(page),
+        timers: Default::default(),
+        uplink: Uplink::new(socket)?,
+    }));
+    cpu::install_gate_and_handlers()?;
+    sandbox::close_file_system()?;
+    start_runners(world, greeting.runners)?;
+    sandbox::close_system_calls()?;
+    Control::new(world).run()
+}
+
+/// With `ulimit -s unlimited`, which is usual on clusters, the kernel puts libraries among threads'
+/// addresses. Only a new `exec` moves them.
+fn keep_libraries_high() -> Result<()> {
+    let limit = getrlimit(Resource::Stack);
+    if limit.current.is_some_and(|bytes| bytes <= 1 << 40) {
+        return Ok(());
+    }
+    setrlimit(Resource::Stack, Rlimit { current: Some(8 << 20), ..limit })?;
+    let mut args = std::env::args_os();
+    Err(std::process::Command::new("/proc/self/exe")
+        .arg0(args.next().unwrap_or_default())
+        .args(args)
+        .exec()
+        .into())
+}
+
+fn take_descriptors() -> (UnixStream, OwnedFd) {
+    // SAFETY: nothing has been opened yet, and nothing else in a worker uses its standard input or
+    // output.
+    unsafe {
+        libc::syscall(libc::SYS_close_range, 3u64, u64::from(u32::MAX), 0u64);
+        (UnixStream::from_raw_fd(0), OwnedFd::from_raw_fd(1))
+    }
+}
+
+fn read_greeting(socket: &mut UnixStream) -> Result<Greeting> {
+    let mut header = [0; HEADER_BYTES];
+    socket.read_exact(&mut header)?;
+    let mut body = vec![0; frame::body_len(&header).expect("the header is whole")];
+    socket.read_exact(&mut body)?;
+    Ok(postcard::from_bytes(&body)?)
+}
+
+fn tune_process() -> Result<()> {
+    // A core file would put a tenant's memory on the node's disk.
+    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    // If the machine runs out of memory, a worker's death costs less than its node's. Where this
+    // is not allowed, the kernel's own choice stands.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "500");
+    // SAFETY: these take no pointer, and no other kernel thread exists yet.
+    unsafe {
+        // Ctrl-C is for the node, which ends its workers itself.
+        libc::signal(libc::SIGINT, libc::SIG_IGN);
+        // Or each burst of mail would grow the heap and trim it again.
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 << 20);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+    }
+    // These look at CPUID on first use, which a runner may be unable to do.
+    std::hint::black_box((is_x86_feature_detected!("avx2"), blake3::hash(&[])));
+    Ok(())
+}
+
+/// Lets the node at this process's memory, with no need for the right to trace it.
+fn send_handles(hatch: OwnedFd, tracker: Option<&Userfault>) -> Result<()> {
+    let pagemap = File::open("/proc/self/pagemap")?;
+    let mem = File::options().read(true).write(true).open("/proc/self/mem")?;
+    let mut handles = vec![pagemap.as_fd(), mem.as_fd()];
+    handles.extend(tracker.map(|tracker| tracker.0.as_fd()));
+    Ok(descriptors::send(hatch, &handles)?)
+}
+
+/// Returns once each has made the system calls that the sandbox will forbid.
+fn start_runners(world: &'static World, count: usize) -> Result<()> {
+    let (ready, all_ready) = mpsc::channel::<Infallible>();
+    for index in 0..count {
+        let ready = ready.clone();
+        std::thread::Builder::new().name("runner".into()).stack_size(RUNNER_STACK_BYTES).spawn(
+            move || {
+                let runner = Runner::new(world, index);
+                let runner = runner.unwrap_or_else(|error| {
+                    die(&format_args!("a runner could not start: {error}"))
+                });
+                drop(ready);
+                runner.run()
+            },
+        )?;
+    }
+    drop(ready);
+    let Err(mpsc::RecvError) = all_ready.recv();
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! The kernel's mappings behind one thread's extents.
+//!
+//! Invariants: an extent is one anonymous, writable, tracked mapping, but for the program's pages,
+//! the room below the stack, and what the thread itself protects. So `mmap` costs the kernel
+//! nothing, and a thread needs three or four of the process's mappings. A mapping is never moved,
+//! which would hide a change from the node's scans. Every change is checked to lie in extents that
+//! this value mapped, so none can touch another thread or the worker.
+
+use crate::kernel::userfault::Userfault;
+use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
+use std::{fs::File, io, ops::Range, ptr};
+use tidewater_model::{EXTENT_SPACE, Extent, PAGE_BYTES};
+
+pub struct Backing {
+    tracker: Option<&'static Userfault>,
+    extents: Vec<Extent>,
+}
+
+impl Backing {
+    pub fn new(tracker: Option<&'static Userfault>) -> Self {
+        Self { tracker, extents: Vec::new() }
+    }
+
+    /// Maps `extent`, unless it is mapped. It is all zeros.
+    pub fn add(&mut self, extent: Extent) -> io::Result<()> {
+        if self.extents.contains(&extent) {
+            return Ok(());
+        }
+        if extent.base < EXTENT_SPACE.start
+            || extent.base.saturating_add(extent.len) > EXTENT_SPACE.end
+        {
+            return Err(io::Error::other(format!("{extent:x?} is not among threads' addresses")));
+        }
+        self.map_zeros(extent.range(), ProtFlags::empty())?;
+        self.extents.push(extent);
+        Ok(())
+    }
+
+    /// Unmaps every extent but those in `kept`.
+    pub fn keep_only(&mut self, kept: &[Extent]) {
+        for extent in self.extents.extract_if(.., |extent| !kept.contains(extent)) {
+            // SAFETY: `add` mapped it, and `Space` lends no bytes while this is borrowed mutably.
+            let unmapped = unsafe { mm::munmap(extent.base as _, extent.len as usize) };
+            unmapped.expect("the worker is at its limit of mappings; raise vm.max_map_count");
+        }
+    }
+
+    /// Leaves `range` unmapped, so that touching it faults.
+    pub fn punch(&mut self, range: Range<u64>) -> io::Result<()> {
+        let (start, len) = self.own(&range);
+        // SAFETY: `own` checked the range.
+        Ok(unsafe { mm::munmap(start, len) }?)
+    }
+
+    /// Fills part of what was punched.
+    pub fn mend(&mut self, range: Range<u64>, executable: bool) -> io::Result<()> {
+        self.own(&range);
+        self.map_zeros(range, if executable { ProtFlags::EXEC } else { ProtFlags::empty() })
+    }
+
+    pub fn map_code(&mut self, range: Range<u64>, file: &File, offset: u64) -> io::Result<()> {
+        let (start, len) = self.own(&range);
+        let (access, flags) =
+            (ProtFlags::READ | ProtFlags::EXEC, MapFlags::PRIVATE | MapFlags::FIXED);
+        // SAFETY: `own` checked the range.
+        unsafe { mm::mmap(start, len, access, flags, file, offset) }?;
+        Ok(())
+    }
+
+    pub fn protect(&mut self, range: Range<u64>, protection: i32) -> io::Result<()> {
+        let (start, len) = self.own(&range);
+        // SAFETY: `own` checked the range.
+        Ok(unsafe { mm::mprotect(start, len, MprotectFlags::from_bits_retain(protection as u32)) }?)
+    }
+
+    /// Frees the pages in `range`, which then read as zeros.
+    pub fn discard(&mut self, range: Range<u64>) -> io::Result<()> {
+        let (start, len) = self.own(&range);
+        // SAFETY: `own` checked the range.
+        Ok(unsafe { mm::madvise(start, len, Advice::LinuxDontNeed) }?)
+    }
+
+    /// Moves the contents of `from` to zeroed pages at `to`. Both must be writable.
+    pub fn transfer(&mut self, from: Range<u64>, to: u64) -> io::Result<()> {
+        const STRIDE_BYTES: u64 = 2 << 20;
+        let len = from.end - from.start;
+        self.own(&from);
+        self.own(&(to..to + len));
+        let mut done = 0;
+        while done < len {
+            if let Some(tracker) = self.tracker {
+                done += tracker.move_pages(from.start + done..from.end, to + done);
+            }
+            // The kernel could not move what comes next. Copy some, and let it try again.
+            let stride = done..len.min(done + STRIDE_BYTES);
+            for offset in stride.clone().step_by(PAGE_BYTES as usize) {
+                type Page = [u64; PAGE_BYTES as usize / 8];
+                let (source, target) =
+                    ((from.start + offset) as *const Page, (to + offset) as *mut Page);
+                // SAFETY: `own` checked both ranges, and the caller their protection.
+                unsafe {
+                    if (*source).iter().any(|&word| word != 0) {
+                        ptr::copy_nonoverlapping(source, target, 1);
+                    }
+                }
+            }
+            if !stride.is_empty() {
+                self.discard(from.start + stride.start..from.start + stride.end)?;
+            }
+            done = stride.end;
+        }
+        // A page that was moved while swapped out would keep its old mark.
+        self.tracker.map_or(Ok(()), |tracker| tracker.mark(to..to + len, true))
+    }
+
+    fn map_zeros(&self, range: Range<u64>, also: ProtFlags) -> io::Result<()> {
+        let (start, len) = (range.start as _, (range.end - range.start) as usize);
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED_NOREPLACE;
+        // SAFETY: replaces nothing.
+        unsafe {
+            mm::mmap_anonymous(start, len, ProtFlags::READ | ProtFlags::WRITE | also, flags)
+        }?;
+        // A scan would pass over an untracked mapping, so none may be left.
+        self.tracker.map_or(Ok(()), |tracker| tracker.track(range)).inspect_err(|_| {
+            // SAFETY: it was mapped just now.
+            let _ = unsafe { mm::munmap(start, len) };
+        })
+    }
+
+    /// Checks that `range` lies in this thread's extents, of which some may be neighbours.
+    fn own(&self, range: &Range<u64>) -> (*mut std::ffi::c_void, usize) {
+        let mut at = range.start;
+        while at < range.end {
+            let extent = self.extents.iter().find(|extent| extent.range().contains(&at));
+            at = extent.expect("a thread changes only its own extents").range().end;
+        }
+        (range.start as _, (range.end - range.start) as usize)
+    }
+}
+
+impl Drop for Backing {
+    fn drop(&mut self) {
+        self.keep_only(&[]);
+    }
+}

@@ -1,0 +1,352 @@
+//! One thread's address space: a serialisable [`Layout`], and the kernel's mappings kept in step.
+//!
+//! Invariants: free addresses hold zeros and are writable. The layout changes only by the thread's
+//! own doing, so it is the same in a replay. The worker touches a thread's memory only through
+//! [`Space::bytes`] and its kin, which go by the layout, so a bad pointer cannot fault the worker.
+
+mod backing;
+mod gaps;
+mod regions;
+
+pub use backing::Backing;
+pub use regions::Access;
+
+use crate::job_files::JobFiles;
+use crate::program::STACK_LIMIT_BYTES;
+use gaps::Gaps;
+use regions::Regions;
+use serde::{Deserialize, Serialize};
+use std::{io, ops::Range, ptr, slice};
+use tidewater_model::{Extent, PageSet};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Layout {
+    /// Those in use. The first is the thread's home.
+    extents: Vec<Extent>,
+    gaps: Gaps,
+    regions: Regions,
+    /// As far as it has grown. It ends where the program's image starts.
+    stack: Range<u64>,
+    /// The stack, the charged regions, and the blocks that hold written files.
+    used_bytes: u64,
+}
+
+/// Addresses that hold part of a file. The thread has not mapped them, so it cannot unmap or
+/// protect them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Block(Range<u64>);
+
+impl Block {
+    pub fn len(&self) -> u64 {
+        self.0.end - self.0.start
+    }
+}
+
+/// A pointer to memory that the thread could not itself use in that way.
+#[derive(Debug)]
+pub struct BadAddress;
+
+pub struct Space {
+    files: &'static JobFiles,
+    layout: Layout,
+    backing: Backing,
+}
+
+impl Space {
+    /// Loads the program into `home`, under a stack of `stack_bytes`.
+    pub fn load(
+        files: &'static JobFiles,
+        mut backing: Backing,
+        home: Extent,
+        stack_bytes: u64,
+    ) -> io::Result<Self> {
+        let image = &files.image;
+        if home.len < image.footprint().home_bytes || stack_bytes > STACK_LIMIT_BYTES {
+            return Err(io::Error::other("the program and its arguments do not fit their extent"));
+        }
+        let base = home.base + image.home_offset;
+        let mut gaps = Gaps::default();
+        gaps.give(base + image.private_from..home.range().end);
+        let (stack, regions) = (base - stack_bytes..base, Regions::default());
+        let layout = Layout { extents: vec![home], gaps, regions, stack, used_bytes: stack_bytes };
+        backing.add(home)?;
+        let mut this = Self { files, layout, backing };
+        this.shape_home()?;
+        this.map(base + image.private_from..base + image.end, Access::PLAIN)?;
+        for (at, contents) in files.private_data() {
+            let target = this.bytes_mut(base + at, contents.len() as u64);
+            target.expect("it was mapped just now").copy_from_slice(contents);
+        }
+        Ok(this)
+    }
+
+    /// Takes over pages that the node has put into `backing`, keeping only those in `present`.
+    pub fn land(
+        files: &'static JobFiles,
+        mut backing: Backing,
+        layout: Layout,
+        present: &PageSet,
+    ) -> io::Result<Self> {
+        backing.keep_only(&layout.extents);
+        layout.extents.iter().try_for_each(|&extent| backing.add(extent))?;
+        let all: PageSet = layout.extents.iter().map(|extent| extent.range()).collect();
+        all.difference(present).runs().iter().try_for_each(|run| backing.discard(run.clone()))?;
+        for (range, access) in layout.regions.within(0..u64::MAX) {
+            if !access.is_plain() {
+                backing.protect(range, access.protection)?;
+            }
+        }
+        let mut this = Self { files, layout, backing };
+        if !this.layout.extents.is_empty() {
+            this.shape_home()?;
+        }
+        Ok(this)
+    }
+
+    fn shape_home(&mut self) -> io::Result<()> {
+        let (base, stack) = (self.image_base(), self.layout.stack.clone());
+        self.backing.punch(self.layout.extents[0].base..stack.start)?;
+        if self.files.image.executable_stack {
+            self.backing.protect(stack, Access::PLAIN.protection | libc::PROT_EXEC)?;
+        }
+        self.files.code_windows.iter().try_for_each(|(at, offset)| {
+            self.backing.map_code(base + at.start..base + at.end, &self.files.program, *offset)
+        })
+    }
+
+    /// Frees everything, for good.
+    pub fn clear(&mut self) {
+        let (gaps, regions) = Default::default();
+        self.layout = Layout { extents: Vec::new(), gaps, regions, stack: 0..0, used_bytes: 0 };
+        self.backing.keep_only(&[]);
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.layout.used_bytes
+    }
+
+    pub fn image_base(&self) -> u64 {
+        self.layout.stack.end
+    }
+
+    pub fn stack(&self) -> Range<u64> {
+        self.layout.stack.clone()
+    }
+
+    pub fn grow_stack(&mut self, down_to: u64) -> io::Result<()> {
+        let stack = &mut self.layout.stack;
+        self.backing.mend(down_to..stack.start, self.files.image.executable_stack)?;
+        self.layout.used_bytes += stack.start - down_to;
+        stack.start = down_to;
+        Ok(())
+    }
+
+    pub fn add_extent(&mut self, extent: Extent) -> io::Result<()> {
+        self.backing.add(extent)?;
+        self.layout.extents.push(extent);
+        self.layout.gaps.give(extent.range());
+        Ok(())
+    }
+
+    /// Stops using the extents that hold nothing, and returns them.
+    pub fn shed_extents(&mut self) -> Vec<Extent> {
+        let Layout { extents, gaps, .. } = &mut self.layout;
+        let empty: Vec<_> =
+            extents.extract_if(.., |extent| gaps.contains(&extent.range())).collect();
+        empty.iter().for_each(|extent| gaps.take(extent.range()));
+        self.backing.keep_only(extents);
+        empty
+    }
+
+    /// Maps zeros at free addresses.
+    pub fn map(&mut self, range: Range<u64>, access: Access) -> io::Result<()> {
+        if range.is_empty() {
+            return Ok(());
+        }
+        self.layout.gaps.take(range.clone());
+        self.record(range, access, Access::PLAIN)
+    }
+
+    /// Frees whatever is mapped in `range`.
+    pub fn unmap(&mut self, range: Range<u64>) -> io::Result<()> {
+        for (part, access) in self.forget(range) {
+            if !access.is_plain() {
+                self.backing.protect(part.clone(), Access::PLAIN.protection)?;
+            }
+            self.backing.discard(part.clone())?;
+            self.layout.gaps.give(part);
+        }
+        Ok(())
+    }
+
+    pub fn protect(&mut self, range: Range<u64>, access: Access) -> io::Result<()> {
+        self.forget(range).into_iter().try_for_each(|(part, old)| {
+            self.record(part, Access { charged: old.charged || access.charged, ..access }, old)
+        })
+    }
+
+    /// Turns whatever is mapped in `range` to zeros.
+    pub fn discard(&mut self, range: Range<u64>) -> io::Result<()> {
+        self.layout.regions.within(range).try_for_each(|(part, _)| self.backing.discard(part))
+    }
+
+    /// Moves the contents of the mapped `from` to the start of the free `to`, and swaps their roles.
+    pub fn remap(&mut self, from: Range<u64>, to: Range<u64>, access: Access) -> io::Result<()> {
+        if access.charged {
+            self.protect(from.clone(), Access::PLAIN)?;
+            self.backing.transfer(from.clone(), to.start)?;
+        }
+        self.unmap(from)?;
+        self.map(to, access)
+    }
+
+    fn record(&mut self, range: Range<u64>, access: Access, was: Access) -> io::Result<()> {
+        if access.protection != was.protection {
+            self.backing.protect(range.clone(), access.protection)?;
+        }
+        self.layout.used_bytes += u64::from(access.charged) * (range.end - range.start);
+        self.layout.regions.insert(range, access);
+        Ok(())
+    }
+
+    fn forget(&mut self, range: Range<u64>) -> Vec<(Range<u64>, Access)> {
+        self.layout.used_bytes -= self.layout.mapped_bytes(range.clone(), |access| access.charged);
+        self.layout.regions.remove(range)
+    }
+
+    pub fn take_block(&mut self, free: Range<u64>) -> Block {
+        self.layout.gaps.take(free.clone());
+        self.layout.used_bytes += free.end - free.start;
+        Block(free)
+    }
+
+    pub fn free_block(&mut self, block: Block) -> io::Result<()> {
+        self.layout.used_bytes -= block.len();
+        self.layout.gaps.give(block.0.clone());
+        self.backing.discard(block.0)
+    }
+
+    pub fn block_mut(&mut self, block: &Block) -> &mut [u8] {
+        // SAFETY: a block stays mapped and writable until `free_block` consumes it, and the thread
+        // cannot run while `self` is borrowed.
+        unsafe { slice::from_raw_parts_mut(block.0.start as *mut u8, block.len() as usize) }
+    }
+
+    /// Copies `len` bytes from `offset` in a block to `address`.
+    pub fn copy_from_block(
+        &mut self,
+        block: &Block,
+        offset: u64,
+        address: u64,
+        len: u64,
+    ) -> Result<(), BadAddress> {
+        let source = self.block_mut(block)[offset as usize..][..len as usize].as_ptr();
+        let target = self.bytes_mut(address, len)?;
+        // SAFETY: both were checked, and no block is part of a region.
+        unsafe { ptr::copy_nonoverlapping(source, target.as_mut_ptr(), target.len()) };
+        Ok(())
+    }
+
+    /// Copies `len` bytes from `address` to `offset` in a block.
+    pub fn copy_to_block(
+        &mut self,
+        block: &Block,
+        offset: u64,
+        address: u64,
+        len: u64,
+    ) -> Result<(), BadAddress> {
+        let source = self.bytes(address, len)?.as_ptr();
+        let target = &mut self.block_mut(block)[offset as usize..][..len as usize];
+        // SAFETY: as above.
+        unsafe { ptr::copy_nonoverlapping(source, target.as_mut_ptr(), target.len()) };
+        Ok(())
+    }
+
+    pub fn bytes(&self, address: u64, len: u64) -> Result<&[u8], BadAddress> {
+        if len == 0 {
+            return Ok(&[]);
+        }
+        self.check(address, len, libc::PROT_READ)?;
+        // SAFETY: it is mapped and readable, and the thread cannot run while `self` is borrowed.
+        Ok(unsafe { slice::from_raw_parts(address as *const u8, len as usize) })
+    }
+
+    pub fn bytes_mut(&mut self, address: u64, len: u64) -> Result<&mut [u8], BadAddress> {
+        if len == 0 {
+            return Ok(&mut []);
+        }
+        self.check(address, len, libc::PROT_WRITE)?;
+        // SAFETY: as above, and it is writable.
+        Ok(unsafe { slice::from_raw_parts_mut(address as *mut u8, len as usize) })
+    }
+
+    pub fn words<const N: usize>(&self, address: u64) -> Result<[u64; N], BadAddress> {
+        let (words, _) = self.bytes(address, N as u64 * 8)?.as_chunks();
+        Ok(std::array::from_fn(|nth| u64::from_le_bytes(words[nth])))
+    }
+
+    pub fn put_words(&mut self, address: u64, words: &[u64]) -> Result<(), BadAddress> {
+        let (places, _) = self.bytes_mut(address, words.len() as u64 * 8)?.as_chunks_mut();
+        places.iter_mut().zip(words).for_each(|(place, word)| *place = word.to_le_bytes());
+        Ok(())
+    }
+
+    pub fn put(&mut self, address: u64, bytes: &[u8]) -> Result<(), BadAddress> {
+        self.bytes_mut(address, bytes.len() as u64)?.copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn check(&self, address: u64, len: u64, need: i32) -> Result<(), BadAddress> {
+        let range = address..address.checked_add(len).ok_or(BadAddress)?;
+        let Range { start, mut end } = self.stack();
+        if need == libc::PROT_READ {
+            end += self.files.image.private_from;
+        }
+        let fixed = range.end.min(end).saturating_sub(range.start.max(start));
+        let allowed = fixed == len
+            || fixed + self.layout.mapped_bytes(range.clone(), |a| a.protection & need != 0) == len
+            || need == libc::PROT_READ && self.files.inputs.hold(&range);
+        allowed.then_some(()).ok_or(BadAddress)
+    }
+}
+
+impl Layout {
+    pub fn extents(&self) -> &[Extent] {
+        &self.extents
+    }
+
+    pub fn find_free(&self, len: u64) -> Option<Range<u64>> {
+        self.gaps.find(len)
+    }
+
+    pub fn is_free(&self, range: &Range<u64>) -> bool {
+        self.gaps.contains(range)
+    }
+
+    /// How many bytes of `range` are mapped with an access that passes `test`.
+    pub fn mapped_bytes(&self, range: Range<u64>, test: impl Fn(Access) -> bool) -> u64 {
+        self.regions.bytes(range, test)
+    }
+
+    /// The access of `range`, if it is all one region.
+    pub fn access(&self, range: Range<u64>) -> Option<Access> {
+        let (part, access) = self.regions.within(range.clone()).next()?;
+        (part == range).then_some(access)
+    }
+
+    /// Whether all of `range` would be free once it was unmapped.
+    pub fn can_replace(&self, range: Range<u64>) -> bool {
+        let mut at = range.start;
+        for (part, _) in self.regions.within(range.clone()) {
+            if at < part.start && !self.is_free(&(at..part.start)) {
+                return false;
+            }
+            at = part.end;
+        }
+        at == range.end || self.is_free(&(at..range.end))
+    }
+}

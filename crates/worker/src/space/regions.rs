@@ -1,0 +1,109 @@
+//! What a thread has mapped, and with what protection: its own view of its memory.
+
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, ops::Range};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// `PROT_*` bits. If any is set, `PROT_READ` is.
+    pub protection: i32,
+    /// Whether it counts towards the thread's memory: it does once it could hold anything.
+    pub charged: bool,
+}
+
+impl Access {
+    pub const PLAIN: Self = Self { protection: libc::PROT_READ | libc::PROT_WRITE, charged: true };
+
+    pub fn new(protection: i32) -> Self {
+        let known = protection & (libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC);
+        let protection = if known == 0 { 0 } else { known | libc::PROT_READ };
+        Self { protection, charged: protection & libc::PROT_WRITE != 0 }
+    }
+
+    /// Whether the kernel's mapping can be left as extents are made.
+    pub fn is_plain(self) -> bool {
+        self.protection == Self::PLAIN.protection
+    }
+}
+
+/// Start to end and access. Neighbours with the same access are one region.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Regions(BTreeMap<u64, (u64, Access)>);
+
+impl Regions {
+    /// The parts of `range` that are mapped, in order.
+    pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = (Range<u64>, Access)> + '_ {
+        let first =
+            self.0.range(..=range.start).next_back().map_or(range.start, |(&start, _)| start);
+        let parts = self.0.range(first..range.end.max(first));
+        parts
+            .map(move |(&start, &(end, access))| {
+                (start.max(range.start)..end.min(range.end), access)
+            })
+            .filter(|(part, _)| !part.is_empty())
+    }
+
+    /// How many bytes of `range` are mapped with an access that passes `test`.
+    pub fn bytes(&self, range: Range<u64>, test: impl Fn(Access) -> bool) -> u64 {
+        let passing = self.within(range).filter(|&(_, access)| test(access));
+        passing.map(|(part, _)| part.end - part.start).sum()
+    }
+
+    /// Adds a range of which no part is mapped.
+    pub fn insert(&mut self, mut range: Range<u64>, access: Access) {
+        if let Some((&start, &before)) = self.0.range(..range.start).next_back()
+            && before == (range.start, access)
+        {
+            range.start = start;
+        }
+        if let Some(&(end, after)) = self.0.get(&range.end)
+            && after == access
+        {
+            self.0.remove(&range.end);
+            range.end = end;
+        }
+        self.0.insert(range.start, (range.end, access));
+    }
+
+    /// Removes whatever is mapped in `range`, and returns it.
+    pub fn remove(&mut self, range: Range<u64>) -> Vec<(Range<u64>, Access)> {
+        let parts: Vec<_> = self.within(range).collect();
+        for (part, access) in &parts {
+            let (&start, &(end, _)) =
+                self.0.range(..=part.start).next_back().expect("it was found");
+            self.0.remove(&start);
+            for rest in
+                [start..part.start, part.end..end].into_iter().filter(|rest| !rest.is_empty())
+            {
+                self.0.insert(rest.start, (rest.end, *access));
+            }
+        }
+        parts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn behaves_like_a_table_of_pages(
+            steps in prop::collection::vec((0..48u64, 1..16u64, prop::option::of(0..3)), 0..60),
+        ) {
+            let (mut regions, mut table) = (Regions::default(), [None; 64]);
+            for (start, len, protection) in steps {
+                let access = protection.map(Access::new);
+                regions.remove(start..start + len);
+                access.into_iter().for_each(|access| regions.insert(start..start + len, access));
+                table[start as usize..][..len as usize].fill(access);
+            }
+            for (page, wanted) in (0..).zip(table) {
+                prop_assert_eq!(regions.within(page..page + 1).next().map(|part| part.1), wanted);
+            }
+            let runs = table.chunk_by(|a, b| a == b).filter(|run| run[0].is_some()).count();
+            prop_assert_eq!(regions.0.len(), runs);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! What a fault means: a stack to grow, a CPUID to answer, or the thread's end.
+
+use super::{Next, Outcome, Stop, Thread};
+use crate::cpu::{Fault, Reg, cpuid};
+use crate::program::{STACK_LIMIT_BYTES, STACK_ZONE_BYTES};
+use tidewater_model::units::Size;
+use tidewater_model::{CpuNeed, Exit, PAGE_BYTES};
+use tidewater_protocol::thread_io::Effects;
+
+const CPUID: [u8; 2] = [0x0f, 0xa2];
+const RED_ZONE_BYTES: u64 = 128;
+const LEAST_GROWTH_BYTES: u64 = 32 << 10;
+
+pub(super) fn killed(signal: i32, reason: String) -> Exit {
+    Exit { status: 128 + signal as u8, reason: Some(reason) }
+}
+
+impl Thread {
+    pub(super) fn on_fault(&mut self, fault: Fault) -> Next {
+        let Fault { signal, code, address } = fault;
+        let what = match signal {
+            libc::SIGSEGV if code == libc::SI_KERNEL && self.answer_cpuid() => return Next::Resume,
+            libc::SIGSEGV if code == libc::SI_KERNEL => {
+                "segmentation fault (a wild or misaligned pointer, or a privileged instruction)"
+                    .into()
+            }
+            libc::SIGSEGV if self.stack_may_reach(address) => return Next::GrowStack(address),
+            libc::SIGSEGV if self.has_overflowed(address) => {
+                format!("stack overflow (a stack may grow to {})", Size(STACK_LIMIT_BYTES))
+            }
+            libc::SIGSEGV => format!("segmentation fault at address {address:#x}"),
+            libc::SIGBUS => format!("bus error at address {address:#x}"),
+            libc::SIGILL => "illegal instruction".into(),
+            libc::SIGFPE => "arithmetic exception, such as a division by zero".into(),
+            _ => "breakpoint or trap".into(),
+        };
+        Next::Exit(killed(signal, format!("{what}, {}", self.whereabouts())))
+    }
+
+    /// Where the thread is, in the form that `addr2line` takes.
+    pub(super) fn whereabouts(&self) -> String {
+        let offset = self.state.registers[Reg::Rip].wrapping_sub(self.space.image_base());
+        match offset < self.program.files.image.end {
+            true => format!("at offset {offset:#x} in {}", self.program.job.spec.name),
+            false => "outside the program's code".into(),
+        }
+    }
+
+    fn answer_cpuid(&mut self) -> bool {
+        let registers = &mut self.state.registers;
+        let CpuNeed::Level(level) = self.program.job.cpu else { return false };
+        if !self.space.bytes(registers[Reg::Rip], 2).is_ok_and(|code| code == CPUID) {
+            return false;
+        }
+        let answer = cpuid::answer(level, registers[Reg::Rax] as u32, registers[Reg::Rcx] as u32);
+        for (reg, value) in [Reg::Rax, Reg::Rbx, Reg::Rcx, Reg::Rdx].into_iter().zip(answer) {
+            registers[reg] = value.into();
+        }
+        registers[Reg::Rip] += CPUID.len() as u64;
+        true
+    }
+
+    fn stack_may_reach(&self, address: u64) -> bool {
+        let stack = self.space.stack();
+        (stack.end - STACK_LIMIT_BYTES..stack.start).contains(&address)
+    }
+
+    fn has_overflowed(&self, address: u64) -> bool {
+        let stack = self.space.stack();
+        let pointer = self.state.registers[Reg::Rsp];
+        // One huge frame can leap the gap, taking the stack pointer with it.
+        let lowest = (stack.end - STACK_ZONE_BYTES)
+            .min(pointer.saturating_sub(RED_ZONE_BYTES).max(PAGE_BYTES));
+        (lowest..stack.start).contains(&address)
+    }
+
+    /// A system call may be handed a buffer in stack that the thread has claimed but not touched.
+    pub(super) fn cover_red_zone(&mut self, fx: &mut Effects) -> Outcome<()> {
+        let lowest = self.state.registers[Reg::Rsp].saturating_sub(RED_ZONE_BYTES);
+        if self.stack_may_reach(lowest) { self.grow_stack(lowest, fx) } else { Ok(()) }
+    }
+
+    pub(super) fn grow_stack(&mut self, address: u64, fx: &mut Effects) -> Outcome<()> {
+        let stack = self.space.stack();
+        let ahead = ((stack.end - stack.start) / 8).max(LEAST_GROWTH_BYTES);
+        let down_to = ((address - ahead) & !(PAGE_BYTES - 1)).max(stack.end - STACK_LIMIT_BYTES);
+        match self.afford(stack.start - down_to, fx) {
+            Ok(()) => Ok(self.space.grow_stack(down_to)?),
+            Err(Stop::Errno(_)) => {
+                let reason = format!("out of memory for its stack, {}", self.whereabouts());
+                Err(Stop::Exit(killed(libc::SIGSEGV, reason)))
+            }
+            Err(other) => Err(other),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The calls that a thread makes at the gate, as `tidewater_abi` defines them.
+
+use super::{Outcome, Stop, Thread, ready};
+use crate::cpu::Reg;
+use std::mem::offset_of;
+use std::time::Duration;
+use tidewater_abi::{Receive, call, error};
+use tidewater_model::ThreadId;
+use tidewater_protocol::thread_io::{Effects, MailError};
+
+impl Thread {
+    pub(super) fn gate_call(&mut self, fx: &mut Effects) -> Outcome<i64> {
+        let args =
+            [Reg::Rdi, Reg::Rsi, Reg::Rdx, Reg::Rcx, Reg::R8].map(|reg| self.state.registers[reg]);
+        match self.answer_at_gate(args, fx) {
+            Err(Stop::Errno(_)) => Ok(error::INVALID),
+            other => other,
+        }
+    }
+
+    fn answer_at_gate(&mut self, [number, a, b, c, d]: [u64; 5], fx: &mut Effects) -> Outcome<i64> {
+        let id = |thread: ThreadId| thread.0 as i64;
+        Ok(match number {
+            call::ME => id(self.io.me()),
+            call::SIZE => self.io.ranks() as i64,
+            call::PARENT => self.io.parent().map_or(error::NO_SUCH_THREAD, id),
+            call::SEND => {
+                let sent = ready(self.io.try_send(ThreadId(a), b, self.space.bytes(c, d)?, fx))?;
+                sent.map_or_else(MailError::code, |()| 0)
+            }
+            call::RECEIVE => self.receive(a, fx)?,
+            call::SPAWN => ready(self.io.try_spawn(fx))?.map_or(error::REFUSED, id),
+            call::CHECKPOINT => ready(self.io.try_checkpoint(fx)).map(|()| 0)?,
+            call::PROGRESS => {
+                self.progress = self.progress.saturating_add(a);
+                0
+            }
+            call::REFUSAL => {
+                let text = self.io.refusal().as_bytes();
+                let text = &text[..text.len().min(b as usize)];
+                self.space.put(a, text)?;
+                text.len() as i64
+            }
+            _ => error::INVALID,
+        })
+    }
+
+    fn receive(&mut self, request: u64, fx: &mut Effects) -> Outcome<i64> {
+        let [from, port, timeout_ns, peek, address, capacity] = self.space.words(request)?;
+        // Checked first, so that a call which fails has changed nothing.
+        self.space.bytes_mut(request, size_of::<Receive>() as u64)?;
+        self.space.bytes_mut(address, if peek == 0 { capacity } else { 0 })?;
+        let from = (from != Receive::ANYONE).then_some(ThreadId(from));
+        let timeout = (timeout_ns != Receive::FOREVER).then(|| Duration::from_nanos(timeout_ns));
+        let envelope = match ready(self.io.try_receive(from, port, timeout, fx))? {
+            Ok(envelope) => envelope,
+            Err(error) => return Ok(error.code()),
+        };
+        let len = envelope.len as u64;
+        let takes = peek == 0 && len <= capacity;
+        if takes {
+            self.io.take(envelope.from, port, self.space.bytes_mut(address, len)?, fx);
+        }
+        self.space
+            .put_words(request + offset_of!(Receive, sender) as u64, &[envelope.from.0, len])?;
+        Ok(takes.into())
+    }
+}

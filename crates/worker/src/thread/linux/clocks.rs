@@ -1,0 +1,178 @@
+//! Clocks, sleeps and futexes.
+//!
+//! Machines share no clock but the wall clock, so it serves as the monotonic one too: the log never
+//! lets it go back for a thread. Reading a clock is logged. Sleeping is not, since it tells the
+//! thread nothing.
+
+use super::{TICKS_PER_SECOND, fail};
+use crate::cpu::Reg;
+use crate::thread::{Outcome, Stop, Thread, ready, wall_ns};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use syscalls::Sysno;
+use tidewater_protocol::thread_io::Effects;
+
+const SECOND_NS: u64 = 1_000_000_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Clocks {
+    /// The latest time that the thread has read or slept until. It knows it to be past.
+    known_ns: u64,
+    /// When the sleep in hand ends.
+    wake_at_ns: Option<u64>,
+    /// The time that it has had a runner.
+    cpu_ns: u64,
+}
+
+impl Clocks {
+    pub fn alarm(&self) -> Option<Duration> {
+        self.wake_at_ns.map(|at_ns| Duration::from_nanos(at_ns.saturating_sub(wall_ns())))
+    }
+
+    pub fn add_cpu_time(&mut self, time: Duration) {
+        self.cpu_ns += time.as_nanos() as u64;
+    }
+}
+
+impl Thread {
+    pub(super) fn clock_gettime(&mut self, clock: i32, into: u64, fx: &mut Effects) -> Outcome {
+        let ns = match clock {
+            ..0 | libc::CLOCK_PROCESS_CPUTIME_ID | libc::CLOCK_THREAD_CPUTIME_ID => {
+                self.cpu_ns(fx)?
+            }
+            0..=libc::CLOCK_TAI => self.now_ns(fx)?,
+            _ => return fail(libc::EINVAL),
+        };
+        self.space.put_words(into, &[ns / SECOND_NS, ns % SECOND_NS])?;
+        Ok(0)
+    }
+
+    pub(super) fn gettimeofday(&mut self, into: u64, zone: u64, fx: &mut Effects) -> Outcome {
+        let now = timeval(self.now_ns(fx)?);
+        self.put_if_wanted(zone, &[0])?;
+        self.put_if_wanted(into, &now)
+    }
+
+    pub(super) fn time(&mut self, into: u64, fx: &mut Effects) -> Outcome {
+        let seconds = self.now_ns(fx)? / SECOND_NS;
+        self.put_if_wanted(into, &[seconds]).and(Ok(seconds))
+    }
+
+    pub(super) fn times(&mut self, into: u64, fx: &mut Effects) -> Outcome {
+        const TICK_NS: u64 = SECOND_NS / TICKS_PER_SECOND;
+        // One entry holds both, because a call that blocked between two would log the first twice.
+        const CPU_BITS: u32 = 28;
+        let clocks = &self.state.process.clocks;
+        let now = (wall_ns().max(clocks.known_ns) / TICK_NS) << CPU_BITS;
+        let both =
+            ready(self.io.try_observe(now | (clocks.cpu_ns / TICK_NS % (1 << CPU_BITS)), fx))?;
+        self.put_if_wanted(into, &[both % (1 << CPU_BITS), 0, 0, 0]).and(Ok(both >> CPU_BITS))
+    }
+
+    pub(super) fn getrusage(&mut self, into: u64, fx: &mut Effects) -> Outcome {
+        let mut usage = [0; size_of::<libc::rusage>() / 8];
+        usage[..2].copy_from_slice(&timeval(self.cpu_ns(fx)?));
+        usage[4] = self.space.used_bytes() >> 10;
+        self.space.put_words(into, &usage)?;
+        Ok(0)
+    }
+
+    pub(super) fn nanosleep(&mut self, flags: i32, time: u64) -> Outcome {
+        let time_ns = self.timeout(time)?.ok_or(Stop::Errno(libc::EFAULT))?;
+        if flags & libc::TIMER_ABSTIME == 0 {
+            self.sleep_for(Some(time_ns))
+        } else {
+            self.sleep_until(time_ns)
+        }
+    }
+
+    /// `select` with no descriptors is an old way to sleep.
+    pub(super) fn select_nothing(&mut self, call: Sysno) -> Outcome {
+        let timeout = self.state.registers[Reg::R8];
+        if call == Sysno::pselect6 || timeout == 0 {
+            return self.timeout(timeout).and_then(|timeout_ns| self.sleep_for(timeout_ns));
+        }
+        let [seconds, micros] = self.space.words(timeout)?;
+        self.sleep_for(Some(
+            seconds.saturating_mul(SECOND_NS).saturating_add(micros.saturating_mul(1000)),
+        ))
+    }
+
+    /// A thread shares its memory with nobody, so a wait can only time out.
+    pub(super) fn futex(
+        &mut self,
+        word: u64,
+        operation: i32,
+        expected: u32,
+        timeout: u64,
+    ) -> Outcome {
+        let operation = operation & libc::FUTEX_CMD_MASK;
+        if operation != libc::FUTEX_WAIT && operation != libc::FUTEX_WAIT_BITSET {
+            return Ok(0);
+        }
+        if self.space.bytes(word, 4)? != expected.to_le_bytes() {
+            return fail(libc::EAGAIN);
+        }
+        match self.timeout(timeout)? {
+            Some(time_ns) if operation == libc::FUTEX_WAIT => self.sleep_for(Some(time_ns))?,
+            Some(time_ns) => self.sleep_until(time_ns)?,
+            None => {
+                self.notice("futex", || {
+                    "it waits for a lock or a condition that no other thread can \
+                                         reach, so it will wait for ever"
+                        .into()
+                });
+                return Err(Stop::Blocked);
+            }
+        };
+        fail(libc::ETIMEDOUT)
+    }
+
+    /// Reads a `timespec`, unless its address is null.
+    pub(super) fn timeout(&self, address: u64) -> Outcome<Option<u64>> {
+        if address == 0 {
+            return Ok(None);
+        }
+        match self.space.words(address)? {
+            [seconds, ns] if ns >= SECOND_NS || (seconds as i64) < 0 => fail(libc::EINVAL),
+            [seconds, ns] => Ok(Some(seconds.saturating_mul(SECOND_NS).saturating_add(ns))),
+        }
+    }
+
+    /// `None` is for ever.
+    pub(super) fn sleep_for(&mut self, time_ns: Option<u64>) -> Outcome {
+        let (clocks, time_ns) = (&self.state.process.clocks, time_ns.ok_or(Stop::Blocked)?);
+        let from_now = || wall_ns().max(clocks.known_ns).saturating_add(time_ns);
+        match clocks.wake_at_ns {
+            // The time is the log's, and need not pass again.
+            None if self.io.is_replaying() => Ok(0),
+            at_ns => self.sleep_until(at_ns.unwrap_or_else(from_now)),
+        }
+    }
+
+    fn sleep_until(&mut self, at_ns: u64) -> Outcome {
+        let clocks = &mut self.state.process.clocks;
+        if !self.io.is_replaying() && wall_ns().max(clocks.known_ns) < at_ns {
+            clocks.wake_at_ns = Some(at_ns);
+            return Err(Stop::Blocked);
+        }
+        (clocks.wake_at_ns, clocks.known_ns) = (None, clocks.known_ns.max(at_ns));
+        Ok(0)
+    }
+
+    fn now_ns(&mut self, fx: &mut Effects) -> Outcome {
+        let known_ns = &mut self.state.process.clocks.known_ns;
+        *known_ns = ready(self.io.try_clock(wall_ns().max(*known_ns), fx))?;
+        Ok(*known_ns)
+    }
+
+    fn cpu_ns(&mut self, fx: &mut Effects) -> Outcome {
+        let cpu_ns = &mut self.state.process.clocks.cpu_ns;
+        *cpu_ns = ready(self.io.try_observe(*cpu_ns, fx))?;
+        Ok(*cpu_ns)
+    }
+}
+
+fn timeval(ns: u64) -> [u64; 2] {
+    [ns / SECOND_NS, ns % SECOND_NS / 1000]
+}

@@ -1,0 +1,203 @@
+//! Descriptors, and the calls that take one but move no bytes.
+
+use super::{USER_ID, fail, tree::Node};
+use crate::thread::{Outcome, Stop, Thread};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_protocol::thread_io::Effects;
+
+pub const MOST_DESCRIPTORS: u32 = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub struct Descriptors {
+    /// Each leads to a key of `open`. Duplicates lead to the same one, and so share its position.
+    numbers: BTreeMap<u32, u64>,
+    open: BTreeMap<u64, OpenFile>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OpenFile {
+    pub node: Node,
+    pub position: u64,
+    pub flags: i32,
+}
+
+impl Descriptors {
+    pub fn standard() -> Self {
+        let mut this = Self { numbers: BTreeMap::new(), open: BTreeMap::new() };
+        let streams = [
+            (Node::Stdin, libc::O_RDONLY),
+            (Node::Stdout, libc::O_WRONLY),
+            (Node::Stderr, libc::O_WRONLY),
+        ];
+        for (number, (node, flags)) in (0..).zip(streams) {
+            this.install(number, node, flags);
+        }
+        this
+    }
+
+    pub(in crate::thread) fn lowest_free(&self, from: u32) -> Outcome<u32> {
+        (from..MOST_DESCRIPTORS)
+            .find(|number| !self.numbers.contains_key(number))
+            .ok_or(Stop::Errno(libc::EMFILE))
+    }
+
+    pub fn install(&mut self, number: u32, node: Node, flags: i32) {
+        let key = self.open.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.open.insert(key, OpenFile { node, position: 0, flags });
+        self.numbers.insert(number, key);
+    }
+
+    fn key(&self, descriptor: u64) -> Outcome {
+        self.numbers.get(&(descriptor as u32)).copied().ok_or(Stop::Errno(libc::EBADF))
+    }
+}
+
+impl Thread {
+    pub(super) fn open_file(&mut self, descriptor: u64) -> Outcome<&mut OpenFile> {
+        let descriptors = &mut self.state.process.descriptors;
+        let key = descriptors.key(descriptor)?;
+        Ok(descriptors.open.get_mut(&key).expect("every number leads to an open file"))
+    }
+
+    pub(super) fn close(&mut self, descriptor: u64, fx: &mut Effects) -> Outcome {
+        let descriptors = &mut self.state.process.descriptors;
+        let key = descriptors.key(descriptor)?;
+        descriptors.numbers.remove(&(descriptor as u32));
+        if !descriptors.numbers.values().any(|&other| other == key)
+            && let Some(file) = descriptors.open.remove(&key)
+        {
+            self.free_if_unreachable(&file.node, fx)?;
+        }
+        Ok(0)
+    }
+
+    /// Frees a written file that has neither a name nor a descriptor.
+    pub(super) fn free_if_unreachable(&mut self, node: &Node, fx: &mut Effects) -> Outcome<()> {
+        let process = &self.state.process;
+        if let Node::Written(file) = *node
+            && !process.tree.contents[&file].named
+            && !process.descriptors.open.values().any(|open| open.node == *node)
+        {
+            self.resize(file, 0, fx)?;
+            self.state.process.tree.contents.remove(&file);
+        }
+        Ok(())
+    }
+
+    pub(super) fn dup2(&mut self, old: u64, new: u64, fx: &mut Effects) -> Outcome {
+        let (key, number) = (self.state.process.descriptors.key(old)?, new as u32);
+        if number >= MOST_DESCRIPTORS {
+            return fail(libc::EBADF);
+        }
+        if number != old as u32 && self.open_file(new).is_ok() {
+            self.close(new, fx)?;
+        }
+        self.state.process.descriptors.numbers.insert(number, key);
+        Ok(number.into())
+    }
+
+    pub(super) fn fcntl(&mut self, descriptor: u64, command: i32, value: u64) -> Outcome {
+        let flags = &mut self.open_file(descriptor)?.flags;
+        match command {
+            libc::F_GETFL => return Ok(*flags as u64),
+            libc::F_SETFL => {
+                *flags =
+                    *flags & libc::O_ACCMODE | value as i32 & (libc::O_APPEND | libc::O_NONBLOCK)
+            }
+            // Nothing is ever executed, and nobody else can hold a lock.
+            libc::F_GETFD | libc::F_SETFD | libc::F_SETLK | libc::F_SETLKW => {}
+            libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => {
+                let descriptors = &mut self.state.process.descriptors;
+                let number = descriptors.lowest_free(value as u32)?;
+                descriptors.numbers.insert(number, descriptors.key(descriptor)?);
+                return Ok(number.into());
+            }
+            _ => return fail(libc::EINVAL),
+        }
+        Ok(0)
+    }
+
+    pub(super) fn lseek(&mut self, descriptor: u64, offset: i64, whence: i32) -> Outcome {
+        let node = self.open_file(descriptor)?.node.clone();
+        if matches!(node, Node::Stdin | Node::Stdout | Node::Stderr) {
+            return fail(libc::ESPIPE);
+        }
+        let len = self.node_len(&node);
+        let position = &mut self.open_file(descriptor)?.position;
+        let from = match whence {
+            libc::SEEK_SET => 0,
+            libc::SEEK_CUR => *position,
+            libc::SEEK_END => len,
+            _ => return fail(libc::EINVAL),
+        };
+        *position = from
+            .checked_add_signed(offset)
+            .filter(|&to| to >> 63 == 0)
+            .ok_or(Stop::Errno(libc::EINVAL))?;
+        Ok(*position)
+    }
+
+    pub(super) fn fstat(&mut self, descriptor: u64, into: u64) -> Outcome {
+        let node = self.open_file(descriptor)?.node.clone();
+        self.describe(&node, into)
+    }
+
+    /// Writes a `stat`.
+    pub(super) fn describe(&mut self, node: &Node, into: u64) -> Outcome {
+        const BLOCK_BYTES: u64 = 4096;
+        let ((inode, mode), len) = (identify(node), self.node_len(node));
+        let mut stat = [0; size_of::<libc::stat>() / 8];
+        let (device, links, mode_and_user) = (1, 1, u64::from(mode) | USER_ID << 32);
+        let known =
+            [device, inode, links, mode_and_user, USER_ID, 0, len, BLOCK_BYTES, len.div_ceil(512)];
+        stat[..known.len()].copy_from_slice(&known);
+        self.space.put_words(into, &stat)?;
+        Ok(0)
+    }
+
+    pub(super) fn node_len(&self, node: &Node) -> u64 {
+        match node {
+            Node::Input(nth) => self.program.files.inputs.contents(*nth).len() as u64,
+            Node::Written(file) => self.state.process.tree.contents[file].len,
+            _ => 0,
+        }
+    }
+
+    /// Nothing here can block, so whatever is asked about is ready.
+    pub(super) fn poll(&mut self, list: u64, count: u64, timeout_ns: Option<u64>) -> Outcome {
+        if count > MOST_DESCRIPTORS.into() {
+            return fail(libc::EINVAL);
+        }
+        let mut ready = 0;
+        for address in (0..count).map(|nth| list.wrapping_add(8 * nth)) {
+            let [entry] = self.space.words(address)?;
+            let events = match self.open_file(entry) {
+                _ if (entry as i32) < 0 => 0,
+                Ok(_) => (entry >> 32) as i16 & (libc::POLLIN | libc::POLLOUT),
+                Err(_) => libc::POLLNVAL,
+            };
+            self.space.put(address + 6, &events.to_le_bytes())?;
+            ready += u64::from(events != 0);
+        }
+        if ready == 0 { self.sleep_for(timeout_ns) } else { Ok(ready) }
+    }
+}
+
+/// A node's inode number and mode. Fortran tells its units apart by the former.
+pub fn identify(node: &Node) -> (u64, u32) {
+    let (pipe, device) = (libc::S_IFIFO | 0o600, libc::S_IFCHR | 0o666);
+    match node {
+        Node::Stdin => (1, pipe),
+        Node::Stdout => (2, pipe),
+        Node::Stderr => (3, pipe),
+        Node::Null => (4, device),
+        Node::Zero => (5, device),
+        Node::Random => (6, device),
+        Node::Input(nth) => (1 << 32 | *nth as u64, libc::S_IFREG | 0o444),
+        Node::Written(file) => (1 << 48 | file, libc::S_IFREG | 0o644),
+        Node::Folder(path) => {
+            (1 << 62 | xxhash_rust::xxh3::xxh3_64(path.as_bytes()) >> 2, libc::S_IFDIR | 0o755)
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! The calls that take a path.
+
+use super::tree::{self, JOB_FOLDER, Node, SCRATCH_FOLDER};
+use super::{fail, files::identify};
+use crate::thread::{Outcome, Stop, Thread};
+use tidewater_protocol::thread_io::Effects;
+
+/// A folder's descriptor or `AT_FDCWD`, and the address of a path that starts there.
+type PathArg = (u64, u64);
+
+const LONGEST_PATH_BYTES: u64 = 1024;
+/// Names are in the record, which is not charged.
+const MOST_NAMES: usize = 4096;
+/// Runtimes look for settings under these, and do without.
+const SYSTEM_FOLDERS: [&str; 7] = ["/proc/", "/sys/", "/etc/", "/usr/", "/dev/", "/lib", "/var/"];
+
+impl Thread {
+    pub(super) fn open(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
+        if flags & libc::O_TMPFILE == libc::O_TMPFILE {
+            return fail(libc::EOPNOTSUPP);
+        }
+        let (path, writes) = (self.resolve(path)?, flags & libc::O_ACCMODE != libc::O_RDONLY);
+        let number = self.state.process.descriptors.lowest_free(0)?;
+        let has = |flag| flags & flag == flag;
+        let node = match self.find(&path) {
+            Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => return fail(libc::EEXIST),
+            Ok(Node::Folder(_)) if writes => return fail(libc::EISDIR),
+            Ok(folder @ Node::Folder(_)) => folder,
+            Ok(_) if has(libc::O_DIRECTORY) => return fail(libc::ENOTDIR),
+            Ok(Node::Input(_)) if writes => return fail(libc::EACCES),
+            Ok(Node::Written(file)) if writes && has(libc::O_TRUNC) => {
+                self.resize(file, 0, fx)?;
+                Node::Written(file)
+            }
+            Ok(node) => node,
+            Err(_) if has(libc::O_CREAT) => {
+                self.check_can_make(&path)?;
+                self.state.process.tree.create(path)
+            }
+            Err(missing) => {
+                if !is_writable(&path)
+                    && !SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder))
+                {
+                    self.notice("path", || {
+                        format!(
+                            "there is no {path}: a thread sees only the job's \
+                                                    --input files, by their relative names"
+                        )
+                    });
+                }
+                return Err(missing);
+            }
+        };
+        self.state.process.descriptors.install(
+            number,
+            node,
+            flags & (libc::O_ACCMODE | libc::O_APPEND),
+        );
+        Ok(number.into())
+    }
+
+    pub(super) fn stat(&mut self, (folder, path): PathArg, into: u64, flags: i32) -> Outcome {
+        if flags & libc::AT_EMPTY_PATH != 0 && (path == 0 || self.space.bytes(path, 1)? == [0]) {
+            return self.fstat(folder, into);
+        }
+        let node = self.lookup((folder, path))?;
+        self.describe(&node, into)
+    }
+
+    pub(super) fn access(&mut self, path: PathArg, mode: i32) -> Outcome {
+        match self.lookup(path)? {
+            Node::Input(_) if mode & libc::W_OK != 0 => fail(libc::EACCES),
+            _ => Ok(0),
+        }
+    }
+
+    pub(super) fn mkdir(&mut self, path: PathArg) -> Outcome {
+        let path = self.resolve(path)?;
+        if self.find(&path).is_ok() {
+            return fail(libc::EEXIST);
+        }
+        self.check_can_make(&path)?;
+        self.state.process.tree.made.insert(path.clone(), Node::Folder(path));
+        Ok(0)
+    }
+
+    pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
+        let (path, tree) = (self.resolve(path)?, flags & libc::AT_REMOVEDIR != 0);
+        match (self.find(&path)?, tree) {
+            (Node::Folder(_), false) => fail(libc::EISDIR),
+            (Node::Folder(_), true) if !self.list(&path).is_empty() => fail(libc::ENOTEMPTY),
+            (Node::Folder(_), true) | (Node::Written(_), false) if is_writable(&path) => {
+                self.forget_name(&path, fx)
+            }
+            (Node::Written(_) | Node::Input(_), true) => fail(libc::ENOTDIR),
+            _ => fail(libc::EACCES),
+        }
+    }
+
+    pub(super) fn rename(&mut self, from: PathArg, to: PathArg, fx: &mut Effects) -> Outcome {
+        let (from, to) = (self.resolve(from)?, self.resolve(to)?);
+        let node @ Node::Written(_) = self.find(&from)? else {
+            return self.unsupported("renaming a folder or an input", libc::EACCES);
+        };
+        match self.find(&to) {
+            _ if from == to => return Ok(0),
+            Ok(Node::Written(_)) => drop(self.forget_name(&to, fx)?),
+            Ok(_) => return fail(libc::EACCES),
+            Err(_) => self.check_can_make(&to)?,
+        }
+        let made = &mut self.state.process.tree.made;
+        made.remove(&from);
+        made.insert(to, node);
+        Ok(0)
+    }
+
+    pub(super) fn getcwd(&mut self, into: u64, capacity: u64) -> Outcome {
+        let path = format!("{}\0", self.state.process.tree.current_folder);
+        if path.len() as u64 > capacity {
+            return fail(libc::ERANGE);
+        }
+        self.space.put(into, path.as_bytes())?;
+        Ok(path.len() as u64)
+    }
+
+    pub(super) fn chdir(&mut self, path: PathArg) -> Outcome {
+        let Node::Folder(path) = self.lookup(path)? else { return fail(libc::ENOTDIR) };
+        self.state.process.tree.current_folder = path;
+        Ok(0)
+    }
+
+    /// The position is a hash of the last name given, so that removing entries while listing them
+    /// skips none. They are listed in the order of those hashes.
+    pub(super) fn getdents(&mut self, descriptor: u64, into: u64, capacity: u64) -> Outcome {
+        const NAME_AT: usize = 19;
+        let file = self.open_file(descriptor)?;
+        let (Node::Folder(folder), mut position) = (file.node.clone(), file.position) else {
+            return fail(libc::ENOTDIR);
+        };
+        let names = [".".into(), "..".into()].into_iter().chain(self.list(&folder));
+        let place = |name: &String| (xxhash_rust::xxh3::xxh3_64(name.as_bytes()) >> 1).max(1);
+        let mut left: Vec<_> =
+            names.map(|name| (place(&name), name)).filter(|entry| entry.0 > position).collect();
+        left.sort_unstable();
+        let mut entries = Vec::new();
+        for (place, name) in &left {
+            let len = (NAME_AT + name.len() + 1).next_multiple_of(8);
+            let end = entries.len() + len;
+            if end as u64 > capacity {
+                break;
+            }
+            let node = self.find(&tree::join(&folder, name)).unwrap_or(Node::Folder(name.clone()));
+            let (inode, mode) = identify(&node);
+            entries.extend([inode.to_le_bytes(), place.to_le_bytes()].as_flattened());
+            entries.extend(
+                (len as u16)
+                    .to_le_bytes()
+                    .into_iter()
+                    .chain([(mode >> 12) as u8])
+                    .chain(name.bytes()),
+            );
+            entries.resize(end, 0);
+            position = *place;
+        }
+        if entries.is_empty() && !left.is_empty() {
+            return fail(libc::EINVAL);
+        }
+        self.space.put(into, &entries)?;
+        self.open_file(descriptor)?.position = position;
+        Ok(entries.len() as u64)
+    }
+
+    fn forget_name(&mut self, path: &str, fx: &mut Effects) -> Outcome {
+        let tree = &mut self.state.process.tree;
+        if let Some(node @ Node::Written(file)) = tree.made.remove(path) {
+            tree.contents.entry(file).and_modify(|contents| contents.named = false);
+            self.free_if_unreachable(&node, fx)?;
+        }
+        Ok(0)
+    }
+
+    fn check_can_make(&mut self, path: &str) -> Outcome<()> {
+        if !is_writable(path) {
+            self.notice("write", || {
+                format!("it cannot write {path}: give a relative path, or one in /tmp")
+            });
+            return fail(libc::EROFS);
+        }
+        match self.find(&tree::join(path, ".."))? {
+            Node::Folder(_) if self.state.process.tree.made.len() < MOST_NAMES => Ok(()),
+            Node::Folder(_) => {
+                self.unsupported(&format!("making over {MOST_NAMES} files"), libc::ENOSPC)
+            }
+            _ => fail(libc::ENOTDIR),
+        }
+    }
+
+    fn list(&self, folder: &str) -> std::collections::BTreeSet<String> {
+        self.state.process.tree.list(folder, &self.program.files.inputs)
+    }
+
+    fn lookup(&mut self, path: PathArg) -> Outcome<Node> {
+        self.resolve(path).and_then(|path| self.find(&path))
+    }
+
+    fn find(&self, path: &str) -> Outcome<Node> {
+        self.state
+            .process
+            .tree
+            .find(path, &self.program.files.inputs)
+            .ok_or(Stop::Errno(libc::ENOENT))
+    }
+
+    fn resolve(&mut self, (folder, address): PathArg) -> Outcome<String> {
+        let path = self.read_path(address)?;
+        if path.starts_with('/') || folder as i32 == libc::AT_FDCWD {
+            return Ok(tree::join(&self.state.process.tree.current_folder, &path));
+        }
+        match &self.open_file(folder)?.node {
+            Node::Folder(folder) => Ok(tree::join(folder, &path)),
+            _ => fail(libc::ENOTDIR),
+        }
+    }
+
+    fn read_path(&self, address: u64) -> Outcome<String> {
+        for len in 0..LONGEST_PATH_BYTES {
+            if self.space.bytes(address.wrapping_add(len), 1)? == [0] {
+                return match str::from_utf8(self.space.bytes(address, len)?) {
+                    Ok("") => fail(libc::ENOENT),
+                    Ok(path) => Ok(path.into()),
+                    Err(_) => fail(libc::EILSEQ),
+                };
+            }
+        }
+        fail(libc::ENAMETOOLONG)
+    }
+}
+
+fn is_writable(path: &str) -> bool {
+    path.starts_with(JOB_FOLDER) || path.starts_with(SCRATCH_FOLDER)
+}

@@ -1,0 +1,87 @@
+//! The machine that a thread believes it is on: one CPU, one name, and a repeatable source of
+//! randomness.
+
+use super::{fail, files::MOST_DESCRIPTORS};
+use crate::program::STACK_LIMIT_BYTES;
+use crate::thread::{Outcome, Thread};
+use serde::{Deserialize, Serialize};
+use tidewater_model::{EXTENT_SPACE, ThreadId};
+
+/// The memory that a thread without a cap is told the machine has.
+const NOMINAL_MEMORY_BYTES: u64 = 16 << 30;
+
+/// One unending stream for each thread of each job.
+#[derive(Serialize, Deserialize)]
+pub struct Random {
+    key: [u8; 32],
+    position: u64,
+}
+
+impl Random {
+    pub fn new(seed: &[u8; 32], me: ThreadId) -> Self {
+        Self { key: blake3::keyed_hash(seed, &me.0.to_le_bytes()).into(), position: 0 }
+    }
+
+    pub fn fill(&mut self, bytes: &mut [u8]) {
+        let mut stream = blake3::Hasher::new_keyed(&self.key).finalize_xof();
+        stream.set_position(self.position);
+        stream.fill(bytes);
+        self.position += bytes.len() as u64;
+    }
+}
+
+impl Thread {
+    pub(super) fn pid(&self) -> u64 {
+        1000 + self.io.me().0 % 4_000_037
+    }
+
+    pub(super) fn getrandom(&mut self, into: u64, len: u64) -> Outcome {
+        self.state.process.random.fill(self.space.bytes_mut(into, len)?);
+        Ok(len)
+    }
+
+    pub(super) fn arch_prctl(&mut self, request: u64, value: u64) -> Outcome {
+        const SET_FS: u64 = 0x1002;
+        const GET_FS: u64 = 0x1003;
+        match request {
+            SET_FS if value < EXTENT_SPACE.end => self.state.registers.fs_base = value,
+            GET_FS => self.space.put_words(value, &[self.state.registers.fs_base])?,
+            _ => return fail(libc::EINVAL),
+        }
+        Ok(0)
+    }
+
+    pub(super) fn uname(&mut self, into: u64) -> Outcome {
+        const FIELD_BYTES: usize = 65;
+        let fields = ["Linux", "tidewater", "6.1.0", "#1", "x86_64", "(none)"];
+        let text: String = fields.iter().map(|field| format!("{field:\0<FIELD_BYTES$}")).collect();
+        self.space.put(into, text.as_bytes())?;
+        Ok(0)
+    }
+
+    pub(super) fn sysinfo(&mut self, into: u64) -> Outcome {
+        let total = self.program.job.spec.memory_cap_bytes.unwrap_or(NOMINAL_MEMORY_BYTES);
+        let free = total.saturating_sub(self.space.used_bytes());
+        let (processes, unit_bytes) = (1, 1);
+        self.space
+            .put_words(into, &[0, 0, 0, 0, total, free, 0, 0, 0, 0, processes, 0, 0, unit_bytes])?;
+        Ok(0)
+    }
+
+    pub(super) fn getrlimit(&mut self, resource: u64, into: u64) -> Outcome {
+        let limit = match resource as _ {
+            libc::RLIMIT_STACK => STACK_LIMIT_BYTES,
+            libc::RLIMIT_NOFILE => MOST_DESCRIPTORS.into(),
+            libc::RLIMIT_CORE => 0,
+            _ => libc::RLIM_INFINITY,
+        };
+        self.put_if_wanted(into, &[limit, limit])
+    }
+
+    pub(super) fn getcpu(&mut self, cpu: u64, node: u64) -> Outcome {
+        for address in [cpu, node].into_iter().filter(|&address| address != 0) {
+            self.space.put(address, &0u32.to_le_bytes())?;
+        }
+        Ok(0)
+    }
+}

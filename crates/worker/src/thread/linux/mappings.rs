@@ -1,0 +1,210 @@
+//! `brk`, `mmap` and their kin, served from the thread's own extents.
+//!
+//! Each call first gets the memory and the addresses that it needs, which may block, and only then
+//! changes anything.
+
+use super::{fail, tree::Node};
+use crate::space::Access;
+use crate::thread::{Outcome, Stop, Thread};
+use std::ops::Range;
+use tidewater_model::PAGE_BYTES;
+use tidewater_protocol::thread_io::Effects;
+
+fn whole_pages(len: u64) -> Outcome {
+    len.checked_next_multiple_of(PAGE_BYTES)
+        .filter(|len| len >> 47 == 0)
+        .ok_or(Stop::Errno(libc::ENOMEM))
+}
+
+fn page_range(address: u64, len: u64) -> Outcome<Range<u64>> {
+    if !address.is_multiple_of(PAGE_BYTES) || address >> 47 != 0 {
+        return fail(libc::EINVAL);
+    }
+    Ok(address..address + whole_pages(len)?)
+}
+
+impl Thread {
+    /// As on Linux, failure is told by returning the old break.
+    pub(super) fn brk(&mut self, wanted: u64, fx: &mut Effects) -> Outcome {
+        let heap = self.state.process.heap.clone();
+        let (Ok(old), Ok(new), true) =
+            (whole_pages(heap.end), whole_pages(wanted), wanted >= heap.start)
+        else {
+            return Ok(heap.end);
+        };
+        if new > old {
+            if !self.space.layout().is_free(&(old..new)) {
+                return Ok(heap.end);
+            }
+            match self.afford(new - old, fx) {
+                Err(Stop::Errno(_)) => return Ok(heap.end),
+                other => other?,
+            }
+            self.space.map(old..new, Access::PLAIN)?;
+        } else if new < old {
+            self.space.unmap(new..old)?;
+            self.settle(fx);
+        }
+        self.state.process.heap.end = wanted;
+        Ok(wanted)
+    }
+
+    pub(super) fn mmap(
+        &mut self,
+        address: u64,
+        len: u64,
+        protection: i32,
+        flags: i32,
+        (descriptor, offset): (u64, u64),
+        fx: &mut Effects,
+    ) -> Outcome {
+        if len == 0 || !offset.is_multiple_of(PAGE_BYTES) {
+            return fail(libc::EINVAL);
+        }
+        let (len, mut access) = (whole_pages(len)?, Access::new(protection));
+        let fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
+        let source = match flags & libc::MAP_ANONYMOUS {
+            0 => self.open_file(descriptor)?.node.clone(),
+            _ => Node::Zero,
+        };
+        match source {
+            Node::Zero => {}
+            Node::Input(_) | Node::Written(_)
+                if access.charged && flags & libc::MAP_SHARED != 0 =>
+            {
+                return self.unsupported("a shared, writable mapping of a file", libc::ENODEV);
+            }
+            Node::Input(nth) if access.protection == libc::PROT_READ && !fixed => {
+                let pages = self.program.files.inputs.range(nth);
+                if offset.saturating_add(len) <= pages.end - pages.start {
+                    return Ok(pages.start + offset);
+                }
+                access.charged = true;
+            }
+            Node::Input(_) | Node::Written(_) => access.charged = true,
+            _ => return fail(libc::ENODEV),
+        }
+        let charged_bytes = u64::from(access.charged) * len;
+        let range = if fixed {
+            self.clear_for_mapping(page_range(address, len)?, flags, charged_bytes, fx)?
+        } else {
+            self.afford(charged_bytes, fx)?;
+            self.find_room(len, fx)?
+        };
+        if source == Node::Zero {
+            self.space.map(range.clone(), access)?;
+        } else {
+            self.space.map(range.clone(), Access::PLAIN)?;
+            self.read_node(&source, offset, range.start, len)?;
+            self.space.protect(range.clone(), access)?;
+        }
+        Ok(range.start)
+    }
+
+    fn clear_for_mapping(
+        &mut self,
+        range: Range<u64>,
+        flags: i32,
+        charged_bytes: u64,
+        fx: &mut Effects,
+    ) -> Outcome<Range<u64>> {
+        let layout = self.space.layout();
+        if !layout.can_replace(range.clone()) {
+            return self
+                .unsupported("a fixed mapping outside the thread's own memory", libc::ENOMEM);
+        }
+        if flags & libc::MAP_FIXED_NOREPLACE != 0 && !layout.is_free(&range) {
+            return fail(libc::EEXIST);
+        }
+        let freed_bytes = layout.mapped_bytes(range.clone(), |access| access.charged);
+        self.afford(charged_bytes.saturating_sub(freed_bytes), fx)?;
+        self.space.unmap(range.clone())?;
+        Ok(range)
+    }
+
+    pub(super) fn munmap(&mut self, address: u64, len: u64, fx: &mut Effects) -> Outcome {
+        self.space.unmap(page_range(address, len)?)?;
+        self.settle(fx);
+        Ok(0)
+    }
+
+    pub(super) fn mremap(
+        &mut self,
+        address: u64,
+        old_len: u64,
+        new_len: u64,
+        flags: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
+        if flags & !libc::MREMAP_MAYMOVE != 0 {
+            return self.unsupported("`mremap` to a fixed address", libc::EINVAL);
+        }
+        let (old, new) = (page_range(address, old_len)?, page_range(address, new_len)?);
+        if old.is_empty() || new.is_empty() {
+            return fail(libc::EINVAL);
+        }
+        let access = self.space.layout().access(old.clone()).ok_or(Stop::Errno(libc::EFAULT))?;
+        if new.end <= old.end {
+            return self.munmap(new.end, old.end - new.end, fx).and(Ok(address));
+        }
+        let in_place = self.space.layout().is_free(&(old.end..new.end));
+        if !in_place && flags == 0 {
+            return fail(libc::ENOMEM);
+        }
+        self.afford(u64::from(access.charged) * (new.end - old.end), fx)?;
+        if in_place {
+            self.space.map(old.end..new.end, access)?;
+            return Ok(address);
+        }
+        let len = new.end - new.start;
+        let room = self.find_room(len, fx)?;
+        // What has grown once will grow again, so it goes where there is space after it.
+        let start = self.space.layout().find_free(2 * len).unwrap_or(room).start;
+        self.space.remap(old, start..start + len, access)?;
+        self.settle(fx);
+        Ok(start)
+    }
+
+    pub(super) fn mprotect(
+        &mut self,
+        address: u64,
+        len: u64,
+        protection: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
+        let (range, access) = (page_range(address, len)?, Access::new(protection));
+        let (base, image) = (self.space.image_base(), &self.program.files.image);
+        let in_image = base <= range.start && range.end <= base + image.end;
+        // glibc write-protects part of the data once it is relocated. Doing so would cost each
+        // thread one more mapping.
+        if range.is_empty()
+            || access.protection == libc::PROT_READ
+                && (in_image || self.program.files.inputs.hold(&range))
+        {
+            return Ok(0);
+        }
+        let layout = self.space.layout();
+        if layout.mapped_bytes(range.clone(), |_| true) != range.end - range.start {
+            return self.unsupported(
+                "`mprotect` on code, a stack, an input or unmapped memory",
+                libc::ENOMEM,
+            );
+        }
+        let newly_charged =
+            layout.mapped_bytes(range.clone(), |old| access.charged && !old.charged);
+        self.afford(newly_charged, fx)?;
+        self.space.protect(range, access)?;
+        Ok(0)
+    }
+
+    pub(super) fn madvise(&mut self, address: u64, len: u64, advice: i32) -> Outcome {
+        let range = page_range(address, len)?;
+        match advice {
+            // When a lazily freed page goes would differ from run to run, so it goes now.
+            libc::MADV_DONTNEED | libc::MADV_FREE => self.space.discard(range)?,
+            libc::MADV_NORMAL..=libc::MADV_POPULATE_WRITE => {}
+            _ => return fail(libc::EINVAL),
+        }
+        Ok(0)
+    }
+}

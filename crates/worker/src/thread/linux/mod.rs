@@ -1,0 +1,240 @@
+//! The small Linux that a thread sees. No kernel object stands behind any of it.
+//!
+//! Invariant: every answer is the same on every machine. A call that is not here fails with
+//! ENOSYS, and says so once on the thread's standard error.
+
+mod clocks;
+mod files;
+mod folders;
+mod machine;
+mod mappings;
+mod signals;
+mod transfers;
+mod tree;
+
+use super::{Outcome, Stop, Thread};
+use crate::cpu::Reg;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use syscalls::Sysno;
+use tidewater_model::{Exit, Job, ThreadId};
+use tidewater_protocol::thread_io::Effects;
+
+pub const USER_ID: u64 = 1000;
+pub const TICKS_PER_SECOND: u64 = 100;
+
+/// What the kernel would keep for a process.
+#[derive(Serialize, Deserialize)]
+pub struct Process {
+    pub clocks: clocks::Clocks,
+    pub random: machine::Random,
+    /// The last call was `sched_yield`.
+    pub yielded: bool,
+    /// From the end of the program's data to the break.
+    heap: Range<u64>,
+    descriptors: files::Descriptors,
+    tree: tree::Tree,
+    signals: signals::Signals,
+}
+
+impl Process {
+    pub fn new(job: &Job, me: ThreadId, heap_start: u64) -> Self {
+        Self {
+            clocks: Default::default(),
+            random: machine::Random::new(&job.seed, me),
+            yielded: false,
+            heap: heap_start..heap_start,
+            descriptors: files::Descriptors::standard(),
+            tree: tree::Tree::new(),
+            signals: Default::default(),
+        }
+    }
+}
+
+type Args = [u64; 6];
+
+fn fail<T>(errno: i32) -> Outcome<T> {
+    Err(Stop::Errno(errno))
+}
+
+impl Thread {
+    pub(super) fn syscall(&mut self, fx: &mut Effects) -> Outcome {
+        let registers = &self.state.registers;
+        let number = registers[Reg::Rax];
+        let args =
+            [Reg::Rdi, Reg::Rsi, Reg::Rdx, Reg::R10, Reg::R8, Reg::R9].map(|reg| registers[reg]);
+        if number == tidewater_abi::PROBE_SYSCALL as u64 {
+            return Ok(tidewater_abi::VERSION as u64);
+        }
+        let Some(call) = Sysno::new(number as usize) else {
+            return self.unsupported(&format!("system call {number}"), libc::ENOSYS);
+        };
+        let families = [
+            Self::memory_call,
+            Self::file_call,
+            Self::path_call,
+            Self::clock_call,
+            Self::process_call,
+        ];
+        match families.iter().find_map(|family| family(self, call, args, fx)) {
+            Some(outcome) => outcome,
+            None => self.unsupported(&format!("the system call `{call}`"), libc::ENOSYS),
+        }
+    }
+
+    fn memory_call(&mut self, call: Sysno, args: Args, fx: &mut Effects) -> Option<Outcome> {
+        let [a, b, c, d, e, f] = args;
+        Some(match call {
+            Sysno::brk => self.brk(a, fx),
+            Sysno::mmap => self.mmap(a, b, c as i32, d as i32, (e, f), fx),
+            Sysno::munmap => self.munmap(a, b, fx),
+            Sysno::mremap => self.mremap(a, b, c, d as i32, fx),
+            Sysno::mprotect => self.mprotect(a, b, c as i32, fx),
+            Sysno::madvise => self.madvise(a, b, c as i32),
+            Sysno::msync | Sysno::mlock | Sysno::munlock | Sysno::mlockall | Sysno::munlockall => {
+                Ok(0)
+            }
+            _ => return None,
+        })
+    }
+
+    fn file_call(&mut self, call: Sysno, args: Args, fx: &mut Effects) -> Option<Outcome> {
+        let [a, b, c, d, ..] = args;
+        Some(match call {
+            Sysno::read => self.read(a, vec![[b, c]], None),
+            Sysno::pread64 => self.read(a, vec![[b, c]], Some(d)),
+            Sysno::readv => self.buffers(b, c).and_then(|list| self.read(a, list, None)),
+            Sysno::preadv => self.buffers(b, c).and_then(|list| self.read(a, list, Some(d))),
+            Sysno::write => self.write(a, vec![[b, c]], None, fx),
+            Sysno::pwrite64 => self.write(a, vec![[b, c]], Some(d), fx),
+            Sysno::writev => self.buffers(b, c).and_then(|list| self.write(a, list, None, fx)),
+            Sysno::pwritev => self.buffers(b, c).and_then(|list| self.write(a, list, Some(d), fx)),
+            Sysno::ftruncate => self.ftruncate(a, b, fx),
+            Sysno::lseek => self.lseek(a, b as i64, c as i32),
+            Sysno::close => self.close(a, fx),
+            Sysno::dup => self.fcntl(a, libc::F_DUPFD, 0),
+            Sysno::dup2 | Sysno::dup3 => self.dup2(a, b, fx),
+            Sysno::fcntl => self.fcntl(a, b as i32, c),
+            Sysno::fstat => self.fstat(a, b),
+            Sysno::getdents64 => self.getdents(a, b, c),
+            Sysno::ioctl => self.open_file(a).and(fail(libc::ENOTTY)),
+            Sysno::fsync | Sysno::fdatasync | Sysno::fadvise64 | Sysno::readahead => {
+                self.open_file(a).and(Ok(0))
+            }
+            Sysno::flock | Sysno::fchmod => self.open_file(a).and(Ok(0)),
+            Sysno::poll => {
+                let timeout_ms = u64::try_from(c as i32).ok();
+                self.poll(a, b, timeout_ms.map(|ms| ms * 1_000_000))
+            }
+            Sysno::ppoll => self.timeout(c).and_then(|timeout_ns| self.poll(a, b, timeout_ns)),
+            _ => return None,
+        })
+    }
+
+    fn path_call(&mut self, call: Sysno, args: Args, fx: &mut Effects) -> Option<Outcome> {
+        const HERE: u64 = libc::AT_FDCWD as u64;
+        const CREATE: i32 = libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC;
+        let [a, b, c, d, ..] = args;
+        Some(match call {
+            Sysno::open => self.open((HERE, a), b as i32, fx),
+            Sysno::openat => self.open((a, b), c as i32, fx),
+            Sysno::creat => self.open((HERE, a), CREATE, fx),
+            Sysno::stat | Sysno::lstat => self.stat((HERE, a), b, 0),
+            Sysno::newfstatat => self.stat((a, b), c, d as i32),
+            Sysno::access => self.access((HERE, a), b as i32),
+            Sysno::faccessat | Sysno::faccessat2 => self.access((a, b), c as i32),
+            Sysno::chmod => self.access((HERE, a), libc::W_OK),
+            Sysno::readlink => self.access((HERE, a), libc::F_OK).and(fail(libc::EINVAL)),
+            Sysno::readlinkat => self.access((a, b), libc::F_OK).and(fail(libc::EINVAL)),
+            Sysno::mkdir => self.mkdir((HERE, a)),
+            Sysno::mkdirat => self.mkdir((a, b)),
+            Sysno::unlink => self.unlink((HERE, a), 0, fx),
+            Sysno::rmdir => self.unlink((HERE, a), libc::AT_REMOVEDIR, fx),
+            Sysno::unlinkat => self.unlink((a, b), c as i32, fx),
+            Sysno::rename => self.rename((HERE, a), (HERE, b), fx),
+            Sysno::renameat => self.rename((a, b), (c, d), fx),
+            Sysno::getcwd => self.getcwd(a, b),
+            Sysno::chdir => self.chdir((HERE, a)),
+            _ => return None,
+        })
+    }
+
+    fn clock_call(&mut self, call: Sysno, args: Args, fx: &mut Effects) -> Option<Outcome> {
+        let [a, b, c, d, ..] = args;
+        Some(match call {
+            Sysno::clock_gettime => self.clock_gettime(a as i32, b, fx),
+            Sysno::clock_getres => self.put_if_wanted(b, &[0, 1]),
+            Sysno::gettimeofday => self.gettimeofday(a, b, fx),
+            Sysno::time => self.time(a, fx),
+            Sysno::times => self.times(a, fx),
+            Sysno::getrusage => self.getrusage(b, fx),
+            Sysno::nanosleep => self.nanosleep(0, a),
+            Sysno::clock_nanosleep => self.nanosleep(b as i32, c),
+            Sysno::futex => self.futex(a, b as i32, c as u32, d),
+            Sysno::select | Sysno::pselect6 if a as i32 == 0 => self.select_nothing(call),
+            Sysno::pause => Err(Stop::Blocked),
+            _ => return None,
+        })
+    }
+
+    fn process_call(&mut self, call: Sysno, args: Args, _: &mut Effects) -> Option<Outcome> {
+        let [a, b, c, d, ..] = args;
+        Some(match call {
+            Sysno::exit | Sysno::exit_group => {
+                Err(Stop::Exit(Exit { status: a as u8, reason: None }))
+            }
+            Sysno::sched_yield => {
+                self.state.process.yielded = true;
+                Ok(0)
+            }
+            Sysno::getrandom => self.getrandom(a, b),
+            Sysno::arch_prctl => self.arch_prctl(a, b),
+            Sysno::getpid | Sysno::gettid | Sysno::set_tid_address => Ok(self.pid()),
+            Sysno::getppid => Ok(1),
+            Sysno::getuid | Sysno::geteuid | Sysno::getgid | Sysno::getegid => Ok(USER_ID),
+            Sysno::umask => Ok(0o022),
+            Sysno::uname => self.uname(a),
+            Sysno::sysinfo => self.sysinfo(a),
+            Sysno::getrlimit => self.getrlimit(a, b),
+            Sysno::prlimit64 => self.getrlimit(b, d),
+            Sysno::sched_getaffinity => self.put_if_wanted(c, &[1]).and(Ok(8)),
+            Sysno::getcpu => self.getcpu(a, b),
+            Sysno::rt_sigaction => self.sigaction(a, b, c),
+            Sysno::rt_sigprocmask => self.sigprocmask(a as i32, b, c),
+            Sysno::sigaltstack => self.sigaltstack(a, b),
+            Sysno::kill | Sysno::tkill => self.kill(a, b as i32),
+            Sysno::tgkill => self.kill(b, c as i32),
+            Sysno::set_robust_list | Sysno::setrlimit | Sysno::sched_setaffinity => Ok(0),
+            Sysno::prctl if a as i32 == libc::PR_SET_NAME => Ok(0),
+            // Runtimes try these and do without, so they are not worth a line.
+            Sysno::rseq | Sysno::statx | Sysno::clone3 | Sysno::membarrier => fail(libc::ENOSYS),
+            Sysno::copy_file_range | Sysno::sendfile | Sysno::splice => fail(libc::ENOSYS),
+            Sysno::prctl | Sysno::get_mempolicy => fail(libc::EINVAL),
+            Sysno::clone | Sysno::fork | Sysno::vfork => self.refuse_to_clone(call),
+            _ => return None,
+        })
+    }
+
+    fn refuse_to_clone(&mut self, call: Sysno) -> Outcome {
+        self.notice("clone", || {
+            format!(
+                "the system call `{call}` is not supported: a thread cannot start OS threads or \
+                 processes; run more ranks with -n, or use `tidewater::spawn`"
+            )
+        });
+        fail(libc::ENOSYS)
+    }
+
+    fn unsupported<T>(&mut self, what: &str, errno: i32) -> Outcome<T> {
+        self.notice(what, || format!("{what} is not supported, and failed; see docs/PROGRAMS.md"));
+        fail(errno)
+    }
+
+    /// Writes a result that the caller may have declined with a null pointer.
+    fn put_if_wanted(&mut self, address: u64, words: &[u64]) -> Outcome {
+        if address != 0 {
+            self.space.put_words(address, words)?;
+        }
+        Ok(0)
+    }
+}

@@ -1,0 +1,232 @@
+//! Reading and writing, and the departure of written files when a thread exits.
+
+use super::fail;
+use super::tree::{Contents, JOB_FOLDER, Node};
+use crate::thread::{Outcome, Stop, Thread, ready};
+use tidewater_model::PAGE_BYTES;
+use tidewater_protocol::thread_io::Effects;
+use tidewater_protocol::wire::control::Stream;
+
+/// An address and a length, as in an `iovec`.
+type Buffer = [u64; 2];
+
+/// Bounds what one call copies into the worker's own memory, which is not charged.
+const LARGEST_OUTPUT_BYTES: u64 = 1 << 20;
+/// Bounds how long one call keeps a thread from being frozen. Linux has the same limit.
+const LARGEST_TRANSFER_BYTES: u64 = 0x7fff_f000;
+const LARGEST_FILE_BYTES: u64 = 1 << 40;
+
+impl Thread {
+    pub(super) fn buffers(&self, list: u64, count: u64) -> Outcome<Vec<Buffer>> {
+        if count > libc::UIO_MAXIOV as u64 {
+            return fail(libc::EINVAL);
+        }
+        (0..count).map(|nth| Ok(self.space.words(list.wrapping_add(16 * nth))?)).collect()
+    }
+
+    pub(super) fn read(
+        &mut self,
+        descriptor: u64,
+        buffers: Vec<Buffer>,
+        at: Option<u64>,
+    ) -> Outcome {
+        let file = self.open_file(descriptor)?;
+        if file.flags & libc::O_ACCMODE == libc::O_WRONLY {
+            return fail(libc::EBADF);
+        }
+        let (node, start) = (file.node.clone(), at.unwrap_or(file.position));
+        let mut done = 0;
+        for [address, len] in limit(buffers, LARGEST_TRANSFER_BYTES) {
+            done += self.read_node(&node, start.saturating_add(done), address, len)?;
+        }
+        if at.is_none() {
+            self.open_file(descriptor)?.position += done;
+        }
+        Ok(done)
+    }
+
+    /// Copies up to `len` bytes from `offset` to `address`, and returns how many there were.
+    pub(super) fn read_node(
+        &mut self,
+        node: &Node,
+        offset: u64,
+        mut address: u64,
+        len: u64,
+    ) -> Outcome {
+        let size = self.node_len(node);
+        let range = offset.min(size)..offset.saturating_add(len).min(size);
+        match node {
+            Node::Folder(_) => return fail(libc::EISDIR),
+            Node::Random => return self.getrandom(address, len),
+            Node::Zero => {
+                return Ok(self
+                    .space
+                    .bytes_mut(address, len)
+                    .map(|bytes| bytes.fill(0))
+                    .and(Ok(len))?);
+            }
+            Node::Input(nth) => {
+                let contents = self.program.files.inputs.contents(*nth);
+                self.space.put(address, &contents[range.start as usize..range.end as usize])?;
+            }
+            Node::Written(file) => {
+                for (block, piece) in self.state.process.tree.contents[file].pieces(range.clone()) {
+                    self.space.copy_from_block(
+                        block,
+                        piece.start,
+                        address,
+                        piece.end - piece.start,
+                    )?;
+                    address += piece.end - piece.start;
+                }
+            }
+            Node::Stdin | Node::Stdout | Node::Stderr | Node::Null => {}
+        }
+        Ok(range.end - range.start)
+    }
+
+    pub(super) fn write(
+        &mut self,
+        descriptor: u64,
+        buffers: Vec<Buffer>,
+        at: Option<u64>,
+        fx: &mut Effects,
+    ) -> Outcome {
+        let open = self.open_file(descriptor)?;
+        let (flags, position) = (open.flags, open.position);
+        match open.node {
+            _ if flags & libc::O_ACCMODE == libc::O_RDONLY => fail(libc::EBADF),
+            Node::Stdout => self.write_stream(&Stream::Stdout, buffers, fx),
+            Node::Stderr => self.write_stream(&Stream::Stderr, buffers, fx),
+            Node::Written(file) => {
+                let start = match flags & libc::O_APPEND {
+                    0 => at.unwrap_or(position),
+                    _ => self.contents(file).len,
+                };
+                let done =
+                    self.write_file(file, start, limit(buffers, LARGEST_TRANSFER_BYTES), fx)?;
+                if at.is_none() {
+                    self.open_file(descriptor)?.position = start + done;
+                }
+                Ok(done)
+            }
+            _ => Ok(total(&limit(buffers, LARGEST_TRANSFER_BYTES))),
+        }
+    }
+
+    fn write_stream(&mut self, stream: &Stream, buffers: Vec<Buffer>, fx: &mut Effects) -> Outcome {
+        let mut bytes = Vec::new();
+        for [address, len] in limit(buffers, LARGEST_OUTPUT_BYTES) {
+            bytes.extend_from_slice(self.space.bytes(address, len)?);
+        }
+        Ok(ready(self.io.try_write(stream, &bytes, fx))? as u64)
+    }
+
+    fn write_file(
+        &mut self,
+        file: u64,
+        start: u64,
+        buffers: Vec<Buffer>,
+        fx: &mut Effects,
+    ) -> Outcome {
+        buffers.iter().try_for_each(|&[address, len]| self.space.bytes(address, len).map(drop))?;
+        let end = start.saturating_add(total(&buffers));
+        if end > self.contents(file).len && end > start {
+            self.resize(file, end, fx)?;
+        }
+        let mut offset = start;
+        for [mut address, len] in buffers {
+            for (block, piece) in
+                self.state.process.tree.contents[&file].pieces(offset..offset + len)
+            {
+                self.space.copy_to_block(block, piece.start, address, piece.end - piece.start)?;
+                address += piece.end - piece.start;
+            }
+            offset += len;
+        }
+        Ok(end - start)
+    }
+
+    pub(super) fn ftruncate(&mut self, descriptor: u64, len: u64, fx: &mut Effects) -> Outcome {
+        match *self.open_file(descriptor)? {
+            super::files::OpenFile { node: Node::Written(file), flags, .. }
+                if flags & libc::O_ACCMODE != libc::O_RDONLY =>
+            {
+                self.resize(file, len, fx).and(Ok(0))
+            }
+            _ => fail(libc::EINVAL),
+        }
+    }
+
+    /// Blocks only when the file grows.
+    pub(super) fn resize(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome<()> {
+        let (old_len, mut capacity) = (self.contents(file).len, self.contents(file).capacity());
+        if len > LARGEST_FILE_BYTES {
+            return fail(libc::EFBIG);
+        }
+        if len > capacity {
+            let block_bytes = (len - capacity).max(capacity / 4).next_multiple_of(PAGE_BYTES);
+            let room = self.afford(block_bytes, fx).and_then(|()| self.find_room(block_bytes, fx));
+            let room = room.map_err(|stop| {
+                if let Stop::Errno(_) = stop { Stop::Errno(libc::ENOSPC) } else { stop }
+            })?;
+            let block = self.space.take_block(room);
+            self.contents(file).blocks.push(block);
+        } else if len < old_len {
+            while let Some(block) =
+                self.contents(file).blocks.pop_if(|last| capacity - last.len() >= len)
+            {
+                capacity -= block.len();
+                self.space.free_block(block)?;
+            }
+            for (block, piece) in self.state.process.tree.contents[&file].pieces(len..old_len) {
+                self.space.block_mut(block)[piece.start as usize..piece.end as usize].fill(0);
+            }
+            self.settle(fx);
+        }
+        self.contents(file).len = len;
+        Ok(())
+    }
+
+    /// Sends out what the thread leaves in the job's folder, file after file.
+    pub(in crate::thread) fn hand_over_files(&mut self, fx: &mut Effects) -> Outcome<()> {
+        let tree = &mut self.state.process.tree;
+        while let Some((path, node)) = tree.made.first_key_value() {
+            if let (Some(name), Node::Written(file)) = (path.strip_prefix(JOB_FOLDER), node) {
+                let (stream, contents) = (Stream::File(name.into()), &tree.contents[file]);
+                while let Some((block, piece)) =
+                    contents.pieces(tree.handed_over_bytes..contents.len).next()
+                {
+                    let end = piece.end.min(piece.start + LARGEST_OUTPUT_BYTES);
+                    let bytes = &self.space.block_mut(block)[piece.start as usize..end as usize];
+                    tree.handed_over_bytes += ready(self.io.try_write(&stream, bytes, fx))? as u64;
+                }
+            }
+            tree.made.pop_first();
+            tree.handed_over_bytes = 0;
+        }
+        Ok(())
+    }
+
+    fn contents(&mut self, file: u64) -> &mut Contents {
+        self.state
+            .process
+            .tree
+            .contents
+            .get_mut(&file)
+            .expect("a file lasts while it can be reached")
+    }
+}
+
+/// Shortens the buffers to `most_bytes` in all.
+fn limit(mut buffers: Vec<Buffer>, mut most_bytes: u64) -> Vec<Buffer> {
+    for [_, len] in &mut buffers {
+        *len = most_bytes.min(*len);
+        most_bytes -= *len;
+    }
+    buffers
+}
+
+fn total(buffers: &[Buffer]) -> u64 {
+    buffers.iter().map(|[_, len]| len).sum()
+}

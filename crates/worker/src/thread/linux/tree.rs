@@ -1,0 +1,157 @@
+//! The files that a thread can name.
+//!
+//! ```text
+//! /job   where it starts: the job's inputs, and what it writes, which leaves when it exits
+//! /tmp   scratch, which does not
+//! /dev   null, zero, random, urandom, and the standard streams
+//! ```
+//!
+//! A written file's bytes lie in blocks of the thread's own extents, so they move and roll back
+//! with it. Folders are implied by the paths of what they hold.
+
+use crate::job_files::Inputs;
+use crate::space::Block;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+pub const JOB_FOLDER: &str = "/job/";
+pub const SCRATCH_FOLDER: &str = "/tmp/";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Node {
+    Stdin,
+    Stdout,
+    Stderr,
+    Null,
+    Zero,
+    Random,
+    /// By its place among the job's inputs.
+    Input(usize),
+    /// By its key in [`Tree::contents`].
+    Written(u64),
+    /// By its absolute path.
+    Folder(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Tree {
+    pub current_folder: String,
+    /// The files and folders that the thread has made, by absolute path.
+    pub made: BTreeMap<String, Node>,
+    pub contents: BTreeMap<u64, Contents>,
+    files_made: u64,
+    /// How much of the first output file has left, once the thread is exiting.
+    pub handed_over_bytes: u64,
+}
+
+/// Bytes beyond `len` are zeros.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Contents {
+    pub len: u64,
+    pub blocks: Vec<Block>,
+    /// Whether a path leads to it.
+    pub named: bool,
+}
+
+impl Contents {
+    pub fn capacity(&self) -> u64 {
+        self.blocks.iter().map(Block::len).sum()
+    }
+
+    /// The parts of the blocks that hold `range` of the file.
+    pub fn pieces(&self, range: Range<u64>) -> impl Iterator<Item = (&Block, Range<u64>)> {
+        let mut end = 0;
+        self.blocks.iter().filter_map(move |block| {
+            let start = end;
+            end += block.len();
+            let (from, to) = (range.start.max(start), range.end.min(end));
+            (from < to).then(|| (block, from - start..to - start))
+        })
+    }
+}
+
+impl Tree {
+    pub fn new() -> Self {
+        let (made, contents) = Default::default();
+        Self { current_folder: "/job".into(), made, contents, files_made: 0, handed_over_bytes: 0 }
+    }
+
+    /// `path` must have come from [`join`].
+    pub fn find(&self, path: &str, inputs: &Inputs) -> Option<Node> {
+        if let Some(node) = self.made.get(path) {
+            return Some(node.clone());
+        }
+        if let Some(&nth) = path.strip_prefix(JOB_FOLDER).and_then(|name| inputs.by_name.get(name))
+        {
+            return Some(Node::Input(nth));
+        }
+        Some(match path {
+            "/dev/null" => Node::Null,
+            "/dev/zero" => Node::Zero,
+            "/dev/random" | "/dev/urandom" => Node::Random,
+            "/dev/stdin" => Node::Stdin,
+            "/dev/stdout" => Node::Stdout,
+            "/dev/stderr" => Node::Stderr,
+            "/" | "/job" | "/tmp" | "/dev" => Node::Folder(path.into()),
+            _ => {
+                self.below(&format!("{path}/"), inputs).next().map(|_| Node::Folder(path.into()))?
+            }
+        })
+    }
+
+    /// The names in a folder, in order.
+    pub fn list(&self, folder: &str, inputs: &Inputs) -> BTreeSet<String> {
+        let prefix = format!("{}/", folder.trim_end_matches('/'));
+        self.below(&prefix, inputs)
+            .filter_map(|rest| rest.split('/').next())
+            .map(String::from)
+            .collect()
+    }
+
+    /// What follows `prefix` in each path that starts with it.
+    fn below<'a>(&'a self, prefix: &'a str, inputs: &'a Inputs) -> impl Iterator<Item = &'a str> {
+        fn starting<'a, T>(
+            map: &'a BTreeMap<String, T>,
+            prefix: &'a str,
+        ) -> impl Iterator<Item = &'a str> {
+            map.range(prefix.to_string()..).map_while(move |(path, _)| path.strip_prefix(prefix))
+        }
+        let given = prefix.strip_prefix(JOB_FOLDER).map(|prefix| starting(&inputs.by_name, prefix));
+        starting(&self.made, prefix).chain(given.into_iter().flatten())
+    }
+
+    pub fn create(&mut self, path: String) -> Node {
+        self.files_made += 1;
+        self.contents.insert(self.files_made, Contents { named: true, ..Contents::default() });
+        self.made.insert(path, Node::Written(self.files_made));
+        Node::Written(self.files_made)
+    }
+}
+
+/// The absolute path, with no `.`, `..` or empty part, that `path` means in `folder`.
+pub fn join(folder: &str, path: &str) -> String {
+    let mut parts = Vec::new();
+    let start = if path.starts_with('/') { "" } else { folder };
+    for part in start.split('/').chain(path.split('/')) {
+        match part {
+            "" | "." => {}
+            ".." => drop(parts.pop()),
+            name => parts.push(name),
+        }
+    }
+    format!("/{}", parts.join("/"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::join;
+
+    #[test]
+    fn every_spelling_of_a_path_comes_to_one() {
+        for path in ["a/b", "./a//b/", "a/c/../b", "/job/a/b", "../../../job/a/b"] {
+            assert_eq!(join("/job", path), "/job/a/b");
+        }
+        assert_eq!(join("/job", ".."), "/");
+    }
+}

@@ -1,0 +1,261 @@
+//! One thread: a private instance of the job's program, and the answers to all that it asks.
+//!
+//! Invariants: a thread is its present pages and its record, and nothing else. Every call can be
+//! stopped where it would block and made again from the start, here or on another machine, so the
+//! record is whole whenever no method is running. Every answer follows from the thread's own
+//! history or goes through its log.
+//!
+//! Nothing here knows about runners, queues or the node's socket.
+
+mod birth;
+mod budget;
+mod faults;
+mod gate;
+mod linux;
+
+use crate::cpu::{Reg, Registers, Station, Trap};
+use crate::job_files::JobFiles;
+use crate::space::{Backing, BadAddress, Layout, Space};
+use budget::Budget;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::task::Poll;
+use std::time::{Duration, SystemTime};
+use std::{io, mem};
+use tidewater_model::{Exit, Extent, Job, PageSet};
+use tidewater_protocol::thread_io::{Effects, ThreadIo};
+use tidewater_protocol::wire::control::Stream;
+use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
+
+/// What all the threads of a worker have in common.
+pub struct Program {
+    pub job: Job,
+    pub files: JobFiles,
+}
+
+pub struct Thread {
+    program: &'static Program,
+    pub io: ThreadIo,
+    space: Space,
+    state: State,
+    /// Extents that are the thread's but hold nothing. A replay never looks here.
+    spare_extents: Vec<Extent>,
+    /// Work reported since it was last collected.
+    pub progress: u64,
+}
+
+/// With the layout and the `ThreadIo`, the record.
+#[derive(Serialize, Deserialize)]
+struct State {
+    registers: Registers,
+    next: Next,
+    budget: Budget,
+    process: linux::Process,
+    /// The runtime's lines for standard error, written before the thread does anything else.
+    notices: Vec<u8>,
+    /// What has been said, so that it is said once.
+    noticed: BTreeSet<String>,
+}
+
+/// What must be done before the thread's own code runs again.
+#[derive(Clone, Serialize, Deserialize)]
+enum Next {
+    Resume,
+    Gate,
+    Syscall,
+    /// The stack must grow to hold this address.
+    GrowStack(u64),
+    /// Hand over the written files, and end.
+    Exit(Exit),
+    Nothing,
+}
+
+/// Where a thread stands once its calls have been answered as far as they can be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Ready,
+    /// Ready, but it has offered the CPU to others.
+    Yielded,
+    /// Until `Effects::wake`, or its alarm.
+    Blocked,
+}
+
+/// Why a call has no result.
+enum Stop {
+    /// It returns this number, negated.
+    Errno(i32),
+    /// It will be made again.
+    Blocked,
+    /// The thread ends.
+    Exit(Exit),
+    /// The kernel failed the worker. That is not the same on every machine, so the thread must
+    /// not learn of it.
+    Broken(io::Error),
+}
+
+type Outcome<T = u64> = Result<T, Stop>;
+
+impl From<BadAddress> for Stop {
+    fn from(_: BadAddress) -> Self {
+        Self::Errno(libc::EFAULT)
+    }
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        Self::Broken(error)
+    }
+}
+
+fn ready<T>(poll: Poll<T>) -> Outcome<T> {
+    match poll {
+        Poll::Ready(value) => Ok(value),
+        Poll::Pending => Err(Stop::Blocked),
+    }
+}
+
+fn wall_ns() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}
+
+/// Says why the kernel's refusal ends the job, and what to do about it.
+pub fn broken(doing: &str, error: &io::Error) -> Event {
+    let advice = match error.raw_os_error() {
+        Some(libc::ENOMEM) => "; raise vm.max_map_count, or spread the job over more nodes",
+        _ => "",
+    };
+    Event::Broken(format!("its worker could not {doing}: {error}{advice}"))
+}
+
+impl Thread {
+    /// Rebuilds a thread around its pages. The caller must then call [`ThreadIo::land`].
+    pub fn land(
+        program: &'static Program,
+        backing: Backing,
+        extents: Vec<Extent>,
+        record: &[u8],
+        present: &PageSet,
+    ) -> io::Result<Self> {
+        let (state, layout, io): (State, Layout, ThreadIo) =
+            postcard::from_bytes(record).map_err(io::Error::other)?;
+        if !layout.extents().iter().all(|extent| extents.contains(extent)) {
+            return Err(io::Error::other("it uses addresses that are no longer its own"));
+        }
+        let space = Space::land(&program.files, backing, layout, present)?;
+        let mut this = Self { program, io, space, state, spare_extents: Vec::new(), progress: 0 };
+        this.set_extents(extents);
+        Ok(this)
+    }
+
+    pub fn capture(&mut self, purpose: Purpose, now: Duration) -> Capture {
+        let log_end = self.io.capture(purpose, now);
+        let record = postcard::to_io(&(&self.state, self.space.layout(), &self.io), Vec::new());
+        let record = record.expect("a vector takes every write").into();
+        let unused =
+            if purpose == Purpose::Checkpoint { self.give_up_extents() } else { Vec::new() };
+        Capture { record, log_end, unused, exited: self.io.has_exited() }
+    }
+
+    /// Whether it may ever run again.
+    pub fn is_alive(&self) -> bool {
+        !matches!(self.state.next, Next::Nothing)
+    }
+
+    /// How long it has left to sleep, if it is asleep.
+    pub fn alarm(&self) -> Option<Duration> {
+        self.state.process.clocks.alarm()
+    }
+
+    pub fn add_cpu_time(&mut self, time: Duration) {
+        self.state.process.clocks.add_cpu_time(time);
+    }
+
+    /// Runs the thread's own code until it asks for something or is interrupted. It must be ready.
+    pub fn run(&mut self, station: &Station) {
+        assert!(matches!(self.state.next, Next::Resume), "a thread ran in the middle of a call");
+        // SAFETY: `self` is borrowed mutably, so its space has no bytes on loan.
+        self.state.next = match unsafe { station.enter(&mut self.state.registers) } {
+            Trap::Interrupt => Next::Resume,
+            Trap::Gate => Next::Gate,
+            Trap::Syscall => Next::Syscall,
+            Trap::Fault(fault) => self.on_fault(fault),
+        };
+    }
+
+    /// Answers whatever the thread is waiting for, as far as that is possible now.
+    pub fn advance(&mut self, fx: &mut Effects) -> Standing {
+        loop {
+            match self.step(fx) {
+                Ok(true) if mem::take(&mut self.state.process.yielded) => return Standing::Yielded,
+                Ok(true) => return Standing::Ready,
+                Ok(false) => {}
+                Err(Stop::Blocked) if self.state.notices.is_empty() => return Standing::Blocked,
+                Err(Stop::Blocked) => {
+                    if self.write_notices(fx).is_err() {
+                        return Standing::Blocked;
+                    }
+                }
+                Err(Stop::Errno(errno)) => self.finish_call(-i64::from(errno) as u64),
+                Err(Stop::Exit(exit)) => self.state.next = Next::Exit(exit),
+                Err(Stop::Broken(error)) => {
+                    fx.events.push(broken("change its memory", &error));
+                    self.state.next = Next::Nothing;
+                }
+            }
+        }
+    }
+
+    /// Does one thing, and says whether nothing was left to do.
+    fn step(&mut self, fx: &mut Effects) -> Outcome<bool> {
+        self.write_notices(fx)?;
+        match self.state.next.clone() {
+            Next::Resume => return Ok(true),
+            Next::Nothing => return Err(Stop::Blocked),
+            Next::Gate => {
+                let result = self.gate_call(fx)?;
+                self.finish_call(result as u64);
+            }
+            Next::Syscall => {
+                self.cover_red_zone(fx)?;
+                let result = self.syscall(fx)?;
+                self.finish_call(result);
+            }
+            Next::GrowStack(address) => {
+                self.grow_stack(address, fx)?;
+                self.state.next = Next::Resume;
+            }
+            Next::Exit(exit) => {
+                self.hand_over_files(fx)?;
+                self.space.clear();
+                self.spare_extents.clear();
+                self.state.next = Next::Nothing;
+                self.io.set_size(0);
+                self.io.exit(exit, fx);
+            }
+        }
+        Ok(false)
+    }
+
+    fn finish_call(&mut self, result: u64) {
+        self.state.registers[Reg::Rax] = result;
+        self.state.next = Next::Resume;
+    }
+
+    /// Puts a line on the thread's standard error, unless one about `topic` has been.
+    fn notice(&mut self, topic: &str, text: impl FnOnce() -> String) {
+        const MOST_TOPICS: usize = 64;
+        let State { noticed, notices, .. } = &mut self.state;
+        if noticed.len() < MOST_TOPICS && !noticed.contains(topic) {
+            noticed.insert(topic.into());
+            notices.extend(format!("tidewater: thread {}: {}\n", self.io.me(), text()).bytes());
+        }
+    }
+
+    fn write_notices(&mut self, fx: &mut Effects) -> Outcome<()> {
+        while !self.state.notices.is_empty() {
+            let taken = ready(self.io.try_write(&Stream::Stderr, &self.state.notices, fx))?;
+            self.state.notices.drain(..taken);
+        }
+        Ok(())
+    }
+}
