@@ -2,7 +2,8 @@
 //!
 //! The programs check every byte that they receive, and panic on a wrong one.
 
-use crate::support::{TestCluster, launch, programs::rust, sorted_lines, system, until};
+use crate::support::programs::{compiled, rust};
+use crate::support::{TestCluster, launch, sorted_lines, system, until};
 use tidewater_client::Launch;
 
 /// Runs the job under forced moves until there have been `moves`. Each rank must print `line`.
@@ -64,6 +65,11 @@ fn replies_that_wait_for_the_log_arrive_too() {
     let job = cluster.submit(&launch(&rust("pingpong"), 4, &["100", "8", "any"]));
     cluster.shuffle(job);
     assert_eq!(cluster.succeeded(job).matches("round trip").count(), 2);
+}
+
+#[test]
+fn a_c_program_gets_the_same_through_the_header() {
+    while_moving(&launch(&compiled("ring.c"), 4, &["500"]), 20, |rank| format!("rank {rank} ok"));
 }
 
 #[test]

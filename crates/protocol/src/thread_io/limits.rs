@@ -21,7 +21,7 @@ pub const ACK_DELAY: Duration = Duration::from_millis(10);
 pub const INBOX_STREAM_BYTES: u64 = 4 * MIB;
 pub const INBOX_BYTES: u64 = 16 * MIB;
 
-/// A send blocks if it would leave more than this unreceived on its stream, one huge message aside.
+/// A send blocks while this much is unreceived on its stream, one larger message aside.
 pub const BACKLOG_STREAM_BYTES: u64 = 4 * MIB;
 /// A send blocks while this much is unreceived on all streams together.
 pub const BACKLOG_BYTES: u64 = 1024 * MIB;

@@ -71,11 +71,13 @@ impl Outgoing {
         self.position(self.acked) - self.position(0)
     }
 
-    /// A stream with no backlog takes any message, so that two threads can swap huge ones.
+    /// One huge message does not count, so that two threads can each send one and then receive.
     pub fn has_room_for(&self, len: u64) -> bool {
-        let allowance = if self.acked < self.oversize.0 { self.oversize.1 } else { 0 };
-        let backlog = self.backlog_bytes();
-        backlog == 0 || backlog + len <= BACKLOG_STREAM_BYTES + allowance
+        let (until, huge_bytes) = self.oversize;
+        if self.acked >= until {
+            return self.backlog_bytes() < BACKLOG_STREAM_BYTES;
+        }
+        len <= BACKLOG_STREAM_BYTES && self.backlog_bytes() < BACKLOG_STREAM_BYTES + huge_bytes
     }
 
     /// Numbers and keeps a message. Returns the count of fragments that releases it.
@@ -106,7 +108,7 @@ impl Outgoing {
                 break;
             }
         }
-        if self.total_bytes - start > BACKLOG_STREAM_BYTES {
+        if message.len() as u64 > BACKLOG_STREAM_BYTES {
             self.oversize = (self.end, self.total_bytes - start);
         }
         Ok(self.end)
