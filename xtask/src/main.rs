@@ -25,7 +25,8 @@ fn main() -> Result<()> {
     let args: Vec<String> = env::args().skip(1).collect();
     match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["test"] => test::run_all(),
-        ["demo" | "bench" | "faults", ..] => harness(&args),
+        ["faults", ..] => tools::ensure_etcd().and_then(|()| harness(&args)),
+        ["demo" | "bench", ..] => harness(&args),
         [] | ["help" | "--help" | "-h"] => {
             println!("{USAGE}");
             Ok(())

@@ -10,6 +10,7 @@
 
 mod embedded;
 mod etcd;
+pub mod member;
 mod term;
 
 pub use term::Term;

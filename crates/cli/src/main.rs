@@ -89,6 +89,7 @@ For C, C++ or Fortran, pass -static-pie to gcc, g++ or gfortran instead.")]
         /// Only for `ps` to show
         job: Option<String>,
     },
+    Etcd(tidewater_catalog::member::Args),
     Certs(certs::Args),
     /// Print a script that teaches a shell these commands
     Completions {
@@ -137,6 +138,10 @@ impl Command {
             Self::Undrain { node } => Ok(connect()?.undrain(&node)?),
             Self::Tenant(command) => command.run(),
             Self::Dev(args) => args.run(),
+            Self::Etcd(args) => {
+                log_to_stderr();
+                tidewater_catalog::member::main(args)
+            }
             Self::Doctor => doctor::run(),
             Self::Node(args) => {
                 log_to_stderr();

@@ -57,10 +57,14 @@ impl Cluster {
         let ports = Ports::claim(&layout.dir.join("ports.toml"), layout.controllers, etcd_members)?;
 
         let commands = Commands { layout: &layout, keys: &keys, ports: &ports };
+        let etcd = (0..etcd_members).map(|index| commands.etcd(index));
         let controllers = (0..layout.controllers).map(|index| commands.controller(index));
         let nodes = layout.nodes.iter().map(|node| commands.node(node));
-        let mut tiers: Vec<BTreeMap<_, _>> =
-            vec![controllers.collect::<Result<_>>()?, nodes.collect::<Result<_>>()?];
+        let mut tiers: Vec<BTreeMap<_, _>> = vec![
+            etcd.collect::<Result<_>>()?,
+            controllers.collect::<Result<_>>()?,
+            nodes.collect::<Result<_>>()?,
+        ];
         tiers.iter_mut().flat_map(BTreeMap::values_mut).try_for_each(Process::start)?;
 
         let urls =

@@ -12,6 +12,17 @@ pub struct Commands<'a> {
 }
 
 impl Commands<'_> {
+    pub fn etcd(&self, index: usize) -> Result<(String, Process)> {
+        tidewater_catalog::member::find_etcd()?;
+        let name = format!("etcd-{index}");
+        let mut argv = self.member("etcd", Role::Controller, &name)?;
+        argv.push(format!("--index={index}"));
+        argv.extend(self.ports.etcd.iter().map(|ports| {
+            format!("--member=127.0.0.1:{},{},{}", ports.client, ports.peer, ports.supervisor)
+        }));
+        Ok(self.named(name, argv))
+    }
+
     pub fn controller(&self, index: usize) -> Result<(String, Process)> {
         let name = format!("controller-{index}");
         let mut argv = self.member("controller", Role::Controller, &name)?;

@@ -35,6 +35,7 @@ pub struct ControllerPorts {
 pub struct EtcdPorts {
     pub client: u16,
     pub peer: u16,
+    pub supervisor: u16,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +62,9 @@ impl Ports {
             );
         }
         let wanted = saved.controllers.iter().flat_map(|ports| [ports.nodes, ports.http]);
-        let wanted = wanted.chain(saved.etcd.iter().flat_map(|ports| [ports.client, ports.peer]));
+        let wanted = wanted.chain(
+            saved.etcd.iter().flat_map(|ports| [ports.client, ports.peer, ports.supervisor]),
+        );
         match wanted.map(|port| claim_soon(port).ok_or(port)).collect() {
             Ok(claims) => {
                 Ok(Self { controllers: saved.controllers, etcd: saved.etcd, _claims: claims })
@@ -87,7 +90,7 @@ impl Ports {
                 .map(|_| Ok(ControllerPorts { nodes: next()?, http: next()? }))
                 .collect::<Result<_>>()?,
             etcd: (0..etcd_members)
-                .map(|_| Ok(EtcdPorts { client: next()?, peer: next()? }))
+                .map(|_| Ok(EtcdPorts { client: next()?, peer: next()?, supervisor: next()? }))
                 .collect::<Result<_>>()?,
         };
         crate::keys::write_durably(file, &toml::to_string(&saved)?)?;

@@ -23,6 +23,10 @@ rpc! {
     Range => Ranged, "KV/Range";
     Txn => TxnReply, "KV/Txn";
     Compact => (), "KV/Compact";
+    ListMembers => Members, "Cluster/MemberList";
+    AddMember => Added, "Cluster/MemberAdd";
+    RemoveMember => (), "Cluster/MemberRemove";
+    PromoteMember => (), "Cluster/MemberPromote";
 }
 
 #[derive(Clone, Message)]
@@ -147,4 +151,54 @@ pub struct OpReply {
 pub struct Compact {
     #[prost(int64, tag = "1")]
     pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(string, repeated, tag = "3")]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct ListMembers {
+    #[prost(bool, tag = "1")]
+    pub linearizable: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct Members {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Message)]
+pub struct AddMember {
+    #[prost(string, repeated, tag = "1")]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = "2")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct Added {
+    #[prost(message, required, tag = "2")]
+    pub member: Member,
+    #[prost(message, repeated, tag = "3")]
+    pub members: Vec<Member>,
+}
+
+#[derive(Clone, Message)]
+pub struct RemoveMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct PromoteMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
 }

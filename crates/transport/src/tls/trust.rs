@@ -1,4 +1,5 @@
-//! Whom each kind of connection accepts: TLS 1.3 only, and only this cluster's authority.
+//! Whom each kind of connection accepts: only this cluster's authority, and only TLS 1.3. The one
+//! exception is the client of etcd, whose 3.4 and 3.5 releases may go no higher than TLS 1.2.
 
 use crate::credentials::{MEMBER_NAME, Role};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -8,7 +9,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{
     ClientConfig, ConfigBuilder, DigitallySignedStruct, Error, RootCertStore, ServerConfig,
-    SignatureScheme, version::TLS13,
+    SignatureScheme, SupportedProtocolVersion,
+    version::{TLS12, TLS13},
 };
 use std::sync::Arc;
 use tidewater_model::api::CONTROLLER_NAME;
@@ -28,12 +30,14 @@ impl Trust {
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, Error> {
         let roots = roots(authority)?;
-        let client =
-            |name| client(&roots, name)?.with_client_auth_cert(vec![own.clone()], key.clone_key());
+        let client = |name, versions: &[_]| {
+            client(&roots, name, versions)?
+                .with_client_auth_cert(vec![own.clone()], key.clone_key())
+        };
         let server =
             || ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
 
-        let mut peer_client = client(MEMBER_NAME)?;
+        let mut peer_client = client(MEMBER_NAME, &[&TLS13])?;
         peer_client.enable_secret_extraction = true;
         peer_client.resumption = Resumption::disabled();
 
@@ -51,12 +55,12 @@ impl Trust {
             https_server: server()?
                 .with_no_client_auth()
                 .with_single_cert(vec![own.clone()], key.clone_key())?,
-            controller_client: client(CONTROLLER_NAME)?,
+            controller_client: client(CONTROLLER_NAME, &[&TLS13, &TLS12])?,
         })
     }
 
     pub fn https_client(authority: CertificateDer<'static>) -> Result<ClientConfig, Error> {
-        Ok(client(&roots(authority)?, CONTROLLER_NAME)?.with_no_client_auth())
+        Ok(client(&roots(authority)?, CONTROLLER_NAME, &[&TLS13])?.with_no_client_auth())
     }
 }
 
@@ -76,8 +80,12 @@ pub(super) fn server_name(reserved: &'static str) -> ServerName<'static> {
 /// AES-128-GCM comes first because it costs the least for each byte.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with gcc alone")]
 fn provider() -> Arc<CryptoProvider> {
-    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
-    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
+    use ring::cipher_suite as suite;
+    let cipher_suites = vec![
+        suite::TLS13_AES_128_GCM_SHA256,
+        suite::TLS13_AES_256_GCM_SHA384,
+        suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+    ];
     Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
 }
 
@@ -90,11 +98,12 @@ fn roots(authority: CertificateDer<'static>) -> Result<Arc<RootCertStore>, Error
 fn client(
     roots: &Arc<RootCertStore>,
     name: &'static str,
+    versions: &[&'static SupportedProtocolVersion],
 ) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>, Error> {
     let inner = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider());
     let verifier = Named { name: server_name(name), inner: inner.build().map_err(general)? };
     Ok(ClientConfig::builder_with_provider(provider())
-        .with_protocol_versions(&[&TLS13])?
+        .with_protocol_versions(versions)?
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier)))
 }

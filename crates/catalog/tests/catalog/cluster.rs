@@ -1,0 +1,137 @@
+//! Supervised etcd members on loopback, and ways to hurt them.
+
+use crate::until;
+use rustix::process::{Pid, Signal, kill_process};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::{fs, process::Command, thread};
+use tempfile::TempDir;
+use tidewater_catalog::Catalog;
+use tidewater_catalog::member::{Address, Args, find_etcd, supervise};
+use tidewater_transport::{Authority, Credentials, Role};
+use tokio::sync::oneshot;
+
+pub struct Cluster {
+    pub authority: Authority,
+    addresses: Vec<Address>,
+    supervisors: Vec<Option<Supervisor>>,
+    dir: TempDir,
+}
+
+/// Dropping it ends its thread, and etcd dies with that.
+struct Supervisor {
+    stop: Option<oneshot::Sender<()>>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.stop.take();
+        let _ = self.thread.take().unwrap().join();
+    }
+}
+
+impl Cluster {
+    pub async fn start(count: usize) -> Self {
+        find_etcd().unwrap();
+        let _ = tracing_subscriber::fmt().with_test_writer().try_init();
+        let (dir, authority) = (TempDir::new().unwrap(), Authority::generate().unwrap());
+        // An address of its own keeps its ports free while a member is down.
+        let [a, b] = rand::random::<[u8; 2]>();
+        let host = format!("127.{}.{b}.1", a.max(1));
+        let hosts = std::slice::from_ref(&host);
+        let credentials = authority.issue_for_hosts(Role::Controller, "etcd", hosts).unwrap();
+        credentials.save(dir.path().join("keys")).unwrap();
+        let mut ports = (10_000..).filter(|&port| TcpListener::bind((&*host, port)).is_ok());
+        let mut port = || ports.next().unwrap();
+        let address = |_| format!("{host}:{},{},{}", port(), port(), port()).parse().unwrap();
+        let addresses = (0..count).map(address).collect();
+        let supervisors = (0..count).map(|_| None).collect();
+        let mut cluster = Self { authority, addresses, supervisors, dir };
+        (0..count).for_each(|member| cluster.revive(member));
+        crate::contents(&cluster.catalog().await).await;
+        for member in 0..count {
+            cluster.await_vote(member).await;
+        }
+        cluster
+    }
+
+    pub async fn catalog(&self) -> Catalog {
+        self.catalog_through(&Vec::from_iter(0..self.addresses.len())).await
+    }
+
+    pub async fn catalog_through(&self, members: &[usize]) -> Catalog {
+        self.catalog_as(&Credentials::load(self.dir.path().join("keys")).unwrap(), members).await
+    }
+
+    pub async fn catalog_as(&self, credentials: &Credentials, members: &[usize]) -> Catalog {
+        let urls = members.iter().map(|&member| self.addresses[member].client_url()).collect();
+        Catalog::etcd(urls, credentials.controller_client_config()).await.unwrap()
+    }
+
+    pub fn revive(&mut self, member: usize) {
+        self.revive_with(member, false);
+    }
+
+    pub fn revive_with(&mut self, index: usize, trust_disk: bool) {
+        let (dir, credentials) = (self.disk(index), self.dir.path().join("keys"));
+        let args = Args { dir, credentials, members: self.addresses.clone(), index, trust_disk };
+        let (stop, stopped) = oneshot::channel();
+        let thread = thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(async {
+                tokio::select! {
+                    outcome = supervise(args) => outcome.unwrap(),
+                    _ = stopped => {}
+                }
+            });
+        });
+        self.supervisors[index] = Some(Supervisor { stop: Some(stop), thread: Some(thread) });
+    }
+
+    /// Returns once its ports are free.
+    pub async fn kill(&mut self, member: usize) {
+        self.supervisors[member] = None;
+        let Address { host, client_port, peer_port, supervisor_port } = &self.addresses[member];
+        let free = |port: &u16| TcpListener::bind((&**host, *port)).is_ok();
+        until(|| [client_port, peer_port, supervisor_port].into_iter().all(free)).await;
+        let _ = fs::remove_file(self.disk(member).join("etcd.pid"));
+    }
+
+    pub fn has_started_etcd(&self, member: usize) -> bool {
+        self.disk(member).join("etcd.pid").exists()
+    }
+
+    /// Waits until the member answers a read that needs a quorum, which a learner refuses.
+    pub async fn await_vote(&self, member: usize) {
+        let alone = self.catalog_through(&[member]).await;
+        crate::soon(async { while alone.leader().await.is_none() {} }).await;
+        until(|| !self.disk(member).join("joining").exists()).await;
+    }
+
+    pub fn signal(&self, member: usize, signal: Signal) {
+        let pid = fs::read_to_string(self.disk(member).join("etcd.pid")).unwrap();
+        kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal).unwrap();
+    }
+
+    /// Copies the disk of a member that is paused or dead.
+    pub fn take_image(&self, member: usize) -> PathBuf {
+        let image = self.dir.path().join(format!("image-{member}"));
+        let copied = Command::new("cp").arg("-a").arg(self.disk(member)).arg(&image).status();
+        assert!(copied.unwrap().success());
+        fs::remove_file(image.join("etcd.pid")).unwrap();
+        image
+    }
+
+    /// Gives a dead member an old disk, or an empty one.
+    pub fn swap_disk(&self, member: usize, image: Option<PathBuf>) {
+        fs::remove_dir_all(self.disk(member)).unwrap();
+        if let Some(image) = image {
+            fs::rename(image, self.disk(member)).unwrap();
+        }
+    }
+
+    fn disk(&self, member: usize) -> PathBuf {
+        self.dir.path().join(member.to_string())
+    }
+}
