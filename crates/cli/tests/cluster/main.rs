@@ -5,12 +5,14 @@
 
 mod bad_input;
 mod commands;
+mod controllers;
 mod dev;
 mod disks;
 mod examples;
 mod files;
 mod mail;
 mod moving;
+mod quota;
 mod replay;
 mod spawning;
 mod support;

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::Digest;
 use tidewater_storage::Blobs;
@@ -39,6 +40,8 @@ pub struct Store {
     endpoint: Endpoint,
     address: String,
     others: Vec<String>,
+    /// Whether the last sweep left nothing lacking.
+    whole: AtomicBool,
 }
 
 /// The first `len` bytes of one file of output.
@@ -81,7 +84,7 @@ impl Store {
         address: String,
         others: Vec<String>,
     ) -> io::Result<Self> {
-        Ok(Self { disk: Disk::open(dir)?, endpoint, address, others })
+        Ok(Self { disk: Disk::open(dir)?, endpoint, address, others, whole: false.into() })
     }
 
     pub fn others(&self) -> impl Iterator<Item = &str> {
@@ -193,8 +196,11 @@ impl Store {
             troubles.extend(self.hold_from(item, source).await.err());
         }
         troubles.extend(block_in_place(|| self.disk.collect_garbage()).err());
+        let was_whole = self.whole.swap(troubles.is_empty(), Relaxed);
         if let Some(first) = troubles.first() {
             tracing::warn!("{} stored files could not be seen to: {first}", troubles.len());
+        } else if !was_whole {
+            tracing::info!("this controller holds a copy of all {} stored files", items.len());
         }
     }
 

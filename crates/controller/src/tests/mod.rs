@@ -1,6 +1,7 @@
 //! One real controller, spoken to over its real ports. Each test plays the nodes' side of the
 //! conversation itself, so that it can say things in orders that a live node seldom would.
 
+mod measure;
 mod output;
 mod sessions;
 

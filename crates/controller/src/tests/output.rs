@@ -11,7 +11,7 @@ impl Rig {
         }
     }
 
-    fn print(&self, key: ThreadKey, at: u64, text: &str) -> u64 {
+    pub(super) fn print(&self, key: ThreadKey, at: u64, text: &str) -> u64 {
         self.write(key, BORN, at, Stream::Stdout, text)
     }
 

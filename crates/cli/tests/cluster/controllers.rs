@@ -1,0 +1,168 @@
+//! Losing one controller stops no thread. Losing them all delays work, and loses none.
+
+use crate::support::{
+    DEADLINE, TestCluster, eventually, launch,
+    programs::{behave, rust},
+    until,
+};
+use std::{
+    collections::BTreeSet,
+    fs,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+use tidewater_client::{Client, Config, Launch};
+use tidewater_model::JobId;
+
+const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+const ETCD: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
+
+fn with_three_controllers() -> TestCluster {
+    TestCluster::with(3, |layout| layout.controllers = 3)
+}
+
+/// Waits until one of the controllers answers, and returns its name.
+fn leader(cluster: &TestCluster) -> &'static str {
+    eventually("a controller leads", || {
+        let mut urls = cluster.config().controllers.iter().zip(CONTROLLERS);
+        let leads = |url: &String| {
+            let config = Config { controllers: vec![url.clone()], ..cluster.config().clone() };
+            Client::new(&config).unwrap().with_patience(Duration::ZERO).cluster().is_ok()
+        };
+        urls.find_map(|(url, name)| leads(url).then_some(name))
+    })
+}
+
+/// Prints the numbers from 0 for longer than any test lasts.
+fn counting() -> Launch {
+    launch(&behave(), 1, &["count", "1000000000", "5"])
+}
+
+/// Waits for more output, and checks that none of it was lost or repeated.
+#[track_caller]
+fn still_counting(cluster: &TestCluster, job: JobId) {
+    let client = cluster.client().with_patience(DEADLINE);
+    let before = client.output(job).unwrap().stdout.len();
+    let stdout = eventually("the job prints", || {
+        Some(client.output(job).unwrap().stdout).filter(|stdout| stdout.len() > before + 200)
+    });
+    let stdout = String::from_utf8(stdout).unwrap();
+    assert!(stdout.lines().zip(0..).all(|(line, n)| line.parse() == Ok(n)), "{stdout}");
+}
+
+/// A session ends only if its node went without a lease, and so stopped its threads.
+fn sessions(cluster: &TestCluster) -> Vec<Option<u32>> {
+    cluster.client().nodes().unwrap().iter().map(|node| node.session).collect()
+}
+
+#[test]
+fn threads_outlive_their_only_controller_without_being_restored() {
+    let cluster = TestCluster::start(2);
+    let job = cluster.submit(&counting());
+    let (before, epoch) = (sessions(&cluster), cluster.running(job)[0].epoch);
+    for outage in [Duration::ZERO, Duration::from_secs(5)] {
+        cluster.kill("controller-0").unwrap();
+        thread::sleep(outage);
+        cluster.restart("controller-0").unwrap();
+        still_counting(&cluster, job);
+    }
+    // It has heard from nobody for longer than a lease, and that is nobody's fault but its own.
+    cluster.pause("controller-0").unwrap();
+    thread::sleep(Duration::from_secs(5));
+    cluster.resume("controller-0").unwrap();
+    still_counting(&cluster, job);
+    assert_eq!((sessions(&cluster), cluster.running(job)[0].epoch), (before, epoch));
+}
+
+#[test]
+fn losing_any_one_controller_or_etcd_member_ends_no_session() {
+    let cluster = with_three_controllers();
+    let job = cluster.submit(&counting());
+    let (before, epoch) = (sessions(&cluster), cluster.running(job)[0].epoch);
+    for member in ETCD {
+        for victim in [leader(&cluster), member] {
+            cluster.kill(victim).unwrap();
+            still_counting(&cluster, job);
+            cluster.restart(victim).unwrap();
+        }
+    }
+    let paused = leader(&cluster);
+    cluster.pause(paused).unwrap();
+    still_counting(&cluster, job);
+    cluster.resume(paused).unwrap();
+    still_counting(&cluster, job);
+    assert_eq!((sessions(&cluster), cluster.running(job)[0].epoch), (before, epoch));
+}
+
+#[test]
+fn losing_every_controller_and_etcd_member_delays_work_and_loses_none() {
+    let cluster = with_three_controllers();
+    let job = cluster.submit(&counting());
+    let spawning = cluster.submit(&launch(&rust("churn"), 3, &["1000", "8", "4"]));
+    still_counting(&cluster, job);
+    let all = || CONTROLLERS.into_iter().chain(ETCD);
+    all().for_each(|name| cluster.kill(name).unwrap());
+    thread::sleep(Duration::from_secs(5));
+    all().for_each(|name| cluster.restart(name).unwrap());
+
+    still_counting(&cluster, job);
+    let joined = BTreeSet::from_iter(cluster.succeeded(spawning).lines().map(String::from));
+    assert_eq!(joined, (0..3).map(|rank| format!("rank {rank} joined 1000")).collect());
+}
+
+#[test]
+fn submissions_retried_through_etcd_failovers_each_make_one_job() {
+    let (cluster, done) = (with_three_controllers(), AtomicBool::new(false));
+    let (client, greet) =
+        (cluster.client().with_patience(DEADLINE), launch(&behave(), 1, &["greet"]));
+    let submit_until_done = || {
+        let mut made = Vec::new();
+        while !done.load(Relaxed) {
+            let submit = client.prepare(&greet, &mut |_| ()).unwrap();
+            let job = client.submit(&submit).unwrap().id;
+            client.wait(job).unwrap();
+            assert_eq!(client.submit(&submit).unwrap().id, job);
+            made.push(job);
+        }
+        made
+    };
+    let made = thread::scope(|scope| {
+        let submitters = [(); 4].map(|()| scope.spawn(submit_until_done));
+        for _ in 0..3 {
+            let so_far = client.jobs().unwrap().len();
+            until("jobs are being made", || client.jobs().unwrap().len() > so_far + 8);
+            cluster.restart(leader(&cluster)).unwrap();
+        }
+        done.store(true, Relaxed);
+        BTreeSet::from_iter(submitters.into_iter().flat_map(|submitter| submitter.join().unwrap()))
+    });
+    assert_eq!(made, client.jobs().unwrap().iter().map(|job| job.id).collect());
+    made.into_iter().for_each(|job| assert_eq!(cluster.succeeded(job), "rank 0 of 1\n"));
+}
+
+#[test]
+fn output_and_programs_outlive_every_disk_of_etcds_controllers_one_at_a_time() {
+    let cluster = with_three_controllers();
+    let ended = cluster.submit(&launch(&behave(), 1, &["count", "100", "0"]));
+    let output = cluster.succeeded(ended);
+    let job = cluster.submit(&counting());
+    for name in CONTROLLERS {
+        still_counting(&cluster, job);
+        cluster.kill(name).unwrap();
+        fs::remove_dir_all(cluster.dir_of(name)).unwrap();
+        cluster.restart(name).unwrap();
+        still_counting(&cluster, job);
+        assert_eq!(cluster.stdout(ended), output);
+        let log = || fs::read_to_string(cluster.log_of(name)).unwrap();
+        let since_start = || log().rsplit("listening for nodes").next().unwrap().to_owned();
+        until("its copies are rebuilt", || since_start().contains("holds a copy of all"));
+    }
+    // A node with an empty disk can only get the program from one of the rebuilt copies.
+    cluster.kill("node-0").unwrap();
+    fs::remove_dir_all(cluster.dir_of("node-0")).unwrap();
+    cluster.restart("node-0").unwrap();
+    cluster.wait_until_up().unwrap();
+    cluster.client().move_threads(job, "node-0", None).unwrap();
+    still_counting(&cluster, job);
+}

@@ -1,0 +1,112 @@
+//! Nothing is overcommitted however many race for it, and what is freed can be used again.
+
+use crate::support::{
+    TestCluster, eventually, launch,
+    programs::{behave, rust},
+    until,
+};
+use std::thread;
+use tidewater_client::Launch;
+use tidewater_model::JobId;
+
+const MIB: u64 = 1 << 20;
+const RANKS: u64 = 8;
+
+fn greedy(args: &[&str]) -> Launch {
+    launch(&rust("greedy"), RANKS, args)
+}
+
+/// Waits until every rank has been refused, and returns how much they got between them.
+#[track_caller]
+fn total_taken(cluster: &TestCluster, job: JobId) -> u64 {
+    let lines = cluster.lines(job, RANKS as usize);
+    lines.iter().map(|line| line.split(' ').nth(3).unwrap().parse::<u64>().unwrap()).sum()
+}
+
+#[test]
+fn of_many_jobs_that_race_for_a_quota_exactly_those_that_fit_are_admitted() {
+    let cluster = TestCluster::start(3);
+    cluster.tidewater("tenant set default --max-threads 10").ok();
+    let job = launch(&behave(), 3, &["idle"]);
+    for _ in 0..3 {
+        let outcomes = thread::scope(|scope| {
+            let racers = [(); 16].map(|()| scope.spawn(|| cluster.client().start(&job)));
+            racers.map(|racer| racer.join().unwrap())
+        });
+        assert_eq!(outcomes.iter().flatten().count(), 3, "{outcomes:?}");
+        for outcome in outcomes {
+            match outcome {
+                Ok(admitted) => drop(cluster.client().cancel(admitted.id).unwrap()),
+                Err(refusal) => {
+                    let numbers = "asked for 3 more threads but has quota left for 1 of 10";
+                    assert!(refusal.to_string().contains(numbers), "{refusal}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn spawns_that_race_from_every_node_get_the_whole_quota_and_no_more() {
+    let cluster = TestCluster::start(4);
+    cluster.tidewater("tenant set default --max-threads 300").ok();
+    for _ in 0..2 {
+        let job = cluster.submit(&greedy(&["threads"]));
+        assert_eq!(RANKS + total_taken(&cluster, job), 300);
+        until("every child is recorded", || cluster.alive(job).threads == 300);
+        let refusal = cluster.stdout(job);
+        assert!(refusal.contains("of 300") && refusal.contains("--max-threads"), "{refusal}");
+        cluster.client().cancel(job).unwrap();
+    }
+}
+
+#[test]
+fn allocations_that_race_from_every_node_get_nearly_the_whole_quota_and_no_more() {
+    let cluster = TestCluster::start(4);
+    cluster.tidewater("tenant set default --max-memory 2GiB").ok();
+    for _ in 0..2 {
+        let job = cluster.submit(&greedy(&["memory", "16"]));
+        let taken_mib = 16 * total_taken(&cluster, job);
+        // Each rank may have been refused while its node held part of one more piece.
+        assert!((2048 - RANKS * 32..=2048).contains(&taken_mib), "{taken_mib} MiB");
+        cluster.client().cancel(job).unwrap();
+    }
+}
+
+#[test]
+fn a_job_beyond_what_the_cluster_can_hold_is_refused_whatever_its_quota() {
+    let cluster = TestCluster::with(2, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.memory_bytes = 512 * MIB);
+    });
+    let run = |n: u64| cluster.tidewater(&format!("run -d -n {n} '{}' idle", behave().display()));
+    run(100_000).refused(&["cluster has room for", "add nodes"]);
+
+    let job = cluster.submit(&greedy(&["memory", "16"]));
+    let taken_mib = 16 * total_taken(&cluster, job);
+    assert!((512..1024).contains(&taken_mib), "{taken_mib} MiB");
+    for node in cluster.client().nodes().unwrap() {
+        assert!(node.memory_bytes <= node.memory_capacity_bytes, "{node:?}");
+    }
+    run(1_000).refused(&["cluster has room for"]);
+    cluster.client().cancel(job).unwrap();
+    cluster.running(run(1_000).job());
+}
+
+#[test]
+fn quota_is_neither_forgotten_nor_leaked_when_the_controller_and_then_a_node_die() {
+    let cluster = TestCluster::start(4);
+    cluster.tidewater("tenant set default --max-memory 2GiB").ok();
+    let first = cluster.submit(&greedy(&["memory", "32"]));
+    let first_mib = 32 * total_taken(&cluster, first);
+    // There is room for the second job to start, and for little else.
+    cluster.tidewater("tenant set default --max-memory 2560MiB").ok();
+
+    cluster.restart("controller-0").unwrap();
+    let victim = cluster.running(first).remove(0).node.unwrap();
+    cluster.kill(&victim).unwrap();
+    let second =
+        eventually("a job is admitted", || cluster.client().start(&greedy(&["memory", "8"])).ok());
+    let both_mib = first_mib + 8 * total_taken(&cluster, second.id);
+    assert!((2560 - RANKS * 32..=2560).contains(&both_mib), "{both_mib} MiB");
+    cluster.alive(first);
+}
