@@ -44,3 +44,13 @@ record anyway, the home is chosen in that same write, and the parent does not wa
 leak, because there is no second record to disagree with the first.
 
 What it does cost is one round trip and one catalog commit whenever a thread outgrows its extents.
+Measured with the embedded catalog over loopback TLS, on a shared machine at a load of about 5 of 32
+(`cargo test --release -p tidewater-controller -- --ignored --nocapture --test-threads 1`):
+
+| request | median | p99 |
+|---|---|---|
+| a heartbeat, which touches no disk | 0.15 ms | 0.23 ms |
+| one `Grow` | 0.47 ms | 0.84 ms |
+| 1,000 `Grow`s in one sync | 5.0 ms | 6.2 ms |
+
+A thread pays that at most once for every 64 MiB that it grows by.

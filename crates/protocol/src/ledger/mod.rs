@@ -20,7 +20,7 @@ use tidewater_model::{Amount, JobId, SessionId, TenantId};
 
 /// This part of the cluster's memory is never granted, so that moves have somewhere to go.
 const HEADROOM_DIVISOR: u64 = 16;
-/// An asker that has been silent for this long needs a new recall before it is refused.
+/// For this long a finished recall stands. An asker that is still waiting then needs another.
 const TICKET_LIFE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -33,7 +33,7 @@ pub struct Ledger {
     unreported: BTreeSet<SessionId>,
     capacity: Capacity,
     recall: Recall,
-    /// Askers that did not fit: the recall that each waits for, and when it last asked.
+    /// Askers that did not fit: the recall that each waits for, and when it last had to.
     tickets: BTreeMap<(Asker, TenantId), (u64, Duration)>,
 }
 
@@ -223,17 +223,21 @@ impl Ledger {
         let Some(shortfall) = self.shortfall(account, want.need, usable_bytes) else {
             return Grant::Granted(want.need + self.spare(account, want));
         };
-        let (hoarders, reason) = match shortfall {
-            Shortfall::Quota(reason) => (vec![want.tenant], reason),
-            Shortfall::Cluster(reason) => (self.accounts.keys().copied().collect(), reason),
+        let (hoarders, reason, fits_in_time) = match shortfall {
+            Shortfall::Quota(reason) => (vec![want.tenant], reason, false),
+            Shortfall::Cluster(reason) => {
+                let in_time = self.accounts.values().any(|account| account.lost_bytes > 0)
+                    || want.need.bytes <= self.free_bytes(usable_bytes + absent_bytes);
+                (self.accounts.keys().copied().collect(), reason, in_time)
+            }
         };
-        let fits_in_time = self.accounts.values().any(|account| account.lost_bytes > 0)
-            || self.shortfall(account, want.need, usable_bytes + absent_bytes).is_none();
 
         let ticket = self.tickets.entry((asker, want.tenant));
         let (round, asked) = ticket.or_insert_with(|| (self.recall.request(hoarders), now));
-        *asked = now;
         let round = *round;
+        if !self.recall.is_complete(round) {
+            *asked = now;
+        }
         self.start_recall();
         if self.recall.is_complete(round) && !fits_in_time {
             Grant::Refused(reason)

@@ -106,3 +106,19 @@ fn a_full_cluster_refuses_but_one_that_is_short_of_a_node_waits() {
     ledger.set_capacity(Capacity { usable_bytes: 800, absent_bytes: 800, ..CLUSTER });
     assert_eq!(ask(&mut ledger, A, 0, 500), Grant::Later);
 }
+
+#[test]
+fn one_who_waits_for_an_absent_node_has_quota_recalled_again_from_time_to_time() {
+    let mut ledger = ledger();
+    ledger.admit(JobId(1), OTHER, 10, 100, NOW);
+    ask(&mut ledger, A, 0, 400);
+    ledger.set_capacity(Capacity { absent_bytes: 800, ..CLUSTER });
+    let admit = |ledger: &mut Ledger, now| ledger.admit(JobId(2), TENANT, 1, 300, now);
+    assert_eq!(admit(&mut ledger, NOW), Grant::Later);
+    answer_recall(&mut ledger, A, 400);
+    for second in 1..=TICKET_LIFE.as_secs() {
+        assert_eq!(admit(&mut ledger, Duration::from_secs(second)), Grant::Later);
+    }
+    answer_recall(&mut ledger, A, 0);
+    assert!(matches!(admit(&mut ledger, TICKET_LIFE), Grant::Granted(_)));
+}
