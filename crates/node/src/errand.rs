@@ -110,7 +110,7 @@ impl Errand {
     }
 
     /// Blocks until whoever `ask` gives the sender to has answered, or has dropped it.
-    pub fn wait<T: Send + 'static>(
+    fn wait<T: Send + 'static>(
         &self,
         ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
     ) -> Result<T, CalledOff> {
@@ -149,6 +149,14 @@ impl Errand {
         self.wait(|session, key, answer| {
             session.await_on(key, Waiting::Files(extents, answer));
             session.prepare_if_asked(key);
+        })
+    }
+
+    /// Waits until this node has seen the move's intent in the directory.
+    pub fn await_intent(&self) -> Result<(), CalledOff> {
+        self.wait(|session, key, answer| {
+            session.await_on(key, Waiting::Intent(answer));
+            session.wake_if_intent_recorded(key);
         })
     }
 

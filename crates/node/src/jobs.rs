@@ -216,7 +216,10 @@ impl Session {
         }
         for thread in self.hosted(key.job).rivals(key.thread, &extents) {
             let rival = ThreadKey { thread, ..key };
-            if matches!(self.thread(rival).custody.phase(), Phase::Released | Phase::Arriving) {
+            if matches!(
+                self.thread(rival).custody.phase(),
+                Phase::Released | Phase::Arriving { .. }
+            ) {
                 self.lose(rival);
             } else {
                 // It has given them up, and its own entry is about to say so.

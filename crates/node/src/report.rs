@@ -104,7 +104,7 @@ impl Session {
 
 fn state_of(thread: &Resident) -> Option<ThreadState> {
     Some(match thread.custody.phase() {
-        Phase::Absent | Phase::Arriving | Phase::Awaiting => return None,
+        Phase::Absent | Phase::Arriving { .. } | Phase::Awaiting => return None,
         Phase::Starting if thread.entry().holders.is_empty() => ThreadState::Starting,
         Phase::Starting => ThreadState::Restoring,
         Phase::Leaving { .. } | Phase::Released => ThreadState::Moving,

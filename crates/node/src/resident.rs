@@ -134,6 +134,7 @@ impl Session {
             }
             None => {}
         }
+        self.wake_if_intent_recorded(key);
         let custody = &self.thread(key).custody;
         match entry {
             _ if custody.phase() == Phase::Absent => self.forget(key),
@@ -157,7 +158,6 @@ impl Session {
         if let Some(safe) = safe {
             self.on_holders_changed(key, old_holders, safe);
         }
-        self.wake_if_intent_recorded(key);
         self.stir(key);
     }
 

@@ -33,8 +33,8 @@ pub enum Phase {
     Leaving { to: Seat, recorded: bool },
     /// Given away. The frozen copy stays, in case the release never arrived.
     Released,
-    /// Pages are coming in from the owner at `epoch`.
-    Arriving,
+    /// Pages are coming in from a node that says it is the owner at `epoch`.
+    Arriving { recorded: bool },
     /// No copy here. Entries up to `epoch` may still be on their way, and must not start one.
     Awaiting,
 }
@@ -76,8 +76,14 @@ impl Custody {
         self.phase == Phase::Settled
     }
 
-    pub fn may_release(&self) -> bool {
-        matches!(self.phase, Phase::Leaving { recorded: true, .. })
+    /// Whether this node has seen the move's intent in the directory. A source may not release
+    /// before that. Nor may a destination land, or a source that lost its lease long ago could
+    /// hand it a thread which it has since been given, has passed on, and has forgotten.
+    pub fn has_seen_intent(&self) -> bool {
+        matches!(
+            self.phase,
+            Phase::Leaving { recorded: true, .. } | Phase::Arriving { recorded: true }
+        )
     }
 
     /// Takes the directory's word. Entries must come in the order that the directory made them.
@@ -91,6 +97,9 @@ impl Custody {
                 }
                 Phase::Leaving { to, recorded } if entry.epoch == self.epoch => {
                     *recorded |= entry.intent == Some(*to);
+                }
+                Phase::Arriving { recorded } if entry.epoch == self.epoch => {
+                    *recorded |= entry.intent == Some(self.here);
                 }
                 _ => {}
             }
@@ -133,27 +142,27 @@ impl Custody {
 
     /// Point of no return: from here, only the directory can give the thread back.
     pub fn release(&mut self) {
-        assert!(self.may_release());
+        assert!(matches!(self.phase, Phase::Leaving { recorded: true, .. }));
         self.phase = Phase::Released;
     }
 
     /// Accepts an offer from the owner at `epoch`, unless what is here is as new. A released copy
     /// is then obsolete, and the driver must throw it away.
-    pub fn arrive(&mut self, epoch: Epoch) -> bool {
+    pub fn arrive(&mut self, epoch: Epoch) -> Option<Petition> {
         let accept = match self.phase {
             Phase::Absent => true,
             Phase::Released | Phase::Awaiting => epoch > self.epoch,
             _ => false,
         };
-        if accept {
-            (self.epoch, self.phase) = (epoch, Phase::Arriving);
-        }
-        accept
+        accept.then(|| {
+            (self.epoch, self.phase) = (epoch, Phase::Arriving { recorded: false });
+            (epoch, Op::Ask)
+        })
     }
 
     /// The release has come: the thread may run at once, at [`Custody::epoch`].
     pub fn land(&mut self) -> Petition {
-        assert_eq!(self.phase, Phase::Arriving);
+        assert_eq!(self.phase, Phase::Arriving { recorded: true });
         let from = self.epoch;
         self.epoch = from.moved();
         self.phase = Phase::Unsettled { until: self.epoch };
@@ -166,7 +175,7 @@ impl Custody {
         let op = match self.phase {
             Phase::Absent | Phase::Awaiting => return None,
             Phase::Released => None,
-            Phase::Arriving => Some(Op::Decline),
+            Phase::Arriving { .. } => Some(Op::Decline),
             Phase::Starting | Phase::Settled | Phase::Unsettled { .. } | Phase::Leaving { .. } => {
                 Some(Op::Lost)
             }
@@ -207,7 +216,7 @@ mod tests {
         assert_eq!(custody.observe(Some(&entry(SOURCE, 4))), Some(Verdict::Start));
         custody.started();
         custody.leave(TARGET);
-        assert!(!custody.may_release());
+        assert!(!custody.has_seen_intent());
         custody.observe(Some(&Entry { intent: Some(TARGET), ..entry(SOURCE, 4) }));
         custody.release();
         custody
@@ -223,16 +232,25 @@ mod tests {
     #[test]
     fn a_late_entry_does_not_restart_a_thread_that_was_given_away() {
         let mut custody = released();
-        assert!(custody.arrive(Epoch(5)));
+        assert!(custody.arrive(Epoch(5)).is_some());
         assert_eq!(custody.lose_copy(), Some((Epoch(5), Op::Decline)));
         assert_eq!(custody.observe(Some(&entry(SOURCE, 4))), None);
         assert!(!custody.is_live());
     }
 
     #[test]
+    fn a_late_offer_of_a_thread_that_has_moved_on_never_lands() {
+        let mut custody = Custody::new(TARGET);
+        assert_eq!(custody.arrive(Epoch(2)), Some((Epoch(2), Op::Ask)));
+        assert!(!custody.has_seen_intent());
+        assert_eq!(custody.observe(Some(&entry(SOURCE, 9))), Some(Verdict::Discard));
+    }
+
+    #[test]
     fn a_landed_thread_carries_on_when_its_source_dies_before_the_commit() {
         let mut custody = Custody::new(TARGET);
-        assert!(custody.arrive(Epoch(4)));
+        assert!(custody.arrive(Epoch(4)).is_some());
+        custody.observe(Some(&Entry { intent: Some(TARGET), ..entry(SOURCE, 4) }));
         custody.land();
         assert_eq!(custody.observe(Some(&entry(TARGET, 6))), Some(Verdict::Keep));
     }

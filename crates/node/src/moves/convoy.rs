@@ -311,7 +311,7 @@ impl Session {
     }
 
     pub fn wake_if_intent_recorded(&mut self, key: ThreadKey) {
-        let recorded = self.thread(key).custody.may_release();
+        let recorded = self.thread(key).custody.has_seen_intent();
         if let Some(Waiting::Intent(answer)) =
             self.take_waiting(key, |it| recorded && matches!(it, Waiting::Intent(_)))
         {

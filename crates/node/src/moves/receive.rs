@@ -139,6 +139,7 @@ impl Lane<'_> {
                 Shipment::Release(thread, release) => {
                     let (from, at) = (self.from, Instant::now());
                     let land = |errand: Errand| {
+                        errand.await_intent()?;
                         errand.query(move |session, key| session.land(key, from, *release, at))
                     };
                     if let Some(Ok(())) = self.arriving.remove(&thread).map(land) {
@@ -184,9 +185,8 @@ impl Session {
             return Err(None);
         }
         self.admit(key, job);
-        if !self.thread(key).custody.arrive(offer.epoch) {
-            return Err(None);
-        }
+        let ask = self.thread(key).custody.arrive(offer.epoch).ok_or(None)?;
+        self.petition(key, ask);
         self.evict(key);
         self.hand_over_quota(key);
         self.set_charge(key, offer.charge_bytes);

@@ -3,7 +3,7 @@
 //! A thread is stopped only after its destination has reserved room for it, the directory has
 //! recorded the intent, and whatever was worth copying ahead has been copied.
 
-use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Waiting};
+use crate::errand::{CHUNK_BYTES, CalledOff, Errand};
 use crate::session::Session;
 use crate::streams::{Offer, Opening, Receipt, Release, Shipment, chunk_buffer};
 use std::collections::{HashMap, VecDeque};
@@ -177,10 +177,7 @@ impl Lane {
             scan = errand.scan()?;
         }
         self.writer.flush()?;
-        errand.wait(|session, key, answer| {
-            session.await_on(key, Waiting::Intent(answer));
-            session.wake_if_intent_recorded(key);
-        })?;
+        errand.await_intent()?;
 
         let (frozen_at, pause) = (SystemTime::now(), Instant::now());
         let record = errand.freeze(Purpose::Move)?.record;

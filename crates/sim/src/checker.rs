@@ -1,0 +1,147 @@
+//! Watches what threads do, and checks it against the promises. It knows nothing of the protocol.
+
+use crate::guest::Program;
+use std::collections::BTreeMap;
+use tidewater_model::ThreadId;
+use tidewater_protocol::directory::Outcome;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Violation {
+    P1(String),
+    P2(String),
+    P3(String),
+    /// The faults were within the model, yet the job did not succeed.
+    Unfinished(Option<Outcome>),
+}
+
+/// What a run exercised.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Coverage {
+    pub faults: u64,
+    pub moves: u64,
+    /// Moves that the directory had to settle.
+    pub settled: u64,
+    pub checkpoints: u64,
+    pub restores: u64,
+    pub messages: u64,
+}
+
+impl std::ops::Add for Coverage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            faults: self.faults + other.faults,
+            moves: self.moves + other.moves,
+            settled: self.settled + other.settled,
+            checkpoints: self.checkpoints + other.checkpoints,
+            restores: self.restores + other.restores,
+            messages: self.messages + other.messages,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Checker {
+    pub coverage: Coverage,
+    violation: Option<Violation>,
+    /// The value of each message that has been received, by sender, receiver and number.
+    received: BTreeMap<(ThreadId, ThreadId, u64), u64>,
+    /// The last step at which `checkpoint` returned.
+    checkpointed: BTreeMap<ThreadId, u64>,
+    output: BTreeMap<ThreadId, Vec<u8>>,
+    /// Each thread as it was when it last exited.
+    exited: BTreeMap<ThreadId, Program>,
+}
+
+impl Checker {
+    pub fn require(&mut self, holds: bool, violation: impl FnOnce() -> Violation) {
+        if !holds && self.violation.is_none() {
+            self.violation = Some(violation());
+        }
+    }
+
+    pub fn verdict(&mut self) -> Result<(), Violation> {
+        self.violation.take().map_or(Ok(()), Err)
+    }
+
+    pub fn on_send(&mut self, from: ThreadId, to: ThreadId, number: u64, value: u64) {
+        let agrees =
+            self.received.get(&(from, to, number)).is_none_or(|received| *received == value);
+        self.require(agrees, || {
+            Violation::P3(format!("{from} contradicts its message {number} to {to}"))
+        });
+    }
+
+    pub fn on_receive(
+        &mut self,
+        from: ThreadId,
+        to: ThreadId,
+        expected: u64,
+        number: u64,
+        value: u64,
+    ) {
+        self.coverage.messages += 1;
+        let agrees = number == expected
+            && *self.received.entry((from, to, number)).or_insert(value) == value;
+        self.require(agrees, || {
+            Violation::P3(format!("{to} expected message {expected} from {from}, and got another"))
+        });
+    }
+
+    pub fn on_checkpoint_returned(&mut self, thread: ThreadId, step: u64) {
+        self.coverage.checkpoints += 1;
+        self.checkpointed.insert(thread, step);
+    }
+
+    pub fn on_run(&mut self, thread: ThreadId, program: &Program) {
+        let promised = self.checkpointed.get(&thread).copied().unwrap_or(0);
+        self.require(program.step >= promised, || {
+            Violation::P2(format!("{thread} is back at step {}, before {promised}", program.step))
+        });
+        self.require(program.is_intact(), || {
+            Violation::P2(format!("{thread} has pages from different moments"))
+        });
+    }
+
+    /// Gives how much of the thread's output is stored.
+    pub fn on_output(&mut self, thread: ThreadId, offset: u64, bytes: &[u8]) -> u64 {
+        let stored = self.output.entry(thread).or_default();
+        let Some(overlap) = stored.get(offset as usize..) else { return stored.len() as u64 };
+        let agrees = overlap.iter().zip(bytes).all(|(old, new)| old == new);
+        stored.extend_from_slice(bytes.get(overlap.len()..).unwrap_or_default());
+        let stored = stored.len() as u64;
+        self.require(agrees, || Violation::P3(format!("{thread} contradicts its own output")));
+        stored
+    }
+
+    pub fn on_exit(&mut self, thread: ThreadId, program: &Program) {
+        self.exited.insert(thread, program.clone());
+    }
+
+    pub fn finish(mut self, outcome: Option<&Outcome>) -> Result<Coverage, Violation> {
+        self.require(outcome == Some(&Outcome::Succeeded), || {
+            Violation::Unfinished(outcome.cloned())
+        });
+        let exited = std::mem::take(&mut self.exited);
+        for (from, sender) in exited.iter().filter(|(thread, _)| thread.rank().is_some()) {
+            for (to, sent) in &sender.sent {
+                let agrees =
+                    exited.get(to).is_some_and(|receiver| receiver.got.get(from) == Some(sent));
+                self.require(agrees, || {
+                    Violation::P3(format!("{to} did not get just what {from} sent"))
+                });
+            }
+            let agrees = self.output.get(from).map_or(0, Vec::len) as u64 == sender.written_bytes;
+            self.require(agrees, || {
+                Violation::P3(format!("the output of {from} is not what it wrote"))
+            });
+        }
+        let speakers = self.output.keys().filter(|thread| thread.rank().is_none()).count();
+        let children = exited.values().filter(|program| program.child.is_some()).count();
+        self.require(speakers == children, || {
+            Violation::P3(format!("{children} spawns made {speakers} threads"))
+        });
+        self.verdict().map(|()| self.coverage)
+    }
+}

@@ -1,0 +1,36 @@
+//! A cluster in one function call, the same for the same seed.
+//!
+//! Everything that decides is the code that ships: the directory, leases, custody, the keeper,
+//! chains, recovery, the choice of holders, and each thread's mailbox and log. Only the drivers are
+//! stand-ins. Messages are lost, delayed and repeated; clocks drift; nodes crash, pause and are cut
+//! off; disks come back old or empty; and threads move all the while. The [`checker`] watches.
+
+mod chains;
+mod checker;
+mod controller;
+mod faults;
+mod guest;
+mod moves;
+mod node;
+mod world;
+
+pub use checker::{Coverage, Violation};
+
+/// A mistake planted in the drivers, to show that the checker can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// Threads run on past the lease.
+    SkipFence,
+    /// A write is confirmed when one holder has it.
+    SkipSecondCopy,
+    /// The log is confirmed without being written.
+    SkipLog,
+    /// A holder that has restarted is believed alone.
+    TrustOldDisk,
+    /// A source resumes a released thread when it has waited long enough.
+    TrustTimeout,
+}
+
+pub fn run(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
+    world::World::new(seed, bug).run()
+}

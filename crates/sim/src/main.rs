@@ -1,0 +1,32 @@
+//! Runs many seeds: `cargo run --release -p tidewater-sim -- --seeds 1000000`.
+
+use clap::Parser;
+use rayon::prelude::*;
+use std::process::ExitCode;
+use tidewater_sim::Coverage;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+}
+
+fn main() -> ExitCode {
+    let Args { first, seeds } = Args::parse();
+    let run = |seed| {
+        tidewater_sim::run(seed, None)
+            .inspect_err(|violation| println!("seed {seed}: {violation:?}"))
+            .ok()
+    };
+    let tally =
+        |outcome: Option<Coverage>| (u64::from(outcome.is_none()), outcome.unwrap_or_default());
+    let (failed, coverage) = (first..first + seeds)
+        .into_par_iter()
+        .map(run)
+        .map(tally)
+        .reduce(Default::default, |a, b| (a.0 + b.0, a.1 + b.1));
+    println!("{seeds} seeds, {failed} violations; {coverage:?}");
+    ExitCode::from(u8::from(failed > 0))
+}

@@ -1,0 +1,131 @@
+//! A stand-in for the drivers at both ends of a move.
+
+use crate::Bug;
+use crate::chains::Writes;
+use crate::node::{Copy, Resident, Wishes};
+use crate::world::{NODES, STORM, TIMEOUT, World};
+use rand::Rng;
+use tidewater_model::{NodeId, ThreadId};
+use tidewater_protocol::custody::Phase;
+use tidewater_protocol::durability::Keeper;
+use tidewater_protocol::entry::Seat;
+use tidewater_protocol::wire::worker::Purpose;
+
+impl World {
+    /// The resident, if the errand with this ticket has not been called off.
+    pub fn on_errand(&mut self, at: usize, thread: ThreadId, ticket: u64) -> Option<&mut Resident> {
+        self.resident(at, thread)
+            .filter(|resident| resident.errand.is_some_and(|(held, _)| held == ticket))
+    }
+
+    pub fn consider_moving(&mut self, at: usize, thread: ThreadId) {
+        let (there, now) = (self.rng.random_range(0..NODES), self.now);
+        if now > STORM || there == at || !self.rng.random_bool(0.06) {
+            return;
+        }
+        let (node, ticket) = (NodeId(there as u32), self.serial());
+        let Some(session) = self.session(at).roster.live(node).and_then(|member| member.session)
+        else {
+            return;
+        };
+        let (to, resident) = (Seat { node, session }, self.session(at).admit(thread));
+        let Some(copy) = resident.copy.as_mut().filter(|_| resident.custody.is_settled()) else {
+            return;
+        };
+        if !copy.call_off_save() {
+            return;
+        }
+        resident.errand = Some((ticket, now + 2 * TIMEOUT));
+        let (epoch, intend) = (resident.custody.epoch(), resident.custody.leave(to));
+        self.session(at).petition(thread, intend);
+
+        let offer = move |world: &mut World| {
+            let deadline = world.now + 2 * TIMEOUT;
+            let resident = world.nodes[there]
+                .session
+                .as_mut()
+                .filter(|session| session.seat == to)?
+                .admit(thread);
+            // A stream delivers its offer once.
+            let ask = world.offers.insert(ticket).then(|| resident.custody.arrive(epoch))??;
+            (resident.copy, resident.errand) = (None, Some((ticket, deadline)));
+            world.session(there).petition(thread, ask);
+            Some(())
+        };
+        self.call(at, there, offer, move |world, ()| {
+            if let Some(Resident { copy: Some(copy), .. }) = world.on_errand(at, thread, ticket) {
+                copy.writes.accepted = Some(ticket);
+            }
+        });
+    }
+
+    pub fn release_if_ready(&mut self, at: usize, thread: ThreadId) {
+        let now = self.clock(at);
+        let Some(Resident { custody, copy: Some(copy), errand: Some((ticket, _)), .. }) =
+            self.resident(at, thread)
+        else {
+            return;
+        };
+        let (Phase::Leaving { to, .. }, ticket) = (custody.phase(), *ticket) else { return };
+        if !custody.has_seen_intent() || copy.writes.accepted != Some(ticket) {
+            return;
+        }
+        copy.guest.io.capture(Purpose::Move, now);
+        (copy.frozen, copy.wishes) = (true, Wishes::default());
+        custody.release();
+        let (guest, history, unsaved, there) =
+            (copy.guest.shipped(), copy.keeper.history(), copy.writes.unsaved, to.node.0 as usize);
+        let land = move |world: &mut World| {
+            let serial = world.serial();
+            // The real driver waits for the intent. This one lets the stream time out.
+            let resident =
+                world.on_errand(there, thread, ticket).filter(|it| it.custody.has_seen_intent())?;
+            let (commit, epoch) = (resident.custody.land(), resident.custody.epoch());
+            let (keeper, writes) = (Keeper::new(history), Writes::new(serial, unsaved));
+            resident.copy = Some(Copy {
+                guest: guest.clone(),
+                frozen: false,
+                keeper,
+                writes,
+                wishes: Wishes::default(),
+            });
+            resident.errand = None;
+            world.session(there).petition(thread, commit);
+            world.checker.coverage.moves += 1;
+            world.with_io(there, thread, |io, fx| io.land(epoch, None, fx));
+            Some(())
+        };
+        self.call(at, there, land, move |world, ()| {
+            if world.on_errand(at, thread, ticket).is_some() {
+                world.session(at).lose(thread);
+            }
+        });
+    }
+
+    /// Ends any move away from here, and lets the thread run.
+    pub fn stay(&mut self, at: usize, thread: ThreadId) {
+        let resident = self.session(at).admit(thread);
+        resident.errand = None;
+        if resident.copy.as_mut().is_some_and(|copy| std::mem::take(&mut copy.frozen)) {
+            self.with_io(at, thread, |io, fx| io.thaw(fx));
+        }
+    }
+
+    /// A stream that has gone silent is broken off.
+    pub fn expire_errand(&mut self, at: usize, thread: ThreadId) {
+        let (now, bug) = (self.now, self.bug);
+        let resident = self.session(at).admit(thread);
+        if resident.errand.take_if(|(_, deadline)| *deadline < now).is_none() {
+            return;
+        }
+        match resident.custody.phase() {
+            Phase::Arriving { .. } => self.session(at).lose(thread),
+            Phase::Released if bug == Some(Bug::TrustTimeout) => self.stay(at, thread),
+            _ => resident
+                .custody
+                .abort()
+                .into_iter()
+                .for_each(|abort| self.session(at).petition(thread, abort)),
+        }
+    }
+}

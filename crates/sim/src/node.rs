@@ -1,0 +1,459 @@
+//! A stand-in for the node's driver: the lease, the directory, and running threads.
+
+use crate::Bug;
+use crate::chains::{Disk, Writes};
+use crate::checker::Violation;
+use crate::guest::Guest;
+use crate::world::{LEASE, NODES, RANKS, TIMEOUT, World, key, ms};
+use std::collections::BTreeMap;
+use std::task::Poll;
+use std::time::Duration;
+use tidewater_model::{Cpu, Epoch, Exit, NodeId, NodeSpec, ThreadId, ThreadKey};
+use tidewater_protocol::custody::{Custody, Petition, Phase, Verdict};
+use tidewater_protocol::durability::{History, Keeper};
+use tidewater_protocol::entry::{Entry, Op, Seat};
+use tidewater_protocol::holders::Roster;
+use tidewater_protocol::thread_io::{Effects, ThreadIo};
+use tidewater_protocol::wire::control::{Location, OutputChunk};
+use tidewater_protocol::wire::worker::{Command, Event, Need, Packet};
+
+const TICK: Duration = ms(25);
+
+pub struct Node {
+    id: NodeId,
+    pub up: bool,
+    pub paused_until: Duration,
+    pub boot: u64,
+    pub disk: Disk,
+    clock_rate: f64,
+    next_heartbeat: Duration,
+    pub session: Option<Session>,
+}
+
+pub struct Session {
+    pub seat: Seat,
+    /// On the node's own clock.
+    deadline: Duration,
+    pub roster: Roster,
+    recoveries: u64,
+    pub threads: BTreeMap<ThreadId, Resident>,
+    ops: Vec<(ThreadKey, Epoch, Op)>,
+    /// The request in flight: its sequence, when it was sent, and how many ops it has.
+    syncing: Option<(u64, Duration, usize)>,
+    missed_reply: bool,
+}
+
+pub struct Resident {
+    pub custody: Custody,
+    pub entry: Option<Entry>,
+    pub copy: Option<Copy>,
+    /// The ticket of the move or restore under way, and when it is given up on.
+    pub errand: Option<(u64, Duration)>,
+}
+
+pub struct Copy {
+    pub guest: Guest,
+    pub frozen: bool,
+    pub keeper: Keeper,
+    pub writes: Writes,
+    /// What the guest has asked for. It asks again after a move.
+    pub wishes: Wishes,
+}
+
+#[derive(Default)]
+pub struct Wishes {
+    children: Vec<(u64, ThreadId)>,
+    output: Vec<OutputChunk>,
+    exit: Option<Exit>,
+    drained: bool,
+}
+
+impl Node {
+    pub fn new(at: usize, clock_rate: f64) -> Self {
+        let (id, never) = (NodeId(at as u32), Duration::ZERO);
+        Self {
+            id,
+            up: true,
+            paused_until: never,
+            boot: 0,
+            disk: Disk::default(),
+            clock_rate,
+            next_heartbeat: never,
+            session: None,
+        }
+    }
+
+    fn spec(&self) -> NodeSpec {
+        NodeSpec {
+            name: String::new(),
+            address: String::new(),
+            machine: self.id.to_string(),
+            rack: String::new(),
+            cpus: 1.0,
+            memory_bytes: 0,
+            link_bits_per_s: None,
+            cpu: Cpu { kind: 0, level: 1, can_mask: false },
+            pid: 0,
+            disk: self.disk.id,
+            boot: self.boot,
+        }
+    }
+}
+
+impl Session {
+    pub fn petition(&mut self, thread: ThreadId, (epoch, op): Petition) {
+        self.ops.push((key(thread), epoch, op));
+    }
+
+    pub fn admit(&mut self, thread: ThreadId) -> &mut Resident {
+        self.threads.entry(thread).or_insert(Resident {
+            custody: Custody::new(self.seat),
+            entry: None,
+            copy: None,
+            errand: None,
+        })
+    }
+
+    pub fn lose(&mut self, thread: ThreadId) {
+        let resident = self.admit(thread);
+        (resident.copy, resident.errand) = (None, None);
+        if let Some(petition) = resident.custody.lose_copy() {
+            self.petition(thread, petition);
+        }
+    }
+}
+
+impl World {
+    pub fn session(&mut self, at: usize) -> &mut Session {
+        self.nodes[at].session.as_mut().expect("the caller has seen it")
+    }
+
+    pub fn resident(&mut self, at: usize, thread: ThreadId) -> Option<&mut Resident> {
+        self.nodes[at].session.as_mut()?.threads.get_mut(&thread)
+    }
+
+    pub fn copy(&mut self, at: usize, thread: ThreadId) -> Option<&mut Copy> {
+        self.resident(at, thread)?.copy.as_mut()
+    }
+
+    pub fn clock(&self, at: usize) -> Duration {
+        self.now.mul_f64(self.nodes[at].clock_rate)
+    }
+
+    fn threads_at(&self, at: usize) -> Vec<ThreadId> {
+        self.nodes[at].session.iter().flat_map(|session| session.threads.keys().copied()).collect()
+    }
+
+    pub fn tick_node(&mut self, at: usize) {
+        self.after(TICK, move |world| world.tick_node(at));
+        if !self.nodes[at].up || self.nodes[at].paused_until > self.now {
+            return;
+        }
+        if self.now >= self.nodes[at].next_heartbeat {
+            self.nodes[at].next_heartbeat = self.now + LEASE / 5;
+            self.heartbeat(at);
+        }
+        for thread in self.threads_at(at) {
+            self.run_thread(at, thread);
+            self.serve_wishes(at, thread);
+            self.consider_moving(at, thread);
+        }
+        self.poll(at);
+        self.sync(at);
+    }
+
+    /// Takes the node's threads as far as they can go without running.
+    pub fn poll(&mut self, at: usize) {
+        for thread in self.threads_at(at) {
+            self.expire_errand(at, thread);
+            self.start_if_due(at, thread);
+            self.write_if_due(at, thread);
+            self.release_if_ready(at, thread);
+        }
+    }
+
+    fn heartbeat(&mut self, at: usize) {
+        let (sent, node) = (self.clock(at), &self.nodes[at]);
+        let Some(seat) = node.session.as_ref().map(|session| session.seat) else {
+            let (id, spec) = (node.id, node.spec());
+            return self.ask_controller(
+                at,
+                move |world| world.controller.join(id, spec.clone(), world.now),
+                move |world, seat| {
+                    let (roster, threads, ops, syncing) = Default::default();
+                    let session = Session {
+                        seat,
+                        deadline: Duration::ZERO,
+                        roster,
+                        recoveries: 0,
+                        threads,
+                        ops,
+                        syncing,
+                        missed_reply: true,
+                    };
+                    world.nodes[at].session.get_or_insert(session);
+                },
+            );
+        };
+        let renew = move |world: &mut World| {
+            let controller = &mut world.controller;
+            Some(
+                controller
+                    .renew(seat, world.now)
+                    .then(|| (controller.members.clone(), controller.recoveries)),
+            )
+        };
+        self.ask_controller(at, renew, move |world, advice| {
+            let slot = &mut world.nodes[at].session;
+            let Some(session) = slot
+                .as_mut()
+                .filter(|session| session.seat == seat && session.deadline < sent + LEASE)
+            else {
+                return;
+            };
+            let Some((members, recoveries)) = advice else { return *slot = None };
+            session.roster.update(members.into_values());
+            (session.deadline, session.recoveries) = (sent + LEASE, recoveries);
+        });
+    }
+
+    fn sync(&mut self, at: usize) {
+        let (now, sequence) = (self.now, self.serial());
+        let Some(session) = &mut self.nodes[at].session else { return };
+        session.missed_reply |=
+            session.syncing.take_if(|(_, sent, _)| now > *sent + TIMEOUT).is_some();
+        if session.syncing.is_some() {
+            return;
+        }
+        session.syncing = Some((sequence, now, session.ops.len()));
+        let (seat, everything, ops) = (session.seat, session.missed_reply, session.ops.clone());
+        self.ask_controller(
+            at,
+            move |world| world.controller.sync(seat, sequence, everything, &ops),
+            move |world, shown| {
+                let Some(session) = &mut world.nodes[at].session else { return };
+                let Some((.., ops)) = session.syncing.take_if(|(asked, ..)| *asked == sequence)
+                else {
+                    return;
+                };
+                session.ops.drain(..ops);
+                session.missed_reply = false;
+                if shown.everything {
+                    session.ops.extend(
+                        session.threads.keys().map(|thread| (key(*thread), Epoch(0), Op::Ask)),
+                    );
+                }
+                shown
+                    .entries
+                    .into_iter()
+                    .for_each(|(key, entry)| world.on_entry(at, key.thread, entry));
+            },
+        );
+    }
+
+    fn on_entry(&mut self, at: usize, thread: ThreadId, entry: Option<Entry>) {
+        let seat = self.session(at).seat;
+        let resident = self.session(at).admit(thread);
+        match resident.custody.observe(entry.as_ref()) {
+            Some(Verdict::Keep) => {
+                let epoch = resident.custody.epoch();
+                resident.copy.as_mut().expect("only a copy is kept").guest.io.set_epoch(epoch);
+                self.checker.coverage.settled += 1;
+                self.stay(at, thread);
+            }
+            Some(Verdict::Start | Verdict::Discard) => {
+                (resident.copy, resident.errand) = (None, None)
+            }
+            None => {}
+        }
+        let resident = self.session(at).admit(thread);
+        if resident.custody.phase() == Phase::Absent {
+            self.session(at).threads.remove(&thread);
+        } else if let Some(entry) = entry
+            .filter(|entry| entry.owner == Some(seat) && entry.epoch == resident.custody.epoch())
+        {
+            let safe = resident.copy.as_mut().and_then(|copy| copy.keeper.observe(&entry));
+            resident.entry = Some(entry);
+            safe.into_iter().for_each(|safe| self.confirm(at, thread, safe));
+        }
+    }
+
+    /// Starts a thread from `main`, or from `saved`.
+    pub fn start(
+        &mut self,
+        at: usize,
+        thread: ThreadId,
+        history: History,
+        saved: Option<Guest>,
+        log: Option<Vec<u8>>,
+    ) {
+        let (mut fx, serial) =
+            (Effects { now: self.clock(at), ..Effects::default() }, self.serial());
+        let resident = self.session(at).admit(thread);
+        let (entry, log) = (resident.entry.clone().expect("it is the owner"), log.map(Into::into));
+        let guest = match saved {
+            Some(mut guest) => {
+                guest.io.land(entry.epoch, log, &mut fx);
+                guest
+            }
+            None => Guest {
+                io: ThreadIo::new(thread, RANKS, entry.parent, entry.epoch, log, &mut fx),
+                program: Default::default(),
+            },
+        };
+        let mut keeper = Keeper::new(history);
+        keeper.observe(&entry);
+        resident.custody.started();
+        resident.errand = None;
+        resident.copy = Some(Copy {
+            guest,
+            frozen: false,
+            keeper,
+            writes: Writes::new(serial, 0),
+            wishes: Wishes::default(),
+        });
+        self.carry_out(at, thread, fx);
+    }
+
+    fn may_run(&self, at: usize, thread: ThreadId) -> bool {
+        let Some(session) = &self.nodes[at].session else { return false };
+        let leased = self.clock(at) < session.deadline || self.bug == Some(Bug::SkipFence);
+        leased
+            && session
+                .threads
+                .get(&thread)
+                .is_some_and(|it| it.copy.as_ref().is_some_and(|copy| !copy.frozen))
+    }
+
+    fn run_thread(&mut self, at: usize, thread: ThreadId) {
+        if !self.may_run(at, thread) {
+            return;
+        }
+        let rival = (0..NODES).find(|other| *other != at && self.may_run(*other, thread));
+        self.checker.require(rival.is_none(), || {
+            Violation::P1(format!("{thread} runs on both {at} and {rival:?}"))
+        });
+        let (mut fx, wall_ns) = (
+            Effects { now: self.clock(at), ..Effects::default() },
+            self.clock(at).as_nanos() as u64,
+        );
+        let session = self.nodes[at].session.as_mut().expect("it may run");
+        let copy =
+            session.threads.get_mut(&thread).and_then(|it| it.copy.as_mut()).expect("it may run");
+        self.checker.on_run(thread, &copy.guest.program);
+        copy.guest.io.recoveries(session.recoveries, &mut fx);
+        copy.guest.io.tick(&mut fx);
+        if let Poll::Ready(page) = copy.guest.step(wall_ns, &mut fx, &mut self.checker) {
+            copy.writes.mark(page);
+        }
+        self.carry_out(at, thread, fx);
+    }
+
+    /// Calls the thread's mailbox, unless it is frozen or gone, and does what it asks.
+    pub fn with_io(
+        &mut self,
+        at: usize,
+        thread: ThreadId,
+        call: impl FnOnce(&mut ThreadIo, &mut Effects),
+    ) {
+        let mut fx = Effects { now: self.clock(at), ..Effects::default() };
+        let Some(copy) = self.copy(at, thread).filter(|copy| !copy.frozen) else { return };
+        call(&mut copy.guest.io, &mut fx);
+        self.carry_out(at, thread, fx);
+    }
+
+    pub fn command(&mut self, at: usize, thread: ThreadId, command: Command) {
+        self.with_io(at, thread, |io, fx| io.command(command, fx));
+    }
+
+    fn carry_out(&mut self, at: usize, thread: ThreadId, fx: Effects) {
+        fx.packets.into_iter().for_each(|packet| self.route(at, packet));
+        let mut needs_child = false;
+        for event in fx.events {
+            let copy = self.copy(at, thread).expect("it has just acted");
+            match event {
+                Event::Log { from, bytes } => {
+                    assert!(copy.keeper.log(from, &bytes), "the log has a gap")
+                }
+                Event::WantSave { .. } => copy.writes.wanted = true,
+                Event::Need(Need::Child) => needs_child = true,
+                Event::Spawn { ordinal, child } => copy.wishes.children.push((ordinal, child)),
+                Event::Output(chunk) => copy.wishes.output.push(chunk),
+                Event::Exited { exit, holds_mail } => {
+                    (copy.wishes.exit, copy.wishes.drained) = (Some(exit), !holds_mail)
+                }
+                Event::Drained => copy.wishes.drained = true,
+                other => self
+                    .checker
+                    .require(false, || Violation::P3(format!("{thread} says {other:?}"))),
+            }
+        }
+        if needs_child {
+            let child = ThreadId::spawned(self.session(at).seat.session, self.serial());
+            self.command(at, thread, Command::Child(Ok(child)));
+        }
+    }
+
+    /// Goes by the directory, and so is often wrong while a thread moves.
+    fn route(&mut self, at: usize, packet: Packet) {
+        let (from, to) = (packet.from, packet.to);
+        match self.controller.directory.locate(key(to)) {
+            Location::At(node, _) => {
+                let there = node.0 as usize;
+                self.send(at, there, move |world| {
+                    world.with_io(there, to, |io, fx| io.packet(packet.clone(), fx))
+                });
+            }
+            Location::Gone => {
+                self.send(at, at, move |world| world.with_io(at, from, |io, fx| io.gone(to, fx)))
+            }
+            Location::Nowhere => {}
+        }
+    }
+
+    /// Asks, at every tick, for whatever the thread still waits for.
+    fn serve_wishes(&mut self, at: usize, thread: ThreadId) {
+        let Some(Resident { custody, entry: Some(entry), copy: Some(copy), .. }) =
+            self.resident(at, thread)
+        else {
+            return;
+        };
+        if !custody.is_settled() {
+            return;
+        }
+        let (epoch, spawned, wishes) = (custody.epoch(), entry.spawned, &mut copy.wishes);
+        let recorded = wishes.children.extract_if(.., |(ordinal, _)| *ordinal < spawned).count();
+        let mut ops: Vec<_> =
+            wishes.children.iter().map(|&(ordinal, child)| Op::Spawn { ordinal, child }).collect();
+        ops.extend(
+            wishes
+                .exit
+                .clone()
+                .filter(|_| !entry.exited && (wishes.drained || copy.writes.exit_saved))
+                .map(Op::Exit),
+        );
+        ops.extend(wishes.drained.then_some(Op::Retire));
+        let (chunks, serial) = (wishes.output.clone(), copy.writes.serial);
+        ops.into_iter().for_each(|op| self.session(at).petition(thread, (epoch, op)));
+        if recorded > 0 {
+            self.command(at, thread, Command::Spawned(spawned));
+        }
+        if chunks.is_empty() {
+            return;
+        }
+        let store = move |world: &mut World| {
+            world.controller.directory.entry(key(thread)).filter(|entry| entry.epoch == epoch)?;
+            chunks.iter().fold(None, |_, chunk| {
+                Some(world.checker.on_output(thread, chunk.offset, &chunk.bytes))
+            })
+        };
+        self.ask_controller(at, store, move |world, stored| {
+            let Some(copy) = world.copy(at, thread).filter(|copy| copy.writes.serial == serial)
+            else {
+                return;
+            };
+            copy.wishes.output.retain(|chunk| chunk.offset + chunk.bytes.len() as u64 > stored);
+            world.command(at, thread, Command::Stored(stored));
+        });
+    }
+}

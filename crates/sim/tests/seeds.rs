@@ -1,0 +1,54 @@
+//! The promises hold for thousands of seeds, and the checker notices when they do not.
+
+use rayon::prelude::*;
+use tidewater_sim::{Bug, Coverage, Violation, run};
+
+const SEEDS: u64 = 4_000;
+
+#[test]
+fn every_promise_holds_through_loss_delay_crashes_and_drift() {
+    let run =
+        |seed| run(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
+    let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
+    let counts = [all.faults, all.moves, all.settled, all.checkpoints, all.restores, all.messages];
+    assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
+}
+
+#[test]
+fn a_seed_always_gives_the_same_run() {
+    assert_eq!(format!("{:?}", run(7, None)), format!("{:?}", run(7, None)));
+}
+
+fn is_caught(bug: Bug, by: impl Fn(&Violation) -> bool + Sync) {
+    // A planted bug may also trip an assertion in the shipped code, which is not the checker's doing.
+    let caught = |seed| {
+        std::panic::catch_unwind(|| run(seed, Some(bug)))
+            .is_ok_and(|run| run.is_err_and(|violation| by(&violation)))
+    };
+    assert!((0..SEEDS).into_par_iter().any(caught), "{bug:?} goes unnoticed");
+}
+
+#[test]
+fn skipping_the_fence_breaks_one_copy() {
+    is_caught(Bug::SkipFence, |violation| matches!(violation, Violation::P1(_)));
+}
+
+#[test]
+fn resuming_on_a_timeout_breaks_one_copy() {
+    is_caught(Bug::TrustTimeout, |violation| matches!(violation, Violation::P1(_)));
+}
+
+#[test]
+fn skipping_the_second_copy_loses_a_checkpoint() {
+    is_caught(Bug::SkipSecondCopy, |violation| matches!(violation, Violation::P2(_)));
+}
+
+#[test]
+fn believing_a_restarted_holder_loses_a_checkpoint() {
+    is_caught(Bug::TrustOldDisk, |violation| matches!(violation, Violation::P2(_)));
+}
+
+#[test]
+fn skipping_the_log_contradicts_a_message() {
+    is_caught(Bug::SkipLog, |violation| matches!(violation, Violation::P3(_)));
+}
