@@ -3,6 +3,7 @@
 //! The program is `diary`, whose output breaks if a thread ever goes back on what it has printed.
 
 use crate::support::{TestCluster, eventually, launch, programs, until};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::{
     fs::{self, File},
     io::Write,
@@ -313,4 +314,30 @@ fn a_node_that_was_replaced_while_it_was_down_gives_its_space_back() {
     let heap = diary.chains(&owner).join("heap");
     until("its copy is dropped", || heap.metadata().unwrap().blocks() * 512 < 64 << 10);
     diary.is_protected();
+}
+
+#[test]
+fn one_bad_disk_after_another_breaks_nothing_while_threads_move() {
+    const NODES: [&str; 4] = ["node-0", "node-1", "node-2", "node-3"];
+    let diary = Diary::start(NODES.len(), 8);
+    let mut random = SmallRng::seed_from_u64(1);
+    for round in 0..8 {
+        let [victim, bystander, target] = [(); 3].map(|()| *NODES.choose(&mut random).unwrap());
+        let backup = diary.back_up(victim);
+        diary.goes_on();
+        thread::scope(|scope| {
+            // The move may be cut short by the crash, and then it may fail.
+            scope.spawn(|| diary.cluster.client().move_threads(diary.job, target, None));
+            thread::sleep(Duration::from_millis(random.random_range(0..30)));
+            diary.kill(&[victim, bystander]);
+            match round % 4 {
+                0 => copy_files(&backup, &diary.chains(victim)),
+                1 => corrupt(&diary.chains(victim).join("heap"), 37 * 4096),
+                2 => fs::write(diary.chains(victim).join("heap"), b"").unwrap(),
+                _ => fs::remove_dir_all(diary.cluster.dir_of(victim)).unwrap(),
+            }
+            diary.restart(&[victim, bystander]);
+        });
+        diary.is_protected();
+    }
 }
