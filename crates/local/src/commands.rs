@@ -25,7 +25,8 @@ impl Commands<'_> {
 
     pub fn controller(&self, index: usize) -> Result<(String, Process)> {
         let name = format!("controller-{index}");
-        let mut argv = self.member("controller", Role::Controller, &name)?;
+        let mut argv = self.layout.controller_prefix.clone();
+        argv.extend(self.member("controller", Role::Controller, &name)?);
         argv.extend([
             format!("--listen={}", self.controller_addresses()[index]),
             format!("--http=127.0.0.1:{}", self.ports.controllers[index].http),

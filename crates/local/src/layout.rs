@@ -20,6 +20,8 @@ pub struct Layout {
     pub controller_ip: IpAddr,
     /// More flags for `tidewater controller`.
     pub controller_args: Vec<String>,
+    /// Like [`NodeOptions::prefix`], for every controller.
+    pub controller_prefix: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +54,7 @@ impl Layout {
             controllers: 1,
             controller_ip: Ipv4Addr::LOCALHOST.into(),
             controller_args: Vec::new(),
+            controller_prefix: Vec::new(),
         }
     }
 

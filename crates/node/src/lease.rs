@@ -69,17 +69,35 @@ async fn join(node: &Node) -> (Seat, Duration) {
 
 /// Returns when the session has expired.
 async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
+    let mut deadline = None;
     while let Some(heartbeat) = session.query(Session::heartbeat).await {
         let idle = heartbeat.report.jobs.iter().all(|job| job.threads == 0);
         let sent = lease_clock();
         let pause = match node.controllers.ask(&Request::Heartbeat(heartbeat), lease / 6).await {
             Some(Reply::Heartbeat(advice)) => {
                 session.post(move |session| session.on_advice(sent + lease, advice));
+                if let Some(last) = deadline.replace(sent + lease) {
+                    note_renewal(last, lease);
+                }
                 if idle { lease / 6 } else { BUSY_INTERVAL.min(lease / 6) }
             }
             Some(Reply::Expired) => return,
             _ => RETRY,
         };
         let _ = tokio::time::timeout(pause, urge.notified()).await;
+    }
+}
+
+/// Tells the operator of a renewal that came late, or nearly so.
+fn note_renewal(last_deadline: Duration, lease: Duration) {
+    let now = lease_clock();
+    match last_deadline.checked_sub(now) {
+        None => {
+            tracing::warn!("the lease lapsed, which froze threads for {:.1?}", now - last_deadline)
+        }
+        Some(left) if left < lease / 2 => {
+            tracing::info!("the lease was renewed with {left:.1?} left")
+        }
+        Some(_) => {}
     }
 }

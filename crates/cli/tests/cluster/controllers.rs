@@ -7,7 +7,9 @@ use crate::support::{
 };
 use std::{
     collections::BTreeSet,
-    fs,
+    fs::{self, File},
+    io::Write,
+    process::Command,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::Duration,
@@ -51,7 +53,13 @@ fn still_counting(cluster: &TestCluster, job: JobId) {
     assert!(stdout.lines().zip(0..).all(|(line, n)| line.parse() == Ok(n)), "{stdout}");
 }
 
-/// A session ends only if its node went without a lease, and so stopped its threads.
+/// Whether any node has frozen its threads for want of a lease.
+fn a_lease_lapsed(cluster: &TestCluster) -> bool {
+    let log = |name| fs::read_to_string(cluster.log_of(name)).unwrap();
+    cluster.layout().nodes.iter().any(|node| log(&node.name).contains("the lease lapsed"))
+}
+
+/// When a session ends, its node's threads are rolled back.
 fn sessions(cluster: &TestCluster) -> Vec<Option<u32>> {
     cluster.client().nodes().unwrap().iter().map(|node| node.session).collect()
 }
@@ -67,6 +75,7 @@ fn threads_outlive_their_only_controller_without_being_restored() {
         cluster.restart("controller-0").unwrap();
         still_counting(&cluster, job);
     }
+    assert!(a_lease_lapsed(&cluster));
     // It has heard from nobody for longer than a lease, and that is nobody's fault but its own.
     cluster.pause("controller-0").unwrap();
     thread::sleep(Duration::from_secs(5));
@@ -77,22 +86,35 @@ fn threads_outlive_their_only_controller_without_being_restored() {
 
 #[test]
 fn losing_any_one_controller_or_etcd_member_ends_no_session() {
-    let cluster = with_three_controllers();
+    lose_each_in_turn(&with_three_controllers());
+}
+
+/// The lease is twice the default, so that this tests the failover and not the machine's load.
+#[test]
+fn losing_any_one_controller_or_etcd_member_stops_no_thread() {
+    let cluster = TestCluster::with(3, |layout| {
+        (layout.controllers, layout.controller_args) = (3, vec!["--lease=6s".into()]);
+    });
+    lose_each_in_turn(&cluster);
+    assert!(!a_lease_lapsed(&cluster));
+}
+
+fn lose_each_in_turn(cluster: &TestCluster) {
     let job = cluster.submit(&counting());
-    let (before, epoch) = (sessions(&cluster), cluster.running(job)[0].epoch);
+    let (before, epoch) = (sessions(cluster), cluster.running(job)[0].epoch);
     for member in ETCD {
-        for victim in [leader(&cluster), member] {
+        for victim in [leader(cluster), member] {
             cluster.kill(victim).unwrap();
-            still_counting(&cluster, job);
+            still_counting(cluster, job);
             cluster.restart(victim).unwrap();
         }
     }
-    let paused = leader(&cluster);
+    let paused = leader(cluster);
     cluster.pause(paused).unwrap();
-    still_counting(&cluster, job);
+    still_counting(cluster, job);
     cluster.resume(paused).unwrap();
-    still_counting(&cluster, job);
-    assert_eq!((sessions(&cluster), cluster.running(job)[0].epoch), (before, epoch));
+    still_counting(cluster, job);
+    assert_eq!((sessions(cluster), cluster.running(job)[0].epoch), (before, epoch));
 }
 
 #[test]
@@ -165,4 +187,61 @@ fn output_and_programs_outlive_every_disk_of_etcds_controllers_one_at_a_time() {
     cluster.wait_until_up().unwrap();
     cluster.client().move_threads(job, "node-0", None).unwrap();
     still_counting(&cluster, job);
+}
+
+#[test]
+fn a_controller_whose_disk_is_full_confirms_nothing_and_carries_on_once_there_is_room() {
+    if !Command::new("unshare").args(["-rm", "true"]).status().is_ok_and(|ran| ran.success()) {
+        return eprintln!("skipped: this system does not allow user namespaces");
+    }
+    let cluster = TestCluster::with(2, |layout| {
+        let script = r#"mkdir -p "$0" && mount -t tmpfs -o size=64m none "$0" && exec "$@""#;
+        let dir = layout.dir.join("controller-0").display().to_string();
+        layout.controller_prefix =
+            ["unshare", "-rm", "sh", "-c", script, &dir].map(From::from).into();
+    });
+    let job = cluster.submit(&counting());
+    still_counting(&cluster, job);
+    let (pid, dir) = (cluster.pid("controller-0").unwrap(), cluster.dir_of("controller-0"));
+    let ballast = format!("/proc/{pid}/root{}/ballast", dir.display());
+    let mut file = File::create(&ballast).unwrap();
+    while file.write_all(&[1; 4096]).is_ok() {}
+
+    fs::write(cluster.path("input"), vec![7; 8 << 20]).unwrap();
+    let with_input =
+        Launch { inputs: vec![cluster.path("input")], ..launch(&behave(), 1, &["greet"]) };
+    assert!(cluster.client().start(&with_input).is_err());
+    // Fill what room the catalog has inside its own file, too.
+    let (client, padding) = (cluster.client().with_patience(Duration::ZERO), "x".repeat(100_000));
+    let padded = launch(&behave(), 1, &["idle", &padding]);
+    let confirmed = Vec::from_iter((0..1_000).map_while(|_| client.start(&padded).ok()));
+    assert!(confirmed.len() < 1_000);
+
+    drop(file);
+    fs::remove_file(ballast).unwrap();
+    still_counting(&cluster, job);
+    confirmed.iter().for_each(|job| drop(cluster.running(job.id)));
+    assert_eq!(cluster.succeeded(cluster.submit(&with_input)), "rank 0 of 1\n");
+}
+
+/// Each child checks that its heap is its own, and each new leader that no two extents overlap.
+#[test]
+fn no_address_is_handed_out_twice_while_nodes_and_the_controller_die_amid_churn() {
+    let cluster = TestCluster::start(4);
+    let job = cluster.submit(&launch(&rust("churn"), 4, &["1000000000", "8", "256"]));
+    let churn_on = || {
+        let before = cluster.alive(job).progress;
+        until("threads come and go", || cluster.alive(job).progress > before + 200);
+    };
+    for node in &cluster.layout().nodes {
+        churn_on();
+        cluster.restart(&node.name).unwrap();
+        cluster.wait_until_up().unwrap();
+        churn_on();
+        cluster.restart("controller-0").unwrap();
+    }
+    churn_on();
+    // An entry that a crash had leaked would still count as a thread.
+    until("only the ranks and their children live", || cluster.alive(job).threads <= 4 * (1 + 9));
+    assert!(cluster.take_exits().is_empty());
 }
