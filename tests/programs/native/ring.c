@@ -20,7 +20,7 @@ int main(int argc, char **argv) {
     assert(argc == 2);
     uint64_t rank = tw_rank(), size = tw_size(), laps = strtoull(argv[1], NULL, 10), token = 0;
     tw_thread next = tw_peer((rank + 1) % size), previous = tw_peer((rank + size - 1) % size);
-    tw_envelope envelope;
+    tw_envelope envelope = {0, 0};
 
     for (uint64_t lap = 0; lap < laps; lap++) {
         if (rank == 0) assert(tw_send(next, &token, sizeof token) == TW_OK);
