@@ -31,7 +31,7 @@ pub use message::Responder;
 /// Raised whenever anything that the parts say to one another changes shape.
 pub const WIRE_VERSION: u32 = 1;
 
-/// The most that one notice, call, reply or message in a bulk stream may hold.
+/// The most that one notice, call or reply may hold.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// Reads the bytes of a notice or a call.

@@ -26,10 +26,15 @@ pub const BACKLOG_STREAM_BYTES: u64 = 4 * MIB;
 /// A send blocks while this much is unreceived on all streams together.
 pub const BACKLOG_BYTES: u64 = 1024 * MIB;
 
-/// A sender that keeps this much received mail asks for checkpoints, and blocks at three times it.
-/// A checkpoint costs about a thread's size, so this holds it to one more copy of each byte sent.
+/// A sender that keeps this much received mail asks for checkpoints. Each costs about a thread's
+/// size, so asking sooner costs more of them; asking later makes the sender heavier to move.
 pub fn kept_bytes(thread_bytes: u64) -> u64 {
-    thread_bytes.clamp(16 * MIB, 256 * MIB)
+    thread_bytes.saturating_mul(2).clamp(4 * MIB, 256 * MIB)
+}
+
+/// A sender that keeps this much blocks. The margin lets it go on while the checkpoints are taken.
+pub fn most_kept_bytes(thread_bytes: u64) -> u64 {
+    2 * kept_bytes(thread_bytes) + 32 * MIB
 }
 
 /// A log this long asks for a checkpoint, and blocks its thread at four times it.

@@ -4,7 +4,7 @@
 //! the receiver will never run again.
 
 use super::id_set::IdSet;
-use super::limits::{BACKLOG_BYTES, kept_bytes};
+use super::limits::{BACKLOG_BYTES, kept_bytes, most_kept_bytes};
 use super::outgoing::{Outgoing, Standing};
 use super::post::{Diverged, Key, Post};
 use crate::wire::mail::{Ack, Haste};
@@ -47,7 +47,7 @@ impl Outbox {
 
     /// Whether a message may be sent now. Asks for the checkpoints that keep the answer yes.
     pub fn admits(&mut self, key: Key, len: u64, thread_bytes: u64, post: &mut Post) -> bool {
-        if self.unsaved_bytes >= 3 * kept_bytes(thread_bytes) {
+        if self.unsaved_bytes >= most_kept_bytes(thread_bytes) {
             if !self.urged {
                 self.ask_the_fullest(Haste::Now, post);
                 self.urged = true;

@@ -6,9 +6,9 @@
 use super::connection::{Connection, Socket};
 use super::tether::Tether;
 use super::{Flow, Streams};
+use crate::Role;
 use crate::error::invalid_data;
 use crate::tls::{Draft, Opener, Sealer};
-use crate::{Error, MAX_MESSAGE_BYTES, Role};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
@@ -123,10 +123,11 @@ impl BulkWriter {
     /// Writes a message, for [`BulkReader::recv`].
     pub fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         let bytes = postcard::to_stdvec(message).map_err(invalid_data)?;
-        if bytes.len() > MAX_MESSAGE_BYTES {
-            return Err(invalid_data(Error::TooLarge { bytes: bytes.len() }));
-        }
-        self.write_all(&(bytes.len() as u32).to_le_bytes())?;
+        // A thread's record holds its mail, so it can be far larger than any notice.
+        let length = u32::try_from(bytes.len()).map_err(|_| {
+            invalid_data(format!("a message of {} bytes is over the limit of 4 GiB", bytes.len()))
+        })?;
+        self.write_all(&length.to_le_bytes())?;
         self.write_all(&bytes)
     }
 
@@ -207,9 +208,7 @@ impl BulkReader {
         let mut length = [0; 4];
         self.read_exact(&mut length)?;
         let length = u32::from_le_bytes(length) as usize;
-        if length > MAX_MESSAGE_BYTES {
-            return Err(invalid_data(Error::TooLarge { bytes: length }));
-        }
+        // Zeroed memory is not resident until it is written, so a false length costs nothing.
         let mut bytes = vec![0; length];
         self.read_exact(&mut bytes)?;
         postcard::from_bytes(&bytes).map_err(invalid_data)

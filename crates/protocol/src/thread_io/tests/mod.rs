@@ -121,7 +121,7 @@ fn a_slow_receiver_blocks_its_sender_and_a_long_stream_keeps_little() {
     in_all_weathers(&programs, |world| {
         assert!(world.counts.largest_inbox_bytes < INBOX_STREAM_BYTES + 2_000);
         assert!(
-            world.counts.largest_outbox_bytes < 3 * kept_bytes(0) + BACKLOG_STREAM_BYTES + 2_000
+            world.counts.largest_outbox_bytes < most_kept_bytes(0) + BACKLOG_STREAM_BYTES + 2_000
         );
     });
 }
