@@ -3,7 +3,7 @@
 use crate::Bug;
 use crate::chains::Writes;
 use crate::node::{Copy, Resident, Wishes};
-use crate::world::{NODES, STORM, TIMEOUT, World};
+use crate::world::{NODES, STORM, TIMEOUT, World, ms};
 use rand::Rng;
 use tidewater_model::{NodeId, ThreadId};
 use tidewater_protocol::custody::Phase;
@@ -77,7 +77,6 @@ impl World {
             (copy.guest.shipped(), copy.keeper.history(), copy.writes.unsaved, to.node.0 as usize);
         let land = move |world: &mut World| {
             let serial = world.serial();
-            // The real driver waits for the intent. This one lets the stream time out.
             let resident =
                 world.on_errand(there, thread, ticket).filter(|it| it.custody.has_seen_intent())?;
             let (commit, epoch) = (resident.custody.land(), resident.custody.epoch());
@@ -95,11 +94,16 @@ impl World {
             world.with_io(there, thread, |io, fx| io.land(epoch, None, fx));
             Some(())
         };
-        self.call(at, there, land, move |world, ()| {
+        let landed = move |world: &mut World, ()| {
             if world.on_errand(at, thread, ticket).is_some() {
                 world.session(at).lose(thread);
             }
-        });
+        };
+        // The release waits at the destination until that has seen the intent.
+        for wait in [0, 30, 60].map(ms) {
+            let land = land.clone();
+            self.after(wait, move |world| world.call(at, there, land.clone(), landed));
+        }
     }
 
     /// Ends any move away from here, and lets the thread run.

@@ -318,7 +318,7 @@ impl Model for Handoff {
 
 #[test]
 fn exactly_one_copy_resumes_whatever_interrupts_a_move() {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(16));
     let checker = Handoff { moves: 2, faults: 2 }.checker().threads(threads).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
