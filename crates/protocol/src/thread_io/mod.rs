@@ -233,7 +233,7 @@ impl ThreadIo {
                 io.saves.ask(true, &mut fx.events);
             }
             io.inbox.announce(&mut fx.post(io.identity));
-            io.outbox.retry_all(&mut fx.post(io.identity));
+            io.outbox.resume(io.size_bytes, &mut fx.post(io.identity));
         });
     }
 

@@ -136,8 +136,17 @@ impl Outbox {
         }
     }
 
+    /// The thread is somewhere new. Moves go ahead of checkpoints that are not urgent, so threads
+    /// that keep moving would otherwise carry ever more mail.
+    pub fn resume(&mut self, thread_bytes: u64, post: &mut Post) {
+        self.retry_all(post);
+        if self.unsaved_bytes >= kept_bytes(thread_bytes) {
+            self.ask_the_fullest(Haste::Now, post);
+        }
+    }
+
     /// Probes every stream that is not quiet, now and again soon.
-    pub fn retry_all(&mut self, post: &mut Post) {
+    fn retry_all(&mut self, post: &mut Post) {
         let standing = self.standing;
         self.change_all(post, |key, stream, post| {
             stream.hurry();

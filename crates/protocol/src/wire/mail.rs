@@ -52,7 +52,7 @@ pub enum Haste {
     /// The sender has exited, and lingers only to keep these fragments.
     Eventually,
     Soon,
-    /// The sender is blocked.
+    /// The sender is blocked, or has had to move with all that it keeps.
     Now,
 }
 
