@@ -4,6 +4,7 @@ use crate::bulk::Streams;
 use crate::inbox::Inbox;
 use crate::listener::{self, Listener};
 use crate::message::Pool;
+use crate::pace::Pacer;
 use crate::{BulkStream, Credentials, Error, Flow, Incoming, decode};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
@@ -53,9 +54,12 @@ impl Endpoint {
             let _inside = background.enter();
             tokio::net::TcpListener::from_std(socket)?
         };
-        let streams = Streams::new(credentials.clone(), inbox.clone(), background.clone());
-        let pool = Pool::new(credentials.clone(), owner.clone(), options.max_connections);
-        let listener = Listener { credentials, inbox, streams: streams.clone(), owner };
+        let pacer = Pacer::spawn(&options, &background);
+        let meter = pacer.meter.clone();
+        let streams = Streams::new(credentials.clone(), inbox.clone(), background.clone(), pacer);
+        let pool =
+            Pool::new(credentials.clone(), owner.clone(), meter.clone(), options.max_connections);
+        let listener = Listener { credentials, inbox, meter, streams: streams.clone(), owner };
         background.spawn(listener.run(socket));
         Ok((Self(Arc::new(Parts { address, pool, streams, _running: running })), incoming))
     }

@@ -19,6 +19,7 @@ mod error;
 mod inbox;
 mod listener;
 mod message;
+mod pace;
 mod tls;
 
 pub use bulk::{Abort, BulkReader, BulkStream, BulkWriter, Class, Flow};

@@ -6,6 +6,7 @@
 use crate::bulk::Streams;
 use crate::error::warn_sparingly;
 use crate::inbox::Inbox;
+use crate::pace::Meter;
 use crate::tls::{self, Purpose};
 use crate::{Credentials, message};
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
@@ -18,6 +19,7 @@ const MAX_HANDSHAKES: usize = 512;
 pub(crate) struct Listener {
     pub credentials: Credentials,
     pub inbox: Inbox,
+    pub meter: Arc<Meter>,
     pub streams: Arc<Streams>,
     /// The runtime of the endpoint's owner.
     pub owner: Handle,
@@ -74,15 +76,18 @@ impl Listener {
     ) {
         match purpose {
             Purpose::Messages => {
-                let (attach, inbox) = (channel.detach(), self.inbox.clone());
+                let (attach, inbox, meter) =
+                    (channel.detach(), self.inbox.clone(), self.meter.clone());
                 let serve = async move {
                     let mut channel = attach?()?;
-                    channel.welcome().await?;
-                    message::serve(channel, inbox).await
+                    channel.welcome(&()).await?;
+                    message::serve(channel, inbox, &meter).await
                 };
                 served.spawn_on(serve, &self.owner)
             }
-            Purpose::Tether(id) => served.spawn(self.streams.clone().accept_tether(id, channel)),
+            Purpose::Tether { id, pacing } => {
+                served.spawn(self.streams.clone().accept_tether(id, pacing, channel))
+            }
             Purpose::Bulk { tether } => served.spawn(self.streams.clone().accept(tether, channel)),
         };
     }

@@ -1,6 +1,7 @@
 //! A bulk connection, which outlives the streams that use it.
 
 use crate::Role;
+use crate::pace::Valve;
 use crate::tls::{Channel, Opener, Sealer};
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, Read};
@@ -16,9 +17,10 @@ pub(super) struct Connection {
 }
 
 /// The blocking socket, shared by a stream's halves and by whoever may break it.
-pub(super) struct Socket {
+pub(crate) struct Socket {
     pub tcp: TcpStream,
     pub role: Role,
+    pub valve: Valve,
     broken: OnceLock<(io::ErrorKind, String)>,
 }
 
@@ -30,7 +32,7 @@ impl Connection {
         let probe = Duration::from_secs(5);
         let keepalive = TcpKeepalive::new().with_time(probe).with_interval(probe).with_retries(3);
         SockRef::from(&tcp).set_tcp_keepalive(&keepalive)?;
-        let socket = Arc::new(Socket { tcp, role, broken: OnceLock::new() });
+        let socket = Arc::new(Socket { tcp, role, valve: Valve::new(), broken: OnceLock::new() });
         Ok(Self { socket, sealer, opener })
     }
 
@@ -55,6 +57,7 @@ impl Socket {
         if self.broken.set((kind, reason.into())).is_ok() {
             let _ = SockRef::from(&self.tcp).set_linger(Some(Duration::ZERO));
             let _ = self.tcp.shutdown(Shutdown::Both);
+            self.valve.break_off();
         }
     }
 
@@ -70,11 +73,5 @@ impl Socket {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),
             outcome => opener.received(outcome?),
         }
-    }
-
-    /// Blocks until the kernel has taken all of `wire`.
-    pub fn transmit(&self, wire: &[u8]) -> io::Result<()> {
-        let outcome = io::Write::write_all(&mut &self.tcp, wire);
-        self.check().and(outcome)
     }
 }

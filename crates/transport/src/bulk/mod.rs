@@ -9,15 +9,18 @@
 //!
 //! A thread that is blocked on a stream cannot tell a slow peer from a dead one, and a stream that
 //! is full cannot carry news. So each pair of endpoints also keeps a *tether*: a small connection,
-//! tended by their background threads, whose failure breaks all their streams.
+//! tended by their background threads, which carries the bargaining over [rates](crate::pace), and
+//! whose failure breaks all their streams.
 
 mod connection;
 mod stream;
 mod streams;
 mod tether;
 
+pub(crate) use connection::Socket;
 pub use stream::{Abort, BulkReader, BulkStream, BulkWriter};
 pub(crate) use streams::Streams;
+pub(crate) use tether::Tether;
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::TenantId;

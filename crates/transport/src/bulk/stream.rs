@@ -39,6 +39,18 @@ struct Shared {
     opener: Mutex<Option<(Opener, bool)>>,
 }
 
+impl Shared {
+    /// Blocks until the kernel has taken all of `wire`.
+    fn transmit(&self, wire: &[u8]) -> io::Result<()> {
+        let Self { tether, socket, .. } = self;
+        let outcome = match tether.is_paced() {
+            true => socket.valve.pass(&socket.tcp, wire, || tether.ask_for_rate(socket, self.flow)),
+            false => (&socket.tcp).write_all(wire),
+        };
+        socket.check().and(outcome)
+    }
+}
+
 impl Drop for Shared {
     fn drop(&mut self) {
         if let Some(sealer) = self.sealer.get_mut().take()
@@ -151,7 +163,7 @@ impl BulkWriter {
     /// Hands everything written to the kernel.
     pub fn flush(&mut self) -> io::Result<()> {
         self.seal();
-        let outcome = self.shared.socket.transmit(&self.wire);
+        let outcome = self.shared.transmit(&self.wire);
         self.wire.clear();
         outcome
     }

@@ -9,6 +9,7 @@ use super::tether::Tether;
 use crate::Credentials;
 use crate::error::invalid_data;
 use crate::inbox::{Inbound, Inbox};
+use crate::pace::{Pacer, Pacing};
 use crate::tls::{self, Channel, Purpose};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -29,14 +30,20 @@ pub(crate) struct Streams {
     credentials: Credentials,
     inbox: Inbox,
     background: Handle,
+    pacer: Pacer,
     dialled: Mutex<HashMap<String, Dialling>>,
     accepted: Mutex<HashMap<u128, Arc<Tether>>>,
 }
 
 impl Streams {
-    pub fn new(credentials: Credentials, inbox: Inbox, background: Handle) -> Arc<Self> {
+    pub fn new(
+        credentials: Credentials,
+        inbox: Inbox,
+        background: Handle,
+        pacer: Pacer,
+    ) -> Arc<Self> {
         let (dialled, accepted) = Default::default();
-        Arc::new(Self { credentials, inbox, background, dialled, accepted })
+        Arc::new(Self { credentials, inbox, background, pacer, dialled, accepted })
     }
 
     pub fn open(self: &Arc<Self>, to: &str, flow: Flow) -> io::Result<BulkStream> {
@@ -61,7 +68,8 @@ impl Streams {
         let dial = async || self.dial_tether(to).await.map_err(|e| (e.kind(), e.to_string()));
         let tether = dialling.get_or_init(dial).await.clone();
         let tether = tether.map_err(|(kind, reason)| io::Error::new(kind, reason))?;
-        let channel = tls::dial(to, &self.credentials, Purpose::Bulk { tether: tether.id }).await?;
+        let (channel, ()) =
+            tls::dial(to, &self.credentials, Purpose::Bulk { tether: tether.id }).await?;
         Ok((tether.adopt(channel)?, tether))
     }
 
@@ -79,17 +87,25 @@ impl Streams {
     }
 
     async fn dial_tether(&self, to: &str) -> io::Result<Arc<Tether>> {
-        let tether = Tether::new(rand::random(), true);
-        let channel = tls::dial(to, &self.credentials, Purpose::Tether(tether.id)).await?;
+        let (id, pacing) = (rand::random(), self.pacer.pacing);
+        let (channel, theirs) =
+            tls::dial(to, &self.credentials, Purpose::Tether { id, pacing }).await?;
+        let tether = Tether::new(id, true, self.pacer.clone(), pacing.applies_with(theirs));
         let tended = EndOnDrop(tether.clone());
         tokio::spawn(async move { tended.tend(channel).await });
         Ok(tether)
     }
 
-    pub async fn accept_tether(self: Arc<Self>, id: u128, mut channel: Channel) -> io::Result<()> {
-        let tended = EndOnDrop(Tether::new(id, false));
+    pub async fn accept_tether(
+        self: Arc<Self>,
+        id: u128,
+        theirs: Pacing,
+        mut channel: Channel,
+    ) -> io::Result<()> {
+        let paced = self.pacer.pacing.applies_with(theirs);
+        let tended = EndOnDrop(Tether::new(id, false, self.pacer.clone(), paced));
         self.accepted.lock().insert(id, tended.0.clone());
-        let welcomed = channel.welcome().await;
+        let welcomed = channel.welcome(&self.pacer.pacing).await;
         if welcomed.is_ok() {
             tended.tend(channel).await;
         }
@@ -100,7 +116,7 @@ impl Streams {
     pub async fn accept(self: Arc<Self>, tether: u128, mut channel: Channel) -> io::Result<()> {
         let tether = self.accepted.lock().get(&tether).cloned();
         let tether = tether.ok_or_else(|| invalid_data("the connection's tether has ended"))?;
-        channel.welcome().await?;
+        channel.welcome(&()).await?;
         let connection = tether.adopt(channel)?;
         self.await_stream(tether, connection).await
     }

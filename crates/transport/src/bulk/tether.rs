@@ -1,8 +1,12 @@
 //! What one endpoint knows of its bulk connections with one peer. They all end when it does.
 
 use super::connection::{Connection, Socket};
-use crate::message::{Outbox, Watch, pump};
+use crate::Flow;
+use crate::message::{Frame, Kind, Outbox, Watch, pump};
+use crate::pace::{Pacer, Signal};
 use crate::tls::Channel;
+use socket2::SockRef;
+
 use parking_lot::Mutex;
 use std::io;
 use std::sync::{Arc, Weak};
@@ -13,10 +17,13 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const IDLE: Duration = Duration::from_secs(60);
 const MAX_SPARE_CONNECTIONS: usize = 8;
 
-pub(super) struct Tether {
+pub(crate) struct Tether {
     pub id: u128,
     /// Whether this end dialled, and so is the one that opens streams.
     pub dialled: bool,
+    pacer: Pacer,
+    /// Whether either end knows the speed of its link.
+    paced: bool,
     outbox: Outbox,
     state: Mutex<State>,
 }
@@ -29,15 +36,36 @@ struct State {
 }
 
 impl Tether {
-    pub fn new(id: u128, dialled: bool) -> Arc<Self> {
+    pub fn new(id: u128, dialled: bool, pacer: Pacer, paced: bool) -> Arc<Self> {
         let last_use = Instant::now();
         let state = State { ended: false, sockets: Vec::new(), spare: Vec::new(), last_use };
-        Arc::new(Self { id, dialled, outbox: Outbox::default(), state: Mutex::new(state) })
+        let outbox = Outbox::default();
+        Arc::new(Self { id, dialled, pacer, paced, outbox, state: Mutex::new(state) })
+    }
+
+    pub fn is_paced(&self) -> bool {
+        self.paced
+    }
+
+    pub fn ask_for_rate(self: &Arc<Self>, socket: &Arc<Socket>, flow: Flow) {
+        self.pacer.start(self, socket, flow);
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if !Frame::encode(Kind::Notice, 0, &signal).is_ok_and(|frame| self.outbox.push(frame)) {
+            self.end(io::ErrorKind::TimedOut, "the peer is not taking its signals");
+        }
     }
 
     /// Ties a new connection's fate to the tether's.
-    pub fn adopt(&self, channel: Channel) -> io::Result<Connection> {
+    pub(super) fn adopt(&self, channel: Channel) -> io::Result<Connection> {
         let connection = Connection::new(channel)?;
+        let socket = SockRef::from(&connection.socket.tcp);
+        if self.is_paced() {
+            // The rate is known, so BBR's probing for it would only stall the link and overrun it.
+            // Any process may choose Reno.
+            socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))?;
+        }
         let mut state = self.state.lock();
         if state.ended {
             return Err(io::Error::new(io::ErrorKind::ConnectionReset, "the peer went away"));
@@ -51,13 +79,13 @@ impl Tether {
         self.state.lock().ended
     }
 
-    pub fn take_spare(&self) -> Option<Connection> {
+    pub(super) fn take_spare(&self) -> Option<Connection> {
         let mut state = self.state.lock();
         state.last_use = Instant::now();
         state.spare.pop()
     }
 
-    pub fn keep_spare(&self, connection: Connection) {
+    pub(super) fn keep_spare(&self, connection: Connection) {
         let mut state = self.state.lock();
         if !state.ended && state.spare.len() < MAX_SPARE_CONNECTIONS {
             state.spare.push(connection);
@@ -76,7 +104,7 @@ impl Tether {
     }
 
     /// Runs until the peer is lost or the tether is let go.
-    pub async fn tend(&self, channel: Channel) {
+    pub async fn tend(self: &Arc<Self>, channel: Channel) {
         let watch = Watch::Mutual { patience: PATIENCE };
         let let_go = async {
             let idle = || self.idle_since().is_some_and(|since| since.elapsed() > IDLE);
@@ -84,8 +112,12 @@ impl Tether {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
         };
+        let hear = |frame: Frame| match crate::decode(&frame.body) {
+            Ok(signal) => self.pacer.heard(self, signal),
+            Err(error) => self.end(io::ErrorKind::InvalidData, &error.to_string()),
+        };
         tokio::select! {
-            Err(error) = pump(channel, &self.outbox, watch, |_| {}) => {
+            Err(error) = pump(channel, &self.outbox, watch, &self.pacer.meter, hear) => {
                 self.end(error.kind(), &error.to_string());
             }
             () = let_go => self.end(io::ErrorKind::ConnectionAborted, "the connection was idle"),

@@ -5,6 +5,7 @@
 //! connection with nothing outstanding is closed, or failing that the least recently used of all.
 
 use super::{Frame, Kind, Outbox, Watch, pump};
+use crate::pace::Meter;
 use crate::tls::{self, Purpose};
 use crate::{Credentials, Error};
 use bytes::Bytes;
@@ -27,6 +28,7 @@ const REDIAL: Duration = Duration::from_millis(25);
 pub(crate) struct Pool {
     credentials: Credentials,
     runtime: Handle,
+    meter: Arc<Meter>,
     max_connections: usize,
     slots: Mutex<HashMap<String, Slot>>,
     /// Numbers calls, and orders uses.
@@ -54,9 +56,14 @@ struct Connection {
 }
 
 impl Pool {
-    pub fn new(credentials: Credentials, runtime: Handle, max_connections: usize) -> Self {
+    pub fn new(
+        credentials: Credentials,
+        runtime: Handle,
+        meter: Arc<Meter>,
+        max_connections: usize,
+    ) -> Self {
         let (slots, serial) = Default::default();
-        Self { credentials, runtime, max_connections, slots, serial }
+        Self { credentials, runtime, meter, max_connections, slots, serial }
     }
 
     pub fn send(&self, to: &str, notice: &impl Serialize) {
@@ -117,7 +124,11 @@ impl Pool {
         }
         let connection = Arc::new(Connection::default());
         let driver = Driver { connection: connection.clone(), to: to.to_owned() };
-        let task = self.runtime.spawn(driver.run(self.credentials.clone(), not_before));
+        let task = self.runtime.spawn(driver.run(
+            self.credentials.clone(),
+            self.meter.clone(),
+            not_before,
+        ));
         let slot =
             Slot { connection: connection.clone(), task: task.abort_handle(), last_use: now };
         slots.insert(to.to_owned(), slot);
@@ -159,13 +170,13 @@ struct Driver {
 }
 
 impl Driver {
-    async fn run(self, credentials: Credentials, not_before: Option<Instant>) {
+    async fn run(self, credentials: Credentials, meter: Arc<Meter>, not_before: Option<Instant>) {
         if let Some(time) = not_before {
             sleep_until(time).await;
         }
         let (to, Connection { outbox, calls, .. }) = (self.to.clone(), &*self.connection);
         let channel = match tls::dial(&to, &credentials, Purpose::Messages).await {
-            Ok(channel) => channel,
+            Ok((channel, ())) => channel,
             Err(error) => {
                 if matches!(error.kind(), io::ErrorKind::Unsupported | io::ErrorKind::InvalidData) {
                     crate::error::warn_sparingly(format_args!("cannot talk to {to}: {error}"));
@@ -175,7 +186,7 @@ impl Driver {
         };
         let awaiting = || !calls.lock().is_empty();
         let watch = Watch::Asking { patience: PATIENCE, idle: IDLE, awaiting: &awaiting };
-        let outcome = pump(channel, outbox, watch, |frame| {
+        let outcome = pump(channel, outbox, watch, &meter, |frame| {
             if let Some(caller) = calls.lock().remove(&frame.call) {
                 let _ = caller.send((frame.kind == Kind::Reply).then_some(frame.body));
             }

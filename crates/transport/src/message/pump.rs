@@ -9,6 +9,7 @@
 
 use super::frame::{Assembler, Frame};
 use super::outbox::Outbox;
+use crate::pace::Meter;
 use crate::tls::Channel;
 use std::{io, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -80,11 +81,12 @@ pub(crate) async fn pump(
     mut channel: Channel,
     outbox: &Outbox,
     watch: Watch<'_>,
+    meter: &Meter,
     mut deliver: impl FnMut(Frame),
 ) -> io::Result<()> {
     // Keeps the backlog in the outbox, where calls can overtake it.
     socket2::SockRef::from(&channel.socket).set_tcp_notsent_lowat(128 << 10)?;
-    let outcome = exchange(&mut channel, outbox, watch, &mut deliver).await;
+    let outcome = exchange(&mut channel, outbox, watch, meter, &mut deliver).await;
     if outcome.is_err() {
         // Otherwise the kernel would deliver stale frames, long after their successors.
         let _ = socket2::SockRef::from(&channel.socket).set_linger(Some(Duration::ZERO));
@@ -96,6 +98,7 @@ async fn exchange(
     Channel { socket, sealer, opener, .. }: &mut Channel,
     outbox: &Outbox,
     watch: Watch<'_>,
+    meter: &Meter,
     deliver: &mut impl FnMut(Frame),
 ) -> io::Result<()> {
     let (mut reader, mut writer) = socket.split();
@@ -114,11 +117,11 @@ async fn exchange(
         }
         tokio::select! {
             bytes = writer.write(&wire[written..]), if written < wire.len() => {
-                written += bytes?;
+                written += bytes.inspect(|&bytes| meter.sent.add(bytes))?;
                 pulse.wrote();
             }
             bytes = reader.read(opener.space()) => {
-                opener.received(bytes?)?;
+                opener.received(bytes.inspect(|&bytes| meter.received.add(bytes))?)?;
                 pulse.heard();
             }
             () = outbox.filled.notified(), if written == wire.len() => {}

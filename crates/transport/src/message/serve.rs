@@ -2,6 +2,7 @@
 
 use super::{Frame, Kind, Outbox, Watch, pool, pump};
 use crate::inbox::{Inbound, Inbox};
+use crate::pace::Meter;
 use crate::tls::Channel;
 use serde::Serialize;
 use std::io;
@@ -37,11 +38,11 @@ impl Drop for Responder {
     }
 }
 
-pub(crate) async fn serve(channel: Channel, inbox: Inbox) -> io::Result<()> {
+pub(crate) async fn serve(channel: Channel, inbox: Inbox, meter: &Meter) -> io::Result<()> {
     let (role, outbox) = (channel.role, Arc::new(Outbox::default()));
     // The dialler closes first, if it is alive, so that no frame is lost to our closing.
     let watch = Watch::Answering { idle: 2 * pool::IDLE };
-    pump(channel, &outbox, watch, |Frame { kind, call, body: bytes }| match kind {
+    pump(channel, &outbox, watch, meter, |Frame { kind, call, body: bytes }| match kind {
         Kind::Notice => inbox.deliver(Inbound::Notice { role, bytes }),
         Kind::Call => {
             let responder = Responder { outbox: Arc::downgrade(&outbox), call };

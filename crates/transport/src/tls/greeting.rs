@@ -1,14 +1,16 @@
 //! Makes and accepts connections: TCP, then TLS, then one record each way.
 //!
 //! Both records start with the wire version, as four little-endian bytes. That much never changes,
-//! so any two releases can tell each other why they cannot talk. The dialler adds its [`Purpose`].
+//! so any two releases can tell each other why they cannot talk. The dialler adds its [`Purpose`],
+//! and the acceptor whatever that purpose calls for.
 
 use super::handshake::{self, Established};
 use super::{Opener, Sealer};
 use crate::error::invalid_data;
+use crate::pace::Pacing;
 use crate::{Credentials, Role, WIRE_VERSION};
 use futures::stream::{FuturesUnordered, StreamExt};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -24,7 +26,10 @@ pub(crate) enum Purpose {
     /// Notices and calls from the dialler, and replies to it.
     Messages,
     /// Watches over the bulk connections that name it.
-    Tether(u128),
+    Tether {
+        id: u128,
+        pacing: Pacing,
+    },
     Bulk {
         tether: u128,
     },
@@ -59,37 +64,43 @@ impl Channel {
         Ok(self.opener.take_plaintext())
     }
 
-    async fn write_record(&mut self, plaintext: &[u8]) -> io::Result<()> {
+    async fn greet(&mut self, version: u32, rest: &impl Serialize) -> io::Result<()> {
+        let greeting = postcard::to_extend(rest, version.to_le_bytes().to_vec());
         let mut wire = Vec::new();
-        self.sealer.seal_bytes(plaintext, &mut wire);
+        self.sealer.seal_bytes(&greeting.map_err(invalid_data)?, &mut wire);
         self.socket.write_all(&wire).await
     }
 
     /// Ends the greeting of an accepted connection.
-    pub async fn welcome(&mut self) -> io::Result<()> {
-        self.write_record(&WIRE_VERSION.to_le_bytes()).await
+    pub async fn welcome(&mut self, answer: &impl Serialize) -> io::Result<()> {
+        self.greet(WIRE_VERSION, answer).await
     }
 }
 
-pub(crate) async fn dial(to: &str, own: &Credentials, purpose: Purpose) -> io::Result<Channel> {
+/// Also returns the acceptor's answer.
+pub(crate) async fn dial<Answer: DeserializeOwned>(
+    to: &str,
+    own: &Credentials,
+    purpose: Purpose,
+) -> io::Result<(Channel, Answer)> {
     dial_as(WIRE_VERSION, to, own, purpose).await
 }
 
-async fn dial_as(
+async fn dial_as<Answer: DeserializeOwned>(
     version: u32,
     to: &str,
     own: &Credentials,
     purpose: Purpose,
-) -> io::Result<Channel> {
+) -> io::Result<(Channel, Answer)> {
     let mut socket = within(CONNECT_DEADLINE, "connection", connect(to)).await?;
     socket.set_nodelay(true)?;
     within(HANDSHAKE_DEADLINE, "handshake", async {
         let established = handshake::as_client(&mut socket, own.trust()).await?;
         let mut channel = Channel::new(socket, established);
-        let hello = postcard::to_extend(&purpose, version.to_le_bytes().to_vec());
-        channel.write_record(&hello.map_err(invalid_data)?).await?;
-        check_version(version, channel.read_record().await?)?;
-        Ok(channel)
+        channel.greet(version, &purpose).await?;
+        let answer = check_version(version, channel.read_record().await?)?;
+        let answer = postcard::from_bytes(answer).map_err(invalid_data)?;
+        Ok((channel, answer))
     })
     .await
 }
@@ -109,7 +120,7 @@ pub(crate) async fn accept(
                 Ok((channel, purpose))
             }
             // Our version tells the dialler what is wrong.
-            Err(error) => channel.welcome().await.and(Err(error)),
+            Err(error) => channel.welcome(&()).await.and(Err(error)),
         }
     })
     .await
@@ -164,7 +175,8 @@ mod tests {
         let (server, _incoming) =
             Endpoint::bind(listen, own.clone(), Options::default()).await.unwrap();
 
-        let refusal = dial_as(999, &server.local_addr().to_string(), &own, Purpose::Messages).await;
+        let refusal =
+            dial_as::<()>(999, &server.local_addr().to_string(), &own, Purpose::Messages).await;
 
         let text = refusal.err().unwrap().to_string();
         assert!(text.contains(&format!("version {WIRE_VERSION} and we speak 999")), "{text}");

@@ -237,3 +237,6 @@ impl Opener {
         self.plain.start += bytes;
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,13 +1,14 @@
-use crate::Peer;
+use crate::{Peer, relay::Relay};
 use std::io::Read;
+use std::time::{Duration, Instant};
 use tidewater_model::TenantId;
-use tidewater_transport::{BulkStream, Class, Flow, Inbound};
+use tidewater_transport::{Authority, BulkStream, Class, Flow, Inbound, Options, Role};
 use tokio::task::spawn_blocking;
 
 const FLOW: Flow = Flow { tenant: TenantId(1), weight: 1.0, class: Class::Move };
 
 /// Both ends of a new stream from `a` to `b`, which `a` reaches at `address`.
-async fn connect(a: &Peer, b: &mut Peer, address: &str) -> (BulkStream, BulkStream) {
+pub async fn connect(a: &Peer, b: &mut Peer, address: &str) -> (BulkStream, BulkStream) {
     let (endpoint, address) = (a.endpoint.clone(), address.to_owned());
     let near = spawn_blocking(move || endpoint.open(&address, FLOW).unwrap()).await.unwrap();
     let Inbound::Stream(far) = b.next().await else { panic!("not a stream") };
@@ -16,7 +17,7 @@ async fn connect(a: &Peer, b: &mut Peer, address: &str) -> (BulkStream, BulkStre
 }
 
 /// Sends `bytes` while it reads what the peer sends.
-fn exchange(stream: BulkStream, bytes: Vec<u8>) -> Vec<u8> {
+pub fn exchange(stream: BulkStream, bytes: Vec<u8>) -> Vec<u8> {
     let (mut writer, mut reader) = stream.split();
     let writing = std::thread::spawn(move || {
         writer.send(&bytes.len()).unwrap();
@@ -29,17 +30,26 @@ fn exchange(stream: BulkStream, bytes: Vec<u8>) -> Vec<u8> {
     received
 }
 
-fn noise(bytes: usize) -> Vec<u8> {
+pub fn noise(bytes: usize) -> Vec<u8> {
     let mut noise = vec![0; bytes];
     rand::fill(&mut noise[..]);
     noise
 }
 
 #[tokio::test]
-async fn streams_carry_bytes_both_ways_at_once() {
-    let (a, mut b) = Peer::pair().await;
+async fn streams_carry_bytes_both_ways_at_once_on_one_connection_after_another() {
+    carry_both_ways(None).await;
+}
+
+#[tokio::test]
+async fn so_do_paced_streams() {
+    carry_both_ways(Some(4_000_000_000)).await;
+}
+
+async fn carry_both_ways(link_bits_per_s: Option<u64>) {
+    let (a, mut b) = pair_with_links(link_bits_per_s, link_bits_per_s).await;
     let address = b.address.clone();
-    for bytes in [0, 1, 16_380, 16_384, 20 << 20, 5] {
+    for bytes in [0, 1, 16_380, 16_384, 20 << 20, 5, 300_000] {
         let (near, far) = connect(&a, &mut b, &address).await;
         let (there, back) = (noise(bytes), noise(bytes));
         let (sent_there, sent_back) = (there.clone(), back.clone());
@@ -66,4 +76,61 @@ async fn an_abort_wakes_blocked_threads_at_both_ends() {
     abort.abort();
 
     assert!(near.await.unwrap().is_err() && far.await.unwrap().is_err());
+}
+
+async fn pair_with_links(a: Option<u64>, b: Option<u64>) -> (Peer, Peer) {
+    let authority = Authority::generate().unwrap();
+    let peer = async |link_bits_per_s| {
+        Peer::new(&authority, Role::Node, Options { link_bits_per_s, ..Options::default() }).await
+    };
+    (peer(a).await, peer(b).await)
+}
+
+/// A slow machine can only make this pass more easily. The benchmark shows that links are filled.
+#[tokio::test]
+async fn streams_together_never_outrun_the_link_at_either_end() {
+    const LINK: Option<u64> = Some(80_000_000);
+    for (near_link, far_link) in [(LINK, None), (None, LINK)] {
+        let (a, mut b) = pair_with_links(near_link, far_link).await;
+        let (address, began, mut ends) = (b.address.clone(), Instant::now(), Vec::new());
+
+        for _ in 0..4 {
+            let (near, far) = connect(&a, &mut b, &address).await;
+            ends.push(spawn_blocking(|| exchange(near, noise(2_500_000))));
+            ends.push(spawn_blocking(|| exchange(far, Vec::new())));
+        }
+        futures::future::try_join_all(ends).await.unwrap();
+
+        // Loopback's packets are huge, and TCP sends its first ten unpaced.
+        assert!(began.elapsed() > Duration::from_millis(700), "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test]
+async fn finished_streams_leave_their_connection_to_be_used_again() {
+    let (a, mut b) = Peer::pair().await;
+    let relay = Relay::to(&b.address).await;
+
+    for _ in 0..20 {
+        let (near, far) = connect(&a, &mut b, &relay.address).await;
+        let far = spawn_blocking(|| exchange(far, noise(10)));
+        spawn_blocking(|| exchange(near, noise(10))).await.unwrap();
+        far.await.unwrap();
+    }
+
+    assert_eq!(relay.connections(), 2, "the tether, and one for bulk");
+}
+
+#[tokio::test]
+async fn a_writer_that_is_dropped_is_not_mistaken_for_one_that_finished() {
+    let (a, mut b) = Peer::pair().await;
+    let address = b.address.clone();
+    let (near, far) = connect(&a, &mut b, &address).await;
+    let ((mut writer, _reader), (_writer, mut reader)) = (near.split(), far.split());
+
+    writer.send(&7_u8).and_then(|()| writer.flush()).unwrap();
+    drop(writer);
+
+    assert_eq!(reader.recv::<u8>().unwrap(), 7);
+    assert!(reader.at_end().is_err());
 }

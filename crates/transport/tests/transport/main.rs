@@ -1,7 +1,9 @@
 //! Real endpoints on loopback.
 
 mod bulk;
+mod faults;
 mod messages;
+mod relay;
 
 use std::time::Duration;
 use tidewater_transport::{Authority, Endpoint, Inbound, Incoming, Options, Role, decode};

@@ -44,7 +44,7 @@ async fn a_call_overtakes_queued_notices_and_fails_at_once_if_dropped() {
 async fn a_member_of_another_cluster_is_refused() {
     let ((ours, _), (theirs, _)) = (Peer::pair().await, Peer::pair().await);
 
-    let outcome = theirs.endpoint.call::<u64>(&ours.serve(), &1, DEADLINE).await;
+    let outcome = theirs.endpoint.call::<u64>(&ours.serve(), &1_u64, DEADLINE).await;
 
     let text = outcome.unwrap_err().to_string();
     assert!(text.contains("certificate"), "{text}");

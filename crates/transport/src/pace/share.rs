@@ -1,0 +1,143 @@
+//! Divides one direction of one link: among classes, then among tenants, then among flows.
+//!
+//! At each level the division is weighted max-min: what one cannot use goes to its siblings first.
+
+use crate::{Class, Flow};
+use serde::{Deserialize, Serialize};
+
+/// Either number may be infinite.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub flow: Flow,
+    /// The most that the link at its other end allows.
+    pub limit: f64,
+    /// A guess at the most that it can use. It is held to that only if others want the rest.
+    pub appetite: f64,
+}
+
+impl Claim {
+    fn need(&self) -> f64 {
+        self.limit.min(self.appetite)
+    }
+}
+
+/// Steep enough to act as a priority, yet every class keeps moving.
+fn class_weight(class: Class) -> f64 {
+    match class {
+        Class::Recovery => 200.0,
+        Class::Move => 100.0,
+        Class::Checkpoint => 8.0,
+        Class::Background => 1.0,
+    }
+}
+
+/// What each claim would get if it alone had no limit. It should take the lesser of the two, and
+/// then all of them together take no more than `capacity`.
+pub(super) fn offers(capacity: f64, claims: &[Claim]) -> Vec<f64> {
+    if capacity.is_infinite() {
+        return vec![capacity; claims.len()];
+    }
+    let fair = fair_offers(capacity, claims);
+    let offered = || claims.iter().zip(fair.iter().copied());
+    let spare = capacity - offered().map(|(claim, offer)| offer.min(claim.need())).sum::<f64>();
+    let sated = offered().filter(|(claim, offer)| claim.appetite < *offer).count();
+    let bonus = spare.max(0.0) / sated.max(1) as f64;
+    offered().map(|(claim, offer)| offer.min(claim.appetite + bonus)).collect()
+}
+
+/// What each claim would get if it alone needed everything.
+fn fair_offers(capacity: f64, claims: &[Claim]) -> Vec<f64> {
+    let mut offers = vec![0.0; claims.len()];
+    let flow = |at: &usize| claims[*at].flow;
+    let limit = |group: &[usize]| group.iter().map(|&at| claims[at].need()).sum::<f64>();
+    let divide = |capacity, groups: &[&[usize]], weight: fn(Flow) -> f64| {
+        let parts = groups.iter().map(|group| (weight(flow(&group[0])), limit(group)));
+        offers_among_siblings(capacity, &parts.collect::<Vec<_>>())
+    };
+
+    let mut order = Vec::from_iter(0..claims.len());
+    order.sort_by_key(|at| (flow(at).class, flow(at).tenant));
+    let classes = Vec::from_iter(order.chunk_by(|a, b| flow(a).class == flow(b).class));
+    for (class, offer) in classes.iter().zip(divide(capacity, &classes, |f| class_weight(f.class)))
+    {
+        let tenants = Vec::from_iter(class.chunk_by(|a, b| flow(a).tenant == flow(b).tenant));
+        for (tenant, offer) in tenants.iter().zip(divide(offer, &tenants, tenant_weight)) {
+            let flows = Vec::from_iter(tenant.chunks(1));
+            for (&at, offer) in tenant.iter().zip(divide(offer, &flows, |_| 1.0)) {
+                offers[at] = offer;
+            }
+        }
+    }
+    offers
+}
+
+/// A weight that is zero, or no number at all, must not starve a tenant or spoil the sums.
+fn tenant_weight(flow: Flow) -> f64 {
+    if flow.weight.is_nan() { 1.0 } else { flow.weight.clamp(1e-3, 1e6) }
+}
+
+/// Each sibling is a weight and a limit.
+fn offers_among_siblings(capacity: f64, siblings: &[(f64, f64)]) -> Vec<f64> {
+    let fill = |at: &usize| siblings[*at].1 / siblings[*at].0;
+    let mut soonest_full_first = Vec::from_iter(0..siblings.len());
+    soonest_full_first.sort_by(|a, b| fill(a).total_cmp(&fill(b)));
+    let all_weight: f64 = siblings.iter().map(|(weight, _)| weight).sum();
+    let offer = |me: usize| {
+        let (mut left, mut sharing) = (capacity, all_weight);
+        for other in soonest_full_first.iter().filter(|&&other| other != me) {
+            if fill(other) >= left / sharing {
+                break;
+            }
+            let (weight, limit) = siblings[*other];
+            (left, sharing) = (left - limit, sharing - weight);
+        }
+        left * siblings[me].0 / sharing
+    };
+    (0..siblings.len()).map(offer).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::TenantId;
+
+    const NONE: f64 = f64::INFINITY;
+
+    fn rates(capacity: f64, claims: &[(Class, u32, f64, f64)]) -> Vec<f64> {
+        let claim = |&(class, tenant, weight, limit)| Claim {
+            flow: Flow { tenant: TenantId(tenant), weight, class },
+            limit,
+            appetite: NONE,
+        };
+        let claims: Vec<_> = claims.iter().map(claim).collect();
+        let offers = offers(capacity, &claims);
+        claims.iter().zip(offers).map(|(claim, offer)| offer.min(claim.limit).round()).collect()
+    }
+
+    #[test]
+    fn a_tenant_gets_its_weight_however_many_streams_it_opens() {
+        let (greedy, modest) = ((Class::Move, 1, 1.0, NONE), (Class::Move, 2, 3.0, NONE));
+        assert_eq!(rates(800.0, &[greedy, modest, greedy]), [100.0, 600.0, 100.0]);
+    }
+
+    #[test]
+    fn what_a_flow_cannot_use_goes_to_its_own_tenant_first() {
+        let claims = [(1, 10.0), (1, NONE), (2, NONE)].map(|(t, cap)| (Class::Move, t, 1.0, cap));
+        assert_eq!(rates(800.0, &claims), [10.0, 390.0, 400.0]);
+    }
+
+    #[test]
+    fn a_flow_is_held_to_its_appetite_only_while_another_wants_the_rest() {
+        let flow = Flow { tenant: TenantId(1), weight: 1.0, class: Class::Move };
+        let claim = |appetite| Claim { flow, limit: NONE, appetite };
+        assert_eq!(offers(800.0, &[claim(100.0), claim(NONE)]), [100.0, 700.0]);
+        assert_eq!(offers(800.0, &[claim(100.0)]), [800.0]);
+    }
+
+    #[test]
+    fn background_gets_a_trickle_or_whatever_is_left() {
+        let background = (Class::Background, 1, 1.0, NONE);
+        assert_eq!(rates(1010.0, &[background, (Class::Move, 1, 1.0, NONE)]), [10.0, 1000.0]);
+        assert_eq!(rates(1010.0, &[background, (Class::Move, 1, 1.0, 300.0)]), [710.0, 300.0]);
+    }
+}

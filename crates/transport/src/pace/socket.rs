@@ -1,0 +1,49 @@
+//! The kernel's side of pacing. All of the crate's `unsafe` is here.
+#![allow(unsafe_code)]
+
+use std::{io, mem, net::TcpStream, os::fd::AsRawFd};
+
+/// Ethernet's preamble, header, checksum and gap, then IPv4, then TCP with timestamps.
+const PACKET_OVERHEAD_BYTES: f64 = 38.0 + 20.0 + 32.0;
+const TCP_CLOSE: u8 = 7;
+
+pub(super) struct Status {
+    pub acknowledged_bytes: u64,
+    /// Whether bytes are waiting to be sent, and still can be.
+    pub backlogged: bool,
+    /// The payload of a full packet.
+    pub segment_bytes: usize,
+}
+
+impl Status {
+    /// The part of the bytes on the wire that is payload.
+    pub fn efficiency(&self) -> f64 {
+        self.segment_bytes as f64 / (self.segment_bytes as f64 + PACKET_OVERHEAD_BYTES)
+    }
+}
+
+pub(super) fn status(socket: &TcpStream) -> io::Result<Status> {
+    // SAFETY: `tcp_info` is nothing but integers, for which zero is a value.
+    let mut info: libc::tcp_info = unsafe { mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (fd, into) = (socket.as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
+    check(unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, into, &mut length) })?;
+    Ok(Status {
+        acknowledged_bytes: info.tcpi_bytes_acked,
+        backlogged: info.tcpi_notsent_bytes > 0 && info.tcpi_state != TCP_CLOSE,
+        segment_bytes: info.tcpi_snd_mss.max(1) as usize,
+    })
+}
+
+/// An infinite rate turns pacing off.
+pub(super) fn set_pacing_rate(socket: &TcpStream, payload_bytes_per_s: f64) -> io::Result<()> {
+    let rate = payload_bytes_per_s as u64;
+    let (fd, from, length) = (socket.as_raw_fd(), (&raw const rate).cast(), size_of::<u64>() as _);
+    // SAFETY: the kernel reads `length` bytes, which is the size of `rate`.
+    check(unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, from, length) })
+}
+
+fn check(result: libc::c_int) -> io::Result<()> {
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

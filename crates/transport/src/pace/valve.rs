@@ -1,0 +1,140 @@
+//! Where a stream's writer meets the pacer.
+//!
+//! ```text
+//! Shut ── a large write ──▶ Asking ── a grant ──▶ Open ── drained, and the writer is away ──▶ Shut
+//! ```
+//!
+//! While it is shut a trickle still passes, so a stream's small messages never wait for a grant.
+
+use super::socket::{self, Status};
+use parking_lot::{Condvar, Mutex};
+use socket2::SockRef;
+use std::io;
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+const TRICKLE_BURST_BYTES: f64 = 16e3;
+const TRICKLE_BYTES_PER_S: f64 = 1e6;
+/// How much the kernel holds unsent, in time at the flow's rate. It must outlast the writer's
+/// waits for a CPU, and everything that is written next waits behind it.
+const BACKLOG: Duration = Duration::from_millis(12);
+const MIN_BACKLOG_BYTES: f64 = 64e3;
+const MAX_BACKLOG_BYTES: f64 = 4e6;
+/// The kernel paces in bursts of up to 64 KiB. At a lower rate they are cut to this much time.
+const BURST: Duration = Duration::from_micros(250);
+const MIN_BURST_BYTES: f64 = 16e3;
+const KERNEL_BURST_BYTES: f64 = 64e3;
+/// A flow is never paced below this, because the kernel does not reconsider a wait once begun.
+const MIN_RATE: f64 = 200e3;
+
+pub(crate) struct Valve {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    phase: Phase,
+    writing: bool,
+    /// Whether the writer has been here since the pacer last looked.
+    written: bool,
+    trickle_bytes: f64,
+    trickled_at: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Shut,
+    Asking,
+    /// With the most to hand the kernel at once, if that is limited.
+    Open(Option<usize>),
+    /// For good. The socket itself will fail the write.
+    Broken,
+}
+
+impl Valve {
+    pub fn new() -> Self {
+        let (phase, trickle_bytes, trickled_at) =
+            (Phase::Shut, TRICKLE_BURST_BYTES, Instant::now());
+        let state = State { phase, writing: false, written: false, trickle_bytes, trickled_at };
+        Self { state: Mutex::new(state), changed: Condvar::new() }
+    }
+
+    /// Blocks until the kernel has taken all of `wire`. Calls `ask` if that needs a new grant.
+    pub fn pass(&self, tcp: &TcpStream, mut wire: &[u8], ask: impl FnOnce()) -> io::Result<()> {
+        let Some(burst_bytes) = self.admit(wire.len(), ask) else {
+            return self.leave(io::Write::write_all(&mut { tcp }, wire));
+        };
+        while !wire.is_empty() {
+            // The end of a record keeps the kernel from merging this burst with the next.
+            let burst = &wire[..burst_bytes.min(wire.len())];
+            match SockRef::from(tcp).send_with_flags(burst, libc::MSG_EOR | libc::MSG_NOSIGNAL) {
+                Ok(bytes) => wire = &wire[bytes..],
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return self.leave(Err(error)),
+            }
+        }
+        self.leave(Ok(()))
+    }
+
+    fn admit(&self, bytes: usize, ask: impl FnOnce()) -> Option<usize> {
+        let mut state = self.state.lock();
+        state.writing = true;
+        if state.phase == Phase::Shut && !state.trickle(bytes as f64) {
+            state.phase = Phase::Asking;
+            ask();
+        }
+        self.changed.wait_while(&mut state, |state| state.phase == Phase::Asking);
+        if let Phase::Open(burst_bytes) = state.phase { burst_bytes } else { None }
+    }
+
+    fn leave(&self, outcome: io::Result<()>) -> io::Result<()> {
+        let mut state = self.state.lock();
+        (state.writing, state.written) = (false, true);
+        outcome
+    }
+
+    pub fn break_off(&self) {
+        self.state.lock().phase = Phase::Broken;
+        self.changed.notify_all();
+    }
+
+    pub(super) fn open(&self, tcp: &TcpStream, status: &Status, rate: f64) -> io::Result<()> {
+        let rate = rate.max(MIN_RATE) * status.efficiency();
+        let backlog = (rate * BACKLOG.as_secs_f64()).clamp(MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES);
+        socket::set_pacing_rate(tcp, rate)?;
+        SockRef::from(tcp).set_tcp_notsent_lowat(backlog as u32)?;
+        let burst = (rate * BURST.as_secs_f64()).max(MIN_BURST_BYTES);
+        let segments = (burst as usize / status.segment_bytes).max(1);
+        let burst_bytes = (burst < KERNEL_BURST_BYTES).then(|| segments * status.segment_bytes);
+        let mut state = self.state.lock();
+        if state.phase != Phase::Broken {
+            state.phase = Phase::Open(burst_bytes);
+        }
+        self.changed.notify_all();
+        Ok(())
+    }
+
+    /// Shuts it if the flow has nothing more to send, and says whether the flow is over.
+    pub(super) fn shut_if_drained(&self, tcp: &TcpStream, status: &Status) -> bool {
+        let mut state = self.state.lock();
+        // A write that ended after `status` was taken has left `written` set.
+        let in_use = std::mem::take(&mut state.written) || state.writing || status.backlogged;
+        if state.phase != Phase::Broken && !in_use {
+            state.phase = Phase::Shut;
+            // If this fails, the trickle is merely paced as the flow was.
+            let _ = socket::set_pacing_rate(tcp, f64::INFINITY);
+        }
+        matches!(state.phase, Phase::Shut | Phase::Broken)
+    }
+}
+
+impl State {
+    fn trickle(&mut self, bytes: f64) -> bool {
+        let since = std::mem::replace(&mut self.trickled_at, Instant::now()).elapsed();
+        let saved = self.trickle_bytes + since.as_secs_f64() * TRICKLE_BYTES_PER_S;
+        self.trickle_bytes = saved.min(TRICKLE_BURST_BYTES) - bytes;
+        let passes = self.trickle_bytes >= 0.0;
+        self.trickle_bytes = self.trickle_bytes.max(0.0);
+        passes
+    }
+}
