@@ -11,11 +11,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_protocol::entry::Seat;
-use tidewater_protocol::wire::control::{Reply, Request};
-use tidewater_worker::lease_clock;
+use tidewater_protocol::wire::control::{Counters, Reply, Request};
+use tidewater_worker::{lease_clock, trim_heap};
 use tokio::sync::Notify;
 
 const BUSY_INTERVAL: Duration = Duration::from_millis(250);
+
+const TRIM_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs one session after another, until `stop`.
 pub async fn live(node: Arc<Node>, stop: impl Future<Output = ()>) {
@@ -70,9 +72,17 @@ async fn join(node: &Node) -> (Seat, Duration) {
 /// Returns when the session has expired.
 async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
     let mut deadline = None;
+    let mut trimmed = (Duration::ZERO, Counters::default(), 0);
     while let Some(heartbeat) = session.query(Session::heartbeat).await {
         let idle = heartbeat.report.jobs.iter().all(|job| job.threads == 0);
         let sent = lease_clock();
+        // Records and pages pass through this process, and must not stay behind in its heap.
+        let (counters, memory_bytes) = (heartbeat.report.counters, heartbeat.report.memory_bytes);
+        let busy_since = (counters, memory_bytes) != (trimmed.1, trimmed.2);
+        if busy_since && sent > trimmed.0 + TRIM_INTERVAL {
+            trimmed = (sent, counters, memory_bytes);
+            tokio::task::spawn_blocking(trim_heap);
+        }
         let pause = match node.controllers.ask(&Request::Heartbeat(heartbeat), lease / 6).await {
             Some(Reply::Heartbeat(advice)) => {
                 session.post(move |session| session.on_advice(sent + lease, advice));

@@ -25,6 +25,6 @@ mod shared_page;
 mod space;
 mod thread;
 
-pub use kernel::lease_clock;
+pub use kernel::{lease_clock, trim_heap};
 pub use probe::{Features, probe};
 pub use runtime::main;

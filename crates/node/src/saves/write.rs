@@ -74,7 +74,7 @@ pub fn write(
                 {
                     Some((_, Ok(()))) => Fate::Synced,
                     Some((_, Err(Refusal::Gap | Refusal::Corrupt))) => Fate::NeedsAllPages,
-                    Some((_, Err(refusal))) => {
+                    Some((_, Err(refusal @ (Refusal::Disk(_) | Refusal::Restarted)))) => {
                         tracing::warn!(
                             "{holder} refused a checkpoint of {}: {refusal}",
                             errand.key
@@ -82,7 +82,8 @@ pub fn write(
                         outcome.at_fault.push(*holder);
                         Fate::Failed
                     }
-                    None => Fate::Failed,
+                    // The thread was called off, has moved on, or belongs to a job that has ended.
+                    None | Some((_, Err(Refusal::Fenced))) => Fate::Failed,
                 };
                 *fate = answers.iter().map(judge).max().expect("there is a holder");
             }

@@ -11,6 +11,12 @@ pub fn lease_clock() -> Duration {
     read_clock(libc::CLOCK_BOOTTIME).expect("every supported kernel has CLOCK_BOOTTIME")
 }
 
+/// Gives the kernel back what this process has freed. glibc otherwise keeps each arena's peak.
+pub fn trim_heap() {
+    // SAFETY: it touches only free memory, under the allocator's own locks.
+    unsafe { libc::malloc_trim(0) };
+}
+
 pub fn read_clock(clock: libc::clockid_t) -> io::Result<Duration> {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the kernel writes only `time`.
