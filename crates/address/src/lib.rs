@@ -8,8 +8,10 @@
 //! that the directory lists rebuilds the very same allocator.
 
 mod bound;
+mod home;
 
 pub use bound::Demand;
+pub use home::home_class;
 
 use std::collections::BTreeSet;
 use tidewater_model::{EXTENT_SPACE, Extent, MIN_EXTENT_BYTES};

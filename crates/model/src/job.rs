@@ -39,7 +39,7 @@ pub struct Job {
     pub cpu: CpuNeed,
     /// The memory that a thread is charged from its birth.
     pub birth_bytes: u64,
-    /// The size of a thread's first extent.
+    /// The least size of a thread's first extent.
     pub home_bytes: u64,
 }
 

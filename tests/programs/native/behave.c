@@ -106,6 +106,7 @@ static void hold(void) {
 static void breathe(void) {
     const uint64_t half = number(0) * MIB / 2, piece = 64 << 10;
     uint64_t **pieces = calloc(half / piece, sizeof *pieces);
+    say("empty"); /* Allocates the buffer of stdout now, or it would pin the top of the heap. */
     for (;;) {
         uint64_t *large = malloc(half);
         require(large != NULL, "malloc");
@@ -122,6 +123,23 @@ static void breathe(void) {
         say("shrunk");
         sleep(3);
     }
+}
+
+/* sprawl ROUNDS: keeps a few islands of data, each in a reservation larger than any first extent,
+ * and replaces one each round. */
+static void sprawl(void) {
+    enum { ISLANDS = 3, ISLAND_BYTES = 64 << 10 };
+    const uint64_t reserved = 9000 * MIB, offset = reserved - ISLAND_BYTES;
+    char *seas[ISLANDS] = {0};
+    for (uint64_t round = 0; round < number(0); round++, usleep(10000)) {
+        char **sea = &seas[round % ISLANDS];
+        if (*sea) verify((uint64_t *)(*sea + offset), ISLAND_BYTES), munmap(*sea, reserved);
+        *sea = mmap(NULL, reserved, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        require(*sea != MAP_FAILED, "mmap");
+        require(mprotect(*sea + offset, ISLAND_BYTES, PROT_READ | PROT_WRITE) == 0, "mprotect");
+        fill((uint64_t *)(*sea + offset), ISLAND_BYTES);
+    }
+    say("intact");
 }
 
 /* Takes memory until it is refused, and says how many MiB it got. */
@@ -192,7 +210,7 @@ static const struct {
     void (*run)(void);
 } modes[] = {MODE(idle),  MODE(greet),    MODE(babble),   MODE(count),    MODE(fail), MODE(spin),
              MODE(nap),   MODE(hold),     MODE(breathe),  MODE(hog),      MODE(copy), MODE(map),
-             MODE(leave), MODE(segfault), MODE(overflow), MODE(trespass), MODE(abort)};
+             MODE(leave), MODE(segfault), MODE(overflow), MODE(trespass), MODE(abort), MODE(sprawl)};
 
 int main(int argc, char **argv) {
     args = argv + 2;

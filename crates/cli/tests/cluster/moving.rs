@@ -53,6 +53,11 @@ fn a_fortran_program_keeps_its_arrays_and_its_runtimes_state() {
 }
 
 #[test]
+fn a_thread_that_outgrows_its_first_extent_moves_with_all_the_others() {
+    survives_moves(&launch(&behave(), 4, &["sprawl", "100"]), 300);
+}
+
+#[test]
 fn a_loop_that_never_calls_the_runtime_shares_its_cpu_and_moves() {
     let cluster = TestCluster::start(2);
     let job = cluster.submit(&launch(&behave(), 8, &["spin"]));

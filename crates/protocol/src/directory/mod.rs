@@ -17,7 +17,7 @@ use crate::wire::control::Location;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use tidewater_address::{Addresses, NotFree, SPACE_BYTES};
+use tidewater_address::{Addresses, NotFree, SPACE_BYTES, home_class};
 use tidewater_model::{Epoch, Exit, JobId, ThreadId, ThreadKey};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -115,7 +115,7 @@ impl Directory {
         let known = self.jobs.insert(job, Threads { home_bytes, ..Threads::default() });
         assert!(known.is_none(), "job {job} was added twice");
         for rank in 0..ranks {
-            let born = self.give_birth(ThreadKey { job, thread: ThreadId(rank) }, None);
+            let born = self.give_birth(ThreadKey { job, thread: ThreadId(rank) }, None, ranks);
             assert!(born, "an empty space holds {most} homes");
         }
         Ok(())
@@ -261,10 +261,11 @@ impl Directory {
         self.jobs.get_mut(&job).expect("only a running job has entries")
     }
 
-    /// False if the job has no addresses left for a home.
-    fn give_birth(&mut self, key: ThreadKey, parent: Option<ThreadId>) -> bool {
-        let threads = self.threads(key.job);
-        let Some(home) = threads.addresses.reserve(threads.home_bytes) else { return false };
+    /// False if the job has no addresses left for a home. The thread will be one of `among`.
+    fn give_birth(&mut self, key: ThreadKey, parent: Option<ThreadId>, among: u64) -> bool {
+        let Threads { addresses, home_bytes, .. } = self.threads(key.job);
+        let roomy = addresses.reserve(home_class(*home_bytes, among));
+        let Some(home) = roomy.or_else(|| addresses.reserve(*home_bytes)) else { return false };
         self.put(key, Some(Entry { extents: vec![home], parent, ..Entry::default() }));
         true
     }

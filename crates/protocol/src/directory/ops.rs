@@ -87,12 +87,12 @@ impl Directory {
 
     fn spawn(&mut self, parent: ThreadKey, entry: Entry, child: ThreadId) {
         let key = ThreadKey { thread: child, ..parent };
+        let living = self.threads(key.job).tally.living;
         let trouble = if child.rank().is_some() || self.entry(key).is_some() {
             format!("thread {} spawned a child with the id {child}, which is taken", parent.thread)
-        } else if self.give_birth(key, Some(parent.thread)) {
+        } else if self.give_birth(key, Some(parent.thread), living + 1) {
             return self.put(parent, Some(Entry { spawned: entry.spawned + 1, ..entry }));
         } else {
-            let living = self.threads(key.job).tally.living;
             format!(
                 "the job's {living} threads have reserved all of its addresses; split it into \
                  several jobs, each of which gets addresses of its own"
