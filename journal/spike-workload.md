@@ -26,11 +26,18 @@ product. And one thread rolled back as a whole still gives the right answer, as 
 
 ## The native rate
 
-One rank alone took 35 µs a read, and 1,900 ranks on 12 cores took 77 µs. A slow yardstick flatters
-`useful_work`, so this mattered. My guess was that ranks being filled and freed disturbed those being timed. I
-separated the phases with barriers, and it still took 77 µs. The guess was wrong. What is left is that one
-rank's 200 reads keep their parts of the index in cache, and 380,000 reads do not. The cluster's job is like the
-second, so each kind of job gets a native run of its own shape. The barriers stayed, since they cost nothing.
+One rank alone took 35 µs a read, and 1,900 ranks on 12 threads took 77 µs. A slow yardstick flatters
+`useful_work`, and the first full run duly printed 1.139.
+
+- First guess: ranks being filled and freed disturbed those being timed. With barriers between the phases it
+  still took 77 µs.
+- Second guess: one rank's 200 reads keep their parts of the index in cache. But 150 ranks on one thread took
+  47 µs, and 12 ranks on 12 threads took 73.
+- Twelve *processes* took 35 to 52 µs, and `perf` showed the threads sleeping on a lock, most likely the
+  allocator's. On the cluster each thread has its own. The native run now uses processes.
+
+Since a yardstick can be wrong in other ways, a tenant's work is now also capped at the CPU time that it
+received, and the figures say when the cap was what counted.
 
 ## Why the survey is 24 jobs
 

@@ -1,6 +1,9 @@
 //! `cargo xtask bench`.
 
-use crate::{figures::Figures, micro, places, report, run, scenario::Scenario, trace::Trace};
+use crate::{
+    figures::Figures, micro, places, report, run, scenario::Scenario, testbed::Subject,
+    trace::Trace,
+};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use std::{
@@ -11,6 +14,7 @@ use std::{
 #[derive(clap::Args)]
 pub struct Args {
     /// A file, a name from `scenarios/`, `micro`, or one part of that such as `micro-moves`.
+    /// A `.json` file from `--trace` is not run again, but has its figures worked out anew.
     scenario: String,
     /// Writes the figures here.
     #[arg(long, value_name = "FILE")]
@@ -28,18 +32,23 @@ pub struct Args {
     #[arg(long, value_name = "FACTOR")]
     shorten: Option<f64>,
     /// Uses the running cluster that this administrator's config names, with its own nodes.
-    #[arg(long, value_name = "CONFIG")]
+    #[arg(long, value_name = "CONFIG", conflicts_with = "Subject")]
     cluster: Option<PathBuf>,
-    /// One more argument for every node, such as `--node-arg=--flag`.
-    #[arg(long, value_name = "ARG", allow_hyphen_values = true, conflicts_with = "cluster")]
-    node_arg: Vec<String>,
+    #[command(flatten)]
+    subject: Subject,
 }
 
 pub fn main(args: Args) -> Result<()> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     if let Some(parts) = micro::parts_named(&args.scenario) {
-        let figures = micro::run(&parts, seed, &args.node_arg)?;
+        let figures = micro::run(&parts, seed, &args.subject)?;
         return args.json.map_or(Ok(()), |path| write_json(&path, &figures));
+    }
+
+    if args.scenario.ends_with(".json") {
+        let bytes = fs::read(&args.scenario).context(args.scenario.clone())?;
+        let trace = serde_json::from_slice(&bytes).context("that is not a file from --trace")?;
+        return conclude(&trace, args.json.as_deref(), args.report.as_deref());
     }
 
     let path = find(&args.scenario)?;
@@ -51,16 +60,17 @@ pub fn main(args: Args) -> Result<()> {
         scenario.shorten(factor);
         notes.push(format!("shortened {factor} times, so not comparable with a full run"));
     }
-    if !args.node_arg.is_empty() {
-        notes.push(format!("nodes ran with {}", args.node_arg.join(" ")));
+    if !args.subject.node_arg.is_empty() {
+        notes.push(format!("nodes ran with {}", args.subject.node_arg.join(" ")));
     }
+    notes.extend(args.subject.binary.iter().map(|it| format!("measured {}", it.display())));
     let trace = run::run(&run::Plan {
         name: path.file_stem().unwrap_or_default().to_string_lossy().into(),
         folder: path.parent().context("a file has a folder")?.into(),
         scenario,
         seed,
         cluster: args.cluster,
-        node_args: args.node_arg,
+        subject: args.subject,
         notes,
     })?;
     if let Some(path) = &args.trace {

@@ -1,6 +1,6 @@
 //! `cargo xtask demo`: the spike in miniature, sized to this machine, without root.
 
-use crate::{bench, places, run, scenario::Scenario};
+use crate::{bench, places, run, scenario::Scenario, testbed::Subject};
 use anyhow::Result;
 use std::path::PathBuf;
 
@@ -24,7 +24,7 @@ pub fn main(args: Args) -> Result<()> {
         scenario: scenario(run::cores())?,
         seed: rand::random::<u32>().into(),
         cluster: None,
-        node_args: Vec::new(),
+        subject: Subject::default(),
         notes: vec!["the nodes talk over loopback, unshaped, so there is no floor".into()],
     })?;
     let report =

@@ -15,6 +15,9 @@ pub struct Trace {
     pub tenants: Vec<Tenant>,
     pub jobs: Vec<Job>,
     pub spike: Option<Span>,
+    /// The spike had no set end, and lasted until its jobs had finished.
+    #[serde(default)]
+    pub spike_ran_out: bool,
     pub cycle: Span,
     pub share_window_s: f64,
     pub demands: Vec<Demand>,

@@ -5,9 +5,13 @@
 //! also prints `work_cpu_s`, the CPU time of those pages alone.
 
 use crate::{Heap, clock, noise::fold, sizes};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use pico_args::Arguments;
-use std::{sync::Barrier, thread, time::Duration};
+use std::{
+    env, io,
+    process::{Command, Stdio},
+    time::Duration,
+};
 use tidewater::{peer, rank, recv_from, send, size};
 
 const COLLECTORS: u64 = 4;
@@ -30,7 +34,9 @@ pub struct Options {
     /// No rank begins a pass until all have finished the last.
     lockstep: bool,
     /// The ranks to do without a cluster, and the processors to do them on.
-    native: Option<(u64, usize)>,
+    native: Option<(u64, u64)>,
+    /// Which of those processors this process is.
+    part: Option<u64>,
 }
 
 impl Options {
@@ -46,6 +52,7 @@ impl Options {
             checkpoint: args.contains("--checkpoint"),
             lockstep: args.contains("--lockstep"),
             native: args.opt_value_from_str("--native")?.zip(args.opt_value_from_str("--cpus")?),
+            part: args.opt_value_from_str("--part")?,
         };
         let unknown = args.finish();
         anyhow::ensure!(unknown.is_empty(), "unknown arguments: {unknown:?}");
@@ -61,7 +68,7 @@ impl Options {
 }
 
 /// What is done for each page.
-pub trait Work: Sync {
+pub trait Work {
     /// As many pages as take a few milliseconds.
     const BATCH: u64;
 
@@ -96,10 +103,19 @@ impl Total {
     }
 }
 
-pub fn run<W: Work>(options: &Options, work: &W) {
-    if let Some((ranks, cpus)) = options.native {
-        return run_natively(options, work, ranks, cpus);
+pub fn run<W: Work>(options: &Options, work: &W) -> Result<()> {
+    match (options.native, options.part) {
+        (Some((ranks, cpus)), None) => run_natively(cpus.min(ranks))?,
+        (Some((ranks, cpus)), Some(part)) => {
+            let mine = (part..ranks).step_by(cpus as usize);
+            run_part(options, work, mine.map(|rank| options.heap(rank, ranks)).collect());
+        }
+        (None, _) => run_rank(options, work),
     }
+    Ok(())
+}
+
+fn run_rank<W: Work>(options: &Options, work: &W) {
     let mut heap = options.heap(rank(), size());
     if options.checkpoint {
         tidewater::checkpoint();
@@ -196,38 +212,41 @@ impl Tree {
     }
 }
 
-/// Each processor takes turns among its ranks, as on the cluster. None fills or frees memory while
-/// another is timed, which would slow that one and make the cluster look better than it is.
-fn run_natively<W: Work>(options: &Options, work: &W, ranks: u64, cpus: usize) {
-    let cpus = cpus.min(ranks as usize);
-    let all_ready = &Barrier::new(cpus);
-    let do_ranks = |first: usize| {
-        let mine = (first as u64..ranks).step_by(cpus);
-        let mut heaps: Vec<_> = mine.map(|rank| options.heap(rank, ranks)).collect();
-        let mut total = Total::default();
-        all_ready.wait();
-        let began_s = clock::thread_cpu_s();
-        let mut is_early = true;
-        while is_early || heaps.iter().any(|heap| heap.passes() < options.passes) {
-            for heap in heaps.iter_mut().filter(|heap| is_early || heap.passes() < options.passes) {
-                (0..W::BATCH).for_each(|_| heap.visit(|input| work.result(input)));
-                total.pages += W::BATCH;
-            }
-            is_early = clock::thread_cpu_s() - began_s < NATIVE_S;
-        }
-        let cpu_s = clock::thread_cpu_s() - began_s;
-        all_ready.wait();
-        heaps.iter().for_each(|heap| total.add(Total { digest: heap.digest(), pages: 0 }));
-        (total, cpu_s)
+/// One process for each processor. Threads of one process would queue for the allocator, which
+/// would halve the native rate and make the cluster look better than it is.
+fn run_natively(cpus: u64) -> Result<()> {
+    let start = |part: u64| {
+        let mut command = Command::new(env::current_exe()?);
+        command.args(env::args_os().skip(1)).args(["--part", &part.to_string()]);
+        command.stdout(Stdio::piped()).spawn()
     };
     let (mut total, mut cpu_s) = (Total::default(), 0.0);
-    thread::scope(|scope| {
-        for handle in (0..cpus).map(|nth| scope.spawn(move || do_ranks(nth))).collect::<Vec<_>>() {
-            let (part, part_s) = handle.join().expect("a rank does not panic");
-            total.add(part);
-            cpu_s += part_s;
-        }
-    });
+    for child in (0..cpus).map(start).collect::<io::Result<Vec<_>>>()? {
+        let printed = String::from_utf8(child.wait_with_output()?.stdout)?;
+        let [digest, pages, part_s] = *printed.split_whitespace().collect::<Vec<_>>() else {
+            bail!("a part of the native run failed");
+        };
+        total.add(Total { digest: digest.parse()?, pages: pages.parse()? });
+        cpu_s += part_s.parse::<f64>()?;
+    }
     total.print();
     println!("work_cpu_s {cpu_s}");
+    Ok(())
+}
+
+/// Takes turns among its heaps, as a worker does.
+fn run_part<W: Work>(options: &Options, work: &W, mut heaps: Vec<Heap>) {
+    let mut total = Total::default();
+    let began_s = clock::thread_cpu_s();
+    let mut is_early = true;
+    while is_early || heaps.iter().any(|heap| heap.passes() < options.passes) {
+        for heap in heaps.iter_mut().filter(|heap| is_early || heap.passes() < options.passes) {
+            (0..W::BATCH).for_each(|_| heap.visit(|input| work.result(input)));
+            total.pages += W::BATCH;
+        }
+        is_early = clock::thread_cpu_s() - began_s < NATIVE_S;
+    }
+    let cpu_s = clock::thread_cpu_s() - began_s;
+    heaps.iter().for_each(|heap| total.add(Total { digest: heap.digest(), pages: 0 }));
+    println!("{} {} {cpu_s}", total.digest, total.pages);
 }

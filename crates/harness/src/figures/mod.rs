@@ -29,6 +29,8 @@ pub struct Figures {
     #[serde(flatten)]
     pub spike: SpikeFigures,
     pub useful_work: Option<f64>,
+    /// Tenants for which the native yardstick was too slow to be believed.
+    pub faster_than_native: Vec<String>,
     pub pause_p99_ms: Option<f64>,
     pub pause_max_ms: Option<f64>,
     pub pause_up_to_8mib_p99_ms: Option<f64>,
@@ -88,6 +90,7 @@ impl Figures {
         let pauses = delays::pauses(trace, "any", |_| true);
         let small_pauses = delays::pauses(trace, "small", |bytes| bytes <= 8 << 20);
         let sent = trace.view_at(f64::INFINITY).sent();
+        let work = work::work(trace);
         let views = trace.views.iter();
         let jobs =
             |test: fn(&Outcome) -> bool| trace.jobs.iter().filter(|it| test(&it.outcome)).count();
@@ -97,7 +100,8 @@ impl Figures {
                 .spike
                 .map(|it| SpikeFigures::of(trace, &fault_free, it))
                 .unwrap_or_default(),
-            useful_work: work::useful_work(trace),
+            useful_work: work.as_ref().map(|work| work.useful),
+            faster_than_native: work.map(|work| work.faster_than_native).unwrap_or_default(),
             pause_p99_ms: pauses.as_ref().map(|pauses| pauses.p99_ms),
             pause_max_ms: pauses.map(|pauses| pauses.max_ms),
             pause_up_to_8mib_p99_ms: small_pauses.map(|pauses| pauses.p99_ms),
@@ -127,7 +131,7 @@ impl SpikeFigures {
         spiking.sort_unstable();
         spiking.dedup();
         let borrowers = borrower::borrowers(trace, &Ledger::new(trace, &[]), &spiking, spike);
-        let gained = share::gained(fault_free, &spiking, spike);
+        let gained = share::gained(trace, fault_free, &spiking, spike);
         let floor = floor::floor(trace, &borrowers, spike);
 
         let last_borrower = |reached: fn(_, _, _) -> Option<f64>, from: f64| {

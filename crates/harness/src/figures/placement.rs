@@ -1,15 +1,19 @@
 //! When a borrower had shrunk, and when it had spread again.
 
 use super::borrower::{Borrower, Machine, machines};
-use crate::trace::{Span, Trace, View};
+use crate::trace::{Memory, Span, Trace, View};
 
 const SPARE_MACHINES: usize = 1;
 const EVEN_WITHIN: f64 = 0.2;
 
-/// A node's buffers and its other tenants' writes cannot be told from the borrower's remains, so
-/// this much of them is let pass: a fiftieth of what the borrower had there, or 32 MiB.
-const SLACK_PARTS: u64 = 50;
-const SLACK_BYTES: u64 = 32 << 20;
+/// A worker with no threads may linger with a fiftieth of what it had, or 4 MiB.
+const WORKER_SLACK_PARTS: u64 = 50;
+const WORKER_SLACK_BYTES: u64 = 4 << 20;
+
+/// From outside, what a node holds for other tenants cannot be told from the borrower's remains.
+/// So it may have grown by a tenth of what the borrower had there, or by 64 MiB.
+const SLACK_PARTS: u64 = 10;
+const SLACK_BYTES: u64 = 64 << 20;
 
 /// The first moment at which a borrower is whole, has left nothing behind, and is on few enough
 /// machines, never to be on more for the rest of the spike.
@@ -19,8 +23,20 @@ pub fn packed_at(trace: &Trace, borrower: &Borrower, spike: Span) -> Option<f64>
     let too_wide = views.iter().rposition(|view| {
         parts(trace, &machines, view, borrower.tenant).len() > borrower.fewest + SPARE_MACHINES
     });
-    let packed = views[too_wide.map_or(0, |last| last + 1)..].iter().find(|view| {
-        trace.is_whole(view, borrower.tenant) && left_nothing(trace, view, borrower.tenant, spike)
+    let narrow_from = views.get(too_wide.map_or(0, |last| last + 1))?.at;
+
+    // Once a node has been seen clear, later growth is someone else's, unless the borrower is back.
+    let before = &trace.sample_at(spike.from).memory;
+    let mut clear = vec![false; before.len()];
+    let packed = views.iter().find(|view| {
+        let mut all_gone = true;
+        for (node, now) in trace.sample_at(view.at).memory.iter().enumerate() {
+            let load = view.nodes[node].loads.get(&borrower.tenant);
+            let stays = load.is_some_and(|load| load.threads > 0);
+            clear[node] = !stays && (clear[node] || is_gone(&before[node], now, borrower.tenant));
+            all_gone &= stays || clear[node] || !trace.usable(view, node);
+        }
+        all_gone && view.at >= narrow_from && trace.is_whole(view, borrower.tenant)
     });
     packed.map(|view| view.at)
 }
@@ -69,22 +85,15 @@ fn parts(trace: &Trace, machines: &[Machine], view: &View, tenant: usize) -> Vec
     parts.filter(|part| part.threads > 0).collect()
 }
 
-/// Whether the kernel agrees that the tenant's memory is gone from the nodes that it has left.
-fn left_nothing(trace: &Trace, view: &View, tenant: usize, spike: Span) -> bool {
-    let (before, now) = (trace.sample_at(spike.from), trace.sample_at(view.at));
-    before.memory.iter().zip(&now.memory).enumerate().all(|(node, (before, now))| {
-        let stays = view.nodes[node].loads.get(&tenant).is_some_and(|load| load.threads > 0);
-        if stays || !trace.usable(view, node) {
-            return true;
-        }
-        let had = before.workers_bytes.get(&tenant).copied().unwrap_or(0);
-        let slack = (had / SLACK_PARTS).max(SLACK_BYTES);
-        let in_workers = now.workers_bytes.get(&tenant).copied().unwrap_or(0);
-        if had == 0 {
-            return in_workers <= slack;
-        }
-        let in_node = now.node_bytes.saturating_sub(before.node_bytes);
-        in_workers <= had / SLACK_PARTS
-            && now.files_bytes.is_some_and(|in_files| in_workers + in_node + in_files <= slack)
-    })
+/// Whether the kernel agrees that the tenant's memory is gone from a node.
+fn is_gone(before: &Memory, now: &Memory, tenant: usize) -> bool {
+    let in_workers = |memory: &Memory| memory.workers_bytes.get(&tenant).copied().unwrap_or(0);
+    let (had, has) = (in_workers(before), in_workers(now));
+    if had == 0 {
+        return has <= WORKER_SLACK_BYTES;
+    }
+    let slack = (had / SLACK_PARTS).max(SLACK_BYTES);
+    let in_node = now.node_bytes.saturating_sub(before.node_bytes);
+    has <= (had / WORKER_SLACK_PARTS).max(WORKER_SLACK_BYTES)
+        && now.files_bytes.is_some_and(|files| in_node + files <= slack)
 }

@@ -6,6 +6,10 @@ use crate::trace::{Span, Trace};
 const WINDOW_S: f64 = 0.25;
 const ENOUGH: f64 = 0.9;
 
+/// Jobs that run to their end want less as their threads finish, which the scenario cannot
+/// foresee. This last part of such a spike is not judged.
+const WINDING_DOWN: f64 = 0.1;
+
 /// When the spiking tenants had their share, counted from the spike's start to a window's *end*.
 #[derive(Default)]
 pub struct Gained {
@@ -16,8 +20,10 @@ pub struct Gained {
     pub lapses: Option<f64>,
 }
 
-pub fn gained(ledger: &Ledger, spiking: &[usize], spike: Span) -> Gained {
-    let judged = ledger.windows(spike, WINDOW_S).filter_map(|window| {
+pub fn gained(trace: &Trace, ledger: &Ledger, spiking: &[usize], spike: Span) -> Gained {
+    let winding_down_s = if trace.spike_ran_out { WINDING_DOWN * spike.seconds() } else { 0.0 };
+    let wanting = Span { until: spike.until - winding_down_s, ..spike };
+    let judged = ledger.windows(wanting, WINDOW_S).filter_map(|window| {
         let account = ledger.joint_account(spiking, window);
         let enough = account.used_cpu_s >= ENOUGH * account.entitled_cpu_s;
         (account.entitled_cpu_s > 0.0).then_some((window.until - spike.from, enough))

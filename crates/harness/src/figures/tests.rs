@@ -20,7 +20,12 @@ fn run() -> Trace {
         link_bits_per_s: Some(800 * MB),
         ..Node::default()
     };
-    let tenant = |name: &str, weight| Tenant { name: name.into(), weight, ..Tenant::default() };
+    let tenant = |name: &str, weight| Tenant {
+        name: name.into(),
+        group: name.into(),
+        weight,
+        max_threads: None,
+    };
     let threads =
         (0..80).map(|nth| PlacedThread { tenant: BORROWER, node: nth / 10, bytes: 50 * MB });
     let mut trace = Trace {
@@ -120,6 +125,25 @@ fn the_handover_waits_for_memory_wherever_it_lingers() {
 }
 
 #[test]
+fn growth_on_a_node_that_was_seen_clear_is_not_the_borrowers() {
+    let mut trace = run();
+    place(&mut trace, 35.0..40.0, [30, 20, 20, 10, 0, 0, 0, 0]);
+    let samples = trace.samples.iter_mut().filter(|sample| sample.at > 36.0);
+    samples.for_each(|sample| sample.memory[5].node_bytes += 300 * MB);
+    assert_near(Figures::of(&trace).spike.handover_s, 10.0);
+}
+
+#[test]
+fn a_slow_native_run_cannot_make_work_worth_more_than_the_cpu_that_it_got() {
+    let mut trace = run();
+    let (outcome, worth_cpu_s) = (Outcome::Right, Some(2000.0));
+    trace.jobs.push(Job { tenant: OWNER, lived: SPIKE, outcome, worth_cpu_s, ..Job::default() });
+    let figures = Figures::of(&trace);
+    assert_near(figures.useful_work, 360.0 / 960.0);
+    assert_eq!(figures.faster_than_native, ["owner"]);
+}
+
+#[test]
 fn a_share_that_is_lost_again_was_not_kept() {
     let mut trace = run();
     starve(&mut trace, OWNER, 6.0, Span { from: 60.0, until: 60.1 });
@@ -192,7 +216,7 @@ fn redone_work_and_wrong_answers_are_not_useful() {
         lived: Span { from: 0.0, until: 200.0 },
         outcome,
         progress: progress.into(),
-        worth_cpu_s: Some(480.0),
+        worth_cpu_s: Some(240.0),
         ..Job::default()
     };
     let mut trace = run();
@@ -204,7 +228,7 @@ fn redone_work_and_wrong_answers_are_not_useful() {
         job(Outcome::Wrong("no".into()), &[(100.0, 100)]),
     ];
     let figures = Figures::of(&trace);
-    assert_near(figures.useful_work, (240.0 + 480.0 + 48.0) / 960.0);
+    assert_near(figures.useful_work, (120.0 + 240.0 + 24.0) / 960.0);
     assert_eq!(figures.wrong_answers, 1);
 }
 

@@ -2,23 +2,44 @@
 //!
 //! Invariant: a job is never worth more than the native CPU time of its work, however much
 //! progress it reports, so spinning and redone work count for nothing. Progress only says *when*
-//! that work was done.
+//! that work was done. Nor is a tenant's work worth more than the CPU time that it received.
 
 use crate::trace::{Job, Outcome, Span, Trace};
 
+/// Beyond this, a tenant's seeming to beat its native run is more than noise.
+const SUSPECT_SPEEDUP: f64 = 1.1;
+
+pub struct Work {
+    /// Of all the CPU time that the nodes had.
+    pub useful: f64,
+    /// Groups of tenants whose native runs must have been disturbed, so that the figure is
+    /// little more than the CPU time that they used.
+    pub faster_than_native: Vec<String>,
+}
+
 /// `None` if some job's native cost is unknown.
-pub fn useful_work(trace: &Trace) -> Option<f64> {
-    let mut worth_cpu_s = 0.0;
+pub fn work(trace: &Trace) -> Option<Work> {
+    let mut worth_cpu_s = vec![0.0; trace.tenants.len()];
     for job in trace.jobs.iter().filter(|job| job.lived.overlap_s(trace.cycle) > 0.0) {
-        worth_cpu_s += match job.outcome {
+        worth_cpu_s[job.tenant] += match job.outcome {
             Outcome::Right | Outcome::Unchecked => job.worth_cpu_s? * part_within(job, trace.cycle),
             Outcome::Cancelled => cancelled_worth_cpu_s(trace, job),
             Outcome::Refused | Outcome::Wrong(_) | Outcome::Running => 0.0,
         };
     }
+    let (first, last) = (trace.sample_at(trace.cycle.from), trace.sample_at(trace.cycle.until));
+    let (mut useful_cpu_s, mut faster_than_native) = (0.0, Vec::new());
+    for (tenant, worth_cpu_s) in worth_cpu_s.into_iter().enumerate() {
+        let used_cpu_s = last.cpu_s[tenant] - first.cpu_s[tenant];
+        useful_cpu_s += worth_cpu_s.min(used_cpu_s);
+        if worth_cpu_s > SUSPECT_SPEEDUP * used_cpu_s {
+            faster_than_native.push(trace.tenants[tenant].group.clone());
+        }
+    }
+    faster_than_native.dedup();
     // A node that a fault took away still counts: its loss is part of the cost.
     let cpus: f64 = trace.nodes.iter().map(|node| node.cpus).sum();
-    Some(worth_cpu_s / (cpus * trace.cycle.seconds()))
+    Some(Work { useful: useful_cpu_s / (cpus * trace.cycle.seconds()), faster_than_native })
 }
 
 fn part_within(job: &Job, span: Span) -> f64 {

@@ -9,7 +9,7 @@ mod moves;
 mod plain;
 mod rig;
 
-use crate::{figures::percentile, places, run::workshop::Workshop};
+use crate::{figures::percentile, places, run::workshop::Workshop, testbed::Subject};
 use anyhow::{Context, Result};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ const PARTS: [(&str, Measure); 8] = [
 
 pub struct Bench<'a> {
     workshop: Workshop,
-    node_args: &'a [String],
+    subject: &'a Subject,
 }
 
 #[derive(Serialize)]
@@ -63,11 +63,10 @@ pub fn parts_named(name: &str) -> Option<Vec<(&'static str, Measure)>> {
     Some(PARTS.into_iter().filter(chosen).collect::<Vec<_>>()).filter(|parts| !parts.is_empty())
 }
 
-pub fn run(parts: &[(&str, Measure)], seed: u64, node_args: &[String]) -> Result<Results> {
+pub fn run(parts: &[(&str, Measure)], seed: u64, subject: &Subject) -> Result<Results> {
     eprintln!("micro, seed {seed}");
     let packages = ["programs".into(), "../examples/seismic".into()];
-    let bench =
-        Bench { workshop: Workshop::new(&places::scenarios(), &packages, seed)?, node_args };
+    let bench = Bench { workshop: Workshop::new(&places::scenarios(), &packages, seed)?, subject };
     bench.workshop.prepare("marrow index --seed {seed} --bases 8000000")?;
     let mut results = Results { seed, figures: BTreeMap::new() };
     for (name, measure) in parts {

@@ -29,7 +29,7 @@ impl Bench<'_> {
             per_machine: 1,
             rack: None,
         };
-        Ok(Rig { testbed: Testbed::start(&[nodes], self.node_args)? })
+        Ok(Rig { testbed: Testbed::start(&[nodes], self.subject)? })
     }
 
     /// A job that never checkpoints by itself, from a command line.

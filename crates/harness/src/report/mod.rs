@@ -15,7 +15,11 @@ pub fn html(trace: &Trace, figures: &Figures) -> String {
     let traffic =
         key(panels::MOVED_COLOUR, "moves") + &key(panels::REPLICATED_COLOUR, "checkpoints");
     let sections = [
-        ("Who had each machine", "Each lane is a node's CPU.", panels::cpu_by_node(trace, figures)),
+        (
+            "Who had each machine",
+            "Each lane is a node's CPU. The spike is shaded.",
+            panels::cpu_by_node(trace, figures),
+        ),
         (
             "CPU against entitlement",
             "The line is what the kernel delivered. The pale band is the tenant's fair share.",

@@ -45,9 +45,9 @@ pub fn cpu_by_node(trace: &Trace, figures: &Figures) -> String {
     if let Some(spike) = trace.spike {
         chart.moment(spike.from, "spike", true);
         if let Some(seconds) = figures.spike.handover_s {
-            chart.moment(spike.from + seconds, &format!("handed over in {seconds:.2} s"), false);
+            let is_late = seconds > spike.seconds() / 2.0;
+            chart.moment(spike.from + seconds, &format!("handed over in {seconds:.2} s"), is_late);
         }
-        chart.moment(spike.until, "spike ends", true);
         if let Some(seconds) = figures.spike.regrow_s {
             chart.moment(spike.until + seconds, &format!("regrown in {seconds:.1} s"), false);
         }

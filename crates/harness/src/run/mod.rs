@@ -10,10 +10,11 @@ mod timeline;
 pub mod workshop;
 
 use crate::{
+    figures::percentile,
     interrupt,
     observe::{self, Recorder, reports},
     scenario::{Scenario, Schedule},
-    testbed::Testbed,
+    testbed::{Subject, Testbed},
     trace::{Conditions, Node, Span, Tenant, Trace},
 };
 use anyhow::{Result, ensure};
@@ -37,7 +38,7 @@ pub struct Plan {
     pub seed: u64,
     /// The config of a running cluster, to be used instead of starting one.
     pub cluster: Option<PathBuf>,
-    pub node_args: Vec<String>,
+    pub subject: Subject,
     pub notes: Vec<String>,
 }
 
@@ -82,9 +83,8 @@ pub fn run(plan: &Plan) -> Result<Trace> {
             (None, Client::new(&Config::load(config)?)?)
         }
         None => {
-            notes.extend(crowding(cpus));
             eprintln!("starting the cluster");
-            let testbed = Testbed::start(&scenario.nodes, &plan.node_args)?;
+            let testbed = Testbed::start(&scenario.nodes, &plan.subject)?;
             notes.extend(
                 testbed.unshaped_because.iter().map(|why| format!("links are UNSHAPED: {why}")),
             );
@@ -160,6 +160,7 @@ fn record(
         scope.spawn(|| observe::moves::watch(&recorder, client, stage.began_at));
         scope.spawn(|| progress::show(&recorder));
         if let Some(testbed) = testbed {
+            scope.spawn(|| note_crowding(&recorder));
             scope.spawn(|| observe::kernel::watch(&recorder, testbed));
             scope.spawn(|| recorder.every(1.0, || note_deaths(&recorder, testbed)));
         }
@@ -177,7 +178,8 @@ fn record(
     if testbed.is_none() {
         trace.samples = reports::samples(&trace, &histories, began_at);
     }
-    if let Some(spike) = &mut trace.spike {
+    trace.spike_ran_out = matches!(schedule.spike, Some((_, None)));
+    if let Some(spike) = trace.spike.as_mut().filter(|_| trace.spike_ran_out) {
         let demands = trace.demands.iter().filter(|demand| demand.spike);
         spike.until = demands.map(|demand| demand.during.until).fold(spike.from, f64::max);
     }
@@ -195,17 +197,18 @@ pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Figures mean less if the nodes' CPUs are not really there to be had.
-fn crowding(cpus: f64) -> Option<String> {
-    let load = fs::read_to_string("/proc/loadavg").ok()?;
-    let runnable: f64 = load.split([' ', '/']).nth(3)?.parse().ok()?;
-    let others = runnable - 1.0;
-    (cpus + others > cores() as f64).then(|| {
-        format!(
-            "the nodes have {cpus} CPUs, on {} cores with {others} other tasks runnable",
-            cores()
-        )
-    })
+/// Figures mean less if the nodes' CPUs were not really there to be had.
+fn note_crowding(recorder: &Recorder) {
+    let mut runnable = Vec::new();
+    recorder.every(0.5, || {
+        let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+        runnable.extend(load.split([' ', '/']).nth(3).and_then(|it| it.parse::<f64>().ok()));
+    });
+    let usual = percentile(runnable, 0.5).unwrap_or(0.0);
+    if usual > 1.25 * cores() as f64 {
+        recorder
+            .note(format!("the machine was crowded: {usual} tasks wanted its {} cores", cores()));
+    }
 }
 
 /// In the testbed's order, if there is one.

@@ -23,10 +23,22 @@ pub struct Testbed {
     pub unshaped_because: Option<String>,
 }
 
+/// Which Tidewater is measured.
+#[derive(Clone, Default, clap::Args)]
+pub struct Subject {
+    /// Measures another build of `tidewater`, such as an older one, with this harness.
+    #[arg(long, value_name = "FILE")]
+    pub binary: Option<PathBuf>,
+    /// One more argument for every node, such as `--node-arg=--flag`.
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    pub node_arg: Vec<String>,
+}
+
 impl Testbed {
-    pub fn start(groups: &[NodeGroup], node_args: &[String]) -> Result<Self> {
+    pub fn start(groups: &[NodeGroup], subject: &Subject) -> Result<Self> {
         let folder = places::scratch()?;
-        let mut layout = Layout::new(places::tidewater()?, folder.path(), 0);
+        let exe = subject.binary.clone().map_or_else(places::tidewater, Ok)?;
+        let mut layout = Layout::new(exe, folder.path(), 0);
         layout.nodes = nodes(groups);
         let links: Vec<_> = layout.nodes.iter().map(|node| node.link_bits_per_s).collect();
         let (network, unshaped_because) =
@@ -35,7 +47,7 @@ impl Testbed {
                 Err(error) => (None, Some(format!("{error:#}"))),
             };
         for (index, node) in layout.nodes.iter_mut().enumerate() {
-            node.args.extend_from_slice(node_args);
+            node.args.extend_from_slice(&subject.node_arg);
             if let Some(network) = &network {
                 layout.controller_ip = network.host_ip();
                 (node.ip, node.prefix) = (network.node_ip(index), network.prefix(index));

@@ -13,6 +13,5 @@ impl Work for Rewrite {
 }
 
 fn main() -> anyhow::Result<()> {
-    driver::run(&Options::parse(pico_args::Arguments::from_env())?, &Rewrite);
-    Ok(())
+    driver::run(&Options::parse(pico_args::Arguments::from_env())?, &Rewrite)
 }

@@ -51,6 +51,5 @@ fn main() -> Result<()> {
     // SAFETY: the mapping would change under us if the file did. Input files are immutable.
     let bytes = unsafe { memmap2::Mmap::map(&File::open(INDEX_FILE)?)? };
     let index = Index::open(&bytes).map_err(|error| anyhow!("{INDEX_FILE}: {error}"))?;
-    driver::run(&options, &Aligner(index));
-    Ok(())
+    driver::run(&options, &Aligner(index))
 }
