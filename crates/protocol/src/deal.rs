@@ -18,13 +18,13 @@ pub struct Candidate {
 pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadId>> {
     let places = orders.iter().fold(0u64, |sum, order| sum.saturating_add(order.threads));
     if places < candidates.len() as u64 {
-        // Only some go: the warm ones, then neighbours in rank, which tend to talk to each other.
-        let is_warm =
-            |candidate: &Candidate| orders.iter().any(|order| candidate.warm.contains(&order.to));
-        candidates
-            .sort_by_key(|candidate| std::cmp::Reverse((is_warm(candidate), candidate.thread)));
-        candidates.truncate(places as usize);
+        let (warm, cold): (Vec<_>, Vec<_>) = candidates
+            .into_iter()
+            .partition(|candidate| orders.iter().any(|order| candidate.warm.contains(&order.to)));
+        candidates = sample(warm, places as usize);
+        candidates.extend(sample(cold, places as usize - candidates.len()));
     }
+    let smallest_bytes = candidates.iter().map(|candidate| candidate.bytes).min().unwrap_or(0);
     candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.bytes));
 
     let mut hands: Vec<(u64, Vec<(u64, ThreadId)>)> = vec![Default::default(); orders.len()];
@@ -33,7 +33,8 @@ pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadI
             let takes = |&at: &usize| {
                 let (order, (bytes, hand)) = (&orders[at], &hands[at]);
                 (hand.len() as u64) < order.threads
-                    && *bytes < order.bytes
+                    && (*bytes + candidate.bytes / 2 <= order.bytes
+                        || (hand.is_empty() && candidate.bytes == smallest_bytes))
                     && (!only_warm || candidate.warm.contains(&order.to))
             };
             let load =
@@ -53,6 +54,20 @@ pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadI
         hand.into_iter().map(|(_, thread)| thread).collect()
     };
     hands.into_iter().map(largest_first).collect()
+}
+
+/// Up to `count` of the threads, with sizes in the same mix as the whole, so that memory stays as
+/// evenly spread as threads. Those of like size are neighbours in rank, which tend to talk.
+fn sample(mut threads: Vec<Candidate>, count: usize) -> Vec<Candidate> {
+    let class = |candidate: &Candidate| (candidate.bytes as f64).log(1.5) as u32;
+    threads.sort_by_key(|candidate| std::cmp::Reverse((class(candidate), candidate.thread)));
+    let (mut seen, mut chosen) = (0, Vec::new());
+    for alike in threads.chunk_by(|a, b| class(a) == class(b)) {
+        seen += alike.len();
+        let due = (seen * count + threads.len() / 2) / threads.len();
+        chosen.extend(alike.iter().take(due - chosen.len()).cloned());
+    }
+    chosen
 }
 
 #[cfg(test)]
@@ -104,6 +119,14 @@ mod tests {
 
     #[test]
     fn an_order_for_room_stops_once_it_has_made_enough() {
-        check(&[(9, None), (8, None), (2, None)], &[(u64::MAX, 10)], &[&[0, 1]]);
+        check(&[(9, None), (8, None), (2, None)], &[(u64::MAX, 10)], &[&[0, 2]]);
+        check(&[(90, None), (8, None), (2, None)], &[(u64::MAX, 10)], &[&[1, 2]]);
+        check(&[(90, None), (80, None)], &[(u64::MAX, 10)], &[&[1]]);
+    }
+
+    #[test]
+    fn half_the_threads_take_half_the_memory() {
+        let sizes = [1, 1, 1, 1, 100, 100].map(|bytes| (bytes, None));
+        check(&sizes, &[(3, u64::MAX)], &[&[5, 3, 2]]);
     }
 }

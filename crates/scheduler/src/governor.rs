@@ -23,8 +23,8 @@ const SMALL_NODE_CPUS: f64 = 0.25;
 
 /// How long a worker's past use and demand are remembered.
 const MEMORY_S: f64 = 0.1;
-/// The node's balance is settled over this time, or over two steps if that is longer.
-const SETTLE_S: f64 = 0.2;
+/// The node's balance is settled over this time: slowly, so that paying back goes unnoticed.
+const SETTLE_S: f64 = 1.0;
 /// Bounds on the node's balance, in seconds of the whole node.
 const MOST_CREDIT_S: f64 = 0.05;
 const MOST_DEBT_S: f64 = 1.0;
@@ -118,8 +118,8 @@ impl Governor {
         self.observe(now, elapsed_s, samples);
 
         let brisk_step = BRISK_STEP.mul_f64((SMALL_NODE_CPUS / self.cpus).clamp(1.0, 100.0));
-        let settle_s = SETTLE_S.max(2.0 * elapsed_s.min(LONE_STEP.as_secs_f64()));
-        let budget = (self.cpus + self.balance_s / settle_s)
+
+        let budget = (self.cpus + self.balance_s / SETTLE_S)
             .clamp(LEAST_BUDGET * self.cpus, MOST_BUDGET * self.cpus);
         let changed = self.divide(budget);
 
@@ -222,6 +222,10 @@ impl Worker {
         self.backlogged = throughout > 0;
         // A lasting backlog is believed at once, so that an owner who returns is not kept waiting.
         self.runnable = self.runnable.max((throughout as f64).min(runnable_s / elapsed_s));
+        if runnable_s == 0.0 {
+            // So is a sleep, or a thousand threads would take most of a second to fade.
+            self.runnable = self.runnable.min(1.0);
+        }
         self.last = sample;
 
         let allowed_s = RATE_TOLERANCE * self.rate * elapsed_s;

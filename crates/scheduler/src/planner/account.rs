@@ -1,7 +1,7 @@
 //! Each tenant's CPU over time: what it is owed, what it steadily wants, and the last minute.
 
 use super::books::Books;
-use super::survey::{Survey, shares};
+use super::survey::{Standing, Survey, shares};
 use crate::Claim;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,12 +13,16 @@ const PAYBACK_S: f64 = 10.0;
 const MOST_CORRECTION: f64 = 0.2;
 /// Reports lag, so use is compared with entitlement only after this much unbroken contention.
 const CONTENTION_SETTLES: Duration = Duration::from_secs(1);
+const COUPLING_MEMORY: Duration = Duration::from_secs(600);
 /// Bursts are averaged over this time.
 const STEADY_S: f64 = 5.0;
+/// A peak in entitlement fades over this time.
+const PEAK_S: f64 = 30.0;
 /// A change of this many machines' worth of CPUs is believed at once instead of being averaged.
 const JUMP_MACHINES: f64 = 1.5;
 /// So is one that many tenants make together, if it is also this part of another's entitlement.
-const JUMP_PART: f64 = 0.25;
+/// A smaller one may be chance, and the average will catch up with it if not.
+const JUMP_PART: f64 = 0.4;
 /// For this long after a jump, what follows is put down to it.
 const JUMP_ECHO: Duration = Duration::from_secs(3);
 
@@ -31,6 +35,9 @@ pub struct Account {
     contending_since: Option<Duration>,
     /// The mean of its recent entitlements.
     usual_cpus: f64,
+    peak_cpus: f64,
+    held_back_since: Option<Duration>,
+    coupled_until: Duration,
     jumped_at: Option<Duration>,
     history: VecDeque<Second>,
 }
@@ -66,6 +73,19 @@ impl Account {
         } else {
             (0.0, 0.0)
         }
+    }
+
+    /// Threads in lockstep show it only while their nodes serve them unevenly, so it is remembered.
+    fn is_coupled(&mut self, now: Duration, tenant: &Standing) -> bool {
+        let held_back = tenant.held_demand > 0.12 * tenant.demand;
+        self.held_back_since = held_back.then(|| self.held_back_since.unwrap_or(now));
+        if self.held_back_since.is_some_and(|since| now >= since + CONTENTION_SETTLES) {
+            self.coupled_until = now + COUPLING_MEMORY;
+        }
+        if tenant.threads == 0 {
+            self.coupled_until = now;
+        }
+        now < self.coupled_until
     }
 
     fn contends_steadily(&self, now: Duration) -> bool {
@@ -116,16 +136,20 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
             account.owed_s *= fade(PAYBACK_S);
         }
         account.usual_cpus += (1.0 - fade(STEADY_S)) * (tenant.entitled - account.usual_cpus);
+        account.peak_cpus =
+            tenant.entitled + fade(PEAK_S) * (account.peak_cpus - tenant.entitled).max(0.0);
         account.record(now, elapsed_s, tenant.entitled);
     }
 }
 
-/// Fills in each tenant's `target` and `steady`.
+/// Fills in each tenant's `target`, `steady`, `peak` and `coupled`.
 pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
     let jump_cpus = JUMP_MACHINES * survey.machine_cpus;
     let (mut corrected, mut usual) = (Vec::new(), Vec::new());
-    for (tenant, book) in survey.tenants.iter().zip(books.tenants.values_mut()) {
+    for (tenant, book) in survey.tenants.iter_mut().zip(books.tenants.values_mut()) {
         let account = &mut book.account;
+        tenant.coupled = account.is_coupled(now, tenant);
+        tenant.peak = account.peak_cpus.max(tenant.entitled);
         let was_steady = account.contends_steadily(now);
         account.contending_since =
             tenant.contends().then(|| account.contending_since.unwrap_or(now));

@@ -47,22 +47,13 @@ pub fn parts(
     let loads = loads.filter(|(_, job, load)| {
         books.jobs[job].tenant == survey.tenants[tenant].id && load.reported.threads > 0
     });
-    let mut totals: BTreeMap<JobId, (f64, f64)> = BTreeMap::new();
-    for (_, job, load) in loads.clone() {
-        let (runnable, threads) = totals.entry(job).or_default();
-        *runnable += load.reported.runnable;
-        *threads += load.reported.threads as f64;
-    }
     let mut groups: BTreeMap<CpuNeed, Vec<Part>> = BTreeMap::new();
     for (site, job, load) in loads.filter(|(site, job, _)| movable(*site, &books.jobs[job])) {
-        // In lockstep, threads look busy wherever they are slow. Otherwise they are as they look.
-        let here = load.reported.runnable / load.reported.threads as f64;
-        let everywhere = totals[&job].0 / totals[&job].1;
         groups.entry(books.jobs[&job].need).or_default().push(Part {
             site,
             job,
             threads: load.reported.threads,
-            thread_demand: ((here + everywhere) / 2.0).max(LEAST_DEMAND),
+            thread_demand: (load.busy() * survey.stretch(job, load)).max(LEAST_DEMAND),
             thread_bytes: load.thread_bytes(),
         });
     }
@@ -102,6 +93,12 @@ pub fn balance(
         let Some(parts) = waiting.get_mut(&from).filter(|_| !receivers.contains(&from)) else {
             continue;
         };
+        if berths
+            .get(&from)
+            .is_some_and(|berth| berth.demand < berth.least_demand + usual_demand / 2.0)
+        {
+            continue;
+        }
         let smallest = parts.iter().map(|part| part.thread_bytes).min().unwrap_or(0);
         let mut too_full = Vec::new();
         let sink = std::iter::from_fn(|| sinks.pop())

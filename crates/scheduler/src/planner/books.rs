@@ -4,6 +4,7 @@
 
 use super::account::Account;
 use super::grow::Pressure;
+use super::level::Leveller;
 use super::patience::Patience;
 use super::retreat::Retreat;
 use std::collections::{BTreeMap, VecDeque};
@@ -78,6 +79,7 @@ pub struct TenantBook {
     pub retreat: Retreat,
     pub patience: Patience,
     pub pressure: Pressure,
+    pub leveller: Leveller,
 }
 
 #[derive(Debug)]
@@ -252,6 +254,11 @@ impl Load {
         let fresh = self.bookings.iter().filter(|booking| now < booking.at + PRESUMED_BUSY);
         let presumed = fresh.map(|booking| booking.threads).sum::<u64>().min(self.threads());
         (self.reported.runnable + self.unseen() as f64).max(presumed as f64)
+    }
+
+    /// The part of those here that are runnable.
+    pub fn busy(&self) -> f64 {
+        self.reported.runnable / self.reported.threads.max(1) as f64
     }
 
     /// The mean size of those here.

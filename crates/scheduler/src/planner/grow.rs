@@ -15,11 +15,17 @@ use std::time::Duration;
 /// A shortfall of this part of a share is lived with.
 const BEARABLE: f64 = 0.04;
 /// Moves are ordered once the shortfall beyond that adds up to this many seconds of the share.
-const TRIGGER_S: f64 = 0.25;
+const TRIGGER_S: f64 = 0.15;
 /// No shortfall counts as more than this, so that none is acted on within about a second.
-const MOST_COUNTED: f64 = 0.2;
+const MOST_COUNTED: f64 = 0.12;
+/// Shortfalls that come and go are averaged over this time.
+const CHRONIC_S: f64 = 15.0;
 /// A tenant with this part more than its share has neighbours that should move in with it.
 const GLUT: f64 = 0.06;
+/// A tenant that lacks this part of its share among bursty neighbours is spread over nodes with
+const SEVERE: f64 = 0.15;
+/// this many times the CPUs of its recent peak.
+const WIDTH: f64 = 2.0;
 /// The pause between one attempt and the next doubles while the shortfall lasts.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -27,10 +33,21 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 #[derive(Debug, Default)]
 pub struct Pressure {
     summed_s: f64,
+    /// The CPUs that it has lacked and been entitled to, on average, in the lulls of others too.
+    mean_lack: f64,
+    mean_entitled: f64,
     /// A shrink was called off halfway.
     uneven: bool,
     attempts: u32,
     next_attempt: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Aim {
+    goal: f64,
+    tolerance: f64,
+    /// Its room comes and goes faster than threads can follow.
+    volatile: bool,
 }
 
 impl Pressure {
@@ -38,24 +55,35 @@ impl Pressure {
         *self = Self { uneven: true, summed_s: self.summed_s, ..Self::default() };
     }
 
-    /// Returns whether it is time to try moving.
-    fn add(&mut self, now: Duration, elapsed: Duration, shortfall: f64, after_jump: bool) -> bool {
+    fn add(&mut self, elapsed: Duration, shortfall: f64, lack: f64, entitled: f64) {
+        let elapsed_s = elapsed.as_secs_f64();
         let counted = if self.uneven { MOST_COUNTED } else { shortfall - BEARABLE };
         let counted = if counted < 0.0 { 3.0 * counted } else { counted };
-        self.summed_s += counted.clamp(-MOST_COUNTED, MOST_COUNTED) * elapsed.as_secs_f64();
+        self.summed_s += counted.clamp(-MOST_COUNTED, MOST_COUNTED) * elapsed_s;
         self.summed_s = self.summed_s.clamp(0.0, TRIGGER_S);
+        let blend = 1.0 - (-elapsed_s / CHRONIC_S).exp();
+        self.mean_lack += blend * (lack - self.mean_lack);
+        self.mean_entitled += blend * (entitled - self.mean_entitled);
+    }
+
+    fn may_attempt(&mut self, now: Duration, after_jump: bool) -> bool {
         if after_jump {
-            self.attempts = 0;
             self.next_attempt = self.next_attempt.min(now + SHORTEST_PAUSE);
-        } else if now > self.next_attempt + LONGEST_PAUSE {
+        }
+        if after_jump || now > self.next_attempt + LONGEST_PAUSE {
             self.attempts = 0;
         }
-        self.summed_s >= TRIGGER_S && now >= self.next_attempt
+        now >= self.next_attempt
+    }
+
+    fn attempted_lately(&self, now: Duration) -> bool {
+        self.next_attempt > Duration::ZERO && now < self.next_attempt + LONGEST_PAUSE
     }
 
     fn note_attempt(&mut self, now: Duration) {
         let pause = (SHORTEST_PAUSE * (1 << self.attempts.min(8))).min(LONGEST_PAUSE);
-        *self = Self { attempts: self.attempts + 1, next_attempt: now + pause, ..Self::default() };
+        (self.attempts, self.next_attempt) = (self.attempts + 1, now + pause);
+        (self.summed_s, self.mean_lack, self.uneven) = (0.0, self.mean_lack / 2.0, false);
     }
 }
 
@@ -67,33 +95,56 @@ pub fn review(
     orders: &mut Orders,
 ) {
     let after_jump = books.tenants.values().any(|book| book.account.has_jumped(now));
-    let mut unsettled = orders.unsettled_tenants();
+    let unsettled = orders.unsettled_tenants();
     let glut = glut(survey);
+    let bursts = books.tenants.values().any(|book| book.patience.remembers_a_burst());
     for at in 0..survey.tenants.len() {
         let standing = &survey.tenants[at];
-        let (id, own) = (standing.id, shortfall(standing));
+        let Some(book) = books.tenants.get_mut(&standing.id) else { continue };
+        let (lasting, passing) = (goal(standing), standing.entitled);
+        let own = shortfall(survey, standing, lasting);
         let others = glut.filter(|&(neediest, _)| neediest == at).map_or(0.0, |(_, part)| part);
-        let Some(book) = books.tenants.get_mut(&id) else { continue };
-        if book.pressure.add(now, elapsed, own.max(others), after_jump) && !unsettled.remove(&id) {
-            book.pressure.note_attempt(now);
-            if spread(now, survey, books, orders, at, others > own) > 0
-                && let Some(book) = books.tenants.get_mut(&id)
-                && after_jump
-            {
-                book.retreat.thaw();
-            }
+        let pressure = &mut book.pressure;
+        let moving = unsettled.contains(&standing.id);
+        let lack = if moving { 0.0 } else { passing * shortfall(survey, standing, passing) };
+        pressure.add(elapsed, own.max(others), lack, passing);
+        let acute = pressure.summed_s >= TRIGGER_S;
+        // A shortfall that looks like lasting is left to prove it.
+        let chronic = pressure.mean_lack > BEARABLE * pressure.mean_entitled.max(passing / 2.0)
+            && lack > pressure.mean_lack.max(2.0 * BEARABLE * passing)
+            && pressure.summed_s < TRIGGER_S / 2.0;
+        if !pressure.may_attempt(now, after_jump) || moving || !(acute || chronic) {
+            continue;
         }
+        let volatile =
+            lack > SEVERE * passing && (bursts || (after_jump && pressure.attempted_lately(now)));
+        pressure.note_attempt(now);
+        if after_jump {
+            book.leveller.note_spread(now);
+            book.retreat.thaw();
+        }
+        let goal =
+            if acute && !after_jump { lasting } else { survey.outlook(at, standing.demand)[at] };
+        book.patience.note_growth(lasting);
+        if volatile {
+            book.patience.expect_bursts(now);
+        }
+        let tolerance = if acute && others > own { 0.0 } else { tolerance(survey, goal) };
+        spread(now, survey, books, orders, at, Aim { goal, tolerance, volatile });
     }
 }
 
-/// The CPUs that a tenant should have wherever bursts and debts may go.
+/// The CPUs that a tenant should have wherever others' bursts may go.
 fn goal(tenant: &Standing) -> f64 {
     tenant.entitled.min(tenant.steady)
 }
 
-fn shortfall(tenant: &Standing) -> f64 {
-    let goal = goal(tenant).min(tenant.target);
-    if goal > 0.0 { 1.0 - tenant.given / goal } else { 0.0 }
+/// The part of `goal` that it lacks, apart from what it is paying back.
+fn shortfall(survey: &Survey, tenant: &Standing, goal: f64) -> f64 {
+    let goal = goal.min(tenant.target);
+    let is_awake = tenant.demand > (survey.machine_cpus / 10.0).min(0.2)
+        && (tenant.contends() || tenant.demand > tenant.peak / 4.0);
+    if is_awake && goal > 0.0 { 1.0 - tenant.given / goal } else { 0.0 }
 }
 
 /// A small tenant alone on a node gets far more than its share, although a large one loses little
@@ -112,17 +163,18 @@ fn glut(survey: &Survey) -> Option<(usize, f64)> {
     (excess > GLUT).then_some((neediest, excess))
 }
 
-/// Returns how many threads were ordered to move.
 fn spread(
     now: Duration,
     survey: &mut Survey,
     books: &Books,
     orders: &mut Orders,
     tenant: usize,
-    to_the_last_scrap: bool,
-) -> u64 {
+    aim: Aim,
+) {
+    let Aim { goal, tolerance, .. } = aim;
     let standing = &survey.tenants[tenant];
-    let (goal, demand, even) = (goal(standing), standing.demand, standing.has_threads_to_spare());
+    let (demand, even) = (standing.demand, standing.has_threads_to_spare());
+    let (fluid, peak) = (standing.is_fluid(), standing.peak);
     let reason = format!(
         "{} is entitled to {goal:.1} CPUs and can get {:.1} where its threads are, so it spreads out",
         books.tenants[&standing.id].name, standing.given,
@@ -130,20 +182,33 @@ fn spread(
     let groups = parts(survey, books, tenant, |site, job| {
         !survey.sites[site].draining && job.is_established(now) && !job.is_pinned(now)
     });
-    let mut ordered = 0;
+
     for (need, parts) in groups {
         let (thread_demand, thread_bytes, _) = typical(&parts);
-        let tolerance = if to_the_last_scrap { 0.0 } else { tolerance(survey, goal) };
+
         let housing = Housing::Crowded;
-        let search =
-            Search { tenant, need, demand, goal, tolerance, thread_demand, thread_bytes, housing };
+        let search = Search {
+            tenant,
+            need,
+            demand,
+            goal,
+            tolerance,
+            thread_demand,
+            thread_bytes,
+            housing,
+            fluid,
+        };
         let mut found = search.run(survey, books);
-        if even {
+        if fluid {
+            found.keep_a_foothold(survey);
+        }
+        if fluid && aim.volatile {
+            found.widen(survey, WIDTH * peak);
+        } else if even && search.is_large(survey) {
             found.even_out(survey);
         }
         let flows = balance(survey, parts, found.berths);
         let convoy = Convoy { tenant, purpose: Purpose::Grow, reason: &reason };
-        ordered += convoy.dispatch(survey, books, orders, flows);
+        convoy.dispatch(survey, books, orders, flows);
     }
-    ordered
 }

@@ -1,7 +1,7 @@
 //! Plans for the whole cluster, in terms of tenants, jobs and nodes, and never of single threads.
 //!
 //! ```text
-//! reports ─▶ books ─▶ survey ─▶ account ─▶ weights ─┬─▶ room ─▶ placement
+//! reports ─▶ books ─▶ survey ─▶ account ───▶ fit ───┬─▶ room ─▶ placement
 //!                  entitlements   debts   what each │
 //!                                      tenant gets  └─▶ shrink, grow, relief ─▶ balance ─▶ routes
 //! ```
@@ -13,7 +13,9 @@
 mod account;
 mod balance;
 mod books;
+mod fit;
 mod grow;
+mod level;
 mod orders;
 mod patience;
 mod placement;
@@ -42,6 +44,8 @@ use tidewater_protocol::wire::control::{Order, Report};
 const WATCHFUL_PERIOD: Duration = Duration::from_millis(40);
 const BUSY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_PERIOD: Duration = Duration::from_millis(500);
+/// Keeps planning to a small part of a core, however many tenants share however many nodes.
+const PERIOD_PER_CELL: Duration = Duration::from_micros(6);
 /// A new planner moves nothing for shares' sake until every node has had time to report.
 const WARM_UP: Duration = Duration::from_millis(1500);
 /// How long a job stays where a user put it.
@@ -280,7 +284,7 @@ impl Planner {
         self.orders.tidy(now);
         let mut survey = Survey::take(now, &self.books, &self.orders);
         account::aim(now, &mut survey, &mut self.books);
-        weights::fit(&mut survey);
+        fit::fit(&mut survey);
         survey
     }
 
@@ -299,9 +303,11 @@ impl Planner {
             !unsettled.contains(&survey.tenants[at].id) && (warmed_up || is_new())
         });
         relief::drain(&mut survey, books, orders);
+
         if warmed_up {
             shrink::review(now, &mut survey, books, orders);
             grow::review(now, elapsed, &mut survey, books, orders);
+            level::review(now, &mut survey, books, orders);
         }
         relief::make_room(now, &mut survey, books, orders);
 
@@ -319,6 +325,7 @@ impl Planner {
             false if books.tenants.values().any(|t| t.patience.is_watching(now)) => WATCHFUL_PERIOD,
             false => BUSY_PERIOD,
         };
+        let period = period.max(PERIOD_PER_CELL * survey.cells.len() as u32);
         (self.planned_at, self.planned, self.weights) = (now, survey, weights);
         self.slots.clear();
         Plan { poke: poke.into_iter().collect(), issued, next: now + period }

@@ -14,6 +14,7 @@ const LINGER: Duration = Duration::from_millis(400);
 pub enum Purpose {
     Shrink,
     Grow,
+    Level,
     Drain,
     MakeRoom,
 }

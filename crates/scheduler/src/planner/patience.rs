@@ -3,7 +3,7 @@
 //! Weights have already given the CPU to its owner, so waiting costs no fairness. It does count
 //! towards the handover, though, and nobody knows how long a burst will last. So the first squeeze
 //! is acted on after a small part of the time that the move will take. If it proves too short to
-//! pay for the move, later squeezes of its size must outlast it before anything moves again.
+//! pay for the move, later squeezes of its depth must outlast it before anything moves again.
 
 use std::time::Duration;
 
@@ -18,13 +18,27 @@ const STOPPED_DEEPENING: Duration = Duration::from_millis(120);
 /// A squeeze must be gone for this long to be over. One job may be ending as the next begins.
 const OVER: Duration = Duration::from_millis(300);
 /// A squeeze pays for the moves there and back if it lasts as long as they do, and this much more.
-const PAYBACK: Duration = Duration::from_secs(5);
+/// A tenant goes short for over a second before it grows back, which must be a small part of that.
+const PAYBACK: Duration = Duration::from_secs(25);
+/// A tenant may be on many machines for good reason: the CPUs left to it are scattered. So a squeeze
+/// begins only if its entitlement falls at once to this part of what it was,
+const SUDDEN_FALL: f64 = 0.88;
+/// or is less than this part of the nodes that it is on.
+const SPARSE: f64 = 0.65;
+const SMOOTH_S: f64 = 1.0;
+const RECENT_S: f64 = 3.0;
 /// A short squeeze is remembered for this long.
 const MEMORY: Duration = Duration::from_secs(180);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub struct Patience {
+    /// The entitlement of the last second or so, and the most that this has been lately.
+    smooth_cpus: f64,
+    recent_cpus: f64,
+    observed_at: Duration,
+    /// The entitlement for which it was last spread out.
+    grown_for_cpus: Option<f64>,
     squeeze: Option<Squeeze>,
     burst: Option<Burst>,
 }
@@ -34,9 +48,13 @@ pub struct Patience {
 pub struct Sighting {
     /// Its steady entitlement.
     pub cpus: f64,
-    /// How many machines it could leave.
-    pub excess: usize,
-    /// How long it would take to leave them.
+    /// The CPUs of the nodes that it is on.
+    pub node_cpus: f64,
+    /// Its own call on the cluster has just changed by a lot.
+    pub woke: bool,
+    /// Whether it could leave any machine.
+    pub loose: bool,
+    /// How long that would take.
     pub move_time: Duration,
     /// Somebody's call on the cluster has just changed by a lot.
     pub after_jump: bool,
@@ -54,9 +72,10 @@ pub enum Verdict {
 #[derive(Debug)]
 struct Squeeze {
     since: Duration,
-    by_jump: bool,
-    lowest_cpus: f64,
-    depth: usize,
+    sudden: bool,
+    cpus_before: f64,
+    /// The entitlement when it last fell by much, and when that was.
+    cpus: f64,
     deepened_at: Duration,
     move_time: Duration,
     easing_since: Option<Duration>,
@@ -64,31 +83,42 @@ struct Squeeze {
     retry_at: Duration,
 }
 
-/// A squeeze that was too short to pay for a move.
+/// The longest and the deepest of the recent squeezes that were too short to pay for a move.
 #[derive(Clone, Copy, Debug)]
 struct Burst {
     ended_at: Duration,
     lasted: Duration,
-    depth: usize,
+    fall_cpus: f64,
 }
 
 impl Patience {
     pub fn observe(&mut self, now: Duration, seen: Sighting) -> Verdict {
         self.burst.take_if(|burst| now > burst.ended_at + MEMORY);
-        // A squeeze that has been dealt with, or that crept up, says nothing about a new one.
+        let elapsed_s = now.saturating_sub(self.observed_at).as_secs_f64();
+        let fade = |from: f64, to: f64, over_s: f64| to + (from - to) * (-elapsed_s / over_s).exp();
+        self.smooth_cpus = fade(self.smooth_cpus, seen.cpus, SMOOTH_S);
+        self.recent_cpus = fade(self.recent_cpus, self.smooth_cpus, RECENT_S).max(self.smooth_cpus);
+        self.observed_at = now;
+
+        self.grown_for_cpus.take_if(|cpus| seen.cpus < SPARSE * *cpus);
+        let sparse = seen.cpus < SPARSE * seen.node_cpus && self.grown_for_cpus.is_none();
+        let fell = seen.after_jump && seen.cpus < SUDDEN_FALL * self.recent_cpus;
+        let sudden = fell || (sparse && seen.woke);
         self.squeeze.take_if(|old| {
-            let stale = old.attempts > 0 && now > old.since + old.payback() + old.move_time;
-            let overtaken = seen.after_jump && seen.excess > 0 && (!old.by_jump || stale);
-            (overtaken && seen.cpus < 0.9 * old.lowest_cpus) || (stale && seen.excess == 0)
+            let paid_for = now > old.deepened_at + old.payback() + old.move_time;
+            let overtaken = sudden && old.deepens(seen) && (paid_for || !old.sudden);
+            overtaken || (paid_for && !seen.loose)
         });
-        if self.squeeze.is_none() && seen.excess > 0 {
-            self.squeeze = Some(Squeeze::new(now, seen));
+
+        if self.squeeze.is_none() && seen.loose && (sudden || sparse) {
+            let before = if fell { self.recent_cpus } else { seen.node_cpus };
+            self.squeeze = Some(Squeeze::new(now, seen.cpus, before, sudden));
         }
         let Some(squeeze) = &mut self.squeeze else { return Verdict::Wait };
         squeeze.update(now, seen);
         match squeeze.easing_since {
             Some(eased_at) if now >= eased_at + OVER => self.end(eased_at),
-            None if seen.excess > 0 && now >= squeeze.due_at(self.burst) => Verdict::Shrink,
+            None if seen.loose && now >= squeeze.due_at(self.burst) => Verdict::Shrink,
             _ => Verdict::Wait,
         }
     }
@@ -102,27 +132,48 @@ impl Patience {
         }
     }
 
+    /// Notes that the tenant was spread because it needed to be, which no shrink should undo.
+    pub fn note_growth(&mut self, cpus: f64) {
+        self.grown_for_cpus = Some(cpus);
+        if let Some(squeeze) = self.squeeze.as_mut().filter(|squeeze| squeeze.attempts > 0) {
+            squeeze.retry_at = Duration::MAX;
+        }
+    }
+
+    /// Others' bursts have left the tenant short, although it has yet to be shrunk for one.
+    pub fn expect_bursts(&mut self, now: Duration) {
+        self.burst.get_or_insert(Burst {
+            ended_at: now,
+            lasted: PAYBACK / 4,
+            fall_cpus: f64::INFINITY,
+        });
+    }
+
+    pub fn remembers_a_burst(&self) -> bool {
+        self.burst.is_some()
+    }
+
     /// Whether the squeeze, if there is one, came all at once.
     pub fn is_sudden(&self) -> bool {
-        self.squeeze.as_ref().is_some_and(|squeeze| squeeze.by_jump)
+        self.squeeze.as_ref().is_some_and(|squeeze| squeeze.sudden)
     }
 
     /// Whether a shrink may fall due at any moment.
     pub fn is_watching(&self, now: Duration) -> bool {
         self.squeeze.as_ref().is_some_and(|squeeze| {
-            squeeze.by_jump && squeeze.attempts == 0 && now < squeeze.since + 2 * LONGEST_WAIT
+            squeeze.sudden && squeeze.attempts == 0 && now < squeeze.since + 2 * LONGEST_WAIT
         })
     }
 
     fn end(&mut self, ended_at: Duration) -> Verdict {
         let Some(squeeze) = self.squeeze.take() else { return Verdict::Wait };
-        let lasted = ended_at - squeeze.since;
-        if squeeze.by_jump && lasted < squeeze.payback() {
+        let lasted = ended_at.saturating_sub(squeeze.deepened_at);
+        if squeeze.sudden && lasted < squeeze.payback() {
             let before = self.burst.filter(|burst| burst.resembles(&squeeze));
             self.burst = Some(Burst {
                 ended_at,
                 lasted: before.map_or(lasted, |burst| burst.lasted.max(lasted)),
-                depth: before.map_or(squeeze.depth, |burst| burst.depth.max(squeeze.depth)),
+                fall_cpus: before.map_or(0.0, |burst| burst.fall_cpus).max(squeeze.fall_cpus()),
             });
         }
         if squeeze.attempts > 0 { Verdict::CallOff } else { Verdict::Wait }
@@ -130,12 +181,12 @@ impl Patience {
 }
 
 impl Squeeze {
-    fn new(now: Duration, seen: Sighting) -> Self {
+    fn new(now: Duration, cpus: f64, cpus_before: f64, sudden: bool) -> Self {
         Self {
             since: now,
-            by_jump: seen.after_jump,
-            lowest_cpus: seen.cpus,
-            depth: 0,
+            sudden,
+            cpus_before,
+            cpus,
             deepened_at: now,
             move_time: Duration::ZERO,
             easing_since: None,
@@ -144,19 +195,23 @@ impl Squeeze {
         }
     }
 
+    fn deepens(&self, seen: Sighting) -> bool {
+        seen.loose && seen.cpus < 0.9 * self.cpus
+    }
+
     fn update(&mut self, now: Duration, seen: Sighting) {
-        if seen.excess > self.depth + self.depth / 10 {
-            (self.depth, self.deepened_at) = (seen.excess, now);
+        if self.deepens(seen) {
+            (self.cpus, self.deepened_at, self.retry_at) = (seen.cpus, now, now);
         }
         self.move_time = self.move_time.max(seen.move_time);
-        self.lowest_cpus = self.lowest_cpus.min(seen.cpus);
-        // Once the tenant has been shrunk it has no excess, so only its entitlement can tell.
-        let rebound = if seen.after_jump { 1.2 } else { 1.5 };
-        let easing = match self.attempts {
-            0 => seen.excess == 0,
-            _ => seen.cpus > rebound * self.lowest_cpus,
-        };
+        // A tenant that has been shrunk is no longer loose, so only its entitlement can tell.
+        let rebound = if seen.after_jump { 1.25 } else { 1.5 };
+        let easing = seen.cpus > rebound * self.cpus || (self.attempts == 0 && !seen.loose);
         self.easing_since = easing.then(|| self.easing_since.unwrap_or(now));
+    }
+
+    fn fall_cpus(&self) -> f64 {
+        self.cpus_before - self.cpus
     }
 
     fn payback(&self) -> Duration {
@@ -164,21 +219,21 @@ impl Squeeze {
     }
 
     fn due_at(&self, burst: Option<Burst>) -> Duration {
-        let usual = match self.by_jump {
+        let usual = match self.sudden {
             true => self.move_time.mul_f64(WAIT_PART).clamp(SHORTEST_WAIT, LONGEST_WAIT),
             false => DRIFT_WAIT.max(self.move_time),
         };
-        let learned = burst
-            .filter(|burst| burst.resembles(self))
-            .map_or(Duration::ZERO, |burst| (burst.lasted.mul_f64(1.5) + OVER).min(self.payback()));
-        let waited = self.since + usual.max(learned);
-        waited.max(self.deepened_at + STOPPED_DEEPENING).max(self.retry_at)
+        let steady_for = match burst.filter(|burst| burst.resembles(self)) {
+            Some(burst) => (2 * burst.lasted + OVER).min(self.payback()),
+            None => STOPPED_DEEPENING,
+        };
+        (self.since + usual).max(self.deepened_at + steady_for).max(self.retry_at)
     }
 }
 
 impl Burst {
     /// A much deeper squeeze has another cause, and should not wait on this one's account.
     fn resembles(&self, squeeze: &Squeeze) -> bool {
-        2 * squeeze.depth <= 3 * self.depth
+        squeeze.fall_cpus() <= 1.5 * self.fall_cpus
     }
 }

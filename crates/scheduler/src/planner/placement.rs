@@ -41,7 +41,7 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
         return Err(Wait::NoNode { up: survey.sites.len() });
     }
     let demand = survey.tenants[new.tenant].demand + new.threads as f64;
-    let goal = survey.entitlements_if(new.tenant, demand)[new.tenant];
+    let goal = survey.outlook(new.tenant, demand)[new.tenant];
     let search = Search {
         tenant: new.tenant,
         need: new.need,
@@ -51,6 +51,7 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
         thread_demand: 1.0,
         thread_bytes: new.thread_bytes,
         housing: Housing::New(new.threads),
+        fluid: demand >= 3.0 * goal,
     };
     let mut found = search.run(survey, books);
     if found.fit() < new.threads {
@@ -60,7 +61,7 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
     if let Some(site) = one_site(survey, &search, &found, new) {
         return Ok(vec![site; new.threads as usize]);
     }
-    if new.threads as f64 >= 8.0 * goal {
+    if new.threads as f64 >= 8.0 * goal && search.is_large(survey) {
         found.even_out(survey);
     }
     Ok(spread(found, new.threads))

@@ -42,6 +42,7 @@ pub fn drain(survey: &mut Survey, books: &Books, orders: &mut Orders) {
                 thread_demand,
                 thread_bytes,
                 housing,
+                fluid: survey.tenants[tenant].is_fluid(),
             };
             let flows = balance(survey, parts, search.run(survey, books).berths);
             let convoy = Convoy { tenant, purpose: Purpose::Drain, reason: "the node is draining" };

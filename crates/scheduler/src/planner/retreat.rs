@@ -7,12 +7,13 @@
 //!  │                  │ a few of the core  │
 //! ```
 //!
-//! Nobody knows how far a tenant will have to shrink. Aiming every outer machine at the first half
-//! is right for any shrink down to half, and degrades gently beyond. Replicas are placed by this
-//! map and are costly to place again, so the order never changes but by machines coming and going.
+//! Nobody knows how far a tenant will have to shrink. The core is what it would keep if its
+//! greatest rival wanted everything, but from a third to a half of its machines. That is right for
+//! any lesser shrink too, and degrades gently beyond. Replicas are placed by this map and are costly
+//! to place again, so the order never changes but by machines coming and going.
 
 use super::books::Books;
-use super::survey::{Cell, Survey};
+use super::survey::{Cell, Standing, Survey};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -62,6 +63,10 @@ impl Retreat {
         self.nodes.clear();
     }
 
+    pub fn is_frozen(&self, now: Duration) -> bool {
+        now < self.frozen_until
+    }
+
     pub fn thaw(&mut self) {
         self.frozen_until = Duration::ZERO;
     }
@@ -89,8 +94,9 @@ impl Retreat {
             Reverse((warmth.get(&held.machine), own, held.cpus.to_bits()))
         });
         self.order.extend(striped(new).iter().map(|held| held.machine));
-        if !(0.35..=0.6).contains(&(self.core_len as f64 / self.order.len() as f64)) {
-            self.core_len = self.order.len() / 2;
+        let all = self.order.len();
+        if !((all / 3).max(1)..=all.div_ceil(2)).contains(&self.core_len) {
+            self.core_len = foreseen_machines(survey, tenant).max(all.div_ceil(3)).min(all / 2);
         }
 
         let sites_of = |machines: &[Holding]| -> Vec<usize> {
@@ -131,7 +137,7 @@ pub fn update(now: Duration, survey: &Survey, books: &mut Books, at_rest: impl F
         let usable = |cell: &Cell| Some(&survey.sites[cell.site]).filter(|site| !site.draining);
         let nodes: Vec<NodeId> = survey.cells_of(at).filter_map(usable).map(|s| s.id).collect();
         let retreat = &books.tenants[&tenant.id].retreat;
-        let frozen = now < retreat.frozen_until && tenant.threads > 0;
+        let frozen = retreat.is_frozen(now) && tenant.threads > 0;
         if frozen || retreat.nodes == nodes || !at_rest(at) {
             continue;
         }
@@ -150,6 +156,17 @@ pub fn update(now: Duration, survey: &Survey, books: &mut Books, at_rest: impl F
             book.retreat.redraw(survey, at, &warmth);
         }
     }
+}
+
+/// The machines that the tenant would fill if the rival with the most to claim claimed it all.
+fn foreseen_machines(survey: &Survey, tenant: usize) -> usize {
+    let unclaimed = |other: &Standing| other.potential.min(other.quota) - other.entitled;
+    let rivals = survey.tenants.iter().enumerate().filter(|&(at, _)| at != tenant);
+    let rival = rivals.max_by(|(_, a), (_, b)| unclaimed(a).total_cmp(&unclaimed(b)));
+    rival.map_or(usize::MAX, |(at, rival)| {
+        let cpus = survey.entitlements_if(at, rival.quota.min(survey.cpus))[tenant];
+        (cpus / survey.machine_cpus) as usize
+    })
 }
 
 /// Whether most of the tenant's threads have a checkpoint on another node.

@@ -31,6 +31,8 @@ pub struct Search {
     pub thread_demand: f64,
     pub thread_bytes: u64,
     pub housing: Housing,
+    /// Room that is less than a thread is due is useful all the same.
+    pub fluid: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub struct Berth {
     pub cpus: f64,
     /// The demand of its threads that are there already.
     pub demand: f64,
+    /// So much of that stays, unless the site is to be emptied.
+    pub least_demand: f64,
     /// How many more fit in memory.
     pub fit: u64,
 }
@@ -68,14 +72,20 @@ impl Search {
         if self.goal < self.demand { (self.goal / self.demand).max(1e-9) } else { 1.0 }
     }
 
-    /// The demand that a berth can serve, in whole threads.
+    /// The demand that a berth can serve.
     pub fn serves(&self, berth: &Berth) -> f64 {
-        let threads = (berth.cpus / self.rate() / self.thread_demand + SQUEEZE).floor();
+        let threads = berth.cpus / self.rate() / self.thread_demand;
+        let threads = if self.fluid { threads } else { (threads + SQUEEZE).floor() };
         (threads * self.thread_demand).min(berth.demand + berth.fit as f64 * self.thread_demand)
     }
 
-    fn is_large(&self, survey: &Survey) -> bool {
-        self.goal > 2.0 * survey.machine_cpus
+    /// Whether one thread is a good part of a machine.
+    fn is_coarse(&self, survey: &Survey) -> bool {
+        self.rate() * self.thread_demand > SLIVER * survey.machine_cpus
+    }
+
+    pub fn is_large(&self, survey: &Survey) -> bool {
+        survey.is_large(self.goal)
     }
 
     /// Returns the tenant's own sites and the fewest others that serve it, as far as any can.
@@ -101,22 +111,31 @@ impl Search {
                 || self.tolerance == 0.0
                 || cpus >= SLIVER * survey.sites[site].cpus
         };
-        for (site, cpus) in due.into_iter().filter(worthwhile) {
+        for (site, cpus) in due.iter().copied().filter(worthwhile) {
             if browsing || !found.is_enough() {
                 found.raise(survey, site, cpus);
             }
         }
-        // Room in scraps is no use to a thread that wants a whole CPU. Look to the nodes that the
-        // tenant could claim if it wanted more, and for a small tenant, to any borrower's.
+        // Room in scraps is no use to a thread that wants a whole CPU. Look to the contender that
+        // can best spare one, and to the nodes that the tenant could claim if it wanted more.
         if !found.is_enough() {
             let mut more = offers(survey.cpus.max(self.demand));
             if !self.is_large(survey) {
+                more.splice(..0, self.borrowed(survey, books));
+            } else if self.housing == Housing::Crowded && self.is_coarse(survey) {
                 more.extend(self.borrowed(survey, books));
             }
             for (site, cpus) in more.into_iter().filter(worthwhile) {
                 if !found.is_enough() {
                     found.raise(survey, site, cpus);
                 }
+            }
+        }
+        for (site, cpus) in due {
+            if self.housing == Housing::Crowded
+                && found.missing * self.rate() > 2.0 * self.tolerance
+            {
+                found.raise(survey, site, cpus);
             }
         }
         found.add_memory(survey);
@@ -140,7 +159,10 @@ impl Search {
     ) -> Vec<(usize, f64)> {
         let idle = |site| (survey.idle_cpus(site), 0);
         let mut rooms: Vec<(f64, usize)> = (0..survey.sites.len()).map(idle).collect();
-        let entitlements = survey.entitlements_if(self.tenant, demand);
+        let entitlements = match self.is_large(survey) {
+            true => survey.outlook(self.tenant, demand),
+            false => survey.entitlements_if(self.tenant, demand),
+        };
         for (other, (standing, entitled)) in survey.tenants.iter().zip(entitlements).enumerate() {
             let mut surplus = standing.given - entitled;
             if other == self.tenant || surplus <= 0.0 {
@@ -164,7 +186,13 @@ impl Search {
         offers.sort_by_cached_key(|&(at, cpus)| {
             let site = &survey.sites[at];
             let size = (cpus / grain).round() as u64;
-            (Reverse(size), !warm[at], rooms[at].1, site.rack, site.machine)
+            (
+                !(warm[at] && cpus >= SLIVER * site.cpus),
+                Reverse(size),
+                rooms[at].1,
+                site.rack,
+                site.machine,
+            )
         });
         offers
     }
@@ -185,15 +213,18 @@ impl Search {
         warm
     }
 
-    /// The first two sites that the largest contender would give up, if it can absorb the loss.
+    /// The first two sites that would be given up by the contender best able to bear the loss.
     fn borrowed(&self, survey: &Survey, books: &Books) -> Vec<(usize, f64)> {
-        let lender = (survey.tenants.iter().enumerate())
-            .filter(|(_, other)| other.contends() && other.entitled > 2.0 * self.goal)
-            .max_by(|(_, a), (_, b)| a.entitled.total_cmp(&b.entitled));
-        let cells = lender.map(|(at, _)| vacating(survey, books, at, false)).unwrap_or_default();
+        let entitled = survey.entitlements_if(self.tenant, self.demand);
         let wanted = self.rate() * self.thread_demand;
+        let part_left = |at: usize| (survey.tenants[at].given - wanted) / entitled[at];
+        let lender = (0..survey.tenants.len())
+            .filter(|&at| at != self.tenant && survey.tenants[at].contends())
+            .filter(|&at| entitled[at] > 3.0 * wanted)
+            .max_by(|&a, &b| part_left(a).total_cmp(&part_left(b)));
+        let cells = lender.map(|at| vacating(survey, books, at, false)).unwrap_or_default();
         (cells.into_iter().map(|at| &survey.cells[at]))
-            .map(|cell| (cell.site, cell.given + survey.idle_cpus(cell.site)))
+            .map(|cell| (cell.site, (cell.given + survey.idle_cpus(cell.site)).min(self.goal)))
             .filter(|&(site, cpus)| {
                 let site = &survey.sites[site];
                 site.accepts(self.need) && cpus >= (1.0 - SQUEEZE) * wanted.min(site.cpus)
@@ -220,7 +251,10 @@ impl Found {
             let site = &survey.sites[cell.site];
             if site.accepts(search.need) && !cell.leaving {
                 let fit = found.fit_at(site);
-                found.put(cell.site, Berth { cpus: cell.given, demand: cell.demand, fit });
+                found.put(
+                    cell.site,
+                    Berth { cpus: cell.given, demand: cell.appetite, fit, ..Berth::default() },
+                );
             }
         }
         found
@@ -239,8 +273,13 @@ impl Found {
     /// Adds room on a site to what the tenant is given there, in place of any room added before.
     fn raise(&mut self, survey: &Survey, site: usize, room: f64) {
         let own = survey.cells_at(site).iter().find(|cell| cell.tenant == self.search.tenant);
-        let (given, demand) = own.map_or((0.0, 0.0), |cell| (cell.given, cell.demand));
-        let berth = Berth { cpus: given + room, demand, fit: self.fit_at(&survey.sites[site]) };
+        let (given, demand) = own.map_or((0.0, 0.0), |cell| (cell.given, cell.appetite));
+        let berth = Berth {
+            cpus: given + room,
+            demand,
+            fit: self.fit_at(&survey.sites[site]),
+            ..Berth::default()
+        };
         let better = self.berths.get(&site).is_none_or(|known| known.cpus < berth.cpus);
         if better && berth.fit > 0 && !own.is_some_and(|cell| cell.leaving) {
             self.put(site, berth);
@@ -267,16 +306,13 @@ impl Found {
         if self.fit >= self.search.threads() {
             return;
         }
-        let mut others: Vec<usize> = (0..survey.sites.len())
-            .filter(|at| survey.sites[*at].accepts(self.search.need))
-            .filter(|at| !self.berths.contains_key(at))
-            .collect();
+        let mut others = self.other_sites(survey);
         others.sort_by_key(|&at| Reverse(survey.sites[at].free_bytes));
         for at in others {
             let site = &survey.sites[at];
             if self.fit < self.search.threads() {
                 let cpus = survey.idle_cpus(at).max(SLIVER * site.cpus / 2.0);
-                self.put(at, Berth { cpus, demand: 0.0, fit: self.fit_at(site) });
+                self.put(at, Berth { cpus, fit: self.fit_at(site), ..Berth::default() });
             }
         }
     }
@@ -286,21 +322,44 @@ impl Found {
         self.fit
     }
 
-    /// Has threads spread by each node's size, not by the tenant's part of it. That keeps a large
-    /// tenant's memory even, and costs nothing if it has threads to spare.
-    pub fn even_out(&mut self, survey: &Survey) {
-        if self.search.is_large(survey) {
-            for (&site, berth) in &mut self.berths {
-                let cpus = survey.sites[site].cpus;
-                if berth.cpus >= SLIVER * cpus {
-                    berth.cpus = cpus;
-                }
+    /// Sees that a fluid tenant has threads on every site found, however small its room there.
+    pub fn keep_a_foothold(&mut self, survey: &Survey) {
+        let thread_cpus = self.search.rate() * self.search.thread_demand;
+        for (&site, berth) in &mut self.berths {
+            berth.cpus = berth.cpus.max(1.2 * thread_cpus);
+            berth.least_demand = survey.sites[site].cpus.min(self.search.goal).ceil();
+        }
+    }
+
+    /// Adds sites, whether they have room just now or not, until the tenant spans this many CPUs.
+    /// A tenant whose room keeps changing places must already be wherever it will next appear.
+    pub fn widen(&mut self, survey: &Survey, cpus: f64) {
+        let mut spanned: f64 = self.berths.keys().map(|&at| survey.sites[at].cpus).sum();
+        let mut others = self.other_sites(survey);
+        others.sort_by_key(|&at| survey.cells_at(at).len());
+        for at in others {
+            let site = &survey.sites[at];
+            if spanned < cpus && self.fit_at(site) > 0 {
+                spanned += site.cpus;
+                self.put(at, Berth { fit: self.fit_at(site), ..Berth::default() });
             }
         }
+        self.even_out(survey);
+    }
+
+    /// Has threads spread by each node's size, not by the tenant's part of it. That keeps its
+    /// memory even, and costs nothing if it has threads to spare.
+    pub fn even_out(&mut self, survey: &Survey) {
+        self.berths.iter_mut().for_each(|(&site, berth)| berth.cpus = survey.sites[site].cpus);
+    }
+
+    fn other_sites(&self, survey: &Survey) -> Vec<usize> {
+        let fit = (0..survey.sites.len()).filter(|&at| survey.sites[at].accepts(self.search.need));
+        fit.filter(|at| !self.berths.contains_key(at)).collect()
     }
 }
 
 /// What a tenant makes do without, sooner than take up another machine.
 pub fn tolerance(survey: &Survey, goal: f64) -> f64 {
-    (0.03 * goal).min(survey.machine_cpus / 2.0)
+    (0.03 * goal).min(survey.machine_cpus / 4.0)
 }

@@ -42,19 +42,18 @@ struct Source {
 }
 
 impl Convoy<'_> {
-    /// Returns how many threads were ordered to move.
     pub fn dispatch(
         &self,
         survey: &mut Survey,
         books: &Books,
         orders: &mut Orders,
         flows: BTreeMap<JobId, Flow>,
-    ) -> u64 {
+    ) {
         let standing = &survey.tenants[self.tenant];
         let lenient = self.purpose == Purpose::Shrink && standing.has_threads_to_spare();
         let (tenant, rate) = (standing.id, standing.entitled / standing.demand.max(1e-9));
         let mut busy_s = vec![0.0; survey.sites.len()];
-        let mut ordered = 0;
+
         for (job, flow) in flows {
             let leeway = if lenient { LEEWAY } else { 1 };
             let quotas = flow.into.iter().map(|(&site, &n)| (site, leeway * n)).collect();
@@ -65,25 +64,28 @@ impl Convoy<'_> {
                 let load = &books.nodes[&source].loads[&job];
                 let bytes = threads * load.thread_bytes();
                 // The count decides. A ceiling on bytes only stops a node from sending its largest.
-                let ceiling = match flow.out[&from] < load.reported.threads {
-                    true => 2 * bytes + load.reported.largest_thread_bytes,
-                    false => u64::MAX,
+                // An order to empty a node allows for threads that it has not reported yet.
+                let (most, ceiling) = match flow.out[&from] < load.reported.threads {
+                    true => (threads, 2 * bytes + load.reported.largest_thread_bytes),
+                    false if self.purpose.empties_the_source() => {
+                        (threads + threads.div_ceil(8), u64::MAX)
+                    }
+                    false => (threads, u64::MAX),
                 };
-                let busy = load.reported.runnable / load.reported.threads as f64;
+
                 let cpus = match self.purpose {
                     Purpose::Shrink => 0.0,
-                    _ => threads as f64 * busy * rate,
+                    _ => threads as f64 * load.busy() * rate,
                 };
                 survey.sites[to].inbound_cpus += cpus;
-                let order = Order { id: 0, job, to: survey.sites[to].id, threads, bytes: ceiling };
+                let order =
+                    Order { id: 0, job, to: survey.sites[to].id, threads: most, bytes: ceiling };
                 let purpose = self.purpose;
                 let open =
                     Open { order, from: source, tenant, purpose, bytes, cpus, done_at: None };
                 orders.issue(open, self.reason);
-                ordered += threads;
             }
         }
-        ordered
     }
 }
 

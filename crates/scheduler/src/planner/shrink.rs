@@ -57,7 +57,9 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
         let Some(book) = books.tenants.get_mut(&id) else { continue };
         let seen = Sighting {
             cpus,
-            excess: packing.as_ref().map_or(0, |p| p.machines_before - p.machines_after),
+            node_cpus: survey.cells_of(at).map(|cell| survey.sites[cell.site].cpus).sum(),
+            woke: book.account.has_jumped(now),
+            loose: packing.as_ref().is_some_and(|p| p.machines_after < p.machines_before),
             move_time: packing.as_ref().map_or(Duration::ZERO, |p| p.move_time),
             after_jump,
         };
@@ -87,7 +89,7 @@ fn supersedes(survey: &Survey, orders: &Orders, tenant: usize, packing: &Packing
     let staying = survey.cells_of(tenant).filter(|cell| !cell.leaving);
     let staying: BTreeSet<u32> = staying.map(|cell| survey.sites[cell.site].machine).collect();
     let under_way = orders.all().any(|open| {
-        let reshapes = matches!(open.purpose, Purpose::Shrink | Purpose::Grow);
+        let reshapes = matches!(open.purpose, Purpose::Shrink | Purpose::Grow | Purpose::Level);
         open.tenant == id && reshapes && !open.is_done()
     });
     under_way && staying.len() > packing.machines_after + 1 + packing.machines_after / 20
@@ -212,11 +214,14 @@ impl Loose {
         });
 
         let holding = |cpus: f64| count_to_hold(cpus, self.machines.iter().map(left));
-        let mut keep = holding(steady);
+        // Without a jump there is no hurry, and it keeps enough for the lulls in others' bursts.
+        let mut keep = holding(survey.tenants[self.tenant].peak);
         if sudden {
             keep = holding(steady - tolerance(survey, steady));
             keep = keep.min(holding(BEARABLE * steady).max(self.fewest + 1));
         }
+        // A small tenant keeps its spare machine, so that weights can trade one for the other.
+        keep = keep.max(2);
         let is_useful = |held: &Holding| left(held) > 0.05 * held.cpus.min(steady);
         keep = keep.min(self.machines.iter().rposition(is_useful).map_or(1, |last| last + 1));
         let pinned = self.machines.iter().filter(|held| held.pinned).count();
@@ -231,7 +236,10 @@ impl Loose {
             let cpus = needs.left_at(survey, cell.site);
             needs.firm[cell.site] += cpus * (steady / left_cpus).min(1.0);
             let cpus = cpus.max(0.01 * survey.sites[cell.site].cpus);
-            berths.insert(cell.site, Berth { cpus, demand: cell.demand, fit: u64::MAX });
+            berths.insert(
+                cell.site,
+                Berth { cpus, demand: cell.appetite, least_demand: 0.0, fit: u64::MAX },
+            );
         }
         let leaving: Vec<&Cell> = vacated.iter().flat_map(cells).collect();
         let move_time = move_time(survey, &leaving, &berths);

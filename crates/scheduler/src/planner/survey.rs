@@ -12,6 +12,9 @@ use tidewater_model::{Cpu, CpuNeed, JobId, NodeId, TenantId};
 /// What a link is taken to carry if its operator did not say.
 const USUAL_LINK_BITS_PER_S: u64 = 10_000_000_000;
 
+/// The demand of each tenant for each kind of processor.
+type Demands = BTreeMap<CpuNeed, BTreeMap<usize, f64>>;
+
 #[derive(Debug, Default)]
 pub struct Survey {
     /// In order of id.
@@ -23,6 +26,8 @@ pub struct Survey {
     pub cpus: f64,
     /// The mean CPUs of a machine.
     pub machine_cpus: f64,
+    /// For each job, the greatest part of its threads that is runnable on a node that holds it back.
+    held_back: BTreeMap<JobId, f64>,
 }
 
 #[derive(Debug)]
@@ -51,6 +56,11 @@ pub struct Standing {
     pub threads: u64,
     /// The CPUs that it could use.
     pub demand: f64,
+    pub jobs: usize,
+    /// How much of its demand is of threads that are waiting for slower ones.
+    pub held_demand: f64,
+    /// Its threads have lately been seen to wait for one another.
+    pub coupled: bool,
     /// The part of its demand that nodes have seen for themselves.
     pub reported_demand: f64,
     /// Its weighted max-min share.
@@ -59,6 +69,10 @@ pub struct Standing {
     pub potential: f64,
     /// Its entitlement with others' short bursts averaged out.
     pub steady: f64,
+    /// About the most that it has lately been entitled to.
+    pub peak: f64,
+    /// The most threads that it may have.
+    pub quota: f64,
     /// Its entitlement, corrected for what it has lately had too much or too little of.
     pub target: f64,
     /// What the weights will give it where its threads now are.
@@ -72,7 +86,12 @@ pub struct Cell {
     pub tenant: usize,
     pub threads: u64,
     pub bytes: u64,
+    /// How many of the threads want a CPU.
     pub demand: f64,
+    /// How many would, if no other node held them back.
+    pub appetite: f64,
+    /// The most CPU that would do its tenant any good here.
+    pub ceiling: f64,
     pub given: f64,
     /// How many of the threads have a checkpoint on another node.
     pub warm: u64,
@@ -83,34 +102,32 @@ pub struct Cell {
     pub leaving: bool,
 }
 
-/// One job's load, summed over its nodes.
-#[derive(Default)]
-struct JobDemand {
-    threads: u64,
-    demand: f64,
-    /// The greatest part of its threads that is runnable on any node that holds it back.
-    held_back: f64,
-}
-
 impl Survey {
-    /// Fills in all but `steady`, `target` and `given`.
+    /// Fills in all but what `account::aim` and `fit::fit` do.
     pub fn take(now: Duration, books: &Books, orders: &Orders) -> Self {
         let standing = |(&id, book): (&TenantId, &super::books::TenantBook)| Standing {
             id,
             weight: book.weight,
+            quota: book.max_threads.map_or(f64::INFINITY, |threads| threads as f64),
             ..Standing::default()
         };
         let mut survey =
             Self { tenants: books.tenants.iter().map(standing).collect(), ..Self::default() };
-        let mut jobs = BTreeMap::new();
+        survey.held_back = held_back(books);
+        let mut demands = BTreeMap::new();
         for (&id, node) in &books.nodes {
-            survey.add_site(now, books, id, node, &mut jobs);
+            survey.add_site(now, books, id, node, &mut demands);
         }
         let usable = survey.sites.iter().filter(|site| !site.draining);
         let machines: BTreeSet<u32> = usable.map(|site| site.machine).collect();
         survey.machine_cpus = survey.cpus / machines.len().max(1) as f64;
+        for job in books.jobs.values() {
+            if let Some(at) = survey.tenant(job.tenant) {
+                survey.tenants[at].jobs += 1;
+            }
+        }
         survey.note_orders(orders);
-        survey.sum_demands(books, &jobs);
+        survey.sum_demands(demands);
         survey.entitle();
         survey
     }
@@ -121,12 +138,14 @@ impl Survey {
         books: &Books,
         id: NodeId,
         node: &NodeBook,
-        jobs: &mut BTreeMap<JobId, JobDemand>,
+        demands: &mut Demands,
     ) {
         let (site, first) = (self.sites.len(), self.cells.len());
         for (job, load) in node.loads.iter().filter(|(_, load)| load.threads() > 0) {
             let book = &books.jobs[job];
             let Some(tenant) = self.tenant(book.tenant) else { continue };
+            let appetite = (load.demand(now) * self.stretch(*job, load)).min(load.threads() as f64);
+            *demands.entry(book.need).or_default().entry(tenant).or_default() += appetite;
             let standing = &mut self.tenants[tenant];
             let at =
                 standing.cells.last().copied().filter(|&at| at >= first).unwrap_or_else(|| {
@@ -139,13 +158,20 @@ impl Survey {
             cell.threads += load.threads();
             cell.bytes += load.reported.memory_bytes;
             cell.demand += demand;
+            cell.appetite += appetite;
             cell.warm += warm.min(load.reported.threads);
             cell.established |= book.is_established(now);
             cell.pinned |= book.is_pinned(now);
             standing.threads += load.threads();
+            standing.held_demand += appetite - demand;
             standing.reported_demand += load.reported.runnable;
-            let used = node.meters.get(&book.tenant).map_or(0.0, |meter| meter.cpus);
-            jobs.entry(*job).or_default().add(load, demand, used);
+        }
+        for cell in self.cells[first..].iter_mut().filter(|cell| cell.appetite > 1.1 * cell.demand)
+        {
+            // These threads wait for slower nodes, and will not use much more than they do.
+            if let Some(meter) = node.meters.get(&self.tenants[cell.tenant].id) {
+                cell.demand = (1.1 * meter.cpus).clamp(cell.demand / 2.0, cell.demand);
+            }
         }
         let cpus = if node.draining { 0.0 } else { node.spec.cpus };
         self.cpus += cpus;
@@ -182,22 +208,25 @@ impl Survey {
     }
 
     /// A tenant cannot use more CPUs than its quota has threads, nor CPUs that its jobs cannot run on.
-    fn sum_demands(&mut self, books: &Books, jobs: &BTreeMap<JobId, JobDemand>) {
-        let mut by_need: BTreeMap<CpuNeed, BTreeMap<TenantId, f64>> = BTreeMap::new();
-        for (job, sum) in jobs {
-            let job = &books.jobs[job];
-            *by_need.entry(job.need).or_default().entry(job.tenant).or_default() += sum.demand();
-        }
-        for (need, demands) in by_need {
+    fn sum_demands(&mut self, demands: Demands) {
+        for (need, demands) in demands {
             let fit = self.sites.iter().filter(|site| site.accepts(need));
             let fit_cpus: f64 = fit.map(|site| site.cpus).sum();
             let most = if fit_cpus < self.cpus { fit_cpus } else { f64::INFINITY };
-            for (id, demand) in demands {
-                let quota = books.tenants[&id].max_threads.map_or(f64::INFINITY, |n| n as f64);
-                if let Some(at) = self.tenant(id) {
-                    self.tenants[at].demand = quota.min(self.tenants[at].demand + demand.min(most));
-                }
+            for (at, demand) in demands {
+                let tenant = &mut self.tenants[at];
+                tenant.demand = tenant.quota.min(tenant.demand + demand.min(most));
             }
+        }
+    }
+
+    /// Threads in lockstep sleep while they wait for the ones on their slowest node, so counting
+    /// runnable threads understates what a job could use. The slowest node shows the truth. Returns
+    /// the factor by which a load is understated: at most two, as the job may just have idle threads.
+    pub fn stretch(&self, job: JobId, load: &Load) -> f64 {
+        match self.held_back.get(&job) {
+            Some(busiest) if load.busy() > 0.0 => (busiest / load.busy()).clamp(1.0, 2.0),
+            _ => 1.0,
         }
     }
 
@@ -214,6 +243,29 @@ impl Survey {
         let mut claims: Vec<Claim> = self.tenants.iter().map(Standing::claim).collect();
         claims[tenant].demand = demand;
         shares(self.cpus, &claims)
+    }
+
+    /// The same, as that tenant should plan for them. A large one looks past the short jobs of small
+    /// ones, since it will be due their CPUs too before it could move there.
+    pub fn outlook(&self, tenant: usize, demand: f64) -> Vec<f64> {
+        let mut claims: Vec<Claim> = self.tenants.iter().map(Standing::claim).collect();
+        claims[tenant].demand = demand;
+        let now = shares(self.cpus, &claims);
+        if !self.is_large(now[tenant]) || now[tenant] >= demand {
+            return now;
+        }
+        for (at, claim) in claims.iter_mut().enumerate() {
+            let met = claim.demand <= now[at].min(self.machine_cpus.max(1.0));
+            if met && self.cells_of(at).all(|cell| !cell.established) {
+                claim.demand = 0.0;
+            }
+        }
+        shares(self.cpus, &claims)
+    }
+
+    /// Whether a tenant with these CPUs is one that is dealt whole machines.
+    pub fn is_large(&self, cpus: f64) -> bool {
+        cpus > 2.0 * self.machine_cpus
     }
 
     pub fn site(&self, id: NodeId) -> Option<usize> {
@@ -265,27 +317,34 @@ impl Standing {
         self.demand > self.entitled
     }
 
-    /// Whether it has many more threads than CPUs, nearly all ready to run. Such threads do not
-    /// wait for one another, so it loses nothing if some get less CPU than others.
+    /// Whether it is one job whose threads can run only as fast as the slowest, which is throttled.
+    pub fn is_in_step(&self) -> bool {
+        self.coupled && self.jobs == 1 && self.contends()
+    }
+
+    /// Whether all its threads are ready to run, and so wait for nothing but CPU, of which each gets
+    /// well under one. Then it can use any scrap of CPU that one of its threads is beside.
+    pub fn is_fluid(&self) -> bool {
+        !self.coupled && self.demand >= (1.5 * self.entitled).max(0.8 * self.threads as f64)
+    }
+
+    /// Whether it is fluid with many more threads than CPUs, so that it loses nothing if some of
+    /// them get far less CPU than others.
     pub fn has_threads_to_spare(&self) -> bool {
-        self.demand >= 4.0 * self.entitled && self.demand >= 0.8 * self.threads as f64
+        self.is_fluid() && self.demand >= 4.0 * self.entitled
     }
 }
 
-impl JobDemand {
-    fn add(&mut self, load: &Load, demand: f64, tenant_used: f64) {
-        self.threads += load.threads();
-        self.demand += demand;
-        let busy = load.reported.runnable / load.reported.threads.max(1) as f64;
-        if busy > 0.5 && load.reported.runnable > 1.2 * tenant_used {
-            self.held_back = self.held_back.max(busy);
+fn held_back(books: &Books) -> BTreeMap<JobId, f64> {
+    let mut jobs = BTreeMap::new();
+    for node in books.nodes.values() {
+        for (job, load) in node.loads.iter().filter(|(_, load)| load.busy() > 0.5) {
+            let used = node.meters.get(&books.jobs[job].tenant).map_or(0.0, |meter| meter.cpus);
+            if load.reported.runnable > 1.2 * used {
+                let busiest = jobs.entry(*job).or_insert(0.0);
+                *busiest = load.busy().max(*busiest);
+            }
         }
     }
-
-    /// Threads in lockstep sleep while they wait for the ones on their slowest node, so counting
-    /// runnable threads understates what the job could use. The slowest node shows the truth. The
-    /// guess is bounded, since the job may simply have idle threads.
-    fn demand(&self) -> f64 {
-        (self.held_back * self.threads as f64).clamp(self.demand, 2.0 * self.demand)
-    }
+    jobs
 }

@@ -1,0 +1,167 @@
+//! Divides every node among its tenants so that each tenant's CPUs add up to its target.
+//!
+//! First each tenant gets one multiplier for the whole cluster, and pulls on each node with that
+//! times its demand there (iterative proportional fitting). That runs its threads equally fast
+//! wherever they are, but is slow to find answers in which somebody gets all or none of a node.
+//! Then each node in turn shifts CPU from its best-served tenants to its worst, until nothing
+//! shifts. Where threads are placed so that not every target can be met, tenants that share nodes
+//! end up short by the same part, and what is left over is a reason to move.
+
+use super::survey::{Cell, Standing, Survey};
+
+const FITTING_ROUNDS: usize = 6;
+const MOST_SWEEPS: usize = 100;
+/// Bounds the work on a large cluster. Where there are many cells, tenants meet on many nodes, and
+/// few sweeps are needed.
+const MOST_VISITS: usize = 100_000;
+/// The work stops once no tenant's CPUs change by more than this part.
+const CLOSE_ENOUGH: f64 = 0.0005;
+/// A rigid tenant starts with this much more pull,
+const HEAD_START: f64 = 20.0;
+/// and is served first until its neighbours are short by this factor.
+const PRECEDENCE: f64 = 1.15;
+
+/// Scales a tenant's pull on a node that it is leaving.
+pub const LEAVING: f64 = 0.02;
+/// No thread is starved. A cell keeps this part of its node, or this part of what it would have if
+/// its tenant's threads all ran equally fast, whichever is less.
+const FLOOR_OF_NODE: f64 = 0.015;
+const FLOOR_OF_EVEN: f64 = 0.3;
+/// One visit changes a cell by this part of itself and this part of its node at most, so that a
+/// correction is shared among many nodes and does not all fall on the first.
+const STEP_OF_CELL: f64 = 0.25;
+const STEP_OF_NODE: f64 = 0.03;
+
+/// Fills in `given`, for each cell and each tenant.
+pub fn fit(survey: &mut Survey) {
+    for cell in &mut survey.cells {
+        let tenant = &survey.tenants[cell.tenant];
+
+        let even = cell.appetite * tenant.target / tenant.demand;
+        cell.ceiling = if tenant.is_in_step() { cell.demand.min(even) } else { cell.demand };
+    }
+    let pull = |cell: &Cell| cell.appetite * if cell.leaving { LEAVING } else { 1.0 };
+    let mut pulls: Vec<f64> = survey.cells.iter().map(pull).collect();
+    for tenant in &survey.tenants {
+        let total: f64 = tenant.cells.iter().map(|&at| pulls[at]).sum();
+        let start = if is_rigid(tenant) { HEAD_START } else { 1.0 };
+        for &at in &tenant.cells {
+            pulls[at] = (start * tenant.target * pulls[at] / total).max(1e-9);
+        }
+    }
+    for _ in 0..FITTING_ROUNDS {
+        divide(survey, &pulls);
+        for (cell, pull) in survey.cells.iter().zip(&mut pulls) {
+            let tenant = &survey.tenants[cell.tenant];
+            if tenant.given > 0.0 {
+                *pull *= (tenant.target / tenant.given).clamp(0.1, 10.0);
+            }
+        }
+    }
+
+    let is_contested = |&site: &usize| {
+        let cells = survey.cells_at(site);
+        cells.len() > 1 && cells.iter().any(|cell| cell.given < cell.ceiling)
+    };
+    let contested: Vec<usize> = (0..survey.sites.len()).filter(is_contested).collect();
+    let mut scratch = Scratch::default();
+    let cells: usize = contested.iter().map(|&site| survey.sites[site].cells.len()).sum();
+    for _ in 0..(MOST_VISITS / cells.max(1)).clamp(2, MOST_SWEEPS) {
+        let before: Vec<f64> = survey.tenants.iter().map(|tenant| tenant.given).collect();
+        contested.iter().for_each(|&site| scratch.even_out(survey, site));
+        let mut changes = survey.tenants.iter().zip(before);
+        if changes.all(|(tenant, before)| (tenant.given - before).abs() <= CLOSE_ENOUGH * before) {
+            break;
+        }
+    }
+}
+
+/// Whether the tenant cannot make up on one node for what it lacks on another.
+fn is_rigid(tenant: &Standing) -> bool {
+    !tenant.contends() || tenant.is_in_step()
+}
+
+/// Divides each site by weighted max-min.
+fn divide(survey: &mut Survey, pulls: &[f64]) {
+    survey.tenants.iter_mut().for_each(|tenant| tenant.given = 0.0);
+    for site in &survey.sites {
+        let (cells, pulls) = (&mut survey.cells[site.cells.clone()], &pulls[site.cells.clone()]);
+        // Raise the level until it meets no further demand. This takes a pass or two, and no sort.
+        let mut level = 0.0;
+        loop {
+            let (mut left, mut unmet_pull) = (site.cpus, 0.0);
+            for (cell, pull) in cells.iter().zip(pulls) {
+                if pull * level >= cell.ceiling {
+                    left -= cell.ceiling;
+                } else {
+                    unmet_pull += pull;
+                }
+            }
+            if unmet_pull == 0.0 || left / unmet_pull <= level {
+                break;
+            }
+            level = left / unmet_pull;
+        }
+        for (cell, pull) in cells.iter_mut().zip(pulls) {
+            cell.given = if pull * level >= cell.ceiling { cell.ceiling } else { pull * level };
+            survey.tenants[cell.tenant].given += cell.given;
+        }
+    }
+}
+
+#[derive(Default)]
+struct Scratch {
+    spans: Vec<Span>,
+    /// Each level at which a cell starts or stops rising, and the change in the total's slope.
+    knees: Vec<(f64, f64)>,
+}
+
+/// What one cell may be given at this visit.
+struct Span {
+    least: f64,
+    most: f64,
+    /// What its tenant gets elsewhere, and should get in all.
+    elsewhere: f64,
+    target: f64,
+}
+
+impl Scratch {
+    /// Divides one site anew, bringing its tenants towards the same part of their targets.
+    fn even_out(&mut self, survey: &mut Survey, site: usize) {
+        let site = &survey.sites[site];
+        let cells = &mut survey.cells[site.cells.clone()];
+        self.spans.clear();
+        self.knees.clear();
+        let mut left = site.cpus.min(cells.iter().map(|cell| cell.given).sum());
+        for cell in &*cells {
+            let tenant = &survey.tenants[cell.tenant];
+            let step = STEP_OF_CELL * cell.given + STEP_OF_NODE * site.cpus;
+            let even = cell.appetite * tenant.target / tenant.demand.max(1e-9);
+            let floor = (FLOOR_OF_NODE * site.cpus).min(FLOOR_OF_EVEN * even).min(cell.ceiling);
+            let span = Span {
+                least: (cell.given - step).max(floor),
+                most: (cell.given + step).min(cell.ceiling),
+                elsewhere: tenant.given - cell.given,
+                target: tenant.target.max(1e-9) * if is_rigid(tenant) { PRECEDENCE } else { 1.0 },
+            };
+            left -= span.least;
+            self.knees.push(((span.elsewhere + span.least) / span.target, span.target));
+            self.knees.push(((span.elsewhere + span.most) / span.target, -span.target));
+            self.spans.push(span);
+        }
+        self.knees.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        let (mut level, mut slope) = (0.0, 0.0);
+        for &(knee, change) in &self.knees {
+            if slope > 0.0 && slope * (knee - level) > left {
+                level += left / slope;
+                break;
+            }
+            left -= slope * (knee - level);
+            (level, slope) = (knee, slope + change);
+        }
+        for (cell, span) in cells.iter_mut().zip(&self.spans) {
+            cell.given = (level * span.target - span.elsewhere).min(span.most).max(span.least);
+            survey.tenants[cell.tenant].given = span.elsewhere + cell.given;
+        }
+    }
+}

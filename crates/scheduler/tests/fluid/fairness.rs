@@ -1,0 +1,119 @@
+//! Promise P4, and that keeping it does not keep threads on the move.
+
+use crate::node::Node;
+use crate::world::{Habit, MB, World};
+
+#[track_caller]
+pub fn assert_fair(story: &str, world: &World) {
+    let (error, tenant) = world.ledger.share_error();
+    let moved: u64 = world.threads_moved.iter().sum();
+    println!("{story}: share error {error:.3} (tenant {tenant}), {moved} threads moved");
+    assert!(error <= 0.10, "tenant {tenant} was out by {error:.3}\n{}", world.picture());
+}
+
+#[track_caller]
+fn assert_at_rest(world: &mut World, seconds: f64) {
+    let before = world.issued.len();
+    world.run(seconds);
+    assert_eq!(world.issued[before..].first(), None, "\n{}", world.picture());
+}
+
+#[test]
+fn fifty_unequal_tenants_each_get_their_share() {
+    for (nodes, cpus) in [(16, 1.5), (8, 1.0), (4, 8.0), (100, 0.25)] {
+        let weights: Vec<f64> = (0..50).map(|at| f64::from(1 + at % 10)).collect();
+        let mut world = World::uniform(nodes, cpus, &weights);
+        for tenant in 0..50 {
+            world.submit(tenant, 8, MB, Habit::Busy);
+            world.run(0.02);
+        }
+        world.run(5.0);
+        world.ledger.restart();
+        world.run(85.0);
+        assert_at_rest(&mut world, 40.0);
+        assert_fair(&format!("50 tenants on {nodes} x {cpus}"), &world);
+    }
+}
+
+#[test]
+fn a_hundred_times_the_threads_earn_no_more_cpu() {
+    for threads in [[6, 60, 600], [600, 60, 6]] {
+        let mut world = World::uniform(8, 1.5, &[1.0; 3]);
+        for (tenant, threads) in threads.into_iter().enumerate() {
+            world.submit(tenant, threads, MB, Habit::Busy);
+            world.run(0.5);
+        }
+        world.run(45.0);
+        assert_at_rest(&mut world, 45.0);
+        assert_fair(&format!("threads {threads:?}"), &world);
+    }
+}
+
+#[test]
+fn tenants_that_sleep_and_wake_get_their_share_while_awake() {
+    for scale in [1, 4, 12] {
+        let mut world = World::uniform(8, 1.5, &[1.0, 2.0, 1.0, 1.0]);
+        let jobs: Vec<_> = (0..4).map(|tenant| world.submit(tenant, 48, MB, Habit::Busy)).collect();
+        for half_seconds in 0..360 {
+            for (job, period) in jobs[1..].iter().zip([2, 3, 5]) {
+                let awake = half_seconds / (scale * period) % 2 == 0;
+                world.set_habit(*job, if awake { Habit::Busy } else { Habit::Asleep });
+            }
+            world.run(0.5);
+        }
+        assert_fair(&format!("sleepers of {scale} s and up"), &world);
+    }
+}
+
+#[test]
+fn jobs_in_lockstep_get_their_share_beside_a_hungry_tenant() {
+    for threads in [4, 9, 64] {
+        let mut world = World::uniform(8, 1.5, &[1.0, 1.0]);
+        world.submit(0, 300, MB, Habit::Busy);
+        world.run(5.0);
+        world.submit(1, threads, MB, Habit::Lockstep);
+        world.run(60.0);
+        assert_at_rest(&mut world, 30.0);
+        assert_fair(&format!("{threads} threads in lockstep"), &world);
+    }
+}
+
+#[test]
+fn unlike_nodes_are_shared_by_their_cpus() {
+    let cpus = [0.5, 8.0, 1.5, 4.0, 0.25, 2.0];
+    let nodes = (0..).zip(cpus).map(|(id, cpus)| Node::new(id, cpus, 4000 * MB));
+    let mut world = World::new(nodes, &[1.0, 2.0, 5.0]);
+    for tenant in 0..3 {
+        world.submit(tenant, 100, MB, Habit::Busy);
+        world.run(10.0);
+    }
+    world.run(30.0);
+    assert_at_rest(&mut world, 40.0);
+    assert_fair("unlike nodes", &world);
+}
+
+#[test]
+fn shares_hold_when_a_node_is_lost_and_the_planner_is_replaced() {
+    let mut world = World::uniform(8, 1.0, &[1.0, 3.0, 4.0]);
+    let first = world.submit(0, 40, MB, Habit::Busy);
+    (1..3).for_each(|tenant| _ = world.submit(tenant, 40, MB, Habit::Busy));
+    world.run(30.0);
+    world.lose(world.nodes_of(first)[0].0 as usize);
+    world.run(40.0);
+    world.fail_over();
+    assert_at_rest(&mut world, 40.0);
+    assert_fair("a node lost", &world);
+}
+
+#[test]
+fn shares_report_the_last_minute() {
+    let mut world = World::uniform(4, 2.0, &[1.0, 3.0]);
+    world.submit(0, 50, MB, Habit::Busy);
+    world.run(70.0);
+    world.submit(1, 50, MB, Habit::Busy);
+    world.run(30.0);
+    for (share, cpus) in world.planner.shares().iter().zip([5.0, 3.0]) {
+        assert!((share.entitled_cpus - cpus).abs() < 0.1, "{share:?}");
+        assert!((share.used_cpus - cpus).abs() < 0.2, "{share:?}");
+    }
+}

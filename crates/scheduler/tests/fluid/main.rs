@@ -1,0 +1,10 @@
+//! The shipped planner and governors, run against a simulated cluster in simulated time.
+//!
+//! `cargo test -p tidewater-scheduler --test fluid -- --nocapture` prints each story's figures.
+
+mod fairness;
+mod ledger;
+mod node;
+mod placing;
+mod spike;
+mod world;

@@ -1,0 +1,304 @@
+//! One simulated node: a real governor, and workers and moves that do as they are told.
+
+use crate::world::{BIRTH_BYTES, Habit, Running, TICK};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::{Cpu, JobId, Member, NodeId, NodeSpec, SessionId, TenantId, ThreadId};
+use tidewater_protocol::deal::{Candidate, deal};
+use tidewater_protocol::wire::control::{JobLoad, Order, Report};
+use tidewater_scheduler::{Governor, Planner, Sample};
+
+const REPORT_PERIOD: Duration = Duration::from_millis(250);
+/// The part of a thread that has changed since its checkpoint.
+const REWRITTEN: f64 = 0.1;
+
+pub struct Node {
+    pub member: Member,
+    pub workers: BTreeMap<JobId, Worker>,
+    pub transfers: Vec<Transfer>,
+    pub cpu_used: BTreeMap<TenantId, Duration>,
+    /// For threads on their way here.
+    pub reserved_bytes: u64,
+    pub report_at: Duration,
+    governor: Governor,
+    step_at: Duration,
+}
+
+#[derive(Default)]
+pub struct Worker {
+    pub threads: Vec<Thread>,
+    rate: f64,
+    cpu_time: Duration,
+    runnable_time: Duration,
+    runnable_now: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Thread {
+    pub bytes: u64,
+    pub wanted_bytes: u64,
+    pub holders: Vec<NodeId>,
+    /// The order that has picked it.
+    pub bound_for: Option<u64>,
+}
+
+pub struct Transfer {
+    pub order: Order,
+    /// The size of the thread being sent, and how much is left to send.
+    sending: Option<(u64, f64)>,
+    /// Bytes that the link carried beyond the last thread, which count towards the next.
+    credit: f64,
+    done: bool,
+}
+
+impl Thread {
+    pub fn newborn(size: u64) -> Self {
+        Self {
+            bytes: BIRTH_BYTES,
+            wanted_bytes: size.saturating_sub(BIRTH_BYTES),
+            ..Self::default()
+        }
+    }
+}
+
+impl Transfer {
+    pub fn is_sending(&self) -> bool {
+        self.sending.is_some()
+    }
+}
+
+impl Worker {
+    /// The part of a CPU that each thread could get.
+    pub fn pace(&self) -> f64 {
+        (self.rate / self.threads.len() as f64).min(1.0)
+    }
+
+    /// Returns the CPUs used.
+    pub fn run(&mut self, habit: Habit, slowest_pace: f64) -> f64 {
+        let busy = match habit {
+            Habit::Busy => 1.0,
+            Habit::Lockstep if self.pace() > slowest_pace => slowest_pace / self.pace(),
+            Habit::Lockstep => 1.0,
+            Habit::Asleep => 0.0,
+        };
+        let runnable = busy * self.threads.len() as f64;
+        self.runnable_now = if busy > 0.9 { runnable.ceil() as u64 } else { 0 };
+        self.runnable_time += TICK.mul_f64(runnable);
+        self.cpu_time += TICK.mul_f64(runnable * self.pace());
+        runnable * self.pace()
+    }
+}
+
+impl Node {
+    pub fn new(id: u32, cpus: f64, memory_bytes: u64) -> Self {
+        let spec = NodeSpec {
+            name: format!("node{id}"),
+            address: String::new(),
+            machine: format!("machine{id}"),
+            rack: String::new(),
+            cpus,
+            memory_bytes,
+            link_bits_per_s: Some(1_000_000_000),
+            cpu: Cpu { kind: 0, level: 3, can_mask: true },
+            pid: 0,
+            disk: 0,
+            boot: 0,
+        };
+        Self {
+            member: Member { id: NodeId(id), spec, session: Some(SessionId(id)), draining: false },
+            workers: BTreeMap::new(),
+            transfers: Vec::new(),
+            cpu_used: BTreeMap::new(),
+            reserved_bytes: 0,
+            report_at: TICK * (id * 7 % 25),
+            governor: Governor::new(cpus),
+            step_at: Duration::ZERO,
+        }
+    }
+
+    pub fn with(mut self, change: impl FnOnce(&mut NodeSpec)) -> Self {
+        change(&mut self.member.spec);
+        self
+    }
+
+    pub fn link_bytes_per_s(&self) -> f64 {
+        self.member.spec.link_bits_per_s.unwrap() as f64 / 8.0
+    }
+
+    pub fn threads(&self) -> impl Iterator<Item = &Thread> {
+        self.workers.values().flat_map(|worker| &worker.threads)
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.reserved_bytes + self.threads().map(|thread| thread.bytes).sum::<u64>()
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.member.spec.memory_bytes.saturating_sub(self.used_bytes())
+    }
+
+    pub fn wanted_bytes(&self) -> u64 {
+        self.threads().map(|thread| thread.wanted_bytes).sum()
+    }
+
+    pub fn reservations(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.transfers.iter().filter_map(|t| t.sending.map(|(size, _)| (t.order.to, size)))
+    }
+
+    pub fn admit(&mut self, job: JobId, thread: Thread) {
+        if !self.workers.contains_key(&job) {
+            self.step_at = Duration::ZERO;
+        }
+        self.workers.entry(job).or_default().threads.push(thread);
+    }
+
+    pub fn end(&mut self, job: JobId) {
+        self.transfers.retain(|transfer| transfer.order.job != job);
+        if self.workers.remove(&job).is_some() {
+            self.step_at = Duration::ZERO;
+        }
+    }
+
+    /// Gives threads the memory that they wait for, if there is room.
+    pub fn allocate(&mut self) {
+        let mut free = self.free_bytes();
+        for thread in self.workers.values_mut().flat_map(|worker| &mut worker.threads) {
+            if thread.wanted_bytes <= free && thread.bound_for.is_none() {
+                free -= thread.wanted_bytes;
+                thread.bytes += std::mem::take(&mut thread.wanted_bytes);
+            }
+        }
+    }
+
+    pub fn checkpoint(&mut self, job: JobId, retreat: &[(NodeId, f64)]) {
+        let threads = self.workers.get_mut(&job).into_iter().flat_map(|worker| &mut worker.threads);
+        for (thread, (to, _)) in threads.zip(retreat.iter().cycle()) {
+            thread.holders = vec![self.member.id, *to];
+        }
+    }
+
+    pub fn govern(&mut self, now: Duration, jobs: &BTreeMap<JobId, Running>) {
+        if now >= self.step_at {
+            let sample = |(&job, worker): (&JobId, &Worker)| Sample {
+                job,
+                tenant: jobs[&job].job.tenant,
+                cpu_time: worker.cpu_time,
+                runnable_time: worker.runnable_time,
+                runnable_now: worker.runnable_now,
+            };
+            let decision =
+                self.governor.step(now, &Vec::from_iter(self.workers.iter().map(sample)));
+            self.workers.values_mut().zip(decision.rates).for_each(|(w, rate)| w.rate = rate.cpus);
+            self.step_at = now + decision.next_step;
+        }
+    }
+
+    pub fn heartbeat(
+        &mut self,
+        now: Duration,
+        planner: &mut Planner,
+        jobs: &BTreeMap<JobId, Running>,
+    ) {
+        if now < self.report_at {
+            return;
+        }
+        self.report_at = now + REPORT_PERIOD;
+        let done = self.transfers.iter().filter(|transfer| transfer.done);
+        let report = Report {
+            jobs: self.workers.iter().map(|(&job, worker)| self.load(job, worker)).collect(),
+            cpu_used: self.cpu_used.iter().map(|(&tenant, &used)| (tenant, used)).collect(),
+            memory_bytes: self.used_bytes(),
+            memory_wanted_bytes: self.wanted_bytes(),
+            orders_done: done.map(|transfer| transfer.order.id).collect(),
+            ..Report::default()
+        };
+        planner.report(now, self.member.id, &report);
+        self.governor.set_weights(&planner.weights(self.member.id));
+        self.step_at = now;
+        self.obey(
+            planner
+                .orders(self.member.id)
+                .into_iter()
+                .filter(|o| jobs.contains_key(&o.job))
+                .collect(),
+        );
+    }
+
+    fn load(&self, job: JobId, worker: &Worker) -> JobLoad {
+        let mut warm: BTreeMap<NodeId, u64> = BTreeMap::new();
+        let holders = worker.threads.iter().flat_map(|thread| &thread.holders);
+        holders
+            .filter(|&&to| to != self.member.id)
+            .for_each(|&to| *warm.entry(to).or_default() += 1);
+        JobLoad {
+            job,
+            threads: worker.threads.len() as u64,
+            runnable: self.governor.runnable(job),
+            memory_bytes: worker.threads.iter().map(|thread| thread.bytes).sum(),
+            largest_thread_bytes: worker
+                .threads
+                .iter()
+                .map(|thread| thread.bytes)
+                .max()
+                .unwrap_or(0),
+            warm: warm.into_iter().collect(),
+            ..JobLoad::default()
+        }
+    }
+
+    /// Drops orders that are no longer listed, and picks threads for new ones as a real node does.
+    fn obey(&mut self, mut orders: Vec<Order>) {
+        self.transfers.retain(|transfer| orders.contains(&transfer.order));
+        for thread in self.workers.values_mut().flat_map(|worker| &mut worker.threads) {
+            thread.bound_for.take_if(|id| orders.iter().all(|order| order.id != *id));
+        }
+        orders.retain(|order| self.transfers.iter().all(|transfer| transfer.order != *order));
+        for (job, worker) in &mut self.workers {
+            let orders: Vec<Order> = orders.iter().filter(|o| o.job == *job).cloned().collect();
+            let free = (0..).zip(&worker.threads).filter(|(_, thread)| thread.bound_for.is_none());
+            let candidate = |(at, thread): (u64, &Thread)| Candidate {
+                thread: ThreadId(at),
+                bytes: thread.bytes,
+                warm: thread.holders.clone(),
+            };
+            for (order, hand) in orders.iter().zip(deal(free.map(candidate).collect(), &orders)) {
+                hand.iter().for_each(|at| worker.threads[at.0 as usize].bound_for = Some(order.id));
+            }
+        }
+        let transfer = |order| Transfer { order, sending: None, credit: 0.0, done: false };
+        self.transfers.extend(orders.into_iter().map(transfer));
+    }
+
+    /// Starts on a transfer's next thread if it is idle, and returns the bytes to reserve.
+    pub fn start_next(&mut self, at: usize, room: u64) -> u64 {
+        let transfer = &mut self.transfers[at];
+        if transfer.done || transfer.is_sending() {
+            return 0;
+        }
+        let mut threads =
+            self.workers.get(&transfer.order.job).into_iter().flat_map(|w| &w.threads);
+        let next = threads.find(|thread| thread.bound_for == Some(transfer.order.id));
+        let Some(thread) = next.filter(|thread| thread.bytes <= room) else {
+            (transfer.done, self.report_at) = (true, Duration::ZERO);
+            return 0;
+        };
+        let part = if thread.holders.contains(&transfer.order.to) { REWRITTEN } else { 1.0 };
+        transfer.sending = Some((thread.bytes, part * thread.bytes as f64));
+        thread.bytes
+    }
+
+    /// Returns the thread, if these bytes complete it.
+    pub fn send(&mut self, at: usize, bytes: f64) -> Option<(JobId, Thread)> {
+        let transfer = &mut self.transfers[at];
+        transfer.credit += bytes;
+        let (_, cost) = transfer.sending.take_if(|(_, cost)| *cost <= transfer.credit)?;
+        transfer.credit -= cost;
+        let Order { id, job, .. } = transfer.order;
+        let threads = &mut self.workers.get_mut(&job)?.threads;
+        let thread = threads.remove(threads.iter().position(|t| t.bound_for == Some(id))?);
+        if threads.is_empty() {
+            self.workers.remove(&job);
+        }
+        Some((job, Thread { bound_for: None, ..thread }))
+    }
+}

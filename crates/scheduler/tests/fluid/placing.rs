@@ -1,0 +1,132 @@
+//! Where threads start, and the moves that memory, drains and users call for.
+
+use crate::node::{Node, Thread};
+use crate::world::{BIRTH_BYTES, Habit, MB, World};
+use tidewater_model::{CpuNeed, NodeId};
+use tidewater_scheduler::Wait;
+
+#[test]
+fn a_small_job_stays_on_one_node_and_a_large_one_fills_the_cluster() {
+    let mut world = World::uniform(4, 4.0, &[1.0]);
+    let small: Vec<_> = (0..4).map(|_| world.submit(0, 3, MB, Habit::Lockstep)).collect();
+    let mut nodes: Vec<_> = small.iter().flat_map(|&job| world.nodes_of(job)).collect();
+    nodes.sort();
+    assert_eq!(nodes, [0, 1, 2, 3].map(NodeId));
+    small.into_iter().for_each(|job| world.cancel(job));
+    let large = world.submit(0, 100, MB, Habit::Busy);
+    assert_eq!(world.counts(large), [25; 4]);
+}
+
+#[test]
+fn spawns_stay_with_their_parent_until_its_node_is_busy() {
+    let mut world = World::uniform(4, 2.0, &[1.0]);
+    let job = world.submit(0, 1, MB, Habit::Busy);
+    let home = world.nodes_of(job)[0];
+    for nth in 1..400 {
+        let node = world.planner.place_spawn(world.now, job, home).unwrap();
+        assert!(nth > 2 || (node == home) == (nth == 1), "child {nth} went to {node}");
+        world.nodes[node.0 as usize].admit(job, Thread::newborn(MB));
+        world.run(if nth % 50 == 0 { 0.1 } else { 0.0 });
+    }
+    assert!(world.counts(job).iter().all(|n| (90..110).contains(n)), "{}", world.picture());
+}
+
+#[test]
+fn a_job_never_leaves_the_processors_that_it_needs() {
+    let node = |id| Node::new(id, 1.0, 4000 * MB).with(|spec| spec.cpu.kind = u64::from(id % 2));
+    let mut world = World::new((0..8).map(node), &[1.0, 1.0]);
+    let choosy = world.try_submit(0, 80, MB, Habit::Busy, CpuNeed::Kind(1)).unwrap();
+    world.submit(1, 80, MB, Habit::Busy);
+    world.run(5.0);
+    world.set_draining(1, true);
+    world.run(20.0);
+    assert_eq!(world.nodes_of(choosy), [3, 5, 7].map(NodeId));
+    let refused = world.try_submit(0, 1, MB, Habit::Busy, CpuNeed::Kind(2));
+    assert_eq!(refused, Err(Wait::NoNode { up: 8 }));
+}
+
+#[test]
+fn a_job_waits_until_there_is_memory_to_be_born_in() {
+    let mut world = World::new((0..2).map(|id| Node::new(id, 1.0, 10 * BIRTH_BYTES)), &[1.0]);
+    let first = world.submit(0, 15, 0, Habit::Busy);
+    let wait = world.try_submit(0, 6, 0, Habit::Busy, CpuNeed::Level(1)).unwrap_err();
+    assert!(matches!(wait, Wait::NoMemory { threads: 6, fit: 5, .. }), "{wait}");
+    world.run(1.0);
+    world.cancel(first);
+    world.run(1.0);
+    world.submit(0, 20, 0, Habit::Busy);
+    world.run(1.0);
+}
+
+#[test]
+fn threads_move_off_a_full_node_until_every_allocation_is_met() {
+    let mut world = World::uniform(4, 64.0, &[1.0]);
+    let job = world.submit(0, 60, 200 * MB, Habit::Busy);
+    assert_eq!(world.nodes_of(job).len(), 1);
+    world.run(0.1);
+    world.run_until(120.0, |world| world.nodes.iter().all(|node| node.wanted_bytes() == 0));
+    world.run(20.0);
+    let orders = world.issued.len();
+    world.run(30.0);
+    assert_eq!(world.issued.len(), orders);
+}
+
+#[test]
+fn a_thread_that_outgrows_its_node_goes_to_one_that_holds_it() {
+    let sizes = [(0, 1000), (1, 1000), (2, 8000)];
+    let mut world = World::new(sizes.map(|(id, mb)| Node::new(id, 1.0, mb * MB)), &[1.0]);
+    let job = world.submit(0, 1, MB, Habit::Busy);
+    world.run(1.0);
+    world.nodes[0].workers.get_mut(&job).unwrap().threads[0].wanted_bytes = 3000 * MB;
+    world.run(3.0);
+    assert_eq!(world.nodes_of(job), [NodeId(2)]);
+    assert_eq!(world.threads_moved, [1]);
+}
+
+#[test]
+fn a_drain_takes_even_sleepers_and_jobs_placed_by_hand_and_an_undrain_refills() {
+    let mut world = World::uniform(4, 1.0, &[1.0, 1.0]);
+    let sleepers = world.submit(0, 40, MB, Habit::Asleep);
+    world.planner.pin(world.now, sleepers);
+    world.run(2.0);
+    let busy = world.submit(1, 40, MB, Habit::Busy);
+    world.run(2.0);
+    world.set_draining(0, true);
+    world.run_until(2.0, |world| world.nodes[0].workers.is_empty());
+    world.run(5.0);
+    world.set_draining(0, false);
+    world.run(5.0);
+    assert_eq!(world.counts(busy), [10; 4]);
+    assert_eq!(world.counts(sleepers)[0], 0);
+}
+
+#[test]
+fn a_job_placed_by_hand_is_left_alone_for_a_time() {
+    let mut world = World::uniform(4, 1.0, &[1.0]);
+    let job = world.submit(0, 8, MB, Habit::Busy);
+    world.run(1.0);
+    world.planner.pin(world.now, job);
+    for from in 1..4 {
+        let threads = world.nodes[from].workers.remove(&job).unwrap().threads;
+        threads.into_iter().for_each(|thread| world.nodes[0].admit(job, thread));
+    }
+    world.run(120.0);
+    assert_eq!(world.counts(job), [8, 0, 0, 0]);
+    world.run_until(240.0, |world| world.counts(job) == [2; 4]);
+}
+
+#[test]
+fn lost_threads_are_restored_where_their_checkpoints_are() {
+    let mut world = World::uniform(8, 1.0, &[1.0]);
+    let job = world.submit(0, 160, MB, Habit::Busy);
+    world.run(2.0);
+    world.checkpoint(job);
+    world.lose(7);
+    for node in &world.nodes {
+        assert!(
+            node.threads().all(|t| t.holders.is_empty() || t.holders.contains(&node.member.id))
+        );
+    }
+    world.run(3.0);
+    assert!((world.ledger.used(0, 1.0) - 7.0).abs() < 0.2);
+}

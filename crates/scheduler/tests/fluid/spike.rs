@@ -1,0 +1,247 @@
+//! The main job: a borrower is shrunk for a tenant that spikes, and grown back.
+
+use crate::fairness::assert_fair;
+use crate::node::Node;
+use crate::world::{Habit, MB, World};
+use tidewater_model::JobId;
+
+const BORROWER: usize = 0;
+const SPIKER: usize = 1;
+const SMALL: std::ops::Range<usize> = 2..14;
+
+/// Sixteen nodes of 1.5 CPUs. The borrower is entitled to 12 of them, and to 6 in a spike.
+struct Story {
+    world: World,
+    borrower: JobId,
+    /// Each small tenant's job, and when it starts or ends one next.
+    small: Vec<(Option<JobId>, f64)>,
+}
+
+impl Story {
+    fn new(warm: bool) -> Self {
+        let mut weights = vec![1.0; SMALL.end];
+        (weights[BORROWER], weights[SPIKER]) = (2.0, 3.0);
+        let mut world = World::uniform(16, 1.5, &weights);
+        world.submit(SPIKER, 4, 8 * MB, Habit::Lockstep);
+        world.run(1.0);
+        let borrower = world.submit(BORROWER, 1900, 8 * MB, Habit::Busy);
+        let mut story = Self { world, borrower, small: vec![(None, 0.0); SMALL.len()] };
+        story.run(20.0);
+        if warm {
+            story.world.checkpoint(borrower);
+        }
+        story.run(10.0);
+        story
+    }
+
+    /// Each small tenant runs one thread for a sixth of the time.
+    fn run(&mut self, seconds: f64) {
+        for _ in 0..(seconds * 50.0).round() as u32 {
+            let now_s = self.world.now.as_secs_f64();
+            for (tenant, (job, due_s)) in SMALL.zip(&mut self.small).filter(|(_, s)| s.1 <= now_s) {
+                let pause_s = self.world.random() + 0.5;
+                match job.take() {
+                    Some(job) => self.world.cancel(job),
+                    None if *due_s == 0.0 => {}
+                    None => *job = Some(self.world.submit(tenant, 1, MB, Habit::Busy)),
+                }
+                *due_s = now_s + pause_s * if job.is_some() { 1.0 } else { 5.0 };
+            }
+            self.world.run(0.02);
+        }
+    }
+
+    fn run_until(&mut self, done: impl Fn(&Self) -> bool) -> f64 {
+        let start = self.world.now;
+        while !done(self) {
+            assert!((self.world.now - start).as_secs() < 40, "\n{}", self.world.picture());
+            self.run(0.02);
+        }
+        (self.world.now - start).as_secs_f64()
+    }
+
+    fn spike(&mut self) -> Vec<JobId> {
+        let submit = |nth| {
+            self.run(if nth % 4 == 0 { 0.02 } else { 0.0 });
+            self.world.submit(SPIKER, 4, 8 * MB, Habit::Lockstep)
+        };
+        (0..24).map(submit).collect()
+    }
+
+    fn end(&mut self, jobs: Vec<JobId>) {
+        jobs.into_iter().for_each(|job| self.world.cancel(job));
+    }
+
+    fn machines(&self) -> usize {
+        self.world.nodes_of(self.borrower).len()
+    }
+
+    fn is_spread(&self) -> bool {
+        is_even(&self.world, self.borrower, 12)
+    }
+
+    /// Returns `floor_s`, `handover_s` and `regrow_s`.
+    fn cycle(&mut self, name: &str) -> (f64, f64, f64) {
+        let before = self.machines();
+        let mut bytes = self.world.bytes(self.borrower);
+        bytes.sort_by(|a, b| b.total_cmp(a));
+        let floor_s = bytes[6..].iter().sum::<f64>() / 6.0 / 125e6;
+        let start_s = self.world.now.as_secs_f64();
+        let spike = self.spike();
+        let handover_s = 0.12 + self.run_until(|story| story.machines() <= 7);
+        let (orders, moved) = (self.world.issued.len(), self.world.threads_moved.clone());
+        self.run(60.0 - handover_s);
+        let (share_s, lapses) = self.world.ledger.gain(SPIKER, start_s);
+        let (later, after) = (self.world.issued.len() - orders, self.machines());
+        self.end(spike);
+        let regrow_s = self.run_until(Self::is_spread);
+        self.run(30.0);
+        println!(
+            "{name}: {before} machines to {after}, floor {floor_s:.2} s, handover {handover_s:.2} s, \
+             share {share_s:.2} s (lapses {lapses:.3}), regrow {regrow_s:.2} s, {orders} orders then {later} more"
+        );
+        assert_fair(name, &self.world);
+        assert!(share_s <= 0.5 && lapses <= 0.02);
+        assert_eq!(moved[SPIKER], 0, "the spike's threads should start where they can stay");
+        (floor_s, handover_s, regrow_s)
+    }
+}
+
+/// Whether the job is on at least so many nodes, each within 20% of even in threads and memory.
+fn is_even(world: &World, job: JobId, nodes: usize) -> bool {
+    let counts = world.counts(job).into_iter().map(|count| count as f64).collect();
+    [counts, world.bytes(job)].into_iter().all(|mut amounts| {
+        amounts.retain(|&amount| amount > 0.0);
+        let even = amounts.iter().sum::<f64>() / amounts.len() as f64;
+        amounts.len() >= nodes && amounts.iter().all(|amount| (amount / even - 1.0).abs() <= 0.2)
+    })
+}
+
+#[test]
+fn a_cold_handover_takes_little_more_than_the_wire() {
+    let (floor_s, handover_s, regrow_s) = Story::new(false).cycle("cold spike");
+    assert!(handover_s <= 1.2 * floor_s + 0.5 && regrow_s <= 1.2 * floor_s + 3.5);
+}
+
+#[test]
+fn a_warm_handover_beats_the_wire_there_and_back() {
+    let (floor_s, handover_s, regrow_s) = Story::new(true).cycle("warm spike");
+    assert!(handover_s <= 0.35 * floor_s + 0.5 && regrow_s <= 0.35 * floor_s + 3.5);
+}
+
+#[test]
+fn small_bursty_tenants_neither_move_the_borrower_nor_change_its_retreat() {
+    let mut story = Story::new(true);
+    let retreats = |story: &Story| {
+        let nodes = story.world.nodes.iter();
+        nodes
+            .map(|node| story.world.planner.retreat(node.member.id, story.borrower))
+            .collect::<Vec<_>>()
+    };
+    let (before, moved) = (retreats(&story), story.world.threads_moved[BORROWER]);
+    story.run(180.0);
+    assert_fair("small bursts", &story.world);
+    assert_eq!(story.world.threads_moved[BORROWER], moved);
+    assert_eq!(retreats(&story), before);
+}
+
+#[test]
+fn a_spike_that_ends_halfway_calls_off_its_moves() {
+    let mut story = Story::new(false);
+    let moved = story.world.threads_moved[BORROWER];
+    let spike = story.spike();
+    story.run(4.0);
+    story.end(spike);
+    story.run(1.0);
+    let moved = story.world.threads_moved[BORROWER] - moved;
+    assert!(story.world.nodes.iter().all(|node| node.transfers.is_empty()));
+    assert!((100..500).contains(&moved), "{moved} threads moved");
+    story.run_until(Story::is_spread);
+}
+
+#[test]
+fn bursts_too_short_to_pay_for_a_move_stop_causing_one() {
+    let mut story = Story::new(false);
+    let mut moved = Vec::new();
+    for _ in 0..10 {
+        let before = story.world.threads_moved[BORROWER];
+        let spike = story.spike();
+        story.run(2.0);
+        story.end(spike);
+        story.run(8.0);
+        moved.push(story.world.threads_moved[BORROWER] - before);
+    }
+    println!("threads moved by each of ten bursts of 2 s: {moved:?}");
+    assert_eq!(moved[1..], [0; 9]);
+    assert_fair("short bursts", &story.world);
+}
+
+#[test]
+fn a_job_of_sleepers_displaces_nobody() {
+    let mut world = World::uniform(8, 1.0, &[1.0, 1.0]);
+    world.submit(0, 200, MB, Habit::Busy);
+    world.run(5.0);
+    world.submit(1, 200, MB, Habit::Asleep);
+    world.run(30.0);
+    assert_eq!(world.issued, []);
+}
+
+#[test]
+fn a_tenant_that_wakes_everywhere_ends_up_on_machines_of_its_own() {
+    let mut world = World::uniform(12, 1.0, &[1.0, 1.0]);
+    let owner = world.submit(0, 120, MB, Habit::Asleep);
+    world.run(5.0);
+    let borrower = world.submit(1, 120, MB, Habit::Busy);
+    world.run(5.0);
+    world.set_habit(owner, Habit::Busy);
+    let start_s = world.now.as_secs_f64();
+    world.run(3.0);
+    let (share_s, lapses) = world.ledger.gain(0, start_s);
+    assert!(share_s <= 0.5 && lapses == 0.0, "{share_s} s, lapses {lapses}");
+    assert_eq!([owner, borrower].map(|job| world.nodes_of(job).len()), [6, 6]);
+    assert!(world.nodes.iter().all(|node| node.workers.len() == 1));
+}
+
+#[test]
+fn a_borrower_keeps_the_machines_that_its_memory_needs() {
+    let mut world = World::uniform(12, 1.0, &[1.0, 5.0]);
+    let borrower = world.submit(0, 600, 35 * MB, Habit::Busy);
+    world.run(5.0);
+    world.submit(1, 100, MB, Habit::Busy);
+    world.run(70.0);
+    assert_eq!(world.nodes_of(borrower).len(), 6, "\n{}", world.picture());
+    assert_fair("memory binds", &world);
+}
+
+#[test]
+fn losing_a_destination_halfway_only_delays_the_handover() {
+    let mut story = Story::new(false);
+    story.spike();
+    story.run(3.0);
+    let destination = story.world.issued.last().unwrap().order.to;
+    story.world.lose(destination.0 as usize);
+    story.run_until(|story| story.machines() <= 7);
+}
+
+#[test]
+fn a_large_cluster_shrinks_in_one_wave_within_racks_and_machines() {
+    let node = |id| {
+        Node::new(id, 1.0, 4000 * MB).with(|spec| {
+            (spec.machine, spec.rack) = (format!("machine{}", id / 2), format!("rack{}", id / 40));
+        })
+    };
+    let mut world = World::new((0..200).map(node), &[1.0, 1.0]);
+    world.tail = 1.0;
+    let borrower = world.submit(0, 8000, 8 * MB, Habit::Busy);
+    world.run(4.0);
+    let spike = world.submit(1, 1000, MB, Habit::Busy);
+    world.run_until(2.0, |world| !world.issued.is_empty());
+    let orders = world.issued.len();
+    world.run_until(6.0, |world| world.nodes_of(borrower).len() <= 100);
+    assert_eq!(world.issued.len(), orders);
+    assert!(world.issued.iter().all(|issued| issued.from.0 / 40 == issued.order.to.0 / 40));
+    assert!(world.nodes_of(borrower).chunks(2).all(|pair| pair[0].0 / 2 == pair[1].0 / 2));
+    world.run(10.0);
+    world.cancel(spike);
+    world.run_until(8.0, |world| is_even(world, borrower, 200));
+}

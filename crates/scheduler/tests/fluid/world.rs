@@ -1,0 +1,292 @@
+//! A cluster in which CPU time and bytes flow like fluids, run by the real planner and governors.
+//!
+//! Reports are as stale as on a real cluster, a moving thread's memory is counted at both ends, and
+//! every tick checks that no node holds more memory than it has.
+
+use crate::ledger::Ledger;
+use crate::node::{Node, Thread};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::{CpuNeed, Digest, Job, JobId, JobSpec, NodeId, TenantId};
+use tidewater_scheduler::{Issued, Planner, Wait};
+
+pub const TICK: Duration = Duration::from_millis(10);
+pub const MB: u64 = 1_000_000;
+pub const BIRTH_BYTES: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Habit {
+    Busy,
+    /// Every thread runs at the pace of the slowest.
+    Lockstep,
+    Asleep,
+}
+
+pub struct Running {
+    pub job: Job,
+    pub habit: Habit,
+}
+
+pub struct World {
+    pub now: Duration,
+    pub planner: Planner,
+    pub nodes: Vec<Node>,
+    pub weights: Vec<f64>,
+    pub jobs: BTreeMap<JobId, Running>,
+    pub ledger: Ledger,
+    pub issued: Vec<Issued>,
+    /// For each tenant.
+    pub threads_moved: Vec<u64>,
+    /// No thread is more than this many times the mean size.
+    pub tail: f64,
+    plan_at: Duration,
+    next_job: u64,
+    seed: u64,
+}
+
+impl World {
+    pub fn new(nodes: impl IntoIterator<Item = Node>, weights: &[f64]) -> Self {
+        let mut world = Self {
+            now: Duration::ZERO,
+            planner: Planner::new(Duration::ZERO, 0),
+            nodes: nodes.into_iter().collect(),
+            weights: weights.to_vec(),
+            jobs: BTreeMap::new(),
+            ledger: Ledger::new(weights.len()),
+            issued: Vec::new(),
+            threads_moved: vec![0; weights.len()],
+            tail: 32.0,
+            plan_at: Duration::ZERO,
+            next_job: 0,
+            seed: 1,
+        };
+        world.fail_over();
+        world.run(2.0);
+        world
+    }
+
+    /// Nodes of 4 GB, on links of 1 Gbit/s.
+    pub fn uniform(nodes: u32, cpus: f64, weights: &[f64]) -> Self {
+        Self::new((0..nodes).map(|id| Node::new(id, cpus, 4000 * MB)), weights)
+    }
+
+    /// Replaces the planner with one that knows only what is durable.
+    pub fn fail_over(&mut self) {
+        self.planner = Planner::new(self.now, self.now.as_nanos() as u64);
+        self.nodes.iter().for_each(|node| self.planner.set_member(&node.member));
+        for (id, &weight) in (0..).zip(&self.weights) {
+            self.planner.set_tenant(TenantId(id), &format!("tenant{id}"), weight, None);
+        }
+        self.jobs.values().for_each(|running| self.planner.add_job(&running.job));
+    }
+
+    /// A number from 0 up to 1.
+    pub fn random(&mut self) -> f64 {
+        self.seed = self.seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (self.seed >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    pub fn submit(&mut self, tenant: usize, threads: u64, mean_bytes: u64, habit: Habit) -> JobId {
+        self.try_submit(tenant, threads, mean_bytes, habit, CpuNeed::Level(1)).unwrap()
+    }
+
+    /// Threads are born small, and then ask for sizes from a heavy-tailed distribution.
+    pub fn try_submit(
+        &mut self,
+        tenant: usize,
+        ranks: u64,
+        mean_bytes: u64,
+        habit: Habit,
+        cpu: CpuNeed,
+    ) -> Result<JobId, Wait> {
+        self.next_job += 1;
+        let id = JobId(self.next_job);
+        let spec = JobSpec {
+            name: "fluid".into(),
+            program: Digest([0; 32]),
+            args: Vec::new(),
+            env: Vec::new(),
+            inputs: Vec::new(),
+            ranks,
+            memory_cap_bytes: None,
+            checkpoint_every: None,
+        };
+        let (tenant, birth_bytes) = (TenantId(tenant as u32), BIRTH_BYTES);
+        let job = Job { id, tenant, spec, seed: [0; 32], cpu, birth_bytes, home_bytes: 0 };
+        self.planner.add_job(&job);
+        self.jobs.insert(id, Running { job, habit });
+        let placed =
+            self.planner.place_ranks(self.now, id, ranks).inspect_err(|_| self.cancel(id))?;
+        for (node, threads) in placed {
+            for _ in 0..threads {
+                let size =
+                    mean_bytes as f64 * (0.4 / (1.0 - self.random()).powf(0.66)).min(self.tail);
+                self.nodes[node.0 as usize].admit(id, Thread::newborn(size as u64));
+            }
+        }
+        self.plan_at = self.now;
+        Ok(id)
+    }
+
+    pub fn cancel(&mut self, job: JobId) {
+        self.jobs.remove(&job);
+        self.planner.remove_job(job);
+        self.nodes.iter_mut().for_each(|node| node.end(job));
+        self.plan_at = self.now;
+    }
+
+    pub fn set_habit(&mut self, job: JobId, habit: Habit) {
+        self.jobs.get_mut(&job).unwrap().habit = habit;
+    }
+
+    /// Gives each thread a checkpoint where the planner says that it would retreat to.
+    pub fn checkpoint(&mut self, job: JobId) {
+        for node in &mut self.nodes {
+            let retreat = self.planner.retreat(node.member.id, job);
+            node.checkpoint(job, &retreat);
+        }
+    }
+
+    pub fn set_draining(&mut self, node: usize, draining: bool) {
+        self.nodes[node].member.draining = draining;
+        self.planner.set_member(&self.nodes[node].member);
+        self.plan_at = self.now;
+    }
+
+    /// The node's lease ends, and its threads are restored elsewhere.
+    pub fn lose(&mut self, node: usize) {
+        self.nodes[node].member.session = None;
+        self.planner.set_member(&self.nodes[node].member);
+        for (job, worker) in std::mem::take(&mut self.nodes[node].workers) {
+            for thread in worker.threads {
+                let to = self.planner.place_recovered(self.now, job, &thread.holders).unwrap();
+                self.nodes[to.0 as usize].admit(job, Thread { bound_for: None, ..thread });
+            }
+        }
+        self.plan_at = self.now;
+    }
+
+    pub fn run(&mut self, seconds: f64) {
+        (0..(seconds / TICK.as_secs_f64()).round() as u64).for_each(|_| self.tick());
+    }
+
+    /// Returns the seconds that it took.
+    #[track_caller]
+    pub fn run_until(&mut self, limit_s: f64, done: impl Fn(&Self) -> bool) -> f64 {
+        let start = self.now;
+        while !done(self) {
+            let elapsed_s = (self.now - start).as_secs_f64();
+            assert!(elapsed_s < limit_s, "not done in {limit_s} s\n{}", self.picture());
+            self.tick();
+        }
+        (self.now - start).as_secs_f64()
+    }
+
+    fn tick(&mut self) {
+        if self.now >= self.plan_at {
+            let plan = self.planner.plan(self.now);
+            plan.poke.iter().for_each(|node| self.nodes[node.0 as usize].report_at = self.now);
+            self.issued.extend(plan.issued);
+            self.plan_at = plan.next;
+        }
+        let mut reserved = vec![0; self.nodes.len()];
+        for (to, bytes) in self.nodes.iter().flat_map(Node::reservations) {
+            reserved[to.0 as usize] += bytes;
+        }
+        for (node, reserved) in self.nodes.iter_mut().zip(reserved) {
+            node.reserved_bytes = reserved;
+            node.allocate();
+            assert!(node.used_bytes() <= node.member.spec.memory_bytes, "a node is overcommitted");
+            if node.member.session.is_some() {
+                node.heartbeat(self.now, &mut self.planner, &self.jobs);
+                node.govern(self.now, &self.jobs);
+            }
+        }
+        self.compute();
+        self.transfer();
+        self.now += TICK;
+    }
+
+    fn compute(&mut self) {
+        let mut slowest: BTreeMap<JobId, f64> = BTreeMap::new();
+        let mut demands = vec![0.0; self.weights.len()];
+        for (job, worker) in self.nodes.iter().flat_map(|node| &node.workers) {
+            let pace = slowest.entry(*job).or_insert(1.0);
+            *pace = pace.min(worker.pace());
+            if self.jobs[job].habit != Habit::Asleep {
+                demands[self.jobs[job].job.tenant.0 as usize] += worker.threads.len() as f64;
+            }
+        }
+        let mut used = vec![0.0; self.weights.len()];
+        for node in &mut self.nodes {
+            for (job, worker) in &mut node.workers {
+                let Running { job: Job { tenant, .. }, habit } = &self.jobs[job];
+                let cpus = worker.run(*habit, slowest[job]);
+                used[tenant.0 as usize] += cpus;
+                *node.cpu_used.entry(*tenant).or_default() += TICK.mul_f64(cpus);
+            }
+        }
+        let usable = self.nodes.iter().filter(|n| n.member.session.is_some() && !n.member.draining);
+        let cpus = usable.map(|node| node.member.spec.cpus).sum();
+        self.ledger.record(cpus, &self.weights, &demands, &used);
+    }
+
+    /// Each order is a flow, and flows share links max-min fairly.
+    fn transfer(&mut self) {
+        let count = self.nodes.len();
+        let mut flows: Vec<(usize, usize, [usize; 2])> = Vec::new();
+        for from in 0..count {
+            for at in 0..self.nodes[from].transfers.len() {
+                let to = self.nodes[from].transfers[at].order.to.0 as usize;
+                let alive = self.nodes[to].member.session.is_some();
+                let room = if alive { self.nodes[to].free_bytes() } else { 0 };
+                self.nodes[to].reserved_bytes += self.nodes[from].start_next(at, room);
+                flows.push((from, at, [from, count + to]));
+            }
+        }
+        flows.retain(|&(from, at, _)| self.nodes[from].transfers[at].is_sending());
+        let per_tick =
+            |link: usize| self.nodes[link % count].link_bytes_per_s() * TICK.as_secs_f64();
+        let mut left: Vec<f64> = (0..2 * count).map(per_tick).collect();
+        while !flows.is_empty() {
+            let mut users = vec![0.0; 2 * count];
+            flows.iter().flat_map(|flow| flow.2).for_each(|link| users[link] += 1.0);
+            let part = |link: usize| left[link] / users[link];
+            let bytes = flows.iter().flat_map(|flow| flow.2).map(part).fold(f64::MAX, f64::min);
+            let tight: Vec<bool> = (0..2 * count).map(|link| part(link) <= bytes * 1.001).collect();
+            for (from, at, links) in flows.extract_if(.., |flow| flow.2.iter().any(|&l| tight[l])) {
+                links.iter().for_each(|&link| left[link] -= bytes);
+
+                if let Some((job, thread)) = self.nodes[from].send(at, bytes) {
+                    self.threads_moved[self.jobs[&job].job.tenant.0 as usize] += 1;
+                    self.nodes[links[1] - count].admit(job, thread);
+                }
+            }
+        }
+    }
+
+    /// The job's threads on each node.
+    pub fn counts(&self, job: JobId) -> Vec<usize> {
+        self.nodes.iter().map(|n| n.workers.get(&job).map_or(0, |w| w.threads.len())).collect()
+    }
+
+    pub fn bytes(&self, job: JobId) -> Vec<f64> {
+        let threads = self
+            .nodes
+            .iter()
+            .map(|node| node.workers.get(&job).into_iter().flat_map(|w| &w.threads));
+        threads.map(|threads| threads.map(|thread| thread.bytes as f64).sum()).collect()
+    }
+
+    pub fn nodes_of(&self, job: JobId) -> Vec<NodeId> {
+        let holding = self.nodes.iter().filter(|node| node.workers.contains_key(&job));
+        holding.map(|node| node.member.id).collect()
+    }
+
+    pub fn picture(&self) -> String {
+        let line = |(&id, running): (&JobId, &Running)| {
+            format!("{} {:?} {:?}\n", running.job.tenant, running.habit, self.counts(id))
+        };
+        self.jobs.iter().map(line).collect()
+    }
+}
