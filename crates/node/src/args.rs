@@ -40,6 +40,9 @@ pub struct Args {
     /// The link's speed, such as 10Gbit. Given it, moves leave room for messages
     #[arg(long, value_parser = parse_rate, value_name = "RATE")]
     pub link: Option<u64>,
+    /// Send pages as fast as TCP will take them, to see what pacing buys
+    #[arg(long, env = "TIDEWATER_NO_STORM_CONTROL")]
+    pub no_storm_control: bool,
 }
 
 fn parse_cpus(text: &str) -> Result<f64, &'static str> {

@@ -69,7 +69,11 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let in_dir = || format!("cannot use the folder {}", args.dir.display());
     let chains = Chains::open(args.dir.join("chains")).with_context(in_dir)?;
     let blobs = Blobs::open(args.dir.join("blobs")).with_context(in_dir)?;
-    let options = Options { link_bits_per_s: args.link, ..Options::default() };
+    let options = Options {
+        link_bits_per_s: args.link,
+        storm_control: !args.no_storm_control,
+        ..Options::default()
+    };
     let (endpoint, incoming) = Endpoint::bind(args.listen, credentials, options)
         .await
         .with_context(|| format!("cannot listen on {}", args.listen))?;
