@@ -13,6 +13,7 @@
 //! have one background thread, so that neither strangers nor a storm can delay the owner's runtime.
 
 mod bulk;
+mod congestion;
 mod credentials;
 mod endpoint;
 mod error;

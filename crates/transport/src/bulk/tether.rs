@@ -1,10 +1,10 @@
 //! What one endpoint knows of its bulk connections with one peer. They all end when it does.
 
 use super::connection::{Connection, Socket};
-use crate::Flow;
 use crate::message::{Frame, Kind, Outbox, Watch, pump};
-use crate::pace::{Pacer, Signal};
+use crate::pace::{Pacer, Pacing, Signal};
 use crate::tls::Channel;
+use crate::{Flow, congestion};
 use socket2::SockRef;
 
 use parking_lot::Mutex;
@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// The dialler lets go of a tether that has had no stream for this long.
 const IDLE: Duration = Duration::from_secs(60);
+/// What the kernel holds unsent for a stream that has no rate.
+const UNPACED_BACKLOG_BYTES: u32 = 512 << 10;
 const MAX_SPARE_CONNECTIONS: usize = 8;
 
 pub(crate) struct Tether {
@@ -61,10 +63,13 @@ impl Tether {
     pub(super) fn adopt(&self, channel: Channel) -> io::Result<Connection> {
         let connection = Connection::new(channel)?;
         let socket = SockRef::from(&connection.socket.tcp);
-        if self.is_paced() {
-            // The rate is known, so BBR's probing for it would only stall the link and overrun it.
-            // Any process may choose Reno.
-            socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))?;
+        if self.paced {
+            congestion::use_simplest(&socket);
+        } else if self.pacer.pacing != Pacing::Off {
+            socket.set_tcp_notsent_lowat(UNPACED_BACKLOG_BYTES)?;
+            if !congestion::is_local(&socket) {
+                congestion::use_delay_based(&socket);
+            }
         }
         let mut state = self.state.lock();
         if state.ended {

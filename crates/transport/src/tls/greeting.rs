@@ -8,7 +8,7 @@ use super::handshake::{self, Established};
 use super::{Opener, Sealer};
 use crate::error::invalid_data;
 use crate::pace::Pacing;
-use crate::{Credentials, Role, WIRE_VERSION};
+use crate::{Credentials, Role, WIRE_VERSION, congestion};
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, time::Duration};
@@ -93,7 +93,7 @@ async fn dial_as<Answer: DeserializeOwned>(
     purpose: Purpose,
 ) -> io::Result<(Channel, Answer)> {
     let mut socket = within(CONNECT_DEADLINE, "connection", connect(to)).await?;
-    socket.set_nodelay(true)?;
+    tune(&socket)?;
     within(HANDSHAKE_DEADLINE, "handshake", async {
         let established = handshake::as_client(&mut socket, own.trust()).await?;
         let mut channel = Channel::new(socket, established);
@@ -110,7 +110,7 @@ pub(crate) async fn accept(
     mut socket: TcpStream,
     own: &Credentials,
 ) -> io::Result<(Channel, Purpose)> {
-    socket.set_nodelay(true)?;
+    tune(&socket)?;
     within(HANDSHAKE_DEADLINE, "handshake", async {
         let established = handshake::as_server(&mut socket, own.trust()).await?;
         let mut channel = Channel::new(socket, established);
@@ -124,6 +124,13 @@ pub(crate) async fn accept(
         }
     })
     .await
+}
+
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    if congestion::is_local(&socket.into()) {
+        congestion::use_simplest(&socket.into());
+    }
+    socket.set_nodelay(true)
 }
 
 fn check_version(ours: u32, greeting: &[u8]) -> io::Result<&[u8]> {
