@@ -11,17 +11,17 @@
 use object::read::elf::{FileHeader, ProgramHeader};
 use object::{LittleEndian as LE, elf};
 use std::ops::Range;
-use tidewater_model::{Extent, PAGE_BYTES};
+use tidewater_model::{MIN_EXTENT_BYTES, PAGE_BYTES};
 
 /// How far a stack may grow.
 pub(crate) const STACK_LIMIT_BYTES: u64 = 16 << 20;
 /// The stack that a thread is born with.
 pub(crate) const FIRST_STACK_BYTES: u64 = 64 << 10;
-/// The stack's room and, below it, a gap that catches a large frame which leaps the limit.
-pub(crate) const STACK_ZONE_BYTES: u64 = 64 << 20;
+/// Below the stack's room lies a gap, which catches a large frame that leaps the limit.
+const STACK_GAP_BYTES: Range<u64> = 8 << 20..1 << 30;
 /// Covers glibc's first `brk`, so that a small program never has to ask for memory.
 const FIRST_HEAP_BYTES: u64 = 192 << 10;
-const LEAST_HEAP_ROOM_BYTES: u64 = 128 << 20;
+const LEAST_HEAP_ROOM_BYTES: u64 = 24 << 20;
 const MAX_IMAGE_BYTES: u64 = 1 << 40;
 const MAX_ALIGN_BYTES: u64 = 2 << 20;
 const MAX_SEGMENTS: usize = 16;
@@ -67,8 +67,7 @@ pub(crate) struct Image {
     /// Pages below this are shared with the file, and the rest are each thread's own.
     pub private_from: u64,
     pub end: u64,
-    /// Where the image lies in a thread's first extent.
-    pub home_offset: u64,
+    align: u64,
     /// Fortran and C need this to pass nested procedures as arguments.
     pub executable_stack: bool,
 }
@@ -114,8 +113,7 @@ impl Image {
             header_count: headers.len() as u64,
             private_from: private.map_or(end, |segment| segment.memory.start & !(PAGE_BYTES - 1)),
             end,
-            // Just past a 2 MiB boundary, so that a small thread needs a single page table.
-            home_offset: (STACK_ZONE_BYTES + 2 * FIRST_STACK_BYTES).next_multiple_of(align),
+            align,
             executable_stack: headers
                 .iter()
                 .any(|h| h.p_type(LE) == elf::PT_GNU_STACK && h.p_flags(LE) & elf::PF_X != 0),
@@ -123,8 +121,17 @@ impl Image {
         })
     }
 
+    /// Where the image lies in a first extent of `home_bytes`.
+    pub fn home_offset(&self, home_bytes: u64) -> u64 {
+        let gap = (home_bytes / 8).clamp(STACK_GAP_BYTES.start, STACK_GAP_BYTES.end);
+        // Just past a 2 MiB boundary, so that a small thread needs a single page table.
+        (gap + STACK_LIMIT_BYTES + 2 * FIRST_STACK_BYTES).next_multiple_of(self.align)
+    }
+
     pub fn footprint(&self) -> Footprint {
-        let home_bytes = Extent::class_for(self.home_offset + self.end + LEAST_HEAP_ROOM_BYTES);
+        let home_bytes =
+            std::iter::successors(Some(MIN_EXTENT_BYTES), |class| class.checked_mul(2))
+                .find(|&class| self.home_offset(class) + self.end + LEAST_HEAP_ROOM_BYTES <= class);
         Footprint {
             birth_bytes: self.end - self.private_from + FIRST_STACK_BYTES + FIRST_HEAP_BYTES,
             home_bytes: home_bytes.expect("an image's size is bounded"),

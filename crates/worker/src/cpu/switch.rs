@@ -281,7 +281,7 @@ global_asm!(
     "pop rcx; wrfsbase rcx",
     "ret",
     ".Lnot_a_runner:",
-    "add edi, 128; mov eax, {exit_group}; syscall",
+    "add edi, 128; mov eax, {exit_group}; syscall; ret",
     runner_stack = const offset_of!(Station, runner_stack),
     runner_fs_base = const offset_of!(Station, runner_fs_base),
     registers = const offset_of!(Station, registers),

@@ -64,7 +64,7 @@ impl Space {
         if home.len < image.footprint().home_bytes || stack_bytes > STACK_LIMIT_BYTES {
             return Err(io::Error::other("the program and its arguments do not fit their extent"));
         }
-        let base = home.base + image.home_offset;
+        let base = home.base + image.home_offset(home.len);
         let mut gaps = Gaps::default();
         gaps.give(base + image.private_from..home.range().end);
         let (stack, regions) = (base - stack_bytes..base, Regions::default());

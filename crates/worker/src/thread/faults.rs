@@ -2,7 +2,7 @@
 
 use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
-use crate::program::{STACK_LIMIT_BYTES, STACK_ZONE_BYTES};
+use crate::program::STACK_LIMIT_BYTES;
 use tidewater_model::units::Size;
 use tidewater_model::{CpuNeed, Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
@@ -69,7 +69,8 @@ impl Thread {
         let stack = self.space.stack();
         let pointer = self.state.registers[Reg::Rsp];
         // One huge frame can leap the gap, taking the stack pointer with it.
-        let lowest = (stack.end - STACK_ZONE_BYTES)
+        let lowest = self.space.layout().extents()[0]
+            .base
             .min(pointer.saturating_sub(RED_ZONE_BYTES).max(PAGE_BYTES));
         (lowest..stack.start).contains(&address)
     }

@@ -1,0 +1,418 @@
+//! Drives real worker processes through `host`, playing the part of their nodes.
+
+pub mod programs;
+
+use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use tidewater_model::*;
+use tidewater_protocol::wire::control::Stream;
+use tidewater_protocol::wire::worker::*;
+use tidewater_worker::host::{Sender, Setup, Worker};
+use tokio::sync::mpsc;
+
+pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const FIRST: ThreadId = ThreadId(0);
+
+/// A job, and how its workers are run.
+pub struct Plan {
+    pub program: PathBuf,
+    pub job: Job,
+    pub inputs: Vec<PathBuf>,
+    pub runners: usize,
+    pub tracked: bool,
+    /// No thread is granted more.
+    pub quota_bytes: u64,
+}
+
+impl Plan {
+    pub fn new(program: PathBuf, args: &[&str]) -> Self {
+        let footprint =
+            tidewater_worker::program::inspect(&std::fs::read(&program).unwrap()).unwrap();
+        let spec = JobSpec {
+            name: "program".into(),
+            program: Digest([0; 32]),
+            args: args.iter().map(|arg| arg.to_string()).collect(),
+            env: Vec::new(),
+            inputs: Vec::new(),
+            ranks: 1,
+            memory_cap_bytes: None,
+            checkpoint_every: None,
+        };
+        let job = Job {
+            id: JobId(1),
+            tenant: TenantId(1),
+            spec,
+            seed: rand::random(),
+            cpu: CpuNeed::Kind(tidewater_worker::probe().cpu.kind),
+            birth_bytes: footprint.birth_bytes,
+            home_bytes: footprint.home_bytes,
+        };
+        Self { program, job, inputs: Vec::new(), runners: 2, tracked: true, quota_bytes: u64::MAX }
+    }
+
+    pub fn ranks(mut self, ranks: u64) -> Self {
+        self.job.spec.ranks = ranks;
+        self
+    }
+
+    /// Starts two workers, with every rank in the first.
+    pub fn start(self) -> Rig {
+        let mut rig = self.start_empty();
+        (0..rig.plan.job.spec.ranks).for_each(|rank| rig.give_birth(ThreadId(rank), 0));
+        rig
+    }
+
+    pub fn start_empty(self) -> Rig {
+        let (tell, heard) = mpsc::unbounded_channel();
+        let workers = [0, 1].map(|place| {
+            let setup = Setup {
+                exe: env!("CARGO_BIN_EXE_tidewater-worker").into(),
+                job: &self.job,
+                program: &self.program,
+                inputs: &self.inputs,
+                runners: self.runners,
+            };
+            let spawn = if self.tracked { Worker::spawn } else { Worker::spawn_untracked };
+            let (worker, sender, mut receiver) = spawn(setup).unwrap();
+            worker.set_lease(Duration::MAX);
+            let tell = tell.clone();
+            tokio::spawn(async move {
+                while let Some(message) = receiver.recv().await {
+                    let _ = tell.send(Some((place, message)));
+                }
+                let _ = tell.send(None);
+            });
+            (worker, sender)
+        });
+        Rig {
+            plan: self,
+            workers,
+            heard,
+            threads: BTreeMap::new(),
+            next_address: EXTENT_SPACE.start,
+        }
+    }
+}
+
+pub struct Rig {
+    pub plan: Plan,
+    workers: [(Worker, Sender); 2],
+    heard: mpsc::UnboundedReceiver<Option<(usize, FromWorker)>>,
+    pub threads: BTreeMap<ThreadId, Seen>,
+    next_address: u64,
+}
+
+/// What a node would know of one thread.
+#[derive(Default)]
+pub struct Seen {
+    pub place: usize,
+    epoch: Epoch,
+    pub extents: Vec<Extent>,
+    pub charge_bytes: u64,
+    pub needs: u64,
+    pub stdout: Vec<u8>,
+    pub stderr: Vec<u8>,
+    pub files: BTreeMap<String, Vec<u8>>,
+    /// All its streams together, against which a replay's output is checked.
+    output: Vec<u8>,
+    log: Vec<u8>,
+    pub exit: Option<Exit>,
+    moving: bool,
+    /// For each freeze that is not yet answered, whether the test wants the capture.
+    freezes: VecDeque<bool>,
+    capture: Option<Capture>,
+    /// `Prepared`, `Started` and `Dropped` that are still to come.
+    owed: u32,
+}
+
+impl Seen {
+    pub fn text(&self) -> String {
+        String::from_utf8_lossy(&self.stdout).into()
+    }
+
+    pub fn complaints(&self) -> String {
+        String::from_utf8_lossy(&self.stderr).into()
+    }
+}
+
+/// A copy of a thread's pages, kept up to date from scans alone.
+#[derive(Default)]
+pub struct Pages {
+    present: PageSet,
+    contents: BTreeMap<u64, Vec<u8>>,
+}
+
+impl Rig {
+    pub fn worker(&self, place: usize) -> &Worker {
+        &self.workers[place].0
+    }
+
+    pub fn first(&self) -> &Seen {
+        &self.threads[&FIRST]
+    }
+
+    fn seen(&mut self, id: ThreadId) -> &mut Seen {
+        self.threads.get_mut(&id).unwrap()
+    }
+
+    fn tell(&mut self, place: usize, id: ThreadId, command: Command) {
+        let answered = matches!(
+            command,
+            Command::Birth { .. } | Command::Prepare { .. } | Command::Land { .. } | Command::Drop
+        );
+        self.seen(id).owed += u32::from(answered);
+        self.workers[place].1.send(ToWorker::Thread(id, command));
+    }
+
+    async fn ask(&mut self, place: usize, id: ThreadId, command: Command) {
+        self.tell(place, id, command);
+        self.until(|rig| rig.threads[&id].owed == 0).await;
+    }
+
+    fn reserve(&mut self, len: u64) -> Extent {
+        let base = self.next_address.next_multiple_of(len);
+        self.next_address = base + len;
+        Extent { base, len }
+    }
+
+    pub fn give_birth(&mut self, id: ThreadId, place: usize) {
+        let extents = vec![self.reserve(self.plan.job.home_bytes)];
+        self.threads.insert(id, Seen { place, extents: extents.clone(), ..Seen::default() });
+        self.tell(
+            place,
+            id,
+            Command::Birth { epoch: Epoch(0), extents, parent: None, replay: None },
+        );
+    }
+
+    pub async fn until(&mut self, done: impl Fn(&Self) -> bool) {
+        let deadline = Instant::now() + PATIENCE;
+        while !done(self) {
+            assert!(
+                self.hear(deadline).await,
+                "gave up waiting; it said: {}",
+                self.first().complaints()
+            );
+        }
+    }
+
+    pub async fn pass(&mut self, time: Duration) {
+        let deadline = Instant::now() + time;
+        while Instant::now() < deadline && self.hear(deadline).await {}
+    }
+
+    /// Returns false at the deadline.
+    async fn hear(&mut self, deadline: Instant) -> bool {
+        let Ok(heard) = tokio::time::timeout_at(deadline.into(), self.heard.recv()).await else {
+            return false;
+        };
+        match heard.flatten().expect("a worker died") {
+            (place, FromWorker::Thread(id, event)) => self.answer(place, id, event),
+            (_, FromWorker::Mail(packets)) => {
+                for packet in packets {
+                    if let Some(seen) = self.threads.get(&packet.to).filter(|seen| !seen.moving) {
+                        self.workers[seen.place].1.send(ToWorker::Mail(vec![packet]));
+                    }
+                }
+            }
+        }
+        true
+    }
+
+    fn answer(&mut self, place: usize, id: ThreadId, event: Event) {
+        let quota_bytes = self.plan.quota_bytes;
+        let seen = self.seen(id);
+        let replies = match event {
+            Event::Broken(reason) => panic!("thread {id} broke: {reason}"),
+            Event::Prepared | Event::Dropped => return seen.owed -= 1,
+            Event::Started { charge_bytes } => {
+                return (seen.owed, seen.charge_bytes) = (seen.owed - 1, charge_bytes);
+            }
+            Event::Frozen(capture) => {
+                seen.extents.retain(|extent| !capture.unused.contains(extent));
+                seen.log.resize(seen.log.len().max(capture.log_end as usize), 0);
+                return seen.capture = Some(capture).filter(|_| seen.freezes.pop_front().unwrap());
+            }
+            Event::Shrunk { charge_bytes } => return seen.charge_bytes = charge_bytes,
+            Event::Exited { exit, .. } => return seen.exit = Some(exit),
+            // The thread asks again wherever it lands.
+            _ if seen.moving || seen.place != place => return,
+            Event::Drained => return,
+            Event::Spawn { .. } | Event::Need(Need::Child) => panic!("these programs do not spawn"),
+            Event::Log { from, bytes } => {
+                let range = from as usize..from as usize + bytes.len();
+                seen.log.resize(seen.log.len().max(range.end), 0);
+                seen.log[range.clone()].copy_from_slice(&bytes);
+                vec![Command::Logged(range.end as u64)]
+            }
+            // A test is holding it still, and will confirm a checkpoint itself.
+            Event::WantSave { .. } if seen.freezes.contains(&true) => return,
+            Event::WantSave { .. } => {
+                seen.freezes.push_back(false);
+                vec![Command::Freeze(Purpose::Checkpoint), Command::Thaw, Command::Saved]
+            }
+            Event::Output(chunk) => {
+                let known = &seen.output[chunk.offset as usize..];
+                let (old, new) = chunk.bytes.split_at(known.len().min(chunk.bytes.len()));
+                assert_eq!(old, &known[..old.len()], "a replay wrote something else");
+                seen.output.extend(new);
+                match chunk.stream {
+                    Stream::Stdout => seen.stdout.extend(new),
+                    Stream::Stderr => seen.stderr.extend(new),
+                    Stream::File(name) => seen.files.entry(name).or_default().extend(new),
+                }
+                vec![Command::Stored(seen.output.len() as u64)]
+            }
+            Event::Need(Need::Memory { charge_bytes }) if charge_bytes > quota_bytes => {
+                vec![Command::Memory(Err("the quota is used up".into()))]
+            }
+            Event::Need(Need::Memory { charge_bytes }) => {
+                (seen.charge_bytes, seen.needs) = (charge_bytes, seen.needs + 1);
+                vec![Command::Memory(Ok(()))]
+            }
+            Event::Need(Need::Extent { len }) => {
+                let extent = self.reserve(len);
+                self.seen(id).extents.push(extent);
+                vec![Command::Extents(self.seen(id).extents.clone())]
+            }
+        };
+        replies.into_iter().for_each(|reply| self.tell(place, id, reply));
+    }
+
+    pub fn has_finished(&self) -> bool {
+        self.threads.values().rev().all(|seen| seen.exit.is_some())
+    }
+
+    pub async fn finish(mut self) -> Self {
+        self.until(Self::has_finished).await;
+        self
+    }
+
+    /// Waits for the end, which must be a good one, and returns what the first thread printed.
+    pub async fn succeed(self) -> String {
+        let rig = self.finish().await;
+        for seen in rig.threads.values() {
+            assert_eq!(seen.exit, Some(Exit { status: 0, reason: None }), "{}", seen.complaints());
+        }
+        rig.first().text()
+    }
+
+    async fn freeze(&mut self, id: ThreadId, purpose: Purpose) -> Capture {
+        let seen = self.seen(id);
+        seen.freezes.push_back(true);
+        seen.moving = purpose == Purpose::Move;
+        let place = seen.place;
+        self.tell(place, id, Command::Freeze(purpose));
+        self.until(|rig| rig.threads[&id].capture.is_some()).await;
+        self.seen(id).capture.take().unwrap()
+    }
+
+    /// Copies what a scan says has changed, or everything if this is the first, and returns the set.
+    pub fn update(&self, id: ThreadId, pages: &mut Pages) -> PageSet {
+        let seen = &self.threads[&id];
+        let memory = self.worker(seen.place).memory();
+        let scan = memory.scan(if seen.exit.is_some() { &[] } else { &seen.extents }).unwrap();
+        let changed = if pages.contents.is_empty() { scan.present.clone() } else { scan.written };
+        let mut bytes = vec![0; changed.bytes() as usize];
+        memory.read(&changed, &mut bytes).unwrap();
+        pages
+            .contents
+            .extend(addresses(&changed).zip(bytes.chunks(PAGE_BYTES as usize).map(Vec::from)));
+        pages.present = scan.present;
+        changed
+    }
+
+    fn fill(&self, place: usize, set: &PageSet, pages: &Pages) {
+        let contents: Vec<_> =
+            addresses(set).map(|address| &pages.contents[&address][..]).collect();
+        self.worker(place).memory().fill(set, &contents.concat()).unwrap();
+    }
+
+    pub async fn prepare(&mut self, id: ThreadId, place: usize) {
+        let extents = self.seen(id).extents.clone();
+        self.ask(place, id, Command::Prepare { extents }).await;
+    }
+
+    /// Moves a thread to the other worker, after some rounds of copying while it runs.
+    pub async fn move_thread(&mut self, id: ThreadId, live_rounds: u32) {
+        self.until(|rig| rig.threads[&id].owed == 0).await;
+        let (from, mut pages) = (self.seen(id).place, Pages::default());
+        for _ in 0..live_rounds {
+            let changed = self.update(id, &mut pages);
+            self.prepare(id, 1 - from).await;
+            // A checkpoint may have freed an extent meanwhile.
+            let still_its_own: PageSet =
+                self.seen(id).extents.iter().map(|extent| extent.range()).collect();
+            self.fill(1 - from, &changed.intersection(&still_its_own), &pages);
+        }
+        let capture = self.freeze(id, Purpose::Move).await;
+        let changed = self.update(id, &mut pages);
+        self.prepare(id, 1 - from).await;
+        self.fill(1 - from, &changed, &pages);
+        self.land(id, capture.record, pages.present, None).await;
+    }
+
+    /// Takes the thread's place at the other worker, and drops the old copy.
+    async fn land(&mut self, id: ThreadId, record: Bytes, present: PageSet, replay: Option<Bytes>) {
+        let (place, epoch, extents) = self.reseat(id).await;
+        self.ask(place, id, Command::Land { epoch, extents, record, present, replay }).await;
+    }
+
+    async fn reseat(&mut self, id: ThreadId) -> (usize, Epoch, Vec<Extent>) {
+        let place = self.seen(id).place;
+        self.ask(place, id, Command::Drop).await;
+        let seen = self.seen(id);
+        (seen.place, seen.epoch, seen.moving) = (1 - place, seen.epoch.moved(), false);
+        (seen.place, seen.epoch, seen.extents.clone())
+    }
+
+    /// Stops a thread's requests from being answered, as its node's death would, and returns the
+    /// log that was confirmed from `offset` on.
+    fn crash(&mut self, id: ThreadId, offset: u64) -> Option<Bytes> {
+        let seen = self.seen(id);
+        seen.moving = true;
+        Some(seen.log[offset as usize..].to_vec().into())
+    }
+
+    /// Starts a thread again from its birth, in the other worker, with its log.
+    pub async fn restore_from_birth(&mut self, id: ThreadId) {
+        let replay = self.crash(id, 0);
+        let (place, epoch, extents) = self.reseat(id).await;
+        self.ask(place, id, Command::Birth { epoch, extents, parent: None, replay }).await;
+    }
+
+    /// Checkpoints a thread into `pages`, lets it run on, and then rolls it back.
+    pub async fn roll_back_after(&mut self, id: ThreadId, time: Duration, pages: &mut Pages) {
+        let place = self.seen(id).place;
+        let capture = self.freeze(id, Purpose::Checkpoint).await;
+        self.update(id, pages);
+        self.tell(place, id, Command::Thaw);
+        self.tell(place, id, Command::Saved);
+        self.pass(time).await;
+        if self.seen(id).exit.is_none() {
+            let replay = self.crash(id, capture.log_end);
+            self.prepare(id, 1 - place).await;
+            self.fill(1 - place, &pages.present, pages);
+            self.land(id, capture.record, pages.present.clone(), replay).await;
+        }
+    }
+
+    /// Moves threads at random instants until all have ended, and returns how many moves that took.
+    pub async fn shuffle(&mut self) -> u64 {
+        let mut moves = 0;
+        while !self.has_finished() {
+            let id = ThreadId(rand::random_range(0..self.plan.job.spec.ranks));
+            let runs = self.seen(id).exit.is_none();
+            self.move_thread(id, rand::random_range(0..3)).await;
+            moves += u64::from(runs);
+            std::thread::sleep(Duration::from_micros(rand::random_range(0..500)));
+        }
+        moves
+    }
+}
+
+fn addresses(set: &PageSet) -> impl Iterator<Item = u64> {
+    set.runs().iter().flat_map(|run| run.clone().step_by(PAGE_BYTES as usize))
+}

@@ -1,0 +1,59 @@
+//! The Linux and the processor that a thread sees.
+
+use crate::support::Plan;
+use crate::support::programs::{c, native};
+use std::fs;
+use tidewater_model::{CpuNeed, Digest, Input};
+
+#[tokio::test]
+async fn files_behave_as_on_linux_and_move_with_their_thread() {
+    let (folder, args) = (tempfile::tempdir().unwrap(), ["files", "2000000"]);
+    let (input, numbers) =
+        (folder.path().join("data/numbers"), format!("{:?}", Vec::from_iter(0..9000)));
+    fs::create_dir(folder.path().join("data")).unwrap();
+    fs::write(&input, &numbers).unwrap();
+    let expected = native(&c("edges"), &args, 0, folder.path());
+
+    let mut plan = Plan { inputs: vec![input], ..Plan::new(c("edges"), &args) };
+    let (name, bytes) = ("data/numbers".into(), numbers.len() as u64);
+    plan.job.spec.inputs = vec![Input { name, digest: Digest([0; 32]), bytes }];
+    let mut rig = plan.start();
+    rig.shuffle().await;
+    let left = ["log", "out/result"]
+        .map(|name| (name.into(), fs::read(folder.path().join(name)).unwrap()));
+    assert!(rig.first().files == left.into(), "{}", rig.first().complaints());
+    assert_eq!(rig.first().complaints(), "");
+    assert_eq!(rig.succeed().await, expected);
+}
+
+#[tokio::test]
+async fn a_thread_sees_its_jobs_environment_and_none_of_its_nodes() {
+    let mut plan = Plan::new(c("behave"), &["greet", "TIDE", "PATH"]).ranks(3);
+    plan.job.spec.env = vec![("TIDE".into(), "high".repeat(50_000))];
+    let expected = format!("rank 0 of 3 [TIDE]={} [PATH]=unset\n", "high".repeat(50_000));
+    assert_eq!(plan.start().succeed().await, expected);
+}
+
+#[tokio::test]
+async fn an_unsupported_call_fails_and_is_named_once() {
+    let rig = Plan::new(c("behave"), &["trespass"]).start().finish().await;
+    assert_eq!(rig.first().complaints().matches("`socket`").count(), 1);
+    assert_eq!(rig.succeed().await, "all refused\n");
+}
+
+#[tokio::test]
+async fn cpuid_shows_exactly_the_jobs_level() {
+    let cpu = tidewater_worker::probe().cpu;
+    if !cpu.can_mask {
+        return eprintln!("skipped: this processor cannot fault on CPUID");
+    }
+    for level in 1..=cpu.level {
+        let mut plan = Plan::new(c("edges"), &["features"]);
+        plan.job.cpu = CpuNeed::Level(level);
+        let [sse, avx2, avx512] = [2, 3, 4].map(|least| u8::from(level >= least));
+        assert_eq!(
+            plan.start().succeed().await,
+            format!("sse4.2 {sse} avx2 {avx2} avx512 {avx512} rdrand 0\n")
+        );
+    }
+}
