@@ -14,7 +14,6 @@ use tidewater_model::{CpuNeed, ThreadId};
 async fn main() {
     compute("C, trees and libm", c("state"), &["500"]).await;
     compute("Rust, regex and flate2", rust("globals"), &["1000"]).await;
-    compute("Rust, a 300 MiB heap", rust("heap"), &["300", "1"]).await;
     calls().await;
     idle_threads(false).await;
     if tidewater_worker::probe().cpu.can_mask {

@@ -1,9 +1,9 @@
 //! Finds out what this processor and this kernel can do.
 
-use crate::kernel::{pagemap::Pagemap, userfault::Userfault};
+use crate::kernel::tracker::Tracker;
 use std::arch::x86_64::{__cpuid, __cpuid_count};
-use std::{fs::File, sync::OnceLock};
-use tidewater_model::{Cpu, PAGE_BYTES};
+use std::sync::OnceLock;
+use tidewater_model::Cpu;
 
 pub(crate) const ARCH_SET_CPUID: i32 = 0x1012;
 pub(crate) const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
@@ -13,6 +13,8 @@ pub struct Features {
     pub cpu: Cpu,
     /// Without it, every move and checkpoint copies all of a thread's pages.
     pub dirty_tracking: bool,
+    /// Whether a thread can land with pages still missing.
+    pub post_copy: bool,
     /// Without it, seccomp alone keeps a worker from the file system.
     pub landlock: bool,
     /// Set if no worker can run here at all, to what is lacking.
@@ -22,19 +24,16 @@ pub struct Features {
 /// Probes on the first call, and remembers.
 pub fn probe() -> Features {
     static FEATURES: OnceLock<Features> = OnceLock::new();
-    *FEATURES.get_or_init(|| Features {
-        cpu: Cpu { kind: cpu_kind(), level: cpu_level(), can_mask: can_mask_cpuid() },
-        dirty_tracking: dirty_tracker().is_some(),
-        landlock: has_landlock(),
-        missing: missing(),
+    *FEATURES.get_or_init(|| {
+        let tracks = Tracker::new().is_some();
+        Features {
+            cpu: Cpu { kind: cpu_kind(), level: cpu_level(), can_mask: can_mask_cpuid() },
+            dirty_tracking: tracks,
+            post_copy: tracks,
+            landlock: has_landlock(),
+            missing: missing(),
+        }
     })
-}
-
-/// A tracker for this process's pages, if the kernel has all that tracking takes.
-pub(crate) fn dirty_tracker() -> Option<Userfault> {
-    let pagemap = Pagemap(File::open("/proc/self/pagemap").ok()?);
-    pagemap.scan(0..PAGE_BYTES, true, |_, _| ()).ok()?;
-    Userfault::new().ok()
 }
 
 pub(crate) fn missing() -> Option<&'static str> {

@@ -9,6 +9,7 @@ use super::control::OutputChunk;
 use super::mail::Head;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use tidewater_model::{Epoch, Exit, Extent, PageSet, ThreadId};
 
 /// Mail between two threads of a job. Nodes route it, and may drop, repeat or reorder it.
@@ -55,6 +56,9 @@ pub enum Command {
         extents: Vec<Extent>,
         record: Bytes,
         present: PageSet,
+        /// Those of `present` that the node will write only after `Started`. Unless there are none,
+        /// the thread may not be frozen or scanned until it is `Whole`.
+        missing: PageSet,
         replay: Option<Bytes>,
     },
     /// Stops the thread and every write to its memory. Answered by `Frozen`.
@@ -78,6 +82,8 @@ pub enum Command {
     Child(Result<ThreadId, String>),
     /// Answers `Need::Extent` with all that the thread may now use. If none fits, there are no more.
     Extents(Vec<Extent>),
+    /// These missing pages are now in place.
+    Delivered(PageSet),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +143,14 @@ pub enum Event {
     Drained,
     /// Going on could give a wrong answer, as when a replay diverges, or the thread cannot start.
     Broken(String),
+    /// The thread is parked until the missing page at this address is `Delivered`.
+    Fault {
+        address: u64,
+    },
+    /// The last missing page has come. `stalled` is how long the thread was parked in all.
+    Whole {
+        stalled: Duration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,11 @@
 //! A worker never moves a mapping, and a page that is discarded and touched again is born
 //! unprotected, so the kernel's own record is exact.
 
-use crate::kernel::{check, descriptors, pagemap::Pagemap, userfault::Userfault};
+use crate::kernel::{
+    check, descriptors,
+    pagemap::{Pagemap, Writes},
+    userfault::Userfault,
+};
 use parking_lot::Mutex;
 use rustix::process::Pid;
 use std::os::unix::{fs::FileExt, net::UnixDatagram};
@@ -51,6 +55,7 @@ impl Memory {
     /// all that are present count as written.
     pub fn scan(&self, extents: &[Extent]) -> io::Result<Scan> {
         let Handles { pagemap, tracker, .. } = self.handles()?;
+        let writes = if tracker.is_some() { Writes::Take } else { Writes::Assume };
         let (mut present, mut written) = (Vec::new(), Vec::new());
         for extent in extents {
             let range = in_extent_space(extent.base..extent.base.saturating_add(extent.len))?;
@@ -58,7 +63,7 @@ impl Memory {
                 written.extend(Some(run.clone()).filter(|_| was_written));
                 present.push(run);
             };
-            match pagemap.scan(range.clone(), tracker.is_some(), &mut found) {
+            match pagemap.scan(range.clone(), writes, &mut found) {
                 Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => {
                     pagemap.walk(range, |page| found(page, true))?;
                 }
@@ -90,7 +95,8 @@ impl Memory {
         handles.pagemap.check_alive()
     }
 
-    /// Puts `bytes` at `pages` of a prepared thread. They do not count as written.
+    /// Puts `bytes` at `pages` of a prepared thread, or at missing pages of a landed one. They do not
+    /// count as written.
     pub fn fill(&self, pages: &PageSet, mut bytes: &[u8]) -> io::Result<()> {
         let handles = self.handles()?;
         check_shape(pages, bytes.len())?;

@@ -2,6 +2,7 @@
 
 pub mod descriptors;
 pub mod pagemap;
+pub mod tracker;
 pub mod userfault;
 
 use std::{io, sync::atomic::AtomicU32, time::Duration};

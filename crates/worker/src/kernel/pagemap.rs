@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::{fd::AsRawFd, unix::fs::FileExt};
 use tidewater_model::PAGE_BYTES;
 
-const PAGEMAP_SCAN: u64 = 0xc060_6610;
+pub const PAGEMAP_SCAN: u64 = 0xc060_6610;
 const PROTECT_MATCHING: u64 = 1;
 
 const WRITTEN: u64 = 1 << 1;
@@ -34,27 +34,36 @@ struct Request {
     returned: u64,
 }
 
+/// What a scan does about writes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Writes {
+    /// They are not tracked, so every page counts as written.
+    Assume,
+    Peek,
+    /// Reports those since the last scan of this kind.
+    Take,
+}
+
 /// A process's `/proc/<pid>/pagemap`.
 #[derive(Debug)]
 pub struct Pagemap(pub File);
 
 impl Pagemap {
-    /// Reports each run of private pages in `range`, and whether it was written. With `tracked`,
-    /// that means since the last scan; without, every run counts as written. Needs Linux 6.7.
+    /// Reports each run of private pages in `range`, and whether it was written. Needs Linux 6.7.
     pub fn scan(
         &self,
         range: Range<u64>,
-        tracked: bool,
+        writes: Writes,
         mut found: impl FnMut(Range<u64>, bool),
     ) -> io::Result<()> {
-        // A tracked scan skips unregistered mappings, and so files, without looking at each page.
-        let excluded = if tracked { ZERO_PAGE } else { ZERO_PAGE | FILE };
+        // Taking skips unregistered mappings, and so files, without looking at each page.
+        let excluded = if writes == Writes::Take { ZERO_PAGE } else { ZERO_PAGE | FILE };
         let mut regions = [[0u64; 3]; 512];
         let mut start = range.start;
         while start < range.end {
             let mut request = Request {
                 size: size_of::<Request>() as u64,
-                flags: if tracked { PROTECT_MATCHING } else { 0 },
+                flags: if writes == Writes::Take { PROTECT_MATCHING } else { 0 },
                 start,
                 end: range.end,
                 regions: regions.as_mut_ptr() as u64,
@@ -69,7 +78,7 @@ impl Pagemap {
             let count =
                 check(unsafe { libc::ioctl(self.0.as_raw_fd(), PAGEMAP_SCAN, &mut request) })?;
             for &[start, end, categories] in &regions[..count as usize] {
-                found(start..end, !tracked || categories & WRITTEN != 0);
+                found(start..end, writes == Writes::Assume || categories & WRITTEN != 0);
             }
             start = request.walk_end;
         }

@@ -8,15 +8,18 @@ use super::check;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use tidewater_model::PAGE_BYTES;
 
 const API: u64 = 0xc018_aa3f;
 const COPY: u64 = 0xc028_aa03;
 const REGISTER: u64 = 0xc020_aa00;
+const UNREGISTER: u64 = 0x8010_aa01;
+const ZERO_PAGE: u64 = 0xc020_aa04;
 const MOVE: u64 = 0xc028_aa05;
 const WRITE_PROTECT: u64 = 0xc018_aa06;
 
 /// The requests that a worker makes of its own descriptor.
-pub const WORKER_REQUESTS: [u64; 3] = [REGISTER, MOVE, WRITE_PROTECT];
+pub const WORKER_REQUESTS: [u64; 5] = [REGISTER, UNREGISTER, ZERO_PAGE, MOVE, WRITE_PROTECT];
 
 #[derive(Debug)]
 pub struct Userfault(pub OwnedFd);
@@ -25,6 +28,7 @@ impl Userfault {
     /// Needs Linux 6.7, but no privilege.
     pub fn new() -> io::Result<Self> {
         const USER_MODE_ONLY: i32 = 1;
+        const SIGBUS: u64 = 1 << 7;
         const WP_UNPOPULATED: u64 = 1 << 13;
         const WP_ASYNC: u64 = 1 << 15;
         let flags = libc::O_CLOEXEC | libc::O_NONBLOCK | USER_MODE_ONLY;
@@ -32,13 +36,33 @@ impl Userfault {
         let descriptor = check(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) })?;
         // SAFETY: the descriptor is new, so nothing else owns it.
         let this = Self(unsafe { OwnedFd::from_raw_fd(descriptor as i32) });
-        this.request(API, &mut [0xaa, WP_ASYNC | WP_UNPOPULATED, 0])?;
+        this.request(API, &mut [0xaa, WP_ASYNC | WP_UNPOPULATED | SIGBUS, 0])?;
         Ok(this)
     }
 
-    pub fn track(&self, range: Range<u64>) -> io::Result<()> {
+    /// With `fault_on_absent`, touching a page that does not exist raises SIGBUS.
+    pub fn track(&self, range: Range<u64>, fault_on_absent: bool) -> io::Result<()> {
         const MODE_WRITE_PROTECT: u64 = 2;
-        self.request(REGISTER, &mut [range.start, range.end - range.start, MODE_WRITE_PROTECT, 0])
+        let mode = MODE_WRITE_PROTECT | u64::from(fault_on_absent);
+        self.request(REGISTER, &mut [range.start, range.end - range.start, mode, 0])
+    }
+
+    pub fn untrack(&self, range: Range<u64>) -> io::Result<()> {
+        self.request(UNREGISTER, &mut [range.start, range.end - range.start])
+    }
+
+    /// Puts the kernel's shared page of zeros wherever `range`, in one mapping, has no page.
+    pub fn create_zeros(&self, mut range: Range<u64>) -> io::Result<()> {
+        const DONT_WAKE: u64 = 1;
+        while !range.is_empty() {
+            let mut fields = [range.start, range.end - range.start, DONT_WAKE, 0];
+            range.start += match self.request(ZERO_PAGE, &mut fields) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => PAGE_BYTES,
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => (fields[3] as i64).max(0) as u64,
+            };
+        }
+        Ok(())
     }
 
     /// Hands the pages in `from` over to `to` without copying them, on Linux 6.8 and later. May
@@ -55,10 +79,17 @@ impl Userfault {
     /// exists or at the end of a mapping, and returns how many bytes it did.
     pub fn create_pages(&self, to: u64, bytes: &[u8]) -> usize {
         const DONT_WAKE_AND_PROTECT: u64 = 3;
-        let mut copy = [to, bytes.as_ptr() as u64, bytes.len() as u64, DONT_WAKE_AND_PROTECT, 0];
-        // The last field says all that the error would.
-        let _ = self.request(COPY, &mut copy);
-        (copy[4] as i64).max(0) as usize
+        let mut len = bytes.len() as u64;
+        loop {
+            let mut copy = [to, bytes.as_ptr() as u64, len, DONT_WAKE_AND_PROTECT, 0];
+            match self.request(COPY, &mut copy) {
+                // The range spans two mappings.
+                Err(error) if error.kind() == io::ErrorKind::NotFound && len > PAGE_BYTES => {
+                    len = (len / 2).next_multiple_of(PAGE_BYTES);
+                }
+                _ => return (copy[4] as i64).max(0) as usize,
+            }
+        }
     }
 
     /// Makes the pages in `range` count as written, or as unwritten.

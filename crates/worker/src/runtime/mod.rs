@@ -20,7 +20,7 @@ mod uplink;
 
 pub use startup::main;
 
-use crate::kernel::userfault::Userfault;
+use crate::kernel::tracker::Tracker;
 use crate::shared_page::SharedPage;
 use crate::thread::Program;
 use parking_lot::{Mutex, RwLock};
@@ -31,7 +31,7 @@ use tidewater_model::ThreadId;
 /// All that the worker's kernel threads share. It lasts as long as the process.
 struct World {
     program: Program,
-    tracker: Option<Userfault>,
+    tracker: Option<Tracker>,
     page: &'static SharedPage,
     slots: RwLock<BTreeMap<ThreadId, Arc<slot::Slot>>>,
     /// Threads lately said to have retired. Forgetting one only costs a trip to the node.

@@ -6,7 +6,7 @@
 //! SIGCONT. Anything else fails with EPERM.
 
 use crate::cpu::INTERRUPT_SIGNAL;
-use crate::kernel::userfault::WORKER_REQUESTS;
+use crate::kernel::{pagemap::PAGEMAP_SCAN, userfault::WORKER_REQUESTS};
 use landlock::{ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, Scope};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen::Dword, SeccompCmpOp, SeccompCondition,
@@ -66,6 +66,8 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
     // Shared and huge-page memory would not show as the worker's own.
     let hiding = libc::MAP_SHARED | libc::MAP_HUGETLB | libc::MAP_LOCKED;
     let futexes = [libc::FUTEX_WAIT, libc::FUTEX_WAKE, libc::FUTEX_WAIT_BITSET];
+    let requests = WORKER_REQUESTS.into_iter().chain([PAGEMAP_SCAN]);
+    let requests: Vec<_> = requests.map(|request| request as i32).collect();
     let own_runner =
         vec![masked(0, -1, std::process::id() as i32)?, masked(2, -1, INTERRUPT_SIGNAL)?];
 
@@ -74,7 +76,7 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
         (libc::SYS_mmap, one_of(3, hiding, &[0])?),
         (libc::SYS_madvise, one_of(2, -1, &[libc::MADV_DONTNEED, libc::MADV_FREE])?),
         (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),
-        (libc::SYS_ioctl, one_of(1, -1, &WORKER_REQUESTS.map(|request| request as i32))?),
+        (libc::SYS_ioctl, one_of(1, -1, &requests)?),
         (libc::SYS_fcntl, one_of(1, -1, &[libc::F_GETFD])?),
         (libc::SYS_tgkill, vec![SeccompRule::new(own_runner)?]),
     ]);

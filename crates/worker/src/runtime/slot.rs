@@ -130,9 +130,9 @@ impl Seat {
                 let io = ThreadIo::new(id, program.job.spec.ranks, parent, epoch, replay, fx);
                 self.start(Thread::birth(program, backing, extents, io), world, fx);
             }
-            Command::Land { epoch, extents, record, present, replay } => {
+            Command::Land { epoch, extents, record, present, missing, replay } => {
                 let mut landed =
-                    Thread::land(program, self.vacate(world), extents, &record, &present);
+                    Thread::land(program, self.vacate(world), extents, &record, &present, &missing);
                 if let Ok(thread) = &mut landed {
                     thread.io.land(epoch, replay, fx);
                 }
@@ -157,6 +157,11 @@ impl Seat {
             Command::Epoch(epoch) => {
                 if let Occupant::Thread(thread) = &mut self.occupant {
                     thread.io.set_epoch(epoch);
+                }
+            }
+            Command::Delivered(pages) => {
+                if let Some(thread) = self.thread() {
+                    thread.deliver(&pages, fx);
                 }
             }
             answer => {

@@ -7,7 +7,7 @@ use super::control::{Control, node_is_gone};
 use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, uplink::Uplink};
 use crate::frame::{self, Greeting, HEADER_BYTES};
 use crate::job_files::JobFiles;
-use crate::kernel::{descriptors, userfault::Userfault};
+use crate::kernel::{descriptors, tracker::Tracker};
 use crate::shared_page::SharedPage;
 use crate::thread::Program;
 use crate::{cpu, probe};
@@ -47,7 +47,7 @@ fn start() -> Result<Infallible> {
         node_is_gone();
     }
     tune_process()?;
-    let tracker = probe::dirty_tracker().filter(|_| greeting.dirty_tracking);
+    let tracker = Tracker::new().filter(|_| greeting.dirty_tracking);
     send_handles(hatch, tracker.as_ref())?;
     let files = JobFiles::open(&greeting.program, &greeting.job.spec.inputs, &greeting.inputs)?;
     let world = &*Box::leak(Box::new(World {
@@ -122,11 +122,11 @@ fn tune_process() -> Result<()> {
 }
 
 /// Lets the node at this process's memory, with no need for the right to trace it.
-fn send_handles(hatch: OwnedFd, tracker: Option<&Userfault>) -> Result<()> {
+fn send_handles(hatch: OwnedFd, tracker: Option<&Tracker>) -> Result<()> {
     let pagemap = File::open("/proc/self/pagemap")?;
     let mem = File::options().read(true).write(true).open("/proc/self/mem")?;
     let mut handles = vec![pagemap.as_fd(), mem.as_fd()];
-    handles.extend(tracker.map(|tracker| tracker.0.as_fd()));
+    handles.extend(tracker.map(|tracker| tracker.faults.0.as_fd()));
     Ok(descriptors::send(hatch, &handles)?)
 }
 

@@ -6,18 +6,18 @@
 //! which would hide a change from the node's scans. Every change is checked to lie in extents that
 //! this value mapped, so none can touch another thread or the worker.
 
-use crate::kernel::userfault::Userfault;
+use crate::kernel::tracker::Tracker;
 use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
 use std::{fs::File, io, ops::Range, ptr};
 use tidewater_model::{EXTENT_SPACE, Extent, PAGE_BYTES};
 
 pub struct Backing {
-    tracker: Option<&'static Userfault>,
+    tracker: Option<&'static Tracker>,
     extents: Vec<Extent>,
 }
 
 impl Backing {
-    pub fn new(tracker: Option<&'static Userfault>) -> Self {
+    pub fn new(tracker: Option<&'static Tracker>) -> Self {
         Self { tracker, extents: Vec::new() }
     }
 
@@ -80,6 +80,19 @@ impl Backing {
         Ok(unsafe { mm::madvise(start, len, Advice::LinuxDontNeed) }?)
     }
 
+    /// Makes touching an absent page in `range` raise SIGBUS, but for those in `zeros`.
+    pub fn fault_on_absent(&mut self, range: Range<u64>, zeros: &[Range<u64>]) -> io::Result<()> {
+        self.own(&range);
+        let faults = &self.tracker.ok_or(io::ErrorKind::Unsupported)?.faults;
+        faults.track(range, true)?;
+        zeros.iter().try_for_each(|run| faults.create_zeros(run.clone()))
+    }
+
+    pub fn stop_faulting(&mut self, range: Range<u64>) -> io::Result<()> {
+        self.own(&range);
+        self.tracker.ok_or(io::ErrorKind::Unsupported)?.stop_faulting(range)
+    }
+
     /// Moves the contents of `from` to zeroed pages at `to`. Both must be writable.
     pub fn transfer(&mut self, from: Range<u64>, to: u64) -> io::Result<()> {
         const STRIDE_BYTES: u64 = 2 << 20;
@@ -89,7 +102,7 @@ impl Backing {
         let mut done = 0;
         while done < len {
             if let Some(tracker) = self.tracker {
-                done += tracker.move_pages(from.start + done..from.end, to + done);
+                done += tracker.faults.move_pages(from.start + done..from.end, to + done);
             }
             // The kernel could not move what comes next. Copy some, and let it try again.
             let stride = done..len.min(done + STRIDE_BYTES);
@@ -110,7 +123,7 @@ impl Backing {
             done = stride.end;
         }
         // A page that was moved while swapped out would keep its old mark.
-        self.tracker.map_or(Ok(()), |tracker| tracker.mark(to..to + len, true))
+        self.tracker.map_or(Ok(()), |tracker| tracker.faults.mark(to..to + len, true))
     }
 
     fn map_zeros(&self, range: Range<u64>, also: ProtFlags) -> io::Result<()> {
@@ -121,10 +134,12 @@ impl Backing {
             mm::mmap_anonymous(start, len, ProtFlags::READ | ProtFlags::WRITE | also, flags)
         }?;
         // A scan would pass over an untracked mapping, so none may be left.
-        self.tracker.map_or(Ok(()), |tracker| tracker.track(range)).inspect_err(|_| {
-            // SAFETY: it was mapped just now.
-            let _ = unsafe { mm::munmap(start, len) };
-        })
+        self.tracker.map_or(Ok(()), |tracker| tracker.faults.track(range, false)).inspect_err(
+            |_| {
+                // SAFETY: it was mapped just now.
+                let _ = unsafe { mm::munmap(start, len) };
+            },
+        )
     }
 
     /// Checks that `range` lies in this thread's extents, of which some may be neighbours.

@@ -4,6 +4,7 @@
 //! own doing, so it is the same in a replay. The worker touches a thread's memory only through
 //! [`Space::bytes`] and its kin, which go by the layout, so a bad pointer cannot fault the worker.
 
+mod arrival;
 mod backing;
 mod gaps;
 mod regions;
@@ -13,6 +14,7 @@ pub use regions::Access;
 
 use crate::job_files::JobFiles;
 use crate::program::STACK_LIMIT_BYTES;
+use arrival::Missing;
 use gaps::Gaps;
 use regions::Regions;
 use serde::{Deserialize, Serialize};
@@ -42,14 +44,20 @@ impl Block {
     }
 }
 
-/// A pointer to memory that the thread could not itself use in that way.
+/// Why a thread's pointer cannot be followed.
 #[derive(Debug)]
-pub struct BadAddress;
+pub enum BadAddress {
+    /// The thread could not itself use it in that way.
+    Forbidden,
+    /// The page at this address has not arrived yet.
+    Missing(u64),
+}
 
 pub struct Space {
     files: &'static JobFiles,
     layout: Layout,
     backing: Backing,
+    missing: Missing,
 }
 
 impl Space {
@@ -70,7 +78,7 @@ impl Space {
         let (stack, regions) = (base - stack_bytes..base, Regions::default());
         let layout = Layout { extents: vec![home], gaps, regions, stack, used_bytes: stack_bytes };
         backing.add(home)?;
-        let mut this = Self { files, layout, backing };
+        let mut this = Self { files, layout, backing, missing: Missing::default() };
         this.shape_home()?;
         this.map(base + image.private_from..base + image.end, Access::PLAIN)?;
         for (at, contents) in files.private_data() {
@@ -81,22 +89,28 @@ impl Space {
     }
 
     /// Takes over pages that the node has put into `backing`, keeping only those in `present`.
+    /// Those of them that are `missing` are yet to come.
     pub fn land(
         files: &'static JobFiles,
         mut backing: Backing,
         layout: Layout,
         present: &PageSet,
+        missing: &PageSet,
     ) -> io::Result<Self> {
         backing.keep_only(&layout.extents);
         layout.extents.iter().try_for_each(|&extent| backing.add(extent))?;
         let all: PageSet = layout.extents.iter().map(|extent| extent.range()).collect();
-        all.difference(present).runs().iter().try_for_each(|run| backing.discard(run.clone()))?;
-        for (range, access) in layout.regions.within(0..u64::MAX) {
+        let stale = all.difference(&present.difference(missing));
+        stale.runs().iter().try_for_each(|run| backing.discard(run.clone()))?;
+        let mut this = Self { files, layout, backing, missing: Missing::default() };
+        if !missing.is_empty() {
+            this.expect(present, missing)?;
+        }
+        for (range, access) in this.layout.regions.within(0..u64::MAX) {
             if !access.is_plain() {
-                backing.protect(range, access.protection)?;
+                this.backing.protect(range, access.protection)?;
             }
         }
-        let mut this = Self { files, layout, backing };
         if !this.layout.extents.is_empty() {
             this.shape_home()?;
         }
@@ -301,7 +315,7 @@ impl Space {
     }
 
     fn check(&self, address: u64, len: u64, need: i32) -> Result<(), BadAddress> {
-        let range = address..address.checked_add(len).ok_or(BadAddress)?;
+        let range = address..address.checked_add(len).ok_or(BadAddress::Forbidden)?;
         let Range { start, mut end } = self.stack();
         if need == libc::PROT_READ {
             end += self.files.image.private_from;
@@ -310,7 +324,11 @@ impl Space {
         let allowed = fixed == len
             || fixed + self.layout.mapped_bytes(range.clone(), |a| a.protection & need != 0) == len
             || need == libc::PROT_READ && self.files.inputs.hold(&range);
-        allowed.then_some(()).ok_or(BadAddress)
+        match self.missing.first_in(range) {
+            _ if !allowed => Err(BadAddress::Forbidden),
+            Some(address) => Err(BadAddress::Missing(address)),
+            None => Ok(()),
+        }
     }
 }
 

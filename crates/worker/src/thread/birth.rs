@@ -44,9 +44,7 @@ impl Thread {
             notices: Vec::new(),
             noticed: BTreeSet::new(),
         };
-        let mut this = Self { program, io, space, state, spare_extents: Vec::new(), progress: 0 };
-        this.set_extents(extents);
-        Ok(this)
+        Ok(Self::assemble(program, io, space, state, extents))
     }
 }
 

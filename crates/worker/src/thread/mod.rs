@@ -7,6 +7,7 @@
 //!
 //! Nothing here knows about runners, queues or the node's socket.
 
+mod arrival;
 mod birth;
 mod budget;
 mod faults;
@@ -16,6 +17,7 @@ mod linux;
 use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
 use crate::space::{Backing, BadAddress, Layout, Space};
+use arrival::{Stalls, Wanted};
 use budget::Budget;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -40,6 +42,7 @@ pub struct Thread {
     state: State,
     /// Extents that are the thread's but hold nothing. A replay never looks here.
     spare_extents: Vec<Extent>,
+    stalls: Stalls,
     /// Work reported since it was last collected.
     pub progress: u64,
 }
@@ -65,6 +68,8 @@ enum Next {
     Syscall,
     /// The stack must grow to hold this address.
     GrowStack(u64),
+    /// It touched a page that had not arrived.
+    AwaitPage(u64),
     /// Hand over the written files, and end.
     Exit(Exit),
     Nothing,
@@ -86,6 +91,8 @@ enum Stop {
     Errno(i32),
     /// It will be made again.
     Blocked,
+    /// It will be made again once pages have arrived.
+    Missing(Wanted),
     /// The thread ends.
     Exit(Exit),
     /// The kernel failed the worker. That is not the same on every machine, so the thread must
@@ -96,8 +103,11 @@ enum Stop {
 type Outcome<T = u64> = Result<T, Stop>;
 
 impl From<BadAddress> for Stop {
-    fn from(_: BadAddress) -> Self {
-        Self::Errno(libc::EFAULT)
+    fn from(bad: BadAddress) -> Self {
+        match bad {
+            BadAddress::Forbidden => Self::Errno(libc::EFAULT),
+            BadAddress::Missing(address) => Self::Missing(Wanted::Page(address)),
+        }
     }
 }
 
@@ -135,19 +145,32 @@ impl Thread {
         extents: Vec<Extent>,
         record: &[u8],
         present: &PageSet,
+        missing: &PageSet,
     ) -> io::Result<Self> {
         let (state, layout, io): (State, Layout, ThreadIo) =
             postcard::from_bytes(record).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
         }
-        let space = Space::land(&program.files, backing, layout, present)?;
-        let mut this = Self { program, io, space, state, spare_extents: Vec::new(), progress: 0 };
+        let space = Space::land(&program.files, backing, layout, present, missing)?;
+        Ok(Self::assemble(program, io, space, state, extents))
+    }
+
+    fn assemble(
+        program: &'static Program,
+        io: ThreadIo,
+        space: Space,
+        state: State,
+        extents: Vec<Extent>,
+    ) -> Self {
+        let (spare_extents, stalls) = Default::default();
+        let mut this = Self { program, io, space, state, spare_extents, stalls, progress: 0 };
         this.set_extents(extents);
-        Ok(this)
+        this
     }
 
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> Capture {
+        assert!(self.space.is_whole(), "a thread was frozen while pages of it were missing");
         let log_end = self.io.capture(purpose, now);
         let record = postcard::to_io(&(&self.state, self.space.layout(), &self.io), Vec::new());
         let record = record.expect("a vector takes every write").into();
@@ -163,7 +186,7 @@ impl Thread {
 
     /// How long it has left to sleep, if it is asleep.
     pub fn alarm(&self) -> Option<Duration> {
-        self.state.process.clocks.alarm()
+        self.state.process.clocks.alarm().filter(|_| !self.is_parked())
     }
 
     pub fn add_cpu_time(&mut self, time: Duration) {
@@ -195,6 +218,7 @@ impl Thread {
                         return Standing::Blocked;
                     }
                 }
+                Err(Stop::Missing(wanted)) => self.park(wanted, fx),
                 Err(Stop::Errno(errno)) => self.finish_call(-i64::from(errno) as u64),
                 Err(Stop::Exit(exit)) => self.state.next = Next::Exit(exit),
                 Err(Stop::Broken(error)) => {
@@ -209,7 +233,14 @@ impl Thread {
     fn step(&mut self, fx: &mut Effects) -> Outcome<bool> {
         self.write_notices(fx)?;
         match self.state.next.clone() {
+            _ if self.is_parked() => return Err(Stop::Blocked),
             Next::Resume => return Ok(true),
+            Next::AwaitPage(address) => {
+                self.state.next = Next::Resume;
+                if self.space.is_missing(address) {
+                    return Err(Stop::Missing(Wanted::Page(address)));
+                }
+            }
             Next::Nothing => return Err(Stop::Blocked),
             Next::Gate => {
                 let result = self.gate_call(fx)?;
@@ -225,6 +256,7 @@ impl Thread {
                 self.state.next = Next::Resume;
             }
             Next::Exit(exit) => {
+                self.require_all_pages()?;
                 self.hand_over_files(fx)?;
                 self.space.clear();
                 self.spare_extents.clear();

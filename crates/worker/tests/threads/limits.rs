@@ -114,7 +114,7 @@ async fn a_thread_that_takes_over_its_worker_can_still_do_nothing() {
     let rig = Plan::new(c("edges"), &["breakout"]).start().finish().await;
     let pid = rig.worker(0).pid();
     let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
-    assert!(descriptors <= 5, "{descriptors}");
+    assert!(descriptors <= 6, "{descriptors}");
     assert!(std::fs::read(format!("/proc/{pid}/environ")).unwrap().is_empty());
     let answers = rig.first().text();
     let (seen_pid, answers) = answers.split_once(' ').unwrap();

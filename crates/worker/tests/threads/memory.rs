@@ -1,18 +1,19 @@
 //! What a thread is charged, and what its node sees of its pages.
 
-use crate::support::programs::{c, native, rust};
+use crate::support::programs::c;
 use crate::support::{FIRST, PATIENCE, Pages, Plan};
-use std::{path::Path, time::Instant};
+use std::time::Instant;
 use tidewater_model::{PAGE_BYTES, ThreadId};
 
 const MIB: u64 = 1 << 20;
 
 #[tokio::test]
 async fn a_heap_outgrows_its_home_and_asks_rarely() {
-    let expected = native(&rust("heap"), &["200", "1"], 0, Path::new("."));
-    let rig = Plan::new(rust("heap"), &["200", "1"]).start().finish().await;
-    assert!(rig.first().extents.len() > 1 && rig.first().needs < 100, "{}", rig.first().needs);
-    assert_eq!(rig.succeed().await, expected);
+    let mut rig = Plan::new(c("behave"), &["breathe", "400"]).start();
+    rig.until(|rig| rig.first().text().contains("grown")).await;
+    assert!(rig.first().extents.len() > 2 && rig.first().needs < 20, "{}", rig.first().needs);
+    rig.move_thread(FIRST, 1).await;
+    rig.until(|rig| rig.first().text().contains("shrunk")).await;
 }
 
 #[tokio::test]
@@ -71,11 +72,11 @@ async fn only_what_a_thread_wrote_is_copied_again() {
     rig.until(|rig| !rig.first().stdout.is_empty()).await;
     let mut pages = Pages::default();
     assert!((16 * MIB..19 * MIB).contains(&rig.update(FIRST, &mut pages).bytes()));
-    for _ in 0..2 {
+    for ahead in [false, true, false] {
         let said = rig.first().stdout.len();
         rig.until(|rig| rig.first().stdout.len() > said).await;
         assert!(rig.update(FIRST, &mut pages).bytes() <= 8 * PAGE_BYTES);
-        rig.move_thread(FIRST, 2).await;
+        if ahead { rig.move_ahead_of_pages(FIRST).await } else { rig.move_thread(FIRST, 2).await }
     }
 }
 

@@ -8,7 +8,15 @@ use tidewater_model::CpuNeed;
 
 /// Runs the program again and again until it has been moved `least` times.
 async fn moves_unnoticed(program: PathBuf, args: &[&str], least: u64, adjust: impl Fn(&mut Plan)) {
-    let expected = [0, 1].map(|rank| native(&program, args, rank, Path::new(".")));
+    // Linux would refuse to `mremap` across the pieces that this one makes.
+    let run = |rank| {
+        if args[0] == "remap" {
+            "intact\n".into()
+        } else {
+            native(&program, args, rank, Path::new("."))
+        }
+    };
+    let expected = [0, 1].map(run);
     let mut moves = 0;
     while moves < least {
         let mut plan = Plan::new(program.clone(), args).ranks(2);
@@ -72,6 +80,20 @@ async fn mail_arrives_while_both_ends_move() {
     let mut rig = Plan::new(rust("storm"), &["60"]).ranks(3).start();
     rig.shuffle().await;
     assert_eq!(rig.succeed().await, "rank 0 received 180\n");
+}
+
+#[tokio::test]
+async fn a_thread_that_runs_ahead_of_its_pages_waits_for_just_those_it_needs() {
+    if !tidewater_worker::probe().post_copy {
+        return eprintln!("skipped: this kernel cannot land a thread with pages missing");
+    }
+    let mut rig = Plan::new(c("edges"), &["chain", "3000"]).start();
+    while !rig.has_finished() {
+        rig.move_ahead_of_pages(FIRST).await;
+        rig.roll_back_after(FIRST, Duration::from_millis(2), &mut Pages::default()).await;
+    }
+    assert!(rig.first().faults > 0);
+    assert_unbroken(&rig.succeed().await, 3000);
 }
 
 fn assert_unbroken(chain: &str, steps: usize) {

@@ -14,11 +14,13 @@ mod tree;
 
 use super::{Outcome, Stop, Thread};
 use crate::cpu::Reg;
+use crate::space::BadAddress;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use syscalls::Sysno;
 use tidewater_model::{Exit, Job, ThreadId};
 use tidewater_protocol::thread_io::Effects;
+use tree::Node;
 
 pub const USER_ID: u64 = 1000;
 pub const TICKS_PER_SECOND: u64 = 100;
@@ -69,6 +71,9 @@ impl Thread {
         let Some(call) = Sysno::new(number as usize) else {
             return self.unsupported(&format!("system call {number}"), libc::ENOSYS);
         };
+        if !self.space.is_whole() {
+            self.check_can_start(call, args)?;
+        }
         let families = [
             Self::memory_call,
             Self::file_call,
@@ -79,6 +84,22 @@ impl Thread {
         match families.iter().find_map(|family| family(self, call, args, fx)) {
             Some(outcome) => outcome,
             None => self.unsupported(&format!("the system call `{call}`"), libc::ENOSYS),
+        }
+    }
+
+    /// While pages are missing, only those calls go ahead that stop at one before doing anything.
+    fn check_can_start(&mut self, call: Sysno, [a, b, ..]: Args) -> Outcome<()> {
+        let node = self.open_file(a).ok().map(|file| file.node.clone());
+        match (call, node) {
+            (Sysno::clock_gettime, _) => match self.space.bytes(b, 16) {
+                Err(missing @ BadAddress::Missing(_)) => Err(missing.into()),
+                _ => Ok(()),
+            },
+            (Sysno::nanosleep | Sysno::clock_nanosleep | Sysno::futex | Sysno::pause, _)
+            | (Sysno::sched_yield | Sysno::getrandom | Sysno::lseek, _)
+            | (Sysno::write | Sysno::writev, Some(Node::Stdout | Node::Stderr))
+            | (Sysno::read | Sysno::pread64, Some(Node::Input(_))) => Ok(()),
+            _ => self.require_all_pages(),
         }
     }
 

@@ -3,6 +3,7 @@
 pub mod programs;
 
 use bytes::Bytes;
+use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -119,6 +120,10 @@ pub struct Seen {
     output: Vec<u8>,
     log: Vec<u8>,
     pub exit: Option<Exit>,
+    pub faults: u64,
+    /// The page that it is parked for.
+    fault: Option<u64>,
+    arriving: bool,
     moving: bool,
     /// For each freeze that is not yet answered, whether the test wants the capture.
     freezes: VecDeque<bool>,
@@ -235,6 +240,10 @@ impl Rig {
                 seen.log.resize(seen.log.len().max(capture.log_end as usize), 0);
                 return seen.capture = Some(capture).filter(|_| seen.freezes.pop_front().unwrap());
             }
+            Event::Fault { address } => {
+                return (seen.fault, seen.faults) = (Some(address), seen.faults + 1);
+            }
+            Event::Whole { .. } => return seen.arriving = false,
             Event::Shrunk { charge_bytes } => return seen.charge_bytes = charge_bytes,
             Event::Exited { exit, .. } => return seen.exit = Some(exit),
             // The thread asks again wherever it lands.
@@ -247,8 +256,8 @@ impl Rig {
                 seen.log[range.clone()].copy_from_slice(&bytes);
                 vec![Command::Logged(range.end as u64)]
             }
-            // A test is holding it still, and will confirm a checkpoint itself.
-            Event::WantSave { .. } if seen.freezes.contains(&true) => return,
+            // It will be moved or checkpointed next, and then ask again if need be.
+            Event::WantSave { .. } if seen.arriving || seen.freezes.contains(&true) => return,
             Event::WantSave { .. } => {
                 seen.freezes.push_back(false);
                 vec![Command::Freeze(Purpose::Checkpoint), Command::Thaw, Command::Saved]
@@ -354,10 +363,60 @@ impl Rig {
         self.land(id, capture.record, pages.present, None).await;
     }
 
+    /// Moves a thread over stale pages, and delivers the true ones afterwards: at first only those
+    /// that it asks for, then the rest in random order.
+    pub async fn move_ahead_of_pages(&mut self, id: ThreadId) {
+        self.until(|rig| rig.threads[&id].owed == 0).await;
+        let (to, mut pages) = (1 - self.seen(id).place, Pages::default());
+        let stale = self.update(id, &mut pages);
+        self.prepare(id, to).await;
+        let still_its_own: PageSet =
+            self.seen(id).extents.iter().map(|extent| extent.range()).collect();
+        self.fill(to, &stale.intersection(&still_its_own), &pages);
+        let record = self.freeze(id, Purpose::Move).await.record;
+        self.update(id, &mut pages);
+        self.prepare(id, to).await;
+        let (_, epoch, extents) = self.reseat(id).await;
+        let (present, mut missing) = (pages.present.clone(), pages.present.clone());
+        self.seen(id).arriving = !missing.is_empty();
+        self.ask(
+            to,
+            id,
+            Command::Land {
+                epoch,
+                extents,
+                record,
+                present,
+                missing: missing.clone(),
+                replay: None,
+            },
+        )
+        .await;
+        while !missing.is_empty() {
+            let deadline = Instant::now() + Duration::from_micros(500);
+            while self.seen(id).fault.is_none() && self.hear(deadline).await {}
+            let next = match self.seen(id).fault.take() {
+                Some(address) => {
+                    missing.intersection(&PageSet::from_iter(std::iter::once(address..address + 1)))
+                }
+                None => missing.chunks(64 * PAGE_BYTES).choose(&mut rand::rng()).unwrap(),
+            };
+            self.fill(to, &next, &pages);
+            missing = missing.difference(&next);
+            self.tell(to, id, Command::Delivered(next));
+        }
+        self.until(|rig| !rig.threads[&id].arriving).await;
+    }
+
     /// Takes the thread's place at the other worker, and drops the old copy.
     async fn land(&mut self, id: ThreadId, record: Bytes, present: PageSet, replay: Option<Bytes>) {
         let (place, epoch, extents) = self.reseat(id).await;
-        self.ask(place, id, Command::Land { epoch, extents, record, present, replay }).await;
+        self.ask(
+            place,
+            id,
+            Command::Land { epoch, extents, record, present, missing: PageSet::default(), replay },
+        )
+        .await;
     }
 
     async fn reseat(&mut self, id: ThreadId) -> (usize, Epoch, Vec<Extent>) {
@@ -405,7 +464,12 @@ impl Rig {
         while !self.has_finished() {
             let id = ThreadId(rand::random_range(0..self.plan.job.spec.ranks));
             let runs = self.seen(id).exit.is_none();
-            self.move_thread(id, rand::random_range(0..3)).await;
+            if self.plan.tracked && tidewater_worker::probe().post_copy && rand::random_ratio(1, 8)
+            {
+                self.move_ahead_of_pages(id).await;
+            } else {
+                self.move_thread(id, rand::random_range(0..3)).await;
+            }
             moves += u64::from(runs);
             std::thread::sleep(Duration::from_micros(rand::random_range(0..500)));
         }
