@@ -95,6 +95,7 @@ impl Session {
             }
             Event::Drained => copy.wishes.drained = true,
             Event::Broken(reason) => copy.wishes.broken = Some(reason),
+            Event::Fault { .. } | Event::Whole { .. } => return Err("missed a page that it had"),
             Event::Dropped => return Err("dropped a thread unasked"),
         }
         Ok(())

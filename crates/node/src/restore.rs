@@ -281,8 +281,17 @@ impl Plan {
     fn land(self, Head { record, present }: Head) {
         let Plan { patient: Patient { errand, epoch, extents, .. }, stamp, log } = self;
         errand.post(move |session, key| {
-            session
-                .command(key, Command::Land { epoch, extents, record, present, replay: Some(log) });
+            session.command(
+                key,
+                Command::Land {
+                    epoch,
+                    extents,
+                    record,
+                    present,
+                    missing: Default::default(),
+                    replay: Some(log),
+                },
+            );
             session.begin_life(key, History::restored(epoch, stamp));
         });
     }

@@ -215,7 +215,17 @@ impl Session {
         };
         copy.arrival = Some(Landing { arrival, frozen_at, released_at });
         let extents = copy.extents.clone();
-        self.command(key, Command::Land { epoch, extents, record, present, replay: None });
+        self.command(
+            key,
+            Command::Land {
+                epoch,
+                extents,
+                record,
+                present,
+                missing: PageSet::default(),
+                replay: None,
+            },
+        );
         self.petition(key, commit);
         self.end_errand(key);
     }

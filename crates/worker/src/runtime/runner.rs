@@ -18,6 +18,8 @@ use tidewater_model::CpuNeed;
 /// A thread that blocks this soon after waking another does best to hand it its own runner, which
 /// costs far less than waking a second one.
 const HANDOFF: Duration = Duration::from_micros(15);
+/// A wrong guess leaves the woken thread waiting for a tick, so it takes a long habit.
+const HANDOFFS_TO_TRUST: u8 = 32;
 /// A runner writes to the node itself, which saves a wake-up, at most this often. Busier traffic
 /// is left to the control thread, which gathers it into fewer writes.
 const DIRECT_WRITE_GAP: Duration = Duration::from_micros(50);
@@ -147,7 +149,7 @@ impl Runner {
             self.courier.make_rounds();
             self.tell_node();
             if self.courier.woken > woken_before {
-                if !seat.hands_over || woke_at.is_some() {
+                if seat.handoffs < HANDOFFS_TO_TRUST || woke_at.is_some() {
                     self.world.queue.find_runners(mem::take(&mut self.courier.woken));
                 }
                 woke_at = Some(lease_clock());
@@ -167,7 +169,8 @@ impl Runner {
             seat.turn.used += time;
         };
         if let Some(woke_at) = woke_at {
-            seat.hands_over = now.saturating_sub(woke_at) < HANDOFF;
+            let prompt = now.saturating_sub(woke_at) < HANDOFF;
+            seat.handoffs = if prompt { seat.handoffs.saturating_add(1) } else { 0 };
         }
         leaving
     }

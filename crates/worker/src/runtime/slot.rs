@@ -51,8 +51,8 @@ pub struct Seat {
     /// It is in the run queue, though it may no longer want to run.
     pub queued: bool,
     pub turn: Turn,
-    /// When it last woke another thread, it blocked straight after.
-    pub hands_over: bool,
+    /// How many times in a row it has blocked straight after waking another thread.
+    pub handoffs: u8,
     pub timer: Option<Duration>,
     /// What it has contributed to the shared page.
     pub counted_runnable: bool,

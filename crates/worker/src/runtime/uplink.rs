@@ -1,4 +1,5 @@
-//! What the worker has to say to its node. Any kernel thread may queue or write, and none blocks.
+//! What the worker has to say to its node. Any kernel thread may queue or write, and none waits
+//! for the node.
 //!
 //! Events are bounded by each thread's own limits. Mail is dropped when the node falls far behind,
 //! and its senders repeat it.
@@ -58,11 +59,9 @@ impl Uplink {
 
     /// Writes what the socket will take now, and returns whether that was everything.
     pub fn flush(&self) -> bool {
-        let Some(mut writing) = self.writing.try_lock() else { return false };
+        let mut writing = self.writing.lock();
         let (batch, done) = &mut *writing;
-        if *done == batch.len() {
-            batch.clear();
-            *done = 0;
+        if batch.is_empty() {
             mem::swap(batch, &mut self.queued.lock());
         }
         if *done < batch.len() {
@@ -76,7 +75,8 @@ impl Uplink {
         if *done < batch.len() {
             return false;
         }
-        (*done, _) = (0, batch.clear());
+        batch.clear();
+        *done = 0;
         batch.shrink_to(KEEP_BYTES);
         self.queued.lock().is_empty()
     }
