@@ -35,14 +35,14 @@ finds no home the job fails with a clear error. No other job notices.
 ## Roomy homes
 
 The first cluster test of a heap that grows to 2,200 MiB and frees it all found 1.2 GiB still charged. Half
-the heap was in 64 KiB pieces, which glibc serves from `brk`. When `brk` reached the end of the 256 MiB home,
+the heap was in 64 KiB pieces, which glibc serves from `brk`. When `brk` reached the end of the home, then 256 MiB,
 glibc carried on with `mmap`, marked its heap as not contiguous, and never trimmed it again. We had expected
 any allocator to be content with extents that are not adjacent. It is, but only on the way up.
 
 `brk` cannot jump to another extent, since glibc works out the new break from the old one. A large home
 for everyone does not fit: 200,000 of 8 GiB are 1,563 TiB. So a home is now 2 TiB divided by the number of
-living threads, between the least that the program needs and 8 GiB. For 200,000 threads that takes under
-5 TiB more (a unit test adds it up). With 100 idle threads on a node, page tables went from 608 to 910 KiB,
+living threads, between the least that the program needs and 8 GiB. For 200,000 threads that takes at
+most 7 TiB more (a unit test adds it up). With 100 idle threads on a node, page tables went from 608 to 910 KiB,
 and moving them all took 37 to 110 ms before and 42 to 109 ms after, on a shared machine at a load of 80.
 
 The test still failed afterwards, and so did its program natively: its first `puts` put a buffer on top of
@@ -50,7 +50,7 @@ the heap. With that mended, the freed heap kept 1,147,048 KiB resident in a 256 
 a roomy one.
 
 What remains: small allocations past the home are reused by their thread but not returned, so in a job of
-over 4,096 threads a heap of small pieces shrinks only if it stayed under about 190 MiB.
+2,000 threads a heap of small pieces shrinks only if it stayed under 1 GiB.
 
 ## Who remembers
 

@@ -22,9 +22,9 @@ mod tests {
 
     #[test]
     fn roomy_homes_cost_a_crowded_job_little() {
-        const LEAST: u64 = 256 << 20;
+        const LEAST: u64 = 64 << 20;
         assert_eq!([1, 2000, 200_000].map(|n| home_class(LEAST, n)), [8 << 30, 1 << 30, LEAST]);
         let extra: u64 = (1..=200_000).map(|nth| home_class(LEAST, nth) - LEAST).sum();
-        assert!(extra <= 5 << 40, "{extra}");
+        assert!(extra <= 7 << 40, "{extra}");
     }
 }
