@@ -58,10 +58,7 @@ fn on_notice(node: &Node, notice: Notice) {
             }
         }),
         Notice::Forget(chains) => {
-            let store = node.chains.clone();
-            spawn_blocking(move || {
-                chains.into_iter().for_each(|(key, before)| store.forget(key, before))
-            });
+            chains.into_iter().for_each(|(key, before)| node.chains.forget(key, before));
         }
     }
 }
