@@ -96,3 +96,23 @@ has a disk to itself.
 `power_loss` test (root only, so ignored by default) shuts ext4 down without flushing, 100 times, under
 four writers, and nothing confirmed was lost. To see that it can fail, I removed the heap's sync (caught
 in 0.4 s) and then the folder's (caught in 1.7 s). It does not lose what a device has cached.
+
+That test failed once by its own fault. Another process had copied its mount into a new namespace, so
+the dead filesystem outlived its unmounting and was mounted again, still dead. Doing so on purpose gave
+the same backtrace and the same leftover mount. The test now runs in a private namespace, with the same
+workload, seed and checks, and passes under that interference.
+
+`crates/cli/tests/cluster/disks.rs` does the same to whole clusters. A deterministic program hides a
+rollback, since it prints the same lines again, so these tests run one that folds the clock into its
+state. Two planted bugs were caught: believing a restarted holder alone, and skipping a page's checksum.
+
+## What running it showed
+
+- A node that was replaced as a holder while it was down never heard so, and kept its copies until the
+  job ended. Holders now show owners what they keep, and owners dismiss what is no longer named.
+- A thread of 1 GiB that rewrote a tenth of itself between checkpoints, back to back, took 2.4 to 3.4 GB
+  on each holder. That is the bound at work: merges lag, and a save waits for one only at four times
+  the thread's size.
+- With 1,500 tiny threads checkpointing as fast as they could, three nodes confirmed about 5,000
+  checkpoints a second in all. About 28% of a node's CPU went to direct reads and writes of a few pages
+  each. Packing a batch's heads and small layers into one request is the next thing to try.

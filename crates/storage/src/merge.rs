@@ -10,7 +10,7 @@ use crate::{
     free_list::BLOCK_SLOTS,
     image::{Image, LayerWriter, Place},
     store::Store,
-    table::Change,
+    table::{Change, Table},
 };
 use std::sync::Arc;
 use tidewater_model::ThreadKey;
@@ -56,7 +56,7 @@ fn merge(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) -> Result
     let mut writer = LayerWriter::new(&store.heap, places.len() as u64 + 1);
     let mut pages = vec![0; places.len().min(COPY_PAGES) * PAGE];
     for places in places.chunks(COPY_PAGES) {
-        if !go_on() {
+        if !go_on() || !is_still_beneath(&stack, &store.ledger.lock().table) {
             return Ok(());
         }
         stack.read(places, &mut pages[..places.len() * PAGE])?;
@@ -68,16 +68,17 @@ fn merge(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) -> Result
     if merged.is_some() && store.heap.sync()? != mark {
         return Ok(());
     }
-    // Deltas may have been added on top meanwhile. Anything else makes this merge moot.
-    let seen = &stack.image.layers;
     let results = store.record([Change::Merge { key, victims, merged }], |state, entry| {
-        let now = state.table.image(key)?.and_then(|(_, _, now)| now.layers.get(..seen.len()));
-        match now {
-            Some(now) if now.iter().zip(seen).all(|(a, b)| Arc::ptr_eq(a, b)) => state.apply(entry),
-            _ => Ok(()),
-        }
+        if is_still_beneath(&stack, &state.table) { state.apply(entry) } else { Ok(()) }
     });
     results.into_iter().collect()
+}
+
+/// Deltas may be added on top during a merge. Any other change makes the merge moot.
+fn is_still_beneath(seen: &Stack, table: &Table) -> bool {
+    let Ok(Some((_, _, now))) = table.image(seen.key) else { return false };
+    let (seen, now) = (&seen.image.layers, &now.layers);
+    seen.len() <= now.len() && seen.iter().zip(now).all(|(seen, now)| Arc::ptr_eq(seen, now))
 }
 
 fn sizes(image: &Image) -> Vec<u64> {

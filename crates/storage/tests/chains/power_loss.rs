@@ -6,10 +6,11 @@
 
 use crate::kit::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use std::{fs, path::Path, process::Command, time::Duration};
+use std::{env, fs, path::Path, process::Command, time::Duration};
 use tidewater_storage::Chains;
 
 const THREADS: u64 = 4;
+const HIDDEN: &str = "TIDEWATER_TEST_OWN_MOUNTS";
 
 /// `EXT4_IOC_SHUTDOWN` with `EXT4_GOING_FLAGS_NOLOGFLUSH`.
 const CUT_POWER: &str =
@@ -63,6 +64,15 @@ impl Promised {
 #[test]
 #[ignore = "needs root, to mount a loop device"]
 fn nothing_that_was_confirmed_is_lost() {
+    // A process that copied this mount into a new namespace would keep the dead filesystem alive,
+    // and the next mount would get that one again. So the test hides in a namespace of its own.
+    if env::var_os(HIDDEN).is_none() {
+        let mut again = Command::new("unshare");
+        again.arg("-m").arg(env::current_exe().unwrap()).args(["--ignored", "power_loss::"]);
+        let output = again.env(HIDDEN, "1").output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        return assert!(output.status.success() && text.contains("1 passed"), "{text}");
+    }
     let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();
     fs::create_dir(dir.join("disk")).unwrap();
