@@ -32,8 +32,9 @@ enum Letter<T> {
 /// Makes a channel like [`std::sync::mpsc::channel`], whose senders can be sent to other threads.
 ///
 /// It differs in three ways. A sender blocks when it is megabytes ahead. A sender in another thread
-/// is not told that the receiver was dropped. And a thread that crashes or exits without dropping
-/// its senders leaves the channel connected; one that panics or returns drops them.
+/// is not told that the receiver was dropped, so it too blocks in the end, until the receiver's thread
+/// exits. And a thread that crashes or exits without dropping its senders leaves the channel
+/// connected; one that panics or returns drops them.
 ///
 /// ```no_run
 /// fn square((results, n): (tidewater::Sender<u64>, u64)) {

@@ -19,13 +19,19 @@ use crate::{Error, ThreadId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
+use std::collections::VecDeque;
 use std::marker::PhantomData;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 use std::{fmt, mem, panic, process, ptr};
 use tidewater_abi::{MAX_MESSAGE_BYTES, join, port};
 
 /// Whether [`main`] was called. Offsets are measured from its address.
 static WRAPPED: AtomicBool = AtomicBool::new(false);
+
+/// Children whose handles were dropped before they had been heard to exit.
+static DETACHED: Mutex<VecDeque<ThreadId>> = Mutex::new(VecDeque::new());
 
 #[derive(Serialize, Deserialize)]
 struct Start {
@@ -86,6 +92,7 @@ where
     if !WRAPPED.load(Relaxed) {
         return Err(Error::MainNotWrapped);
     }
+    reap_detached();
     let start = Start {
         rank: crate::rank(),
         run: offset_of(run::<A, R> as Run as *const ()),
@@ -127,7 +134,8 @@ impl<R: DeserializeOwned> JoinHandle<R> {
     /// ```
     pub fn join(self) -> Result<R, Error> {
         let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
-        let next = || Port(port::JOIN).recv(Some(self.id), None).map(|(_, message)| message);
+        let id = mem::ManuallyDrop::new(self).id;
+        let next = || Port(port::JOIN).recv(Some(id), None).map(|(_, message)| message);
         let first = next()?;
         let result = match &first[..] {
             [join::RETURNED, value @ ..] => postcard::from_bytes(value).map_err(Error::from),
@@ -144,9 +152,28 @@ impl<R: DeserializeOwned> JoinHandle<R> {
     }
 }
 
+impl<R> Drop for JoinHandle<R> {
+    fn drop(&mut self) {
+        DETACHED.lock().unwrap().push_back(self.id);
+    }
+}
+
 impl<R> fmt::Debug for JoinHandle<R> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("JoinHandle").field(&self.id).finish()
+    }
+}
+
+/// Throws away results that nobody will join, which would fill the inbox. Looking at two children
+/// for each spawn keeps ahead of them.
+fn reap_detached() {
+    let mut detached = DETACHED.lock().unwrap();
+    for _ in 0..2 {
+        let Some(child) = detached.pop_front() else { return };
+        let next = || Port(port::JOIN).recv(Some(child), Some(Duration::ZERO)).ok();
+        if !std::iter::from_fn(next).any(|(_, message)| message.first() == Some(&join::EXITED)) {
+            detached.push_back(child);
+        }
     }
 }
 

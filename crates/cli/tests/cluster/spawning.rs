@@ -30,6 +30,7 @@ fn a_join_says_how_the_child_ended_and_the_job_goes_on() {
         "ended: true",
         "mail to the ended: dropped",
         "channel of a panicked thread: Err(RecvError)",
+        "detached: reaped",
         "timeout: None",
     ];
     assert_eq!(Vec::from_iter(cluster.succeeded(job).lines()), expected);

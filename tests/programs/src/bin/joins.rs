@@ -7,6 +7,8 @@ use std::time::Duration;
 use tidewater::port::Port;
 use tidewater::{Error, Sender, spawn};
 
+const JOIN: Port = Port(2);
+
 fn overflow(depth: u64) -> u64 {
     let frame = black_box([depth; 128]);
     if black_box(true) { overflow(depth + 1) + frame[0] } else { 0 }
@@ -44,6 +46,13 @@ fn main() {
         let child = spawn::<_, ()>(|_held: Sender<u8>| panic!("with a sender"), sender).unwrap();
         println!("channel of a panicked thread: {:?}", receiver.recv());
         child.join().unwrap_err();
+
+        // Spawns throw away the results of threads that can no longer be joined.
+        let id = spawn(|()| vec![1u8; 20 << 20], ()).unwrap().id();
+        while JOIN.peek(Some(id), None) != Err(Error::SenderEnded(id)) {
+            spawn(|()| (), ()).unwrap().join().unwrap();
+        }
+        println!("detached: reaped");
 
         println!("timeout: {:?}", tidewater::recv_timeout(Duration::from_millis(20)));
     })
