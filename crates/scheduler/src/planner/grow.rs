@@ -10,7 +10,9 @@ use super::orders::{Orders, Purpose};
 use super::room::{Housing, Search, tolerance};
 use super::routes::Convoy;
 use super::survey::{Standing, Survey};
+use std::collections::BTreeSet;
 use std::time::Duration;
+use tidewater_model::TenantId;
 
 /// A shortfall of this part of a share is lived with.
 const BEARABLE: f64 = 0.04;
@@ -21,7 +23,8 @@ const MOST_COUNTED: f64 = 0.12;
 /// Shortfalls that come and go are averaged over this time.
 const CHRONIC_S: f64 = 15.0;
 /// A tenant with this part more than its share has neighbours that should move in with it.
-const GLUT: f64 = 0.06;
+const GLUT: f64 = 0.045;
+const GLUT_LASTS: Duration = Duration::from_secs(3);
 /// A tenant that lacks this part of its share among bursty neighbours is spread over nodes with
 const SEVERE: f64 = 0.15;
 /// this many times the CPUs of its recent peak.
@@ -38,6 +41,7 @@ pub struct Pressure {
     mean_entitled: f64,
     /// A shrink was called off halfway.
     uneven: bool,
+    glutted_since: Option<Duration>,
     attempts: u32,
     next_attempt: Duration,
 }
@@ -95,19 +99,18 @@ pub fn review(
     orders: &mut Orders,
 ) {
     let after_jump = books.tenants.values().any(|book| book.account.has_jumped(now));
-    let unsettled = orders.unsettled_tenants();
-    let glut = glut(survey);
+    let mut unsettled = orders.unsettled_tenants();
+
     let bursts = books.tenants.values().any(|book| book.patience.remembers_a_burst());
     for at in 0..survey.tenants.len() {
         let standing = &survey.tenants[at];
         let Some(book) = books.tenants.get_mut(&standing.id) else { continue };
         let (lasting, passing) = (goal(standing), standing.entitled);
         let own = shortfall(survey, standing, lasting);
-        let others = glut.filter(|&(neediest, _)| neediest == at).map_or(0.0, |(_, part)| part);
         let pressure = &mut book.pressure;
         let moving = unsettled.contains(&standing.id);
         let lack = if moving { 0.0 } else { passing * shortfall(survey, standing, passing) };
-        pressure.add(elapsed, own.max(others), lack, passing);
+        pressure.add(elapsed, own, lack, passing);
         let acute = pressure.summed_s >= TRIGGER_S;
         // A shortfall that looks like lasting is left to prove it.
         let chronic = pressure.mean_lack > BEARABLE * pressure.mean_entitled.max(passing / 2.0)
@@ -129,9 +132,11 @@ pub fn review(
         if volatile {
             book.patience.expect_bursts(now);
         }
-        let tolerance = if acute && others > own { 0.0 } else { tolerance(survey, goal) };
+        let tolerance = tolerance(survey, goal);
+        unsettled.insert(standing.id);
         spread(now, survey, books, orders, at, Aim { goal, tolerance, volatile });
     }
+    relieve_glut(now, survey, books, orders, &unsettled);
 }
 
 /// The CPUs that a tenant should have wherever others' bursts may go.
@@ -147,20 +152,37 @@ fn shortfall(survey: &Survey, tenant: &Standing, goal: f64) -> f64 {
     if is_awake && goal > 0.0 { 1.0 - tenant.given / goal } else { 0.0 }
 }
 
-/// A small tenant alone on a node gets far more than its share, although a large one loses little
-/// by it. Returns the tenant that lacks the most CPUs, and the worst such excess.
-fn glut(survey: &Survey) -> Option<(usize, f64)> {
-    let tenants = || survey.tenants.iter().enumerate();
-    let lasting = |at: usize| survey.cells_of(at).all(|cell| cell.established);
-    let excess = tenants()
-        .filter(|&(at, tenant)| tenant.contends() && lasting(at))
-        .map(|(_, tenant)| {
-            tenant.given / tenant.entitled.max(tenant.target).max(tenant.steady) - 1.0
-        })
-        .fold(0.0, f64::max);
+/// A small tenant alone on a node gets far more than its share, although those that go short for it
+/// may each lose little. If that lasts, the tenant that lacks the most CPUs moves in with it.
+fn relieve_glut(
+    now: Duration,
+    survey: &mut Survey,
+    books: &mut Books,
+    orders: &mut Orders,
+    unsettled: &BTreeSet<TenantId>,
+) {
+    let mut due = false;
+    for (at, (tenant, book)) in survey.tenants.iter().zip(books.tenants.values_mut()).enumerate() {
+        let glutted = tenant.contends()
+            && tenant.given > (1.0 + GLUT) * tenant.entitled.max(tenant.target).max(tenant.steady)
+            && survey.cells_of(at).all(|cell| cell.established);
+        let pressure = &mut book.pressure;
+        pressure.glutted_since = glutted.then(|| pressure.glutted_since.unwrap_or(now));
+        if !due
+            && pressure.glutted_since.is_some_and(|since| now >= since + GLUT_LASTS)
+            && pressure.may_attempt(now, false)
+        {
+            pressure.note_attempt(now);
+            due = true;
+        }
+    }
     let lack = |tenant: &Standing| goal(tenant) - tenant.given;
-    let (neediest, _) = tenants().max_by(|(_, a), (_, b)| lack(a).total_cmp(&lack(b)))?;
-    (excess > GLUT).then_some((neediest, excess))
+    let at_rest = survey.tenants.iter().enumerate().filter(|(_, t)| !unsettled.contains(&t.id));
+    if due && let Some((at, neediest)) = at_rest.max_by(|a, b| lack(a.1).total_cmp(&lack(b.1))) {
+        let goal = goal(neediest);
+        books.tenants.entry(neediest.id).and_modify(|book| book.patience.note_growth(goal));
+        spread(now, survey, books, orders, at, Aim { goal, tolerance: 0.0, volatile: false });
+    }
 }
 
 fn spread(

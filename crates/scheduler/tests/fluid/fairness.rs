@@ -25,7 +25,8 @@ fn fifty_unequal_tenants_each_get_their_share() {
         let mut world = World::uniform(nodes, cpus, &weights);
         for tenant in 0..50 {
             world.submit(tenant, 8, MB, Habit::Busy);
-            world.run(0.02);
+            let gap_s = 0.04 * world.random();
+            world.run(gap_s);
         }
         world.run(5.0);
         world.ledger.restart();
@@ -53,7 +54,12 @@ fn a_hundred_times_the_threads_earn_no_more_cpu() {
 fn tenants_that_sleep_and_wake_get_their_share_while_awake() {
     for scale in [1, 4, 12] {
         let mut world = World::uniform(8, 1.5, &[1.0, 2.0, 1.0, 1.0]);
-        let jobs: Vec<_> = (0..4).map(|tenant| world.submit(tenant, 48, MB, Habit::Busy)).collect();
+        let submit = |tenant| {
+            let gap_s = world.random();
+            world.run(gap_s);
+            world.submit(tenant, 48, MB, Habit::Busy)
+        };
+        let jobs: Vec<_> = (0..4).map(submit).collect();
         for half_seconds in 0..360 {
             for (job, period) in jobs[1..].iter().zip([2, 3, 5]) {
                 let awake = half_seconds / (scale * period) % 2 == 0;

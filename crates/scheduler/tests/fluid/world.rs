@@ -58,7 +58,7 @@ impl World {
             tail: 32.0,
             plan_at: Duration::ZERO,
             next_job: 0,
-            seed: 1,
+            seed: std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap()),
         };
         world.fail_over();
         world.run(2.0);
