@@ -48,6 +48,9 @@ pub struct Range {
     pub end: String,
     #[prost(int64, tag = "3")]
     pub limit: i64,
+    /// Lets a member answer from its own copy, which may be behind.
+    #[prost(bool, tag = "7")]
+    pub local: bool,
 }
 
 impl Range {
@@ -91,7 +94,7 @@ impl Op {
 
     /// Deletes from `key` up to but not including `end`.
     pub fn delete(key: &str, end: &str) -> Self {
-        let range = Range { key: key.into(), end: end.into(), limit: 0 };
+        let range = Range { key: key.into(), end: end.into(), ..Range::default() };
         Self { delete: Some(range), ..Self::default() }
     }
 }

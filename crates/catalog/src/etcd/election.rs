@@ -65,9 +65,11 @@ impl Election {
 
     /// Returns the revision of a beat whose term is certainly not valid, unless it beats again.
     async fn await_vacancy(&self) -> i64 {
+        // A stale answer only makes the takeover fail, and a local one comes even while etcd elects.
+        let look = Range { local: true, ..Range::key(BEAT) };
         let mut first_seen = (0, now());
         loop {
-            let Some(beat) = self.client.call(&Range::key(BEAT)).await.pairs.pop() else {
+            let Some(beat) = self.client.call(&look).await.pairs.pop() else {
                 return 0;
             };
             if beat.mod_revision != first_seen.0 {

@@ -150,7 +150,8 @@ impl<'a> Log<'a> {
     async fn read_before(&self, end: u64) -> Result<(BTreeMap<Bytes, Bytes>, Tail), Error> {
         let (base, snapshot, log) = {
             let _no_deletions = self.reading.lock().await;
-            let bases = Range { key: BASE.into(), end: chunk_key(BASE, u64::MAX), limit: 0 };
+            let bases =
+                Range { key: BASE.into(), end: chunk_key(BASE, u64::MAX), ..Range::default() };
             let base = match self.fence.read(bases).await?.last() {
                 Some(last) => postcard::from_bytes(&last.value).map_err(damaged)?,
                 None => Base::default(),
@@ -175,7 +176,8 @@ impl<'a> Log<'a> {
         loop {
             let next_key = |chunks: &[Bytes]| chunk_key(prefix, first + chunks.len() as u64);
             let (key, end) = (next_key(&chunks), chunk_key(prefix, end));
-            let page = self.fence.read(Range { key, end, limit: CHUNKS_PER_READ }).await?;
+            let page =
+                self.fence.read(Range { key, end, limit: CHUNKS_PER_READ, local: false }).await?;
             let last_page = (page.len() as i64) < CHUNKS_PER_READ;
             for pair in page {
                 if pair.key != next_key(&chunks) {

@@ -1,11 +1,15 @@
 //! The transport against plain TCP, unshaped.
 
 use crate::{cpu_seconds, machine::Machine, percentile};
-use std::io::{Read, Write};
+use rustls::{ClientConnection, ServerConnection, StreamOwned};
+use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::{thread, time::Instant};
 use tidewater_model::TenantId;
-use tidewater_transport::{Authority, BulkStream, Class, Endpoint, Flow, Options, Role};
+use tidewater_transport::{
+    Authority, BulkReader, BulkStream, BulkWriter, Class, Credentials, Endpoint, Flow, Options,
+    Role,
+};
 
 const PIECE_BYTES: usize = 256 << 10;
 const BYTES_PER_STREAM: usize = 1 << 30;
@@ -13,25 +17,20 @@ const ROUND_TRIPS: usize = 20_000;
 
 pub fn run() {
     let authority = Authority::generate().unwrap();
-    let sink = |stream: BulkStream| {
-        let (mut writer, mut reader) = stream.split();
-        drain(&mut reader, &mut writer);
-        writer.finish().unwrap();
-    };
+    let sink = |stream: BulkStream| drain(&mut Halves(stream.split()));
     let start = || Machine::start(&authority, None, "127.0.0.1", Options::default(), sink);
     let (a, b) = (start(), start());
     for _ in 0..3 {
         for streams in [1, 4] {
             copy("plain TCP", streams, || {
                 let (near, far) = tcp_pair();
-                thread::spawn(move || drain(&mut &far, &mut &far));
-                fill(&mut &near, &mut &near);
+                thread::spawn(move || drain(&mut &far));
+                fill(&mut &near);
             });
+            copy("rustls", streams, || copy_through_rustls(&authority));
             copy("bulk", streams, || {
                 let flow = Flow { tenant: TenantId(0), weight: 1.0, class: Class::Move };
-                let (mut writer, mut reader) = a.endpoint.open(&b.address, flow).unwrap().split();
-                fill(&mut reader, &mut writer);
-                writer.finish().unwrap();
+                fill(&mut Halves(a.endpoint.open(&b.address, flow).unwrap().split()));
             });
         }
         report("plain TCP", tcp_round_trips());
@@ -48,24 +47,57 @@ fn copy(what: &str, streams: usize, one_stream: impl Fn() + Sync) {
     println!("{what:10} {streams} stream(s): {rate:5.2} GB/s, {cpu:.3} CPU s/GB for both ends");
 }
 
-fn fill(reader: &mut impl Read, writer: &mut impl Write) {
-    let piece = vec![7; PIECE_BYTES];
-    (0..BYTES_PER_STREAM / PIECE_BYTES).for_each(|_| writer.write_all(&piece).unwrap());
-    writer.flush().unwrap();
-    reader.read_exact(&mut [0]).unwrap();
+/// What a stream would cost with rustls's own record layer.
+fn copy_through_rustls(authority: &Authority) {
+    let server = authority.issue(Role::Controller, "bench").unwrap().https_server_config();
+    let client = Credentials::https_client_config(authority.ca_pem()).unwrap();
+    let server = ServerConnection::new(server.into()).unwrap();
+    let client = ClientConnection::new(client.into(), "localhost".try_into().unwrap()).unwrap();
+    let (near, far) = tcp_pair();
+    thread::spawn(move || drain(&mut StreamOwned::new(server, far)));
+    fill(&mut StreamOwned::new(client, near));
 }
 
-fn drain(reader: &mut impl Read, writer: &mut impl Write) {
+/// A bulk stream's halves as one value.
+struct Halves((BulkWriter, BulkReader));
+
+impl Read for Halves {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.1.read(into)
+    }
+}
+
+impl Write for Halves {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.0.flush()
+    }
+}
+
+fn fill(stream: &mut (impl Read + Write)) {
+    let piece = vec![7; PIECE_BYTES];
+    (0..BYTES_PER_STREAM / PIECE_BYTES).for_each(|_| stream.write_all(&piece).unwrap());
+    stream.flush().and_then(|()| stream.read_exact(&mut [0])).unwrap();
+}
+
+fn drain(stream: &mut (impl Read + Write)) {
     let mut piece = vec![0; PIECE_BYTES];
-    (0..BYTES_PER_STREAM / PIECE_BYTES).for_each(|_| reader.read_exact(&mut piece).unwrap());
-    writer.write_all(&[0]).unwrap();
+    (0..BYTES_PER_STREAM / PIECE_BYTES).for_each(|_| stream.read_exact(&mut piece).unwrap());
+    stream.write_all(&[0]).and_then(|()| stream.flush()).unwrap();
 }
 
 fn tcp_pair() -> (TcpStream, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let (far, _) = listener.accept().unwrap();
-    [&near, &far].iter().for_each(|end| end.set_nodelay(true).unwrap());
+    for end in [&near, &far] {
+        end.set_nodelay(true).unwrap();
+        // As the transport does within a machine.
+        let _ = socket2::SockRef::from(end).set_tcp_congestion(b"cubic");
+    }
     (near, far)
 }
 

@@ -5,6 +5,7 @@ use crate::pace::Valve;
 use crate::tls::{Channel, Opener, Sealer};
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, Read};
+use std::mem::MaybeUninit;
 use std::net::{Shutdown, TcpStream};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -63,6 +64,13 @@ impl Socket {
 
     pub fn check(&self) -> io::Result<()> {
         self.broken.get().map_or(Ok(()), |(kind, reason)| Err(io::Error::new(*kind, &**reason)))
+    }
+
+    /// False once the peer has closed a connection that should be lying idle.
+    pub fn is_quiet(&self) -> bool {
+        let flags = libc::MSG_PEEK | libc::MSG_DONTWAIT;
+        let peeked = SockRef::from(&self.tcp).recv_with_flags(&mut [MaybeUninit::uninit()], flags);
+        peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
 
     /// Blocks until `opener` has been given more bytes.

@@ -87,7 +87,7 @@ impl Tether {
     pub(super) fn take_spare(&self) -> Option<Connection> {
         let mut state = self.state.lock();
         state.last_use = Instant::now();
-        state.spare.pop()
+        std::iter::from_fn(|| state.spare.pop()).find(|spare| spare.socket.is_quiet())
     }
 
     pub(super) fn keep_spare(&self, connection: Connection) {

@@ -187,7 +187,9 @@ impl Task {
             self.outflows.get_mut(&id).expect("the ledger has the same flows").set_rate(rate);
         }
         for (peer, signal) in settlement.signals {
-            self.tethers[&peer].signal(signal);
+            if let Some(tether) = self.tethers.get(&peer) {
+                tether.signal(signal);
+            }
         }
         self.tethers.retain(|&peer, _| self.ledger.knows(peer));
     }
