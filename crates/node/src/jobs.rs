@@ -10,12 +10,15 @@ use std::sync::Arc;
 use tidewater_model::{Extent, Job, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::wire::worker::{Command, ToWorker};
+use tidewater_transport::{Class, Flow};
 use tidewater_worker::host::{Sender, Setup, Worker};
 
 pub struct Hosted {
     pub job: Arc<Job>,
     pub threads: BTreeSet<ThreadId>,
     pub recoveries: u64,
+    /// The tenant's, or 1 until a controller has said.
+    pub weight: f64,
     pub retreat: Vec<(NodeId, f64)>,
     /// `None` until the program and inputs are on this disk.
     pub files: Option<Files>,
@@ -23,6 +26,12 @@ pub struct Hosted {
     pub worker: Option<Running>,
     /// Each claimed extent's end and user, by its base.
     claims: BTreeMap<u64, (u64, ThreadId)>,
+}
+
+impl Hosted {
+    pub fn flow(&self, class: Class) -> Flow {
+        Flow { tenant: self.job.tenant, weight: self.weight, class }
+    }
 }
 
 pub struct Running {
@@ -69,6 +78,7 @@ impl Session {
                 job,
                 threads: BTreeSet::new(),
                 recoveries: 0,
+                weight: 1.0,
                 retreat: Vec::new(),
                 files: None,
                 fetch: fetch.abort_handle(),

@@ -75,9 +75,9 @@ impl Session {
         self.on_orders(advice.orders);
     }
 
-    fn on_job_advice(&mut self, JobAdvice { job, recoveries, retreat }: JobAdvice) {
+    fn on_job_advice(&mut self, JobAdvice { job, recoveries, weight, retreat }: JobAdvice) {
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
-        hosted.retreat = retreat;
+        (hosted.weight, hosted.retreat) = (weight, retreat);
         if std::mem::replace(&mut hosted.recoveries, recoveries) != recoveries {
             self.tell_worker(job, ToWorker::Recoveries(recoveries));
         }

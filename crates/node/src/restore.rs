@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tidewater_model::{Epoch, Extent, NodeId, PageSet, TenantId, ThreadKey};
+use tidewater_model::{Epoch, Extent, NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Stamp};
 use tidewater_protocol::durability::{History, Keeper};
 use tidewater_protocol::entry::{Holder, Op};
@@ -37,7 +37,7 @@ pub struct State {
 
 struct Patient {
     errand: Errand,
-    tenant: TenantId,
+    flow: Flow,
     epoch: Epoch,
     extents: Vec<Extent>,
     holders: Vec<Holder>,
@@ -49,8 +49,8 @@ type Addresses = BTreeMap<NodeId, Option<String>>;
 impl Session {
     pub fn start(&mut self, key: ThreadKey) {
         let hosted = self.hosted(key.job);
-        let (tenant, birth_bytes, has_files) =
-            (hosted.job.tenant, hosted.job.birth_bytes, hosted.files.is_some());
+        let (flow, birth_bytes, has_files) =
+            (hosted.flow(Class::Recovery), hosted.job.birth_bytes, hosted.files.is_some());
         if !has_files || self.thread(key).copy.duty.is_some() || !self.has_room(key, birth_bytes) {
             return;
         }
@@ -62,7 +62,7 @@ impl Session {
         let errand = self.begin_errand(key, Kind::Restore);
         self.restores.waiting.push(Patient {
             errand,
-            tenant,
+            flow,
             epoch: entry.epoch,
             extents: entry.extents,
             holders: entry.holders,
@@ -244,7 +244,7 @@ fn load_from_disk(node: &Node, plans: Vec<Plan>) {
 }
 
 fn fetch(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()> {
-    let flow = Flow { tenant: plans[0].patient.tenant, weight: 1.0, class: Class::Recovery };
+    let flow = plans[0].patient.flow;
     let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
     writer.send(&Opening::Fetch(
         plans.iter().map(|plan| (plan.patient.errand.key, plan.stamp)).collect(),

@@ -21,7 +21,14 @@ impl State {
         let here = || report.jobs.iter().map(|load| load.job);
         let advise = |job| {
             let recoveries = *self.published.recoveries.get(&job)?;
-            Some(JobAdvice { job, recoveries, retreat: self.planner.retreat(seat.node, job) })
+            let tenant = self.jobs.get(&job).map(|state| state.submission.job.tenant);
+            let weight = tenant.and_then(|id| self.tenants.get(&id)).map_or(1.0, |it| it.weight);
+            Some(JobAdvice {
+                job,
+                recoveries,
+                weight,
+                retreat: self.planner.retreat(seat.node, job),
+            })
         };
         let has_ended = |job: &JobId| !self.published.recoveries.contains_key(job);
         let advice = Advice {

@@ -271,7 +271,7 @@ impl Session {
             .spec
             .address
             .clone();
-        let flow = Flow { tenant: job.tenant, weight: 1.0, class: Class::Move };
+        let flow = self.jobs[&convoy.job].flow(Class::Move);
         let opening =
             Opening::Move { job: Box::new((**job).clone()), from: self.seat.node, to: convoy.to };
         let (signals, inbox) = mpsc::channel();

@@ -17,7 +17,7 @@ use tidewater_protocol::durability::{Next, Safe};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::peer::Notice;
 use tidewater_protocol::wire::worker::{Capture, Command};
-use tidewater_transport::{Class, Flow};
+use tidewater_transport::Class;
 
 /// Batches under way at once: in the background, and urgent.
 const CREWS: [usize; 2] = [2, 8];
@@ -226,7 +226,7 @@ impl Session {
         passed_over.into_iter().rev().for_each(|key| self.saves.queues[urgency].push_front(key));
         let Some((job, holders)) = target else { return };
         let class = if urgency == 1 { Class::Checkpoint } else { Class::Background };
-        let flow = Flow { tenant: self.hosted(job).job.tenant, weight: 1.0, class };
+        let flow = self.hosted(job).flow(class);
         let (node, handle, holders) =
             (self.node.clone(), self.handle.clone(), self.addresses(&holders));
         self.saves.crews[urgency] += 1;

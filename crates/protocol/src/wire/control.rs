@@ -130,6 +130,8 @@ pub struct JobAdvice {
     pub job: JobId,
     /// Rises whenever threads of the job are given up for lost. Durable.
     pub recoveries: u64,
+    /// Its tenant's weight, by which links are shared.
+    pub weight: f64,
     /// Where this node's threads would go if the tenant had to shrink, and so where their second
     /// copies belong, each node with the fraction that it would take.
     pub retreat: Vec<(NodeId, f64)>,
