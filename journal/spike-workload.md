@@ -54,6 +54,10 @@ measure the logged case. `rdtsc` would dodge that, but escapes replay. So the se
 times, and an observer on its node reads the clock and sends nothing. The trip is timed from when it was due, so
 it includes the sender's waking up, and a stall cannot hide by delaying the sends that would have seen it.
 
+With a node killed, the *quiet* p99 came out at 30 s, and I went looking for a lost wake-up. There was none. An
+observer never sends, so its log is never synced; restored, it rightly read the clock afresh for every trip since its
+birth. Trips that an observer timed across the loss of its own node are now left out.
+
 ## Readings that would have flattered us
 
 | choice | taken | the kinder one |

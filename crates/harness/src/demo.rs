@@ -1,6 +1,6 @@
 //! `cargo xtask demo`: the spike in miniature, sized to this machine, without root.
 
-use crate::{bench, places, run, scenario::Scenario, testbed::Subject};
+use crate::{bench, observe::host, places, run, scenario::Scenario, testbed::Subject};
 use anyhow::Result;
 use std::path::PathBuf;
 
@@ -21,7 +21,7 @@ pub fn main(args: Args) -> Result<()> {
     let trace = run::run(&run::Plan {
         name: "demo".into(),
         folder: places::scenarios(),
-        scenario: scenario(run::cores())?,
+        scenario: scenario(host::cores())?,
         seed: rand::random::<u32>().into(),
         cluster: None,
         subject: Subject::default(),

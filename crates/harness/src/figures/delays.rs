@@ -2,7 +2,7 @@
 
 use crate::{
     scenario::Bystander,
-    trace::{Move, Span, Trace},
+    trace::{Move, Span, Trace, Trip},
 };
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -70,9 +70,19 @@ pub fn bystander_p99_ms(
     let trips = trace.trips.iter().filter(|trip| {
         let crossed =
             trip.from != trip.via && (busy.contains(&trip.from) || busy.contains(&trip.via));
-        trip.kind == kind && crossed && span.contains(trip.due_at)
+        trip.kind == kind && crossed && span.contains(trip.due_at) && !was_timed_again(trace, trip)
     });
     percentile(trips.map(|trip| trip.took_ms), 0.99)
+}
+
+/// An observer that is lost with its node replays, and times again the trips that it had seen
+/// before. Their real times are lost with it.
+fn was_timed_again(trace: &Trace, trip: &Trip) -> bool {
+    let timed = Span { from: trip.due_at, until: trip.due_at + trip.took_ms / 1e3 };
+    trace
+        .outages
+        .iter()
+        .any(|outage| outage.node == trip.from && timed.contains(outage.during.from))
 }
 
 fn moves_during(trace: &Trace, span: Span) -> impl Iterator<Item = &Move> {

@@ -1,6 +1,7 @@
 //! Watches a cluster and writes a [`Trace`].
 
 mod files;
+pub mod host;
 pub mod kernel;
 pub mod moves;
 pub mod process;

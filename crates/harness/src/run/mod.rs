@@ -10,7 +10,6 @@ mod timeline;
 pub mod workshop;
 
 use crate::{
-    figures::percentile,
     interrupt,
     observe::{self, Recorder, reports},
     scenario::{Scenario, Schedule},
@@ -22,7 +21,6 @@ use kind::Kind;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, HashMap},
-    fs,
     path::PathBuf,
     thread,
 };
@@ -65,7 +63,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
     let workshop = Workshop::new(&plan.folder, &scenario.build, plan.seed)?;
     scenario.prepare.iter().try_for_each(|command| workshop.prepare(command))?;
     let cpus: f64 = scenario.nodes.iter().map(|group| group.cpus * group.count as f64).sum();
-    let native_cpus = (cpus.ceil() as usize).min(cores());
+    let native_cpus = (cpus.ceil() as usize).min(observe::host::cores());
     let kinds = scenario
         .jobs
         .iter()
@@ -160,9 +158,8 @@ fn record(
         scope.spawn(|| observe::moves::watch(&recorder, client, stage.began_at));
         scope.spawn(|| progress::show(&recorder));
         if let Some(testbed) = testbed {
-            scope.spawn(|| note_crowding(&recorder));
             scope.spawn(|| observe::kernel::watch(&recorder, testbed));
-            scope.spawn(|| recorder.every(1.0, || note_deaths(&recorder, testbed)));
+            scope.spawn(|| observe::host::watch(&recorder, testbed));
         }
         timeline::play(&stage, &schedule);
         let ended_s = recorder.now();
@@ -185,30 +182,6 @@ fn record(
     }
     trace.cycle = Schedule::cycle(trace.spike, scenario.margin_s, ended_s);
     Ok(trace)
-}
-
-fn note_deaths(recorder: &Recorder, testbed: &Testbed) {
-    for (name, status) in testbed.cluster.take_exits() {
-        recorder.note(format!("{name} DIED unasked ({status}); see its log in target/bench/logs"));
-    }
-}
-
-pub fn cores() -> usize {
-    thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// Figures mean less if the nodes' CPUs were not really there to be had.
-fn note_crowding(recorder: &Recorder) {
-    let mut runnable = Vec::new();
-    recorder.every(0.5, || {
-        let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-        runnable.extend(load.split([' ', '/']).nth(3).and_then(|it| it.parse::<f64>().ok()));
-    });
-    let usual = percentile(runnable, 0.5).unwrap_or(0.0);
-    if usual > 1.25 * cores() as f64 {
-        recorder
-            .note(format!("the machine was crowded: {usual} tasks wanted its {} cores", cores()));
-    }
 }
 
 /// In the testbed's order, if there is one.

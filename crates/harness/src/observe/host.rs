@@ -1,0 +1,35 @@
+//! Watches for what would make a local run's figures mean less, and notes it beside them.
+
+use super::Recorder;
+use crate::{figures::percentile, testbed::Testbed};
+use std::{fs, thread};
+
+const PERIOD_S: f64 = 0.5;
+const FULL_BYTES: u64 = 1 << 30;
+
+/// Runnable tasks for each core, beyond which nodes cannot have had the CPUs that they declare.
+const CROWDED: f64 = 1.25;
+
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, usize::from)
+}
+
+pub fn watch(recorder: &Recorder, testbed: &Testbed) {
+    let mut runnable = Vec::new();
+    recorder.every(PERIOD_S, || {
+        for (name, status) in testbed.cluster.take_exits() {
+            recorder
+                .note(format!("{name} DIED unasked ({status}); its log is in target/bench/logs"));
+        }
+        let disk = rustix::fs::statvfs(&testbed.cluster.layout().dir);
+        if disk.is_ok_and(|disk| disk.f_bavail * disk.f_frsize < FULL_BYTES) {
+            recorder.note("the disk was FULL, or within 1 GiB of it".into());
+        }
+        let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
+        runnable.extend(load.split([' ', '/']).nth(3).and_then(|tasks| tasks.parse::<f64>().ok()));
+    });
+    let usual = percentile(runnable, 0.5).unwrap_or(0.0);
+    if usual > CROWDED * cores() as f64 {
+        recorder.note(format!("the machine was crowded: {usual} tasks wanted {} cores", cores()));
+    }
+}
