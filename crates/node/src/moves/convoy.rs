@@ -16,7 +16,7 @@ use tidewater_protocol::deal::{Candidate, deal};
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::control::Order;
 use tidewater_protocol::wire::peer::Reply;
-use tidewater_transport::{Class, Flow, Responder};
+use tidewater_transport::{Class, Responder};
 
 const WINDOW_THREADS: usize = 64;
 const WINDOW_BYTES: u64 = 32 << 20;

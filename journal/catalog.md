@@ -1,0 +1,68 @@
+# The catalog on etcd
+
+Figures are from throwaway tests against three etcd 3.5.1 members on loopback, with mutual TLS, on a
+shared and busy 32-core VM (load average 30 to 160). Entries were 17-byte keys with 100-byte values.
+
+## A log of commits, not a key for each entry
+
+A spike changes 20,000 entries, and a commit must be atomic. etcd takes 128 keys and 1.5 MiB in a
+transaction.
+
+| | 1 entry | 128 | 20,000 | load 200,000 |
+|---|---|---|---|---|
+| a key each, 127 to a transaction (not even atomic) | | | 660 to 1,180 ms | 490 ms |
+| **a key for each commit, or each 512 KiB of it** | 1.5 ms | 1.9 ms | 34 ms | 210 to 260 ms |
+| the embedded store (redb), for scale | 0.4 ms | 0.7 ms | 41 ms | 100 to 140 ms |
+
+A key each would also need a staging area to be atomic, and so would write everything twice. The log
+costs two things: `etcdctl` can no longer show an entry, and the leader must fold the log into a snapshot
+whenever it outgrows the last one. Under 37 commits a second of 1,000 entries each, over 200,000, etcd's
+file stopped growing at 145 MB. Its memory had not stopped after 40 s (845 MB), because it keeps the last
+several thousand Raft entries whatever their size.
+
+## Election by beats, not by etcd's leases
+
+A node's lease is 3 s, and the worst single failure is the machine that leads both etcd and the
+controllers. etcd restarts every lease's clock when it elects, so with leases the two timeouts would
+come one after the other. Instead the leader rewrites a key ten times a second, and a rival takes over
+once it has seen one revision for 1.4 s. That wait runs while etcd elects.
+
+From the leader's death to its successor's first commit, with one etcd member killed or paused at the
+same moment (each in turn, so some of the time its leader):
+
+| the rival looks by | runs | seconds |
+|---|---|---|
+| a read that needs a quorum | 9 | 1.36 to 2.06; three were over 1.9 |
+| **a member's local read** | 18 | 1.36 to 1.66 |
+
+The first was a wrong guess. If the last beat lands between two looks, a quorum read cannot show it until
+the election is over, and the wait starts only then. A stale read is safe, because the takeover is
+conditional on the revision.
+
+A leader whose beats stall is invalid, but does not lose its term unless someone takes over. So losing
+only etcd's leader costs no reload.
+
+## An old disk looks like a restart
+
+A member that has forgotten an entry that it acknowledged can help to elect a leader that lacks it. The
+test `trusting_an_old_disk_loses_a_confirmed_write` does just that, with real etcd.
+
+- *A counter on the disk, witnessed by the others.* Not built. It catches only images older than its last
+  tick, and the image can be from a moment before the crash.
+- *Replace the member on every restart*: remove it, add a learner, promote it. This is exact, and took
+  0.8 to 1.2 s, or 1.6 s with a 145 MB file. But it needs a quorum of the others.
+- *With no quorum*, starting everybody is not safe even when all are present: the two that lack an entry
+  may elect first. So supervisors read the ends of their Raft logs from etcd's own files, and start a
+  bare majority, best log first. The rest are then replaced.
+
+The last two are what ships. Their costs:
+
+- With no quorum, a member waits until *every* supervisor answers. With one machine gone for good, a
+  restart of another stops the controllers until the first is replaced, or `--trust-disk` is given.
+- While a member is being replaced there are two voters. If one of those loses its disk in that second,
+  etcd needs an operator. Nothing confirmed is lost.
+
+## Surprises
+
+etcd 3.5.1 refuses TLS 1.3, so its client is the one place that allows 1.2. The few gRPC messages are
+written out by hand over `h2`, so that the build needs no `protoc`.
