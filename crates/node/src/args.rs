@@ -1,5 +1,6 @@
 //! What an operator tells a node, and the defaults that it takes from its machine.
 
+use crate::moves::Method;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use tidewater_model::units::{parse_rate, parse_size};
@@ -43,6 +44,9 @@ pub struct Args {
     /// Send pages as fast as TCP will take them, to see what pacing buys
     #[arg(long, env = "TIDEWATER_NO_STORM_CONTROL")]
     pub no_storm_control: bool,
+    /// How threads are copied when they leave this node
+    #[arg(long, value_enum, default_value_t, env = "TIDEWATER_MOVE_METHOD")]
+    pub move_method: Method,
 }
 
 fn parse_cpus(text: &str) -> Result<f64, &'static str> {

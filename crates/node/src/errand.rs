@@ -75,6 +75,8 @@ pub enum Waiting {
     Prepared(mpsc::Sender<()>),
     Frozen(mpsc::Sender<Capture>),
     Intent(mpsc::Sender<()>),
+    /// The worker's word that a landed thread runs.
+    Landing(mpsc::Sender<()>),
 }
 
 impl Duty {
@@ -110,7 +112,7 @@ impl Errand {
     }
 
     /// Blocks until whoever `ask` gives the sender to has answered, or has dropped it.
-    fn wait<T: Send + 'static>(
+    pub fn wait<T: Send + 'static>(
         &self,
         ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
     ) -> Result<T, CalledOff> {
@@ -138,7 +140,10 @@ impl Errand {
         let (key, ticket) = (self.key, self.ticket);
         let waiting = move |session: &mut Session| {
             session.duty(key, ticket).is_some_and(|duty| {
-                matches!(duty.waiting, Some(Waiting::Prepared(_) | Waiting::Frozen(_)))
+                matches!(
+                    duty.waiting,
+                    Some(Waiting::Prepared(_) | Waiting::Frozen(_) | Waiting::Landing(_))
+                )
             })
         };
         self.session.query_blocking(waiting) == Some(true)

@@ -61,13 +61,18 @@ impl Session {
             Event::Started { .. } if copy.started => return Err("started a thread twice"),
             Event::Started { charge_bytes } => {
                 copy.started = true;
-                let landing = copy.arrival.take();
+                let has_moved = copy.arrival.is_some();
                 self.attach_memory(key);
-                match landing {
-                    Some(landing) => self.note_arrival(landing),
-                    None => self.bring_charge(key, charge_bytes, 0),
+                if has_moved {
+                    self.on_running(key)
+                } else {
+                    self.bring_charge(key, charge_bytes, 0)
                 }
             }
+            Event::Fault { address } => {
+                copy.arrival.iter_mut().for_each(|landing| landing.on_fault(address))
+            }
+            Event::Whole { stalled } => self.on_whole(key, stalled),
             Event::Log { from, bytes } => {
                 if !copy.keeper.log(from, &bytes) || copy.keeper.unconfirmed_bytes() > BACKLOG_BYTES
                 {
@@ -95,7 +100,6 @@ impl Session {
             }
             Event::Drained => copy.wishes.drained = true,
             Event::Broken(reason) => copy.wishes.broken = Some(reason),
-            Event::Fault { .. } | Event::Whole { .. } => return Err("missed a page that it had"),
             Event::Dropped => return Err("dropped a thread unasked"),
         }
         Ok(())

@@ -45,6 +45,9 @@ use tokio::signal::unix::{SignalKind, signal};
 /// What outlives sessions.
 struct Node {
     spec: NodeSpec,
+    method: moves::Method,
+    /// Whether a thread can run here before all its pages have come.
+    post_copy: bool,
     endpoint: Endpoint,
     controllers: Controllers,
     chains: Chains,
@@ -89,6 +92,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
     let node = Arc::new(Node {
         spec: args.spec(endpoint.local_addr(), features.cpu, chains.disk_id()),
+        method: args.move_method,
+        post_copy: features.post_copy,
         controllers: Controllers::new(endpoint.clone(), args.controllers),
         endpoint,
         chains,

@@ -47,7 +47,9 @@ pub struct Copy {
     pub saving: crate::saves::Schedule,
     /// The convoy that is to take it.
     pub convoy: Option<u64>,
-    /// The move that brought it, until it has started.
+    /// It has been released, and its pages are still being sent.
+    pub lending: bool,
+    /// The move that brought it, until it runs with all its pages.
     pub arrival: Option<crate::moves::Landing>,
     /// Nothing that has failed is tried again before this.
     pub not_before: Option<Instant>,
@@ -69,6 +71,7 @@ impl Copy {
             parked: Vec::new(),
             saving: Default::default(),
             convoy: None,
+            lending: false,
             arrival: None,
             not_before: None,
         }
@@ -116,6 +119,9 @@ impl Session {
     pub fn on_entry(&mut self, key: ThreadKey, entry: Option<Entry>) {
         let seat = self.seat;
         let thread = self.thread(key);
+        if thread.copy.lending && entry.as_ref().is_none_or(|entry| entry.owner != Some(seat)) {
+            return;
+        }
         let verdict = thread.custody.observe(entry.as_ref());
         if entry.is_none() {
             let holders = thread.copy.keeper.holders().to_vec();
@@ -184,6 +190,7 @@ impl Session {
     /// Ends any errand and frees the thread's memory.
     pub fn evict(&mut self, key: ThreadKey) {
         self.thread(key).revoke_pages();
+        self.stop_lending(key);
         self.leave_convoy(key);
         self.set_charge(key, 0);
         self.claim_extents(key, Vec::new());

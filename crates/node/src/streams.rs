@@ -27,9 +27,9 @@ pub enum Opening {
 pub enum Shipment {
     Offer(Offer),
     Pages(ThreadId, PageSet),
-    /// The source's last word on the thread.
+    /// Gives the thread away for good.
     Release(ThreadId, Box<Release>),
-    /// There will be no release.
+    /// There will be no release, or no more pages after it.
     Withdraw(ThreadId),
     End,
 }
@@ -49,6 +49,8 @@ pub struct Offer {
 pub struct Release {
     pub record: Bytes,
     pub present: PageSet,
+    /// Those of `present` that follow the release, in a post-copy.
+    pub missing: PageSet,
     pub effects: Effects,
     pub sent_bytes: u64,
     pub frozen_at: SystemTime,
@@ -67,11 +69,17 @@ pub struct Effects {
 
 #[derive(Serialize, Deserialize)]
 pub enum Receipt {
-    /// Memory is reserved, and these pages are already in place.
-    Accepted(ThreadId, PageSet),
+    /// Memory is reserved, and the pages in `held` are already in place.
+    Accepted {
+        thread: ThreadId,
+        held: PageSet,
+        post_copy: bool,
+    },
     /// With a reason if trying again will not help.
     Refused(ThreadId, Option<String>),
     Landed(ThreadId),
+    /// The thread waits for the page at this address.
+    Fault(ThreadId, u64),
     End,
 }
 

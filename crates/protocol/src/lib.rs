@@ -12,6 +12,7 @@ pub mod entry;
 pub mod holders;
 pub mod leases;
 pub mod ledger;
+pub mod postcopy;
 pub mod precopy;
 pub mod purse;
 pub mod recovery;

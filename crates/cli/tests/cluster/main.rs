@@ -11,6 +11,7 @@ mod disks;
 mod examples;
 mod files;
 mod mail;
+mod methods;
 mod moving;
 mod quota;
 mod replay;

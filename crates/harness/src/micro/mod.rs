@@ -5,6 +5,7 @@
 mod compute;
 mod durability;
 mod messages;
+mod methods;
 mod moves;
 mod plain;
 mod rig;
@@ -16,12 +17,13 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 8] = [
+const PARTS: [(&str, Measure); 9] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
     ("messages", messages::round_trips),
     ("moves", moves::single),
     ("storm", moves::storm),
+    ("methods", methods::compare),
     ("recovery", durability::recovery),
     ("checkpoints", durability::checkpoint_cost),
     ("overhead", compute::with_checkpoints),
@@ -65,7 +67,7 @@ pub fn parts_named(name: &str) -> Option<Vec<(&'static str, Measure)>> {
 
 pub fn run(parts: &[(&str, Measure)], seed: u64, subject: &Subject) -> Result<Results> {
     eprintln!("micro, seed {seed}");
-    let packages = ["programs".into(), "../examples/seismic".into()];
+    let packages = ["programs", "../examples/seismic", "../tests/programs"].map(Into::into);
     let bench = Bench { workshop: Workshop::new(&places::scenarios(), &packages, seed)?, subject };
     bench.workshop.prepare("marrow index --seed {seed} --bases 8000000")?;
     let mut results = Results { seed, figures: BTreeMap::new() };

@@ -4,13 +4,12 @@
 //! time, so that the next ones' offers and intents are settled while this one's pages are sent.
 //! A thread that fails to move simply stays: whoever wanted it moved sees that, and asks again.
 
-use super::send::{self, Cargo, Signal};
-use crate::errand::{Kind, Waiting};
+use super::send::{self, Signal};
 use crate::session::Session;
-use crate::streams::{Effects, Offer, Opening};
+use crate::streams::Opening;
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::sync::mpsc;
-use tidewater_model::{JobId, NodeId, PageSet, ThreadId, ThreadKey};
+use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::deal::{Candidate, deal};
 use tidewater_protocol::entry::Seat;
@@ -33,7 +32,7 @@ pub struct Convoy {
     ready: VecDeque<ThreadId>,
     passed_over: BTreeSet<ThreadId>,
     lanes: Vec<Lane>,
-    refusal: Option<String>,
+    pub(super) refusal: Option<String>,
 }
 
 enum Patron {
@@ -281,87 +280,11 @@ impl Session {
             if let Err(error) = node
                 .endpoint
                 .open(&address, flow)
-                .and_then(|stream| send::run(stream, &opening, signals, inbox))
+                .and_then(|stream| send::run(stream, node.method, &opening, signals, inbox))
             {
                 tracing::info!("moves to {address} broke off: {error}");
                 handle.post(move |session| session.halt_convoy(id));
             }
         });
-    }
-
-    fn begin_departure(&mut self, key: ThreadKey, to: Seat) -> Cargo {
-        if self.thread(key).copy.duty.is_some() {
-            self.call_off_save(key);
-        }
-        let errand = self.begin_errand(key, Kind::Departure);
-        let thread = self.thread(key);
-        let intend = thread.custody.leave(to);
-        let copy = &thread.copy;
-        let offer = Offer {
-            thread: key.thread,
-            epoch: thread.custody.epoch(),
-            extents: copy.extents.clone(),
-            charge_bytes: copy.charge_bytes,
-            history: copy.keeper.history(),
-            unchanged: PageSet::default(),
-        };
-        let warm = copy.warm_nodes().any(|node| node == to.node);
-        self.petition(key, intend);
-        Cargo { errand, offer, warm }
-    }
-
-    pub fn wake_if_intent_recorded(&mut self, key: ThreadKey) {
-        let recorded = self.thread(key).custody.has_seen_intent();
-        if let Some(Waiting::Intent(answer)) =
-            self.take_waiting(key, |it| recorded && matches!(it, Waiting::Intent(_)))
-        {
-            let _ = answer.send(());
-        }
-    }
-
-    /// Point of no return. The thread is frozen, and all its pages have been sent.
-    pub(super) fn release(&mut self, key: ThreadKey) -> Effects {
-        let thread = self.thread(key);
-        thread.custody.release();
-        let copy = &thread.copy;
-        Effects {
-            history: copy.keeper.history(),
-            unsaved: copy.tracker.lock().unsaved.clone(),
-            checkpoint_age: copy.saving.age().unwrap_or_default(),
-            charge_bytes: copy.charge_bytes,
-            tickets: thread.quota.threads,
-        }
-    }
-
-    /// The destination runs the thread, so the copy here can go.
-    pub(super) fn on_landed(&mut self, key: ThreadKey, to: NodeId) {
-        let custody = &self.thread(key).custody;
-        if custody.phase() == Phase::Released {
-            let epoch = custody.epoch().moved();
-            self.learn_location(key, to, epoch);
-            self.lose(key);
-        }
-    }
-
-    pub(super) fn on_refused(&mut self, key: ThreadKey, why: Option<String>) {
-        if let Some(id) = self.thread(key).copy.convoy
-            && why.is_some()
-        {
-            self.moves.convoys.get_mut(&id).expect("a convoy outlasts its threads").refusal = why;
-        }
-        self.abort_departure(key);
-    }
-
-    /// Keeps the thread here, unless it has been released.
-    pub(super) fn abort_departure(&mut self, key: ThreadKey) {
-        if let Some(abort) = self.thread(key).custody.abort() {
-            self.petition(key, abort);
-            self.call_off_departure(key);
-        }
-    }
-
-    pub fn call_off_departure(&mut self, key: ThreadKey) {
-        self.leave_convoy(key);
-        self.end_errand(key);
     }
 }

@@ -2,16 +2,26 @@
 //! down a lane and releases it; [`receive`] reserves room for it and lands it. Who may run the
 //! thread at each step is decided by `tidewater_protocol::custody`.
 
+mod arrival;
 mod convoy;
+mod departure;
+mod method;
 mod receive;
 mod send;
 
-pub use receive::{Landing, receive};
+pub use arrival::Landing;
+pub use method::Method;
+pub use receive::receive;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
 use tidewater_protocol::wire::peer::Arrival;
 
 const ARRIVALS_KEPT: usize = 1 << 14;
+/// A gap this long ends a run of moves.
+const LULL: Duration = Duration::from_millis(500);
+/// Past this, a run of moves holds up no more checkpoints.
+const RIGHT_OF_WAY: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct State {
@@ -21,9 +31,24 @@ pub struct State {
     /// Each order in the last advice, and whether it is done.
     orders: BTreeMap<u64, bool>,
     arrivals: VecDeque<Arrival>,
+    /// When the present run of moves began, and when the latest of them did.
+    traffic: Option<(Instant, Instant)>,
 }
 
 impl State {
+    fn note_traffic(&mut self) {
+        let now = Instant::now();
+        let began = self.traffic.filter(|(_, latest)| now < *latest + LULL).map_or(now, |it| it.0);
+        self.traffic = Some((began, now));
+    }
+
+    /// Whether background writes should leave the disk and the links to moves for now.
+    pub fn has_right_of_way(&self) -> bool {
+        self.traffic.is_some_and(|(began, latest)| {
+            latest.elapsed() < LULL && began.elapsed() < RIGHT_OF_WAY
+        })
+    }
+
     pub fn orders_done(&self) -> Vec<u64> {
         self.orders.iter().filter(|(_, done)| **done).map(|(id, _)| *id).collect()
     }

@@ -1,41 +1,40 @@
-//! The destination's end of a lane: reserves room, takes pages, and lands threads.
+//! The destination's end of a lane: takes offers, pages and releases. All of it blocks.
 //!
-//! Invariant: every thread accepted here is either landed on its release or declined to the
-//! directory, however the stream ends. That is what lets a source that has released be sure.
+//! Invariant: however the stream ends, every thread accepted here is landed with all its pages, or
+//! is declined or given up to the directory. That is what lets a source that has released be sure.
 
-use super::ARRIVALS_KEPT;
-use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Kind};
+use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Waiting};
 use crate::session::{Handle, Session};
 use crate::streams::{Offer, Receipt, Release, Shipment, chunk_buffer, read_pages};
 use crate::{Node, holder};
-use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime};
-use tidewater_model::units::Size;
-use tidewater_model::{Job, NodeId, PageSet, ThreadId, ThreadKey};
-use tidewater_protocol::durability::Keeper;
+use std::time::Instant;
+use tidewater_model::{Job, NodeId, PageSet, ThreadId};
+use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::entry::Seat;
-use tidewater_protocol::wire::peer::Arrival;
 use tidewater_protocol::wire::worker::Command;
 use tidewater_transport::{BulkReader, BulkWriter};
 
-/// A move that is over but for the worker's word that the thread runs.
-pub struct Landing {
-    /// Its `pause` is the source's part only.
-    arrival: Arrival,
-    frozen_at: SystemTime,
-    released_at: Instant,
+/// Answers the source without waiting for it. The source's window bounds what can pile up.
+#[derive(Clone)]
+pub struct Receipts(mpsc::Sender<Receipt>);
+
+impl Receipts {
+    pub fn send(&self, receipt: Receipt) {
+        let _ = self.0.send(receipt);
+    }
 }
 
-struct Lane<'a> {
+struct Lane {
     session: Handle,
     job: Arc<Job>,
     from: NodeId,
     to: Seat,
-    writer: &'a Mutex<BulkWriter>,
-    arriving: HashMap<ThreadId, Errand>,
+    receipts: Receipts,
+    /// Each with the bytes that it still lacks, if it has landed.
+    arriving: HashMap<ThreadId, (Errand, Option<u64>)>,
 }
 
 pub fn receive(
@@ -48,37 +47,49 @@ pub fn receive(
 ) -> io::Result<()> {
     let session =
         node.session.lock().clone().ok_or_else(|| io::Error::other("this node has no lease"))?;
-    let writer = Mutex::new(writer);
-    let mut lane =
-        Lane { session, job: Arc::new(job), from, to, writer: &writer, arriving: HashMap::new() };
+    let (receipts, to_send) = mpsc::channel();
+    let receipts = Receipts(receipts);
+    let mut lane = Lane {
+        session,
+        job: Arc::new(job),
+        from,
+        to,
+        receipts: receipts.clone(),
+        arriving: HashMap::new(),
+    };
     let (offers, accepted) = mpsc::channel::<(Errand, Offer)>();
     std::thread::scope(|scope| {
-        scope.spawn(|| {
+        scope.spawn(|| answer(writer, to_send));
+        scope.spawn(move || {
             accepted
                 .into_iter()
-                .try_for_each(|(errand, offer)| answer(&writer, &make_ready(node, &errand, offer)))
+                .for_each(|(errand, offer)| receipts.send(make_ready(node, &errand, offer)));
+            receipts.send(Receipt::End);
         });
-        let result = lane.serve(&mut reader, offers);
-        lane.arriving.values().for_each(|errand| errand.post(Session::lose));
+        let result = lane.serve(&mut reader, offers).inspect_err(|_| reader.abort_handle().abort());
+        lane.arriving.values().for_each(|(errand, _)| errand.post(Session::lose));
         result
-    })?;
-    answer(&writer, &Receipt::End)?;
-    writer.into_inner().finish()
+    })
 }
 
-fn answer(writer: &Mutex<BulkWriter>, receipt: &Receipt) -> io::Result<()> {
-    let mut writer = writer.lock();
-    writer.send(receipt)?;
-    writer.flush()
+fn answer(mut writer: BulkWriter, receipts: mpsc::Receiver<Receipt>) -> io::Result<()> {
+    while let Ok(first) = receipts.recv() {
+        for receipt in std::iter::once(first).chain(receipts.try_iter()) {
+            writer.send(&receipt)?;
+            if matches!(receipt, Receipt::End) {
+                return writer.finish();
+            }
+        }
+        writer.flush()?;
+    }
+    Ok(())
 }
 
 /// Maps the thread's extents, and fills in what a checkpoint on this disk can supply.
 fn make_ready(node: &Node, errand: &Errand, offer: Offer) -> Receipt {
     let load = || {
         errand.prepare(offer.extents.clone())?;
-        let serves = |held: tidewater_protocol::chain::Stamp| {
-            held.serves_as(offer.history.base, offer.history.lineage)
-        };
+        let serves = |held: Stamp| held.serves_as(offer.history.base, offer.history.lineage);
         let checkpoint =
             (!offer.unchanged.is_empty()).then(|| holder::open(node, errand.key, serves)).flatten();
         let Some(checkpoint) = checkpoint else { return Ok(PageSet::default()) };
@@ -92,7 +103,7 @@ fn make_ready(node: &Node, errand: &Errand, offer: Offer) -> Receipt {
         Ok(loaded.into())
     };
     match load() {
-        Ok(loaded) => Receipt::Accepted(offer.thread, loaded),
+        Ok(held) => Receipt::Accepted { thread: offer.thread, held, post_copy: node.post_copy },
         Err(CalledOff) => {
             errand.post(Session::lose);
             Receipt::Refused(offer.thread, None)
@@ -100,7 +111,7 @@ fn make_ready(node: &Node, errand: &Errand, offer: Offer) -> Receipt {
     }
 }
 
-impl Lane<'_> {
+impl Lane {
     fn serve(
         &mut self,
         reader: &mut BulkReader,
@@ -108,139 +119,77 @@ impl Lane<'_> {
     ) -> io::Result<()> {
         let mut buffer = chunk_buffer();
         loop {
-            match reader.recv()? {
+            let (thread, outcome) = match reader.recv()? {
                 Shipment::Offer(offer) => {
-                    let (job, to, asked) = (self.job.clone(), self.to, offer.clone());
-                    match self
-                        .session
-                        .query_blocking(move |session| session.consider(&job, to, &asked))
-                        .unwrap_or(Err(None))
-                    {
-                        Ok(errand) => {
-                            self.arriving.insert(offer.thread, errand.clone());
-                            offers
-                                .send((errand, offer))
-                                .map_err(|_| io::Error::other("cannot answer offers"))?;
-                        }
-                        Err(why) => answer(self.writer, &Receipt::Refused(offer.thread, why))?,
-                    }
+                    self.on_offer(offer, &offers);
+                    continue;
                 }
                 Shipment::Pages(thread, pages) => {
                     let bytes = read_pages(reader, &pages, &mut buffer)?;
-                    if self
-                        .arriving
-                        .get(&thread)
-                        .is_some_and(|errand| errand.fill(&pages, bytes).is_err())
-                    {
-                        self.decline(thread);
-                        answer(self.writer, &Receipt::Refused(thread, None))?;
-                    }
+                    (thread, self.on_pages(thread, pages, bytes))
                 }
-                Shipment::Release(thread, release) => {
-                    let (from, at) = (self.from, Instant::now());
-                    let land = |errand: Errand| {
-                        errand.await_intent()?;
-                        errand.query(move |session, key| session.land(key, from, *release, at))
-                    };
-                    if let Some(Ok(())) = self.arriving.remove(&thread).map(land) {
-                        answer(self.writer, &Receipt::Landed(thread))?;
-                    }
-                }
-                Shipment::Withdraw(thread) => self.decline(thread),
+                Shipment::Release(thread, release) => (thread, self.on_release(thread, *release)),
+                Shipment::Withdraw(thread) => (thread, Err(CalledOff)),
                 Shipment::End => return Ok(()),
+            };
+            if outcome.is_err()
+                && let Some((errand, _)) = self.arriving.remove(&thread)
+            {
+                errand.post(Session::lose);
+                self.receipts.send(Receipt::Refused(thread, None));
             }
         }
     }
 
-    fn decline(&mut self, thread: ThreadId) {
-        if let Some(errand) = self.arriving.remove(&thread) {
-            errand.post(Session::lose);
+    fn on_offer(&mut self, offer: Offer, offers: &mpsc::Sender<(Errand, Offer)>) {
+        let (job, to, asked) = (self.job.clone(), self.to, offer.clone());
+        let answer = self.session.query_blocking(move |session| session.consider(&job, to, &asked));
+        match answer.unwrap_or(Err(None)) {
+            Ok(errand) => {
+                self.arriving.insert(offer.thread, (errand.clone(), None));
+                offers.send((errand, offer)).expect("offers are read until the lane ends");
+            }
+            Err(why) => self.receipts.send(Receipt::Refused(offer.thread, why)),
         }
     }
-}
 
-impl Session {
-    /// Reserves room for an offered thread. A refusal has a reason if trying again will not help.
-    fn consider(&mut self, job: &Job, to: Seat, offer: &Offer) -> Result<Errand, Option<String>> {
-        let (key, name) = (ThreadKey { job: job.id, thread: offer.thread }, &self.node.spec.name);
-        if !self.node.spec.cpu.meets(job.cpu) {
-            return Err(Some(format!(
-                "{name} has a processor that job {} cannot run on; choose another node",
-                job.id
-            )));
+    fn on_pages(
+        &mut self,
+        thread: ThreadId,
+        pages: PageSet,
+        bytes: &[u8],
+    ) -> Result<(), CalledOff> {
+        let (errand, lacking) = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+        errand.fill(&pages, bytes)?;
+        if let Some(lacking) = lacking {
+            *lacking = lacking.saturating_sub(pages.bytes());
+            errand.post(|session, key| session.command(key, Command::Delivered(pages)));
+            if *lacking == 0 {
+                self.arriving.remove(&thread);
+            }
         }
-        if offer.charge_bytes > self.free_bytes() {
-            let (free, wanted) = (Size(self.free_bytes()), Size(offer.charge_bytes));
-            return Err(Some(format!(
-                "{name} is full: it has {free} free, and thread {} needs {wanted}; choose another node",
-                key.thread
-            )));
-        }
-        // With a rival for its addresses, one of the two is stale, and time will tell which.
-        let contested = self
-            .jobs
-            .get(&job.id)
-            .is_some_and(|hosted| !hosted.rivals(key.thread, &offer.extents).is_empty());
-        if to != self.seat || contested || self.has_ended(job.id) {
-            return Err(None);
-        }
-        self.admit(key, job);
-        let ask = self.thread(key).custody.arrive(offer.epoch).ok_or(None)?;
-        self.petition(key, ask);
-        self.evict(key);
-        self.hand_over_quota(key);
-        self.set_charge(key, offer.charge_bytes);
-        self.claim_extents(key, offer.extents.clone());
-        Ok(self.begin_errand(key, Kind::Arrival))
+        Ok(())
     }
 
-    fn land(&mut self, key: ThreadKey, from: NodeId, release: Release, released_at: Instant) {
-        let Release { record, present, effects, sent_bytes, frozen_at, frozen_for } = release;
-        self.bring_charge(key, effects.charge_bytes, effects.tickets);
-        let thread = self.thread(key);
-        let commit = thread.custody.land();
-        let (epoch, copy) = (thread.custody.epoch(), &mut thread.copy);
-        copy.keeper = Keeper::new(effects.history);
-        copy.tracker.lock().unsaved = effects.unsaved;
-        copy.saving.begin(effects.checkpoint_age);
-        copy.wishes.extents.told.clone_from(&copy.extents);
-        let arrival = Arrival {
-            serial: 0,
-            key,
-            from,
-            at: Duration::ZERO,
-            size_bytes: present.bytes(),
-            sent_bytes,
-            pause: frozen_for,
-        };
-        copy.arrival = Some(Landing { arrival, frozen_at, released_at });
-        let extents = copy.extents.clone();
-        self.command(
-            key,
-            Command::Land {
-                epoch,
-                extents,
-                record,
-                present,
-                missing: PageSet::default(),
-                replay: None,
-            },
-        );
-        self.petition(key, commit);
-        self.end_errand(key);
-    }
-
-    pub fn note_arrival(&mut self, Landing { mut arrival, frozen_at, released_at }: Landing) {
-        let now = SystemTime::now();
-        // The machines' own clocks miss the time in transit, and wall clocks may differ: take the worse.
-        arrival.pause = (arrival.pause + released_at.elapsed())
-            .max(now.duration_since(frozen_at).unwrap_or_default());
-        arrival.at = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        arrival.serial = self.counters.threads_moved;
-        self.counters.threads_moved += 1;
-        if self.moves.arrivals.len() == ARRIVALS_KEPT {
-            self.moves.arrivals.pop_front();
+    fn on_release(&mut self, thread: ThreadId, release: Release) -> Result<(), CalledOff> {
+        let (from, at, receipts) = (self.from, Instant::now(), self.receipts.clone());
+        let (errand, lacking) = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+        let missing_bytes = release.missing.bytes();
+        *lacking = Some(missing_bytes);
+        errand.await_intent()?;
+        errand.wait(move |session, key, answer| {
+            session.land(key, from, release, at, receipts);
+            if missing_bytes == 0 {
+                let _ = answer.send(());
+            } else {
+                // The worker must clear the missing pages' places before any is filled.
+                session.await_on(key, Waiting::Landing(answer));
+            }
+        })?;
+        self.receipts.send(Receipt::Landed(thread));
+        if missing_bytes == 0 {
+            self.arriving.remove(&thread);
         }
-        self.moves.arrivals.push_back(arrival);
+        Ok(())
     }
 }

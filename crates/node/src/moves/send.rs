@@ -1,22 +1,27 @@
 //! The source's end of a lane: offers threads, copies them, and releases them. All of it blocks.
 //!
 //! A thread is stopped only after its destination has reserved room for it, the directory has
-//! recorded the intent, and whatever was worth copying ahead has been copied.
+//! recorded the intent, and whatever was worth copying ahead has been copied. What is left is
+//! copied in the pause, or follows the release: see [`Method`].
 
+use super::Method;
 use crate::errand::{CHUNK_BYTES, CalledOff, Errand};
 use crate::session::Session;
 use crate::streams::{Offer, Opening, Receipt, Release, Shipment, chunk_buffer};
+use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::mpsc;
 use std::time::{Instant, SystemTime};
 use tidewater_model::{NodeId, PageSet, ThreadId};
+use tidewater_protocol::postcopy::Postcopy;
 use tidewater_protocol::precopy::Precopy;
 use tidewater_protocol::wire::worker::Purpose;
 use tidewater_transport::{BulkReader, BulkStream, BulkWriter};
+use tidewater_worker::host::Scan;
 
-/// No more than this is worth copying ahead of the pause.
-const ENOUGH_BYTES: u64 = 256 << 10;
+/// The first answer to a fault is short, so that the thread need not wait for much else.
+const FAULT_BYTES: u64 = 32 << 10;
 
 pub struct Cargo {
     pub errand: Errand,
@@ -29,7 +34,8 @@ pub enum Signal {
     Cargo(Box<Cargo>),
     /// The thread is no longer this lane's concern.
     Left(ThreadId),
-    Receipt(Receipt),
+    Accepted(ThreadId, PageSet, bool),
+    Refused(ThreadId, Option<String>),
     Broken(io::Error),
     End,
 }
@@ -51,19 +57,28 @@ impl From<io::Error> for Halt {
     }
 }
 
-struct Lane {
+struct Lane<'a> {
     writer: BulkWriter,
+    method: Method,
     buffer: Vec<u8>,
-    /// Threads that have been offered, and neither released nor withdrawn.
+    /// Threads that have been offered, and neither sent in full nor withdrawn.
     offered: HashMap<ThreadId, Errand>,
-    /// With the pages that the destination already has.
-    accepted: VecDeque<(ThreadId, PageSet)>,
+    /// With the pages that the destination already has, and whether it can take the rest late.
+    accepted: VecDeque<(ThreadId, PageSet, bool)>,
+    shared: &'a Shared,
 }
 
-type Released = parking_lot::Mutex<HashMap<ThreadId, Errand>>;
+/// Between a lane and its listener, which must not wait while the lane is busy with a large thread.
+#[derive(Default)]
+struct Shared {
+    released: Mutex<HashMap<ThreadId, Errand>>,
+    /// A thread waits for one page at a time.
+    fault: Mutex<Option<(ThreadId, u64)>>,
+}
 
 pub fn run(
     stream: BulkStream,
+    method: Method,
     opening: &Opening,
     signals: mpsc::Sender<Signal>,
     inbox: mpsc::Receiver<Signal>,
@@ -72,44 +87,49 @@ pub fn run(
     let abort = stream.abort_handle();
     let (mut writer, reader) = stream.split();
     writer.send(opening)?;
+    let (shared, offered, accepted) = Default::default();
     let mut lane =
-        Lane { writer, buffer: chunk_buffer(), offered: HashMap::new(), accepted: VecDeque::new() };
-    let released = Released::default();
+        Lane { writer, method, buffer: chunk_buffer(), offered, accepted, shared: &shared };
     std::thread::scope(|scope| {
-        let listener = scope.spawn(|| listen(reader, to.node, &released, signals));
-        let result = lane.serve(&inbox, &released).inspect_err(|_| abort.abort());
+        let listener = scope.spawn(|| listen(reader, to.node, &shared, signals));
+        let result = lane.serve(&inbox).inspect_err(|_| abort.abort());
         listener.join().expect("listening does not panic");
         result.and_then(|()| lane.writer.finish())
     })
 }
 
-/// Landings go straight to the session, since the lane may be busy with a large thread.
-fn listen(mut reader: BulkReader, to: NodeId, released: &Released, signals: mpsc::Sender<Signal>) {
+fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Sender<Signal>) {
     loop {
-        match reader.recv() {
+        let signal = match reader.recv() {
             Ok(Receipt::End) => return,
             Ok(Receipt::Landed(thread)) => {
-                if let Some(errand) = released.lock().remove(&thread) {
+                if let Some(errand) = shared.released.lock().remove(&thread) {
                     errand.post(move |session, key| session.on_landed(key, to));
                 }
+                continue;
             }
-            Ok(receipt) => drop(signals.send(Signal::Receipt(receipt))),
-            Err(error) => {
-                let _ = signals.send(Signal::Broken(error));
-                return;
+            Ok(Receipt::Fault(thread, address)) => {
+                *shared.fault.lock() = Some((thread, address));
+                continue;
             }
-        }
+            Ok(Receipt::Accepted { thread, held, post_copy }) => {
+                Signal::Accepted(thread, held, post_copy)
+            }
+            Ok(Receipt::Refused(thread, why)) => Signal::Refused(thread, why),
+            Err(error) => return drop(signals.send(Signal::Broken(error))),
+        };
+        let _ = signals.send(signal);
     }
 }
 
-impl Lane {
-    fn serve(&mut self, inbox: &mpsc::Receiver<Signal>, released: &Released) -> io::Result<()> {
+impl Lane<'_> {
+    fn serve(&mut self, inbox: &mpsc::Receiver<Signal>) -> io::Result<()> {
         loop {
             let signal = match inbox.try_recv() {
                 Ok(signal) => signal,
                 Err(_) => {
-                    if let Some((thread, held)) = self.accepted.pop_front() {
-                        self.attempt(thread, |lane, errand| lane.ship(errand, held, released))?;
+                    if let Some((thread, held, post_copy)) = self.accepted.pop_front() {
+                        self.attempt(thread, |lane, errand| lane.ship(errand, held, post_copy))?;
                         continue;
                     }
                     self.writer.flush()?;
@@ -121,16 +141,13 @@ impl Lane {
                     self.offered.insert(cargo.offer.thread, cargo.errand.clone());
                     self.attempt(cargo.offer.thread, |lane, _| lane.offer(*cargo))?;
                 }
-                Signal::Receipt(Receipt::Accepted(thread, held)) => {
-                    self.accepted.push_back((thread, held))
+                Signal::Accepted(thread, held, post_copy) => {
+                    self.accepted.push_back((thread, held, post_copy))
                 }
-                Signal::Receipt(Receipt::Refused(thread, why)) => {
+                Signal::Refused(thread, why) => {
                     if let Some(errand) = self.offered.remove(&thread) {
                         errand.post(|session, key| session.on_refused(key, why));
                     }
-                }
-                Signal::Receipt(Receipt::Landed(_) | Receipt::End) => {
-                    unreachable!("the listener deals with these")
                 }
                 Signal::Left(thread) => self.attempt(thread, |_, _| Err(Halt::Thread))?,
                 Signal::Broken(error) => return Err(error),
@@ -169,8 +186,8 @@ impl Lane {
         Ok(self.writer.flush()?)
     }
 
-    fn ship(&mut self, errand: &Errand, held: PageSet, released: &Released) -> Result<(), Halt> {
-        let (mut precopy, mut sent_bytes) = (Precopy::new(held, ENOUGH_BYTES), 0);
+    fn ship(&mut self, errand: &Errand, held: PageSet, post_copy: bool) -> Result<(), Halt> {
+        let (mut precopy, mut sent_bytes) = (Precopy::new(held, self.method.enough_bytes()), 0);
         let mut scan = errand.scan()?;
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {
             sent_bytes += self.copy(errand, &slice)?;
@@ -181,25 +198,46 @@ impl Lane {
 
         let (frozen_at, pause) = (SystemTime::now(), Instant::now());
         let record = errand.freeze(Purpose::Move)?.record;
-        let scan = errand.scan()?;
-        sent_bytes += self.copy(errand, &precopy.missing(&scan.present, &scan.written))?
-            + record.len() as u64;
+        let Scan { present, written } = errand.scan()?;
+        let mut missing = precopy.missing(&present, &written);
+        sent_bytes += missing.bytes() + record.len() as u64;
+        let lending = post_copy && self.method.sends_after(missing.bytes());
+        if !lending {
+            self.copy(errand, &std::mem::take(&mut missing))?;
+        }
         let effects = errand.query(move |session, key| {
             session.counters.bytes_moved += sent_bytes;
-            session.release(key)
+            session.release(key, lending)
         })?;
-        let thread = errand.key.thread;
-        released.lock().extend(self.offered.remove_entry(&thread));
-        let release = Release {
-            record,
-            present: scan.present,
-            effects,
-            sent_bytes,
-            frozen_at,
-            frozen_for: pause.elapsed(),
-        };
-        self.writer.send(&Shipment::Release(thread, Box::new(release)))?;
-        Ok(self.writer.flush()?)
+        let (thread, postcopy, frozen_for) =
+            (errand.key.thread, Postcopy::new(missing.clone()), pause.elapsed());
+        self.shared.released.lock().insert(thread, errand.clone());
+        let release =
+            Release { record, present, missing, effects, sent_bytes, frozen_at, frozen_for };
+        let sent = self
+            .writer
+            .send(&Shipment::Release(thread, Box::new(release)))
+            .and_then(|()| self.writer.flush());
+        let lent = sent.map_err(Halt::from).and_then(|()| self.lend(errand, postcopy));
+        if lending {
+            errand.post(Session::stop_lending);
+        }
+        lent.map(|()| drop(self.offered.remove(&thread)))
+    }
+
+    /// Sends what follows a release, if anything does.
+    fn lend(&mut self, errand: &Errand, mut postcopy: Postcopy) -> Result<(), Halt> {
+        loop {
+            let fault =
+                self.shared.fault.lock().take().filter(|(thread, _)| *thread == errand.key.thread);
+            let wanted = fault.is_some_and(|(_, address)| postcopy.on_fault(address));
+            let Some(pages) = postcopy.next(if wanted { FAULT_BYTES } else { CHUNK_BYTES / 2 })
+            else {
+                return Ok(());
+            };
+            self.copy(errand, &pages)?;
+            self.writer.flush()?;
+        }
     }
 
     fn copy(&mut self, errand: &Errand, pages: &PageSet) -> Result<u64, Halt> {

@@ -105,6 +105,8 @@ impl Copy {
     pub fn is_owed_a_write(&self) -> bool {
         match self.duty.as_ref().map(|duty| duty.kind) {
             Some(Kind::Save { urgent }) => urgent || self.keeper.is_recording(),
+            // Its pages are still coming.
+            Some(Kind::Arrival) => true,
             _ => self.keeper.is_changing() || (self.saving.queued[1] && !self.saving.tried),
         }
     }
@@ -184,7 +186,8 @@ impl Session {
     }
 
     pub fn start_saves(&mut self) {
-        for urgency in [1, 0] {
+        let least_urgency = usize::from(self.moves.has_right_of_way());
+        for urgency in (least_urgency..=1).rev() {
             while self.saves.crews[urgency] < CREWS[urgency]
                 && !self.saves.queues[urgency].is_empty()
             {
