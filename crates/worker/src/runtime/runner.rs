@@ -18,7 +18,7 @@ use tidewater_model::CpuNeed;
 /// A thread that blocks this soon after waking another does best to hand it its own runner, which
 /// costs far less than waking a second one.
 const HANDOFF: Duration = Duration::from_micros(15);
-/// A wrong guess leaves the woken thread waiting for a tick, so it takes a long habit.
+/// A wrong guess leaves the woken thread waiting for a tick, so each costs this many right ones.
 const HANDOFFS_TO_TRUST: u8 = 32;
 /// A runner writes to the node itself, which saves a wake-up, at most this often. Busier traffic
 /// is left to the control thread, which gathers it into fewer writes.
@@ -170,7 +170,10 @@ impl Runner {
         };
         if let Some(woke_at) = woke_at {
             let prompt = now.saturating_sub(woke_at) < HANDOFF;
-            seat.handoffs = if prompt { seat.handoffs.saturating_add(1) } else { 0 };
+            seat.handoffs = match prompt {
+                true => seat.handoffs.saturating_add(1),
+                false => seat.handoffs.saturating_sub(HANDOFFS_TO_TRUST),
+            };
         }
         leaving
     }

@@ -51,7 +51,7 @@ pub struct Seat {
     /// It is in the run queue, though it may no longer want to run.
     pub queued: bool,
     pub turn: Turn,
-    /// How many times in a row it has blocked straight after waking another thread.
+    /// Rises each time that it blocks straight after waking another thread, and falls otherwise.
     pub handoffs: u8,
     pub timer: Option<Duration>,
     /// What it has contributed to the shared page.
