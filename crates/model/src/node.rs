@@ -47,7 +47,7 @@ pub struct Cpu {
 /// The processors that a job's threads may run on, fixed when it is admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CpuNeed {
-    /// Only this kind, whose features the threads see unmasked.
+    /// Only this kind, whose own features the threads see.
     Kind(u64),
     /// Any that can mask its features down to this level.
     Level(u8),

@@ -63,7 +63,7 @@ async fn idle_threads(masked: bool) {
     let tables_kib: u64 = tables.trim_end_matches("kB").trim().parse().unwrap();
     println!(
         "an idle thread{}: {} KiB, {} KiB of page tables, {:.1} mappings, {:.0?} of CPU to start",
-        if masked { " with CPUID masked" } else { "" },
+        if masked { " at a fixed level" } else { "" },
         rig.worker(0).resident_bytes() / THREADS / 1024,
         tables_kib / THREADS,
         read("maps").lines().count() as f64 / THREADS as f64,

@@ -21,10 +21,10 @@ pub struct JobFiles {
 
 impl JobFiles {
     pub fn open(program: &Path, specs: &[Input], paths: &[PathBuf]) -> io::Result<Self> {
-        let (program, len) = open(program)?;
-        let program_bytes = map(&program, None, len)?;
+        let inputs = Inputs::map(specs, paths, program)?;
+        let program_bytes = inputs.contents(inputs.program());
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
-        let (code_windows, inputs) = (code_windows(&image), Inputs::map(specs, paths)?);
+        let (code_windows, (program, _)) = (code_windows(&image), open(program)?);
         Ok(Self { program, program_bytes, image, code_windows, inputs })
     }
 
@@ -59,7 +59,7 @@ fn code_windows(image: &Image) -> Vec<(Range<u64>, u64)> {
 
 #[derive(Default)]
 pub struct Inputs {
-    /// In the job's order, which is the order of their addresses.
+    /// In the job's order, which is the order of their addresses, and then the program's own file.
     contents: Vec<&'static [u8]>,
     ranges: Vec<Range<u64>>,
     /// Each one's place in that order, by its relative path.
@@ -67,25 +67,31 @@ pub struct Inputs {
 }
 
 impl Inputs {
-    fn map(specs: &[Input], paths: &[PathBuf]) -> io::Result<Self> {
+    fn map(specs: &[Input], paths: &[PathBuf], program: &Path) -> io::Result<Self> {
         // Lets the kernel use large pages of the page cache.
         const ALIGN_BYTES: u64 = 2 << 20;
         if specs.len() != paths.len() {
             return Err(io::Error::other("the node did not give a path for each input"));
         }
         let (mut this, mut address) = (Self::default(), INPUT_SPACE.start);
-        for (spec, path) in specs.iter().zip(paths) {
+        let specs = specs.iter().map(Some).chain([None]);
+        for (spec, path) in specs.zip(paths.iter().map(PathBuf::as_path).chain([program])) {
             let (file, len) = open(path)?;
-            if len != spec.bytes || address + len > INPUT_SPACE.end {
-                let reason = format!("input {} has {len} bytes, which it should not", spec.name);
+            if spec.is_some_and(|spec| spec.bytes != len) || address + len > INPUT_SPACE.end {
+                let reason = format!("{} has {len} bytes, which it should not", path.display());
                 return Err(io::Error::other(reason));
             }
-            this.by_name.insert(spec.name.clone(), this.contents.len());
-            this.contents.push(map(&file, Some(address), len)?);
+            this.by_name.extend(spec.map(|spec| (spec.name.clone(), this.contents.len())));
+            this.contents.push(map(&file, address, len)?);
             this.ranges.push(address..address + len.next_multiple_of(PAGE_BYTES));
             address = (address + len + PAGE_BYTES).next_multiple_of(ALIGN_BYTES);
         }
         Ok(this)
+    }
+
+    /// The place of the program's file, which backtraces read for their names.
+    pub fn program(&self) -> usize {
+        self.contents.len() - 1
     }
 
     pub fn contents(&self, nth: usize) -> &'static [u8] {
@@ -111,16 +117,15 @@ fn open(path: &Path) -> io::Result<(File, u64)> {
     Ok((file, len))
 }
 
-fn map(file: &File, address: Option<u64>, len: u64) -> io::Result<&'static [u8]> {
+fn map(file: &File, address: u64, len: u64) -> io::Result<&'static [u8]> {
     if len == 0 {
         return Ok(&[]);
     }
-    let flags = MapFlags::SHARED | address.map_or(MapFlags::empty(), |_| MapFlags::FIXED_NOREPLACE);
+    let flags = MapFlags::SHARED | MapFlags::FIXED_NOREPLACE;
     // SAFETY: the mapping replaces nothing and is never undone, and the node never changes a file
     // that it has stored under its hash.
     unsafe {
-        let start =
-            mm::mmap(address.unwrap_or(0) as _, len as usize, ProtFlags::READ, flags, file, 0)?;
+        let start = mm::mmap(address as _, len as usize, ProtFlags::READ, flags, file, 0)?;
         Ok(slice::from_raw_parts(start.cast(), len as usize))
     }
 }

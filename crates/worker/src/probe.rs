@@ -57,7 +57,8 @@ pub(crate) fn has_landlock() -> bool {
     unsafe { libc::syscall(libc::SYS_landlock_create_ruleset, 0u64, 0u64, ASK_VERSION) > 0 }
 }
 
-fn can_mask_cpuid() -> bool {
+/// Leaves CPUID working on the calling thread.
+pub(crate) fn can_mask_cpuid() -> bool {
     // SAFETY: allows CPUID, as it already is; this fails where it could not be forbidden.
     unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 1u64) == 0 }
 }

@@ -1,8 +1,48 @@
-//! The one imaginary processor that a job sees when its machines differ.
+//! What CPUID tells a thread, where the instruction can be made to fault.
 //!
-//! It has exactly the features of an x86-64 level. It calls itself Intel whatever it runs on,
-//! because glibc reads the features of known vendors only, and it has no RDRAND, whose answers no
-//! log could repeat.
+//! A job that is bound to one kind of processor sees the real one. A job whose machines differ sees
+//! an imaginary one with exactly the features of an x86-64 level, which calls itself Intel whatever
+//! it runs on, because glibc reads the features of known vendors only. Neither has RDRAND or RDSEED,
+//! whose answers no log could repeat, so libraries turn to `getrandom`.
+
+use crate::probe::ARCH_SET_CPUID;
+use parking_lot::Mutex;
+use std::arch::x86_64::{__cpuid_count, CpuidResult};
+use std::collections::BTreeMap;
+use tidewater_model::CpuNeed;
+
+/// What CPUID leaves in EAX, EBX, ECX and EDX. Only for a runner on which it faults.
+pub fn answer(need: CpuNeed, leaf: u32, subleaf: u32) -> [u32; 4] {
+    match need {
+        CpuNeed::Kind(_) => real(leaf, subleaf),
+        CpuNeed::Level(level) => imaginary(level, leaf, subleaf),
+    }
+}
+
+fn real(leaf: u32, subleaf: u32) -> [u32; 4] {
+    const MOST_REMEMBERED: usize = 1024;
+    static ANSWERS: Mutex<BTreeMap<(u32, u32), CpuidResult>> = Mutex::new(BTreeMap::new());
+    let mut answers = ANSWERS.lock();
+    if answers.len() >= MOST_REMEMBERED {
+        answers.clear();
+    }
+    let CpuidResult { eax, ebx, ecx, edx } = *answers.entry((leaf, subleaf)).or_insert_with(|| {
+        // SAFETY: takes no pointer, and affects only this runner.
+        let allow =
+            |allowed: u64| unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, allowed) };
+        allow(1);
+        let answer = __cpuid_count(leaf, subleaf);
+        allow(0);
+        answer
+    });
+    // The core's own number goes too.
+    match (leaf, subleaf) {
+        (1, _) => [eax, ebx & 0xff_ffff, ecx & !(1 << 30), edx],
+        (7, 0) => [eax, ebx & !(1 << 18), ecx, edx],
+        (0xb | 0x1f, _) => [eax, ebx, ecx, 0],
+        _ => [eax, ebx, ecx, edx],
+    }
+}
 
 const fn bits(positions: &[u32]) -> u32 {
     let (mut word, mut nth) = (0, 0);
@@ -24,8 +64,7 @@ const LEVEL_3_LEAF_7: u32 = bits(&[3, 5, 8, 9]);
 /// AVX-512 F, DQ, CD, BW, VL.
 const LEVEL_4_LEAF_7: u32 = bits(&[16, 17, 28, 30, 31]);
 
-/// What CPUID leaves in EAX, EBX, ECX and EDX at `level`.
-pub fn answer(level: u8, leaf: u32, subleaf: u32) -> [u32; 4] {
+fn imaginary(level: u8, leaf: u32, subleaf: u32) -> [u32; 4] {
     let from = |least: u8, value: u32| if level >= least { value } else { 0 };
     let word = |text: &[u8; 4]| u32::from_le_bytes(*text);
     match (leaf, subleaf) {

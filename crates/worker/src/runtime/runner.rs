@@ -10,6 +10,7 @@ use super::pacer::TICK;
 use super::slot::{Seat, Slot};
 use crate::cpu::{INTERRUPT_SIGNAL, Station};
 use crate::kernel::{check, lease_clock, timespec};
+use crate::probe::can_mask_cpuid;
 use crate::thread::Standing;
 use std::sync::{Arc, atomic::Ordering::SeqCst};
 use std::{io, mem, ptr, time::Duration};
@@ -45,7 +46,8 @@ enum Leaving {
 impl Runner {
     /// Makes the calling kernel thread a runner. The sandbox would not allow it later.
     pub fn new(world: &'static World, index: usize) -> io::Result<Self> {
-        let station = Station::occupy(matches!(world.program.job.cpu, CpuNeed::Level(_)))?;
+        let must_mask = matches!(world.program.job.cpu, CpuNeed::Level(_));
+        let station = Station::occupy(must_mask || can_mask_cpuid())?;
         world.queue.enrol(index);
         let mut timer = ptr::null_mut();
         // SAFETY: zeros are a valid `sigevent`, and the call writes only `timer`.

@@ -7,6 +7,7 @@
 
 use crate::cpu::INTERRUPT_SIGNAL;
 use crate::kernel::{pagemap::PAGEMAP_SCAN, userfault::WORKER_REQUESTS};
+use crate::probe::ARCH_SET_CPUID;
 use landlock::{ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, Scope};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen::Dword, SeccompCmpOp, SeccompCondition,
@@ -78,6 +79,7 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
         (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),
         (libc::SYS_ioctl, one_of(1, -1, &requests)?),
         (libc::SYS_fcntl, one_of(1, -1, &[libc::F_GETFD])?),
+        (libc::SYS_arch_prctl, one_of(0, -1, &[ARCH_SET_CPUID])?),
         (libc::SYS_tgkill, vec![SeccompRule::new(own_runner)?]),
     ]);
     let refuse = SeccompAction::Errno(libc::EPERM as u32);

@@ -4,7 +4,7 @@ use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
 use crate::program::STACK_LIMIT_BYTES;
 use tidewater_model::units::Size;
-use tidewater_model::{CpuNeed, Exit, PAGE_BYTES};
+use tidewater_model::{Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
@@ -49,11 +49,14 @@ impl Thread {
 
     fn answer_cpuid(&mut self) -> bool {
         let registers = &mut self.state.registers;
-        let CpuNeed::Level(level) = self.program.job.cpu else { return false };
         if !self.space.bytes(registers[Reg::Rip], 2).is_ok_and(|code| code == CPUID) {
             return false;
         }
-        let answer = cpuid::answer(level, registers[Reg::Rax] as u32, registers[Reg::Rcx] as u32);
+        let answer = cpuid::answer(
+            self.program.job.cpu,
+            registers[Reg::Rax] as u32,
+            registers[Reg::Rcx] as u32,
+        );
         for (reg, value) in [Reg::Rax, Reg::Rbx, Reg::Rcx, Reg::Rdx].into_iter().zip(answer) {
             registers[reg] = value.into();
         }

@@ -1,7 +1,7 @@
 //! The Linux and the processor that a thread sees.
 
 use crate::support::Plan;
-use crate::support::programs::{c, native};
+use crate::support::programs::{c, native, rust};
 use std::fs;
 use tidewater_model::{CpuNeed, Digest, Input};
 
@@ -35,6 +35,14 @@ async fn a_thread_sees_its_jobs_environment_and_none_of_its_nodes() {
 }
 
 #[tokio::test]
+async fn a_backtrace_has_names() {
+    let mut plan = Plan::new(rust("panics"), &[]);
+    plan.job.spec.env = vec![("RUST_BACKTRACE".into(), "1".into())];
+    let complaints = plan.start().finish().await.first().complaints();
+    assert!(complaints.contains("panics::main"), "{complaints}");
+}
+
+#[tokio::test]
 async fn an_unsupported_call_fails_and_is_named_once() {
     let rig = Plan::new(c("behave"), &["trespass"]).start().finish().await;
     assert_eq!(rig.first().complaints().matches("`socket`").count(), 1);
@@ -42,11 +50,15 @@ async fn an_unsupported_call_fails_and_is_named_once() {
 }
 
 #[tokio::test]
-async fn cpuid_shows_exactly_the_jobs_level() {
+async fn cpuid_shows_exactly_the_jobs_level_and_never_rdrand() {
     let cpu = tidewater_worker::probe().cpu;
     if !cpu.can_mask {
         return eprintln!("skipped: this processor cannot fault on CPUID");
     }
+    let real = Plan::new(c("edges"), &["features"]).start().succeed().await;
+    let but_rdrand =
+        native(&c("edges"), &["features"], 0, ".".as_ref()).replace("rdrand 1", "rdrand 0");
+    assert_eq!(real, but_rdrand);
     for level in 1..=cpu.level {
         let mut plan = Plan::new(c("edges"), &["features"]);
         plan.job.cpu = CpuNeed::Level(level);

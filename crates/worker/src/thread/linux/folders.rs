@@ -1,6 +1,6 @@
 //! The calls that take a path.
 
-use super::tree::{self, JOB_FOLDER, Node, SCRATCH_FOLDER};
+use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER};
 use super::{fail, files::identify};
 use crate::thread::{Outcome, Stop, Thread};
 use tidewater_protocol::thread_io::Effects;
@@ -72,6 +72,17 @@ impl Thread {
             Node::Input(_) if mode & libc::W_OK != 0 => fail(libc::EACCES),
             _ => Ok(0),
         }
+    }
+
+    /// The program's path is the only link, and leads to itself.
+    pub(super) fn readlink(&mut self, path: PathArg, into: u64, capacity: u64) -> Outcome {
+        let path = self.resolve(path)?;
+        if path != PROGRAM_PATH {
+            return self.find(&path).and(fail(libc::EINVAL));
+        }
+        let len = capacity.min(path.len() as u64);
+        self.space.put(into, &path.as_bytes()[..len as usize])?;
+        Ok(len)
     }
 
     pub(super) fn mkdir(&mut self, path: PathArg) -> Outcome {

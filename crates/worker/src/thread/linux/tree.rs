@@ -4,6 +4,7 @@
 //! /job   where it starts: the job's inputs, and what it writes, which leaves when it exits
 //! /tmp   scratch, which does not
 //! /dev   null, zero, random, urandom, and the standard streams
+//! /proc  only self/exe, the program
 //! ```
 //!
 //! A written file's bytes lie in blocks of the thread's own extents, so they move and roll back
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 pub const JOB_FOLDER: &str = "/job/";
+pub const PROGRAM_PATH: &str = "/proc/self/exe";
 pub const SCRATCH_FOLDER: &str = "/tmp/";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +89,7 @@ impl Tree {
             return Some(Node::Input(nth));
         }
         Some(match path {
+            PROGRAM_PATH => Node::Input(inputs.program()),
             "/dev/null" => Node::Null,
             "/dev/zero" => Node::Zero,
             "/dev/random" | "/dev/urandom" => Node::Random,
