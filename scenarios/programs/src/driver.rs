@@ -33,6 +33,9 @@ pub struct Options {
     checkpoint: bool,
     /// No rank begins a pass until all have finished the last.
     lockstep: bool,
+    /// Every rank sleeps through every other spell of this many seconds, counted from `since`.
+    naps_s: Option<f64>,
+    since: f64,
     /// The ranks to do without a cluster, and the processors to do them on.
     native: Option<(u64, u64)>,
     /// Which of those processors this process is.
@@ -44,6 +47,8 @@ impl Options {
         let mut seconds = |flag| args.opt_value_from_str(flag).map(|it| it.unwrap_or(0.0));
         let options = Self {
             deadline: seconds("--until")? + seconds("--plus")?,
+            since: seconds("--since")?,
+            naps_s: args.opt_value_from_str("--naps")?,
             seed: args.value_from_str("--seed")?,
             mean_kib: args.value_from_str("--mean-kib")?,
             largest_kib: args.opt_value_from_str("--largest-kib")?,
@@ -140,6 +145,12 @@ fn run_rank<W: Work>(options: &Options, work: &W) {
         let now = clock::now();
         if is_done(now) {
             break;
+        }
+        if let Some(spell_s) = options.naps_s {
+            let spell = ((now - options.since) / spell_s).floor();
+            if spell % 2.0 == 1.0 {
+                clock::sleep_until(options.deadline.min(options.since + (spell + 1.0) * spell_s));
+            }
         }
         tree.collect();
         if now >= report_at {

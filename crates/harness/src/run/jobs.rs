@@ -44,8 +44,18 @@ impl Submitter<'_> {
         // A job that is kept going wants CPU in the gaps between its copies as well.
         let during = Span { from: due_at, until: self.keep_until.unwrap_or(ended_at) };
         let cpus = if admitted { self.kind().spec.demand_cpus() } else { 0.0 };
-        let demand = Demand { tenant: self.tenant, during, cpus, spike: self.spike };
-        recorder.trace().demands.push(demand);
+        let awake_s = self.kind().spec.naps_s.unwrap_or(during.seconds());
+        let mut from = during.from;
+        while from < during.until {
+            let during = Span { from, until: during.until.min(from + awake_s) };
+            recorder.trace().demands.push(Demand {
+                tenant: self.tenant,
+                during,
+                cpus,
+                spike: self.spike,
+            });
+            from += 2.0 * awake_s;
+        }
     }
 
     fn kind(&self) -> &Kind {

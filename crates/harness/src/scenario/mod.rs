@@ -106,6 +106,8 @@ pub struct JobKind {
     pub expect: Expect,
     /// The CPUs that one such job can use. By default, one for each thread.
     pub wants_cpus: Option<f64>,
+    /// The job works for this many seconds from its submission, sleeps for as many, and so on.
+    pub naps_s: Option<f64>,
     /// Put rank `r` on node `r % nodes` once the job has started.
     #[serde(default)]
     pub spread: bool,
@@ -174,6 +176,10 @@ impl Scenario {
         }
         for (name, kind) in &scenario.jobs {
             kind.run.checkpoint_every_s().with_context(|| format!("in job `{name}`"))?;
+            ensure!(
+                kind.naps_s.is_none_or(|s| s >= 0.01),
+                "job `{name}` needs `naps_s` of 0.01 or more"
+            );
         }
         for entry in &scenario.timeline {
             scenario.check(entry).with_context(|| format!("in the timeline at {} s", entry.at))?;

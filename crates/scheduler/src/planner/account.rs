@@ -1,7 +1,8 @@
 //! Each tenant's CPU over time: what it is owed, what it steadily wants, and the last minute.
 
 use super::books::Books;
-use super::survey::{Standing, Survey, shares};
+use super::survey::{Survey, shares};
+use super::temper::Temper;
 use crate::Claim;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,7 +14,7 @@ const PAYBACK_S: f64 = 10.0;
 const MOST_CORRECTION: f64 = 0.2;
 /// Reports lag, so use is compared with entitlement only after this much unbroken contention.
 const CONTENTION_SETTLES: Duration = Duration::from_secs(1);
-const COUPLING_MEMORY: Duration = Duration::from_secs(600);
+
 /// Bursts are averaged over this time.
 const STEADY_S: f64 = 5.0;
 /// A peak in entitlement fades over this time.
@@ -36,8 +37,7 @@ pub struct Account {
     /// The mean of its recent entitlements.
     usual_cpus: f64,
     peak_cpus: f64,
-    held_back_since: Option<Duration>,
-    coupled_until: Duration,
+    temper: Temper,
     jumped_at: Option<Duration>,
     history: VecDeque<Second>,
 }
@@ -73,19 +73,6 @@ impl Account {
         } else {
             (0.0, 0.0)
         }
-    }
-
-    /// Threads in lockstep show it only while their nodes serve them unevenly, so it is remembered.
-    fn is_coupled(&mut self, now: Duration, tenant: &Standing) -> bool {
-        let held_back = tenant.held_demand > 0.12 * tenant.demand;
-        self.held_back_since = held_back.then(|| self.held_back_since.unwrap_or(now));
-        if self.held_back_since.is_some_and(|since| now >= since + CONTENTION_SETTLES) {
-            self.coupled_until = now + COUPLING_MEMORY;
-        }
-        if tenant.threads == 0 {
-            self.coupled_until = now;
-        }
-        now < self.coupled_until
     }
 
     fn contends_steadily(&self, now: Duration) -> bool {
@@ -142,13 +129,13 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
     }
 }
 
-/// Fills in each tenant's `target`, `steady`, `peak` and `coupled`.
+/// Fills in each tenant's `target`, `steady` and `peak`, and its temper.
 pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
     let jump_cpus = JUMP_MACHINES * survey.machine_cpus;
     let (mut corrected, mut usual) = (Vec::new(), Vec::new());
     for (tenant, book) in survey.tenants.iter_mut().zip(books.tenants.values_mut()) {
         let account = &mut book.account;
-        tenant.coupled = account.is_coupled(now, tenant);
+        account.temper.observe(now, tenant);
         tenant.peak = account.peak_cpus.max(tenant.entitled);
         let was_steady = account.contends_steadily(now);
         account.contending_since =
@@ -177,6 +164,11 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
     if jumped_together {
         steady = survey.tenants.iter().map(|tenant| tenant.entitled).collect();
         books.tenants.values_mut().for_each(|book| book.account.note_jump(now));
+    }
+    let jumpers = books.tenants.values().filter(|book| book.account.has_jumped(now)).count();
+    survey.after_jump = jumpers > 0;
+    for (tenant, book) in survey.tenants.iter_mut().zip(books.tenants.values()) {
+        tenant.yielding |= jumpers > usize::from(book.account.has_jumped(now));
     }
     let targets = shares(survey.cpus, &corrected);
     for ((tenant, steady), target) in survey.tenants.iter_mut().zip(steady).zip(targets) {

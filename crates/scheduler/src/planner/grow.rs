@@ -52,6 +52,8 @@ struct Aim {
     tolerance: f64,
     /// Its room comes and goes faster than threads can follow.
     volatile: bool,
+    /// A site to spread onto in any case, and the room there.
+    also: Option<(usize, f64)>,
 }
 
 impl Pressure {
@@ -80,10 +82,6 @@ impl Pressure {
         now >= self.next_attempt
     }
 
-    fn attempted_lately(&self, now: Duration) -> bool {
-        self.next_attempt > Duration::ZERO && now < self.next_attempt + LONGEST_PAUSE
-    }
-
     fn note_attempt(&mut self, now: Duration) {
         let pause = (SHORTEST_PAUSE * (1 << self.attempts.min(8))).min(LONGEST_PAUSE);
         (self.attempts, self.next_attempt) = (self.attempts + 1, now + pause);
@@ -98,7 +96,7 @@ pub fn review(
     books: &mut Books,
     orders: &mut Orders,
 ) {
-    let after_jump = books.tenants.values().any(|book| book.account.has_jumped(now));
+    let after_jump = survey.after_jump;
     let mut unsettled = orders.unsettled_tenants();
 
     let bursts = books.tenants.values().any(|book| book.patience.remembers_a_burst());
@@ -116,11 +114,11 @@ pub fn review(
         let chronic = pressure.mean_lack > BEARABLE * pressure.mean_entitled.max(passing / 2.0)
             && lack > pressure.mean_lack.max(2.0 * BEARABLE * passing)
             && pressure.summed_s < TRIGGER_S / 2.0;
-        if !pressure.may_attempt(now, after_jump) || moving || !(acute || chronic) {
+        let caught_out = standing.volatile && standing.is_fluid() && lack > SEVERE * passing;
+        if !pressure.may_attempt(now, after_jump) || moving || !(acute || chronic || caught_out) {
             continue;
         }
-        let volatile =
-            lack > SEVERE * passing && (bursts || (after_jump && pressure.attempted_lately(now)));
+        let volatile = standing.volatile || (bursts && lack > SEVERE * passing);
         pressure.note_attempt(now);
         if after_jump {
             book.leveller.note_spread(now);
@@ -134,7 +132,7 @@ pub fn review(
         }
         let tolerance = tolerance(survey, goal);
         unsettled.insert(standing.id);
-        spread(now, survey, books, orders, at, Aim { goal, tolerance, volatile });
+        spread(now, survey, books, orders, at, Aim { goal, tolerance, volatile, also: None });
     }
     relieve_glut(now, survey, books, orders, &unsettled);
 }
@@ -161,27 +159,41 @@ fn relieve_glut(
     orders: &mut Orders,
     unsettled: &BTreeSet<TenantId>,
 ) {
-    let mut due = false;
+    let mut also = None;
     for (at, (tenant, book)) in survey.tenants.iter().zip(books.tenants.values_mut()).enumerate() {
         let glutted = tenant.contends()
             && tenant.given > (1.0 + GLUT) * tenant.entitled.max(tenant.target).max(tenant.steady)
             && survey.cells_of(at).all(|cell| cell.established);
         let pressure = &mut book.pressure;
         pressure.glutted_since = glutted.then(|| pressure.glutted_since.unwrap_or(now));
-        if !due
+        if also.is_none()
             && pressure.glutted_since.is_some_and(|since| now >= since + GLUT_LASTS)
             && pressure.may_attempt(now, false)
         {
             pressure.note_attempt(now);
-            due = true;
+            let richest = survey.cells_of(at).max_by(|a, b| a.given.total_cmp(&b.given));
+            also = richest.map(|cell| (cell.site, cell.given.min(tenant.given - tenant.entitled)));
         }
     }
+    let Some((site, _)) = also else { return };
     let lack = |tenant: &Standing| goal(tenant) - tenant.given;
-    let at_rest = survey.tenants.iter().enumerate().filter(|(_, t)| !unsettled.contains(&t.id));
-    if due && let Some((at, neediest)) = at_rest.max_by(|a, b| lack(a.1).total_cmp(&lack(b.1))) {
+    let can_come = |&(at, tenant): &(usize, &Standing)| {
+        let has_a_spare_thread = tenant.threads as f64 > 1.5 * tenant.cells.len() as f64;
+        let is_there = survey.cells_at(site).iter().any(|cell| cell.tenant == at);
+        tenant.contends() && has_a_spare_thread && !is_there && !unsettled.contains(&tenant.id)
+    };
+    let guests = survey.tenants.iter().enumerate().filter(can_come);
+    if let Some((at, neediest)) = guests.max_by(|a, b| lack(a.1).total_cmp(&lack(b.1))) {
         let goal = goal(neediest);
         books.tenants.entry(neediest.id).and_modify(|book| book.patience.note_growth(goal));
-        spread(now, survey, books, orders, at, Aim { goal, tolerance: 0.0, volatile: false });
+        spread(
+            now,
+            survey,
+            books,
+            orders,
+            at,
+            Aim { goal, tolerance: tolerance(survey, goal), volatile: false, also },
+        );
     }
 }
 
@@ -221,12 +233,15 @@ fn spread(
             fluid,
         };
         let mut found = search.run(survey, books);
+        if let Some((site, room)) = aim.also.filter(|&(site, _)| survey.sites[site].accepts(need)) {
+            found.raise(survey, site, room);
+        }
         if fluid {
             found.keep_a_foothold(survey);
         }
         if fluid && aim.volatile {
             found.widen(survey, WIDTH * peak);
-        } else if even && search.is_large(survey) {
+        } else if even && aim.also.is_none() && search.is_large(survey) {
             found.even_out(survey);
         }
         let flows = balance(survey, parts, found.berths);

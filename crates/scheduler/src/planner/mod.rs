@@ -26,6 +26,7 @@ mod room;
 mod routes;
 mod shrink;
 mod survey;
+mod temper;
 mod weights;
 
 pub use orders::Issued;

@@ -135,7 +135,7 @@ impl Patience {
     /// Notes that the tenant was spread because it needed to be, which no shrink should undo.
     pub fn note_growth(&mut self, cpus: f64) {
         self.grown_for_cpus = Some(cpus);
-        if let Some(squeeze) = self.squeeze.as_mut().filter(|squeeze| squeeze.attempts > 0) {
+        if let Some(squeeze) = self.squeeze.as_mut().filter(|squeeze| cpus < 1.25 * squeeze.cpus) {
             squeeze.retry_at = Duration::MAX;
         }
     }

@@ -17,6 +17,7 @@ use tidewater_protocol::wire::control::Order;
 /// A full node is cleared of this part of its memory beyond what is wanted, so that the next
 /// allocation does not have to wait as well.
 const HEADROOM: f64 = 0.05;
+const FEW: u64 = 4;
 
 /// Orders everything off draining nodes, to wherever new threads of the same tenant would go.
 pub fn drain(survey: &mut Survey, books: &Books, orders: &mut Orders) {
@@ -101,10 +102,9 @@ fn evict(
     let from = survey.sites[site].id;
     let (node, book) = (&books.nodes[&from], &books.jobs[&job]);
     let load = &node.loads[&job];
-    let thread_bytes = load.thread_bytes().max(1);
-    // The last thread on a node is the one that is waiting, and takes its want along.
-    let alone = node.loads.values().map(|load| load.reported.threads).sum::<u64>() == 1;
-    let needs_each = thread_bytes + if alone { node.wanted_bytes } else { 0 };
+    // Threads that are waiting for memory take their wants along.
+    let on_node: u64 = node.loads.values().map(|load| load.reported.threads).sum();
+    let needs_each = (load.thread_bytes() + node.wanted_bytes / on_node).max(1);
 
     let mut sinks: Vec<usize> = (0..survey.sites.len())
         .filter(|&at| at != site && survey.sites[at].accepts(book.need))
@@ -122,13 +122,18 @@ fn evict(
     for at in sinks.into_iter().take(FAN_OUT) {
         let sink = &mut survey.sites[at];
         let threads =
-            bytes.div_ceil(thread_bytes).min(threads_left).min(sink.spare_bytes() / needs_each);
+            bytes.div_ceil(needs_each).min(threads_left).min(sink.spare_bytes() / needs_each);
         if threads == 0 {
             break;
         }
-        let moved = threads * thread_bytes;
-        // Sizes vary, so the bytes decide when the node has sent enough.
-        let order = Order { id: 0, job, to: sink.id, threads: threads_left, bytes: moved };
+        let moved = threads * needs_each;
+        // If a few will do, the node sends the largest that fit. Otherwise it sends a fair sample.
+        let most = if threads < FEW && needs_each < 2 * load.thread_bytes() {
+            threads_left
+        } else {
+            threads
+        };
+        let order = Order { id: 0, job, to: sink.id, threads: most, bytes: moved };
         let (tenant, purpose) = (book.tenant, Purpose::MakeRoom);
         let open = Open { order, from, tenant, purpose, bytes: moved, cpus: 0.0, done_at: None };
         orders.issue(open, reason);

@@ -107,9 +107,7 @@ impl Search {
             }
         }
         let worthwhile = |&(site, cpus): &(usize, f64)| {
-            !self.is_large(survey)
-                || self.tolerance == 0.0
-                || cpus >= SLIVER * survey.sites[site].cpus
+            !self.is_large(survey) || cpus >= SLIVER * survey.sites[site].cpus
         };
         for (site, cpus) in due.iter().copied().filter(worthwhile) {
             if browsing || !found.is_enough() {
@@ -271,7 +269,7 @@ impl Found {
     }
 
     /// Adds room on a site to what the tenant is given there, in place of any room added before.
-    fn raise(&mut self, survey: &Survey, site: usize, room: f64) {
+    pub fn raise(&mut self, survey: &Survey, site: usize, room: f64) {
         let own = survey.cells_at(site).iter().find(|cell| cell.tenant == self.search.tenant);
         let (given, demand) = own.map_or((0.0, 0.0), |cell| (cell.given, cell.appetite));
         let berth = Berth {

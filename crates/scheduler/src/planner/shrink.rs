@@ -43,7 +43,7 @@ struct Packing {
 }
 
 pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mut Orders) {
-    let after_jump = books.tenants.values().any(|book| book.account.has_jumped(now));
+    let after_jump = survey.after_jump;
     // A new job is presumed busy. Nobody is moved for it until its nodes have seen that it is.
     let confirmed = survey.tenants.iter().all(|tenant| {
         let unseen = tenant.entitled - tenant.reported_demand;

@@ -26,6 +26,8 @@ pub struct Survey {
     pub cpus: f64,
     /// The mean CPUs of a machine.
     pub machine_cpus: f64,
+    /// Somebody's call on the cluster has just changed by a lot.
+    pub after_jump: bool,
     /// For each job, the greatest part of its threads that is runnable on a node that holds it back.
     held_back: BTreeMap<JobId, f64>,
 }
@@ -61,6 +63,15 @@ pub struct Standing {
     pub held_demand: f64,
     /// Its threads have lately been seen to wait for one another.
     pub coupled: bool,
+    /// Its entitlement keeps falling and rebounding.
+    pub volatile: bool,
+    /// It is leaving machines, or may be about to.
+    pub yielding: bool,
+    /// Some job of its is established.
+    pub established: bool,
+    /// The CPU that each thread has been getting, on its best node and on its worst.
+    pub fastest_pace: f64,
+    pub slowest_pace: f64,
     /// The part of its demand that nodes have seen for themselves.
     pub reported_demand: f64,
     /// Its weighted max-min share.
@@ -108,6 +119,7 @@ impl Survey {
         let standing = |(&id, book): (&TenantId, &super::books::TenantBook)| Standing {
             id,
             weight: book.weight,
+            slowest_pace: f64::INFINITY,
             quota: book.max_threads.map_or(f64::INFINITY, |threads| threads as f64),
             ..Standing::default()
         };
@@ -166,10 +178,14 @@ impl Survey {
             standing.held_demand += appetite - demand;
             standing.reported_demand += load.reported.runnable;
         }
-        for cell in self.cells[first..].iter_mut().filter(|cell| cell.appetite > 1.1 * cell.demand)
-        {
-            // These threads wait for slower nodes, and will not use much more than they do.
-            if let Some(meter) = node.meters.get(&self.tenants[cell.tenant].id) {
+        for cell in &mut self.cells[first..] {
+            let tenant = &mut self.tenants[cell.tenant];
+            tenant.established |= cell.established;
+            let Some(meter) = node.meters.get(&tenant.id) else { continue };
+            tenant.fastest_pace = tenant.fastest_pace.max(meter.cpus / cell.threads as f64);
+            tenant.slowest_pace = tenant.slowest_pace.min(meter.cpus / cell.threads as f64);
+            // Threads that wait for slower nodes will not use much more than they do.
+            if cell.appetite > 1.1 * cell.demand {
                 cell.demand = (1.1 * meter.cpus).clamp(cell.demand / 2.0, cell.demand);
             }
         }
@@ -203,6 +219,7 @@ impl Survey {
             {
                 let cells = &mut self.cells[self.sites[from].cells.clone()];
                 cells.iter_mut().filter(|c| c.tenant == tenant).for_each(|c| c.leaving = true);
+                self.tenants[tenant].yielding = true;
             }
         }
     }
@@ -318,8 +335,9 @@ impl Standing {
     }
 
     /// Whether it is one job whose threads can run only as fast as the slowest, which is throttled.
+    /// While it makes way for another, that cannot be allowed for.
     pub fn is_in_step(&self) -> bool {
-        self.coupled && self.jobs == 1 && self.contends()
+        self.coupled && self.jobs == 1 && self.contends() && !self.yielding
     }
 
     /// Whether all its threads are ready to run, and so wait for nothing but CPU, of which each gets

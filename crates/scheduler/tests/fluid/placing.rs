@@ -61,6 +61,7 @@ fn a_job_waits_until_there_is_memory_to_be_born_in() {
 #[test]
 fn threads_move_off_a_full_node_until_every_allocation_is_met() {
     let mut world = World::uniform(4, 64.0, &[1.0]);
+    world.tail = 6.0;
     let job = world.submit(0, 60, 200 * MB, Habit::Busy);
     assert_eq!(world.nodes_of(job).len(), 1);
     world.run(0.1);

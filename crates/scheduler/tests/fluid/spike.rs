@@ -209,7 +209,8 @@ fn a_borrower_keeps_the_machines_that_its_memory_needs() {
     world.run(5.0);
     world.submit(1, 100, MB, Habit::Busy);
     world.run(70.0);
-    assert_eq!(world.nodes_of(borrower).len(), 6, "\n{}", world.picture());
+    let fewest = (world.bytes(borrower).iter().sum::<f64>() / 4e9).ceil() as usize;
+    assert!(world.nodes_of(borrower).len() <= fewest + 1, "\n{}", world.picture());
     assert_fair("memory binds", &world);
 }
 

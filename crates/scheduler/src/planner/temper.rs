@@ -1,0 +1,55 @@
+//! What a tenant's behaviour over the last half minute shows about it.
+
+use super::survey::Standing;
+use std::time::Duration;
+
+const MEMORY: Duration = Duration::from_secs(30);
+/// Threads wait for one another if this part of their demand is held back, for this long.
+const HELD_BACK: f64 = 0.12;
+const HELD_BACK_FOR: Duration = Duration::from_secs(1);
+/// They do not if hardly any is, while some of them run this many times as fast as others.
+const HARDLY_HELD_BACK: f64 = 0.04;
+const UNEVEN_PACE: f64 = 1.5;
+/// An entitlement has rebounded when it is this many times its last low.
+const REBOUND: f64 = 1.4;
+/// Rises this close together are one.
+const ONE_RISE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub struct Temper {
+    held_back_since: Option<Duration>,
+    coupled_until: Duration,
+    low_cpus: f64,
+    rose_at: Option<Duration>,
+    volatile_until: Duration,
+}
+
+impl Temper {
+    /// Fills in `coupled` and `volatile`.
+    pub fn observe(&mut self, now: Duration, tenant: &mut Standing) {
+        // Lockstep shows only while nodes serve a job unevenly, so it is remembered. A job that
+        // merely starts with a barrier, or whose threads are frozen to move, soon proves otherwise.
+        let held_back = tenant.held_demand / tenant.demand.max(1e-9);
+        self.held_back_since = (held_back > HELD_BACK).then(|| self.held_back_since.unwrap_or(now));
+        if self.held_back_since.is_some_and(|since| now >= since + HELD_BACK_FOR) {
+            self.coupled_until = now + MEMORY;
+        }
+        let runs_free = tenant.fastest_pace > UNEVEN_PACE * tenant.slowest_pace
+            && tenant.reported_demand >= (1.0 - HARDLY_HELD_BACK) * tenant.threads as f64;
+        if runs_free || tenant.threads == 0 {
+            self.coupled_until = now;
+        }
+        tenant.coupled = now < self.coupled_until;
+
+        self.low_cpus = self.low_cpus.min(tenant.entitled);
+        if tenant.contends() && tenant.entitled > REBOUND * self.low_cpus {
+            if self.rose_at.is_some_and(|at| (at + ONE_RISE..at + MEMORY).contains(&now)) {
+                self.volatile_until = now + MEMORY;
+            }
+            // Arriving is not a rebound.
+            self.rose_at = tenant.established.then_some(now);
+            self.low_cpus = tenant.entitled;
+        }
+        tenant.volatile = now < self.volatile_until;
+    }
+}
