@@ -12,6 +12,7 @@ use tidewater_model::{CpuNeed, ThreadId};
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
+    compute("a loop that makes no calls", c("edges"), &["vectors", "2000"]).await;
     compute("C, trees and libm", c("state"), &["500"]).await;
     compute("Rust, regex and flate2", rust("globals"), &["1000"]).await;
     calls().await;
