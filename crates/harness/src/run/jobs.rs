@@ -83,7 +83,7 @@ impl Submitter<'_> {
 
     fn follow(&self, index: usize) -> Result<Outcome> {
         let (client, recorder) = (self.stage.client, self.stage.recorder);
-        let id = client.submit(&self.submission()?)?.id;
+        let id = self.submit()?;
         recorder.name_job(id, index, self.tenant);
         let mut placements = Placements::default();
         let info = self.wait(id, &mut placements)?;
@@ -105,6 +105,23 @@ impl Submitter<'_> {
             recorder.trace().trips.extend(trips);
         }
         Ok(self.kind().judge(&stdout))
+    }
+
+    fn submit(&self) -> Result<JobId> {
+        let client = self.stage.client;
+        let Some(chosen) = &self.kind().spec.start_on else {
+            return Ok(client.submit(&self.submission()?)?.id);
+        };
+        let others = || self.stage.nodes.iter().filter(|(_, number)| !chosen.contains(number));
+        let submit_and_place = || {
+            others().try_for_each(|(name, _)| client.drain(name, Duration::ZERO).map(drop))?;
+            let id = client.submit(&self.submission()?)?.id;
+            client.wait_for(id, Duration::from_secs_f64(POLL_S))?;
+            Ok(id)
+        };
+        let placed = submit_and_place();
+        others().try_for_each(|(name, _)| client.undrain(name))?;
+        placed
     }
 
     fn submission(&self) -> Result<Submit> {

@@ -137,6 +137,7 @@ fn record(
     // If it is the jobs that decide when these end, they are put right afterwards.
     trace.spike =
         schedule.spike.map(|(from, until)| Span { from, until: until.unwrap_or(scenario.limit_s) });
+    trace.spike_ran_out = matches!(schedule.spike, Some((_, None)));
     trace.cycle = Schedule::cycle(trace.spike, scenario.margin_s, scenario.limit_s);
 
     let nodes = reports::positions(trace.nodes.iter().map(|node| &node.name));
@@ -175,7 +176,6 @@ fn record(
     if testbed.is_none() {
         trace.samples = reports::samples(&trace, &histories, began_at);
     }
-    trace.spike_ran_out = matches!(schedule.spike, Some((_, None)));
     if let Some(spike) = trace.spike.as_mut().filter(|_| trace.spike_ran_out) {
         let demands = trace.demands.iter().filter(|demand| demand.spike);
         spike.until = demands.map(|demand| demand.during.until).fold(spike.from, f64::max);

@@ -18,8 +18,9 @@ pub fn show(recorder: &Recorder) {
 
 fn line(trace: &Trace) -> Option<String> {
     let view = trace.views.last().filter(|view| view.at > 1.0)?;
+    let ran_out = trace.spike_ran_out && trace.demands.iter().any(|demand| demand.spike);
     let phase = match trace.spike {
-        Some(spike) if spike.contains(view.at) => "SPIKE",
+        Some(spike) if spike.contains(view.at) && !ran_out => "SPIKE",
         _ if view.at < trace.cycle.from => "warm-up",
         _ if view.at > trace.cycle.until => "ending",
         Some(spike) if view.at < spike.from => "before",

@@ -111,6 +111,9 @@ pub struct JobKind {
     /// Put rank `r` on node `r % nodes` once the job has started.
     #[serde(default)]
     pub spread: bool,
+    /// Start the job on the nodes with these numbers, by draining the rest meanwhile. Unlike a move,
+    /// that leaves the planner free to move it later.
+    pub start_on: Option<Vec<usize>>,
     /// The job prints `trips` lines, which feed the bystander figures.
     pub bystander: Option<Bystander>,
 }
