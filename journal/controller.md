@@ -39,6 +39,21 @@ rolling back the whole cluster for its own fault. Detecting the pause and granti
 threshold, and fails under a run of pauses just below it. Instead the leases' clock advances by at most an
 eighth of a lease between two looks. That clock is never ahead of the real one, so it is safe.
 
+## A failover fits in a lease
+
+A node logs a renewal that comes with less than half its lease left. With the default 3 s, three
+controllers on etcd, a development build and a shared machine at a load of 30 to 40 on 32 cores, the least
+that any of three nodes had left was 1.2 s over five kills of the leader, and 1.0 s over five pauses of it.
+No lease lapsed.
+
+The first test of this checked only that no session ended. That proves too little: a new leader's grace
+keeps a session alive through a lapse, during which its threads were frozen. Nodes now say when a lease
+has lapsed, and a second test looks for that.
+
+In that run the kills came faster than the restarts, so at times one controller was alone. It led, and
+leases and threads went on, but it confirmed no output until a second was back. That is as intended: one
+copy is not enough to call anything saved.
+
 ## Output: segments that cannot diverge
 
 The obvious store is one file for each job, copied to the other controllers. But a leader that dies leaves

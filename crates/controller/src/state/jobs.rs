@@ -204,10 +204,10 @@ impl State {
         Ok(())
     }
 
-    /// Returns whether this is news.
+    /// Returns whether all was well until now.
     pub fn set_output_trouble(&mut self, job: JobId, trouble: Option<String>) -> bool {
         let Some(job) = self.jobs.get_mut(&job) else { return false };
-        std::mem::replace(&mut job.output_trouble, trouble) != job.output_trouble
+        std::mem::replace(&mut job.output_trouble, trouble).is_none()
     }
 
     /// Rings when the job has more output, or ends.
