@@ -51,12 +51,12 @@ impl Controller {
         leader.ok()?.filter(|leader| *leader != self.address)
     }
 
-    /// Leads whenever it can. Returns only if the catalog holds something that it cannot read.
+    /// Leads whenever it can. Returns only if the catalog holds a record that it cannot read.
     pub async fn take_turns(&self) -> anyhow::Result<()> {
         loop {
             let why = match self.win_term().await {
                 Ok((term, saved)) => self.lead(term, saved).await?,
-                Err(error @ tidewater_catalog::Error::Damaged(_)) => return Err(error.into()),
+                // Even if the catalog is damaged, the others need this controller's store.
                 Err(error) => error.to_string(),
             };
             tracing::warn!("not leading: {why}");

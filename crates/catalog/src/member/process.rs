@@ -4,7 +4,11 @@
 use super::{Args, disk::Disk};
 use anyhow::{Context, Result};
 use rustix::process::{self, Signal};
-use std::{env, path::PathBuf, process::Stdio};
+use std::{
+    env,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
 use tidewater_model::api::CONTROLLER_NAME;
 use tidewater_transport::Credentials;
 use tokio::process::{Child, Command};
@@ -74,6 +78,14 @@ pub(super) fn start(args: &Args, disk: &Disk, cluster: Cluster) -> Result<Child>
         command.arg(format!("{side}cert-file")).arg(file(Credentials::CERTIFICATE_FILE));
         command.arg(format!("{side}key-file")).arg(file(Credentials::KEY_FILE));
     }
+    if forgets_writes(&program) {
+        tracing::warn!(
+            "{} can lose a write when it is killed, so it is run in a slower way that makes this \
+             very unlikely; for real work use a late etcd 3.4, or 3.5.6 or newer",
+            program.display()
+        );
+        command.arg("--backend-batch-limit=1");
+    }
     // The role is checked instead. As a flag, this would stop a release that has renamed it.
     command.env("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
     command.stdin(Stdio::null()).kill_on_drop(true);
@@ -82,6 +94,17 @@ pub(super) fn start(args: &Args, disk: &Disk, cluster: Cluster) -> Result<Child>
     let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
     disk.note_pid(child.id().unwrap_or_default())?;
     Ok(child)
+}
+
+/// These releases mark an entry as applied just before they apply it. If their timer saves the
+/// database in between and they are then killed, that member skips the entry for good. With a batch
+/// of one nothing is ever left for the timer to save. See `journal/etcd-lost-write.md`.
+fn forgets_writes(program: &Path) -> bool {
+    let said = std::process::Command::new(program).arg("--version").output();
+    let said = said.map(|said| said.stdout).unwrap_or_default();
+    let version = String::from_utf8_lossy(&said);
+    let version = version.lines().find_map(|line| line.strip_prefix("etcd Version: "));
+    matches!(version, Some("3.5.0" | "3.5.1" | "3.5.2"))
 }
 
 #[allow(unsafe_code)]

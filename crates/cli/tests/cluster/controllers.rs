@@ -55,8 +55,11 @@ fn still_counting(cluster: &TestCluster, job: JobId) {
 
 /// Whether any node has frozen its threads for want of a lease.
 fn a_lease_lapsed(cluster: &TestCluster) -> bool {
-    let log = |name| fs::read_to_string(cluster.log_of(name)).unwrap();
-    cluster.layout().nodes.iter().any(|node| log(&node.name).contains("the lease lapsed"))
+    cluster.layout().nodes.iter().any(|node| has_logged(cluster, &node.name, "the lease lapsed"))
+}
+
+fn has_logged(cluster: &TestCluster, name: &str, words: &str) -> bool {
+    fs::read_to_string(cluster.log_of(name)).unwrap().contains(words)
 }
 
 /// When a session ends, its node's threads are rolled back.
@@ -108,6 +111,8 @@ fn lose_each_in_turn(cluster: &TestCluster) {
             still_counting(cluster, job);
             cluster.restart(victim).unwrap();
         }
+        // It is still lost until then, and the next would be a second.
+        until("the member votes again", || has_logged(cluster, member, "votes again"));
     }
     let paused = leader(cluster);
     cluster.pause(paused).unwrap();
@@ -115,6 +120,23 @@ fn lose_each_in_turn(cluster: &TestCluster) {
     cluster.resume(paused).unwrap();
     still_counting(cluster, job);
     assert_eq!((sessions(cluster), cluster.running(job)[0].epoch), (before, epoch));
+}
+
+#[test]
+fn losing_an_etcd_member_while_another_is_still_catching_up_only_delays_work() {
+    let cluster = with_three_controllers();
+    let job = cluster.submit(&counting());
+    still_counting(&cluster, job);
+    cluster.restart("etcd-0").unwrap();
+    until("it has given up its vote", || {
+        cluster.dir_of("etcd-0").join("joining").exists()
+            || has_logged(&cluster, "etcd-0", "votes again")
+    });
+    cluster.kill("etcd-1").unwrap();
+    thread::sleep(Duration::from_secs(2));
+    cluster.restart("etcd-1").unwrap();
+    until("it has its vote back", || has_logged(&cluster, "etcd-0", "votes again"));
+    still_counting(&cluster, job);
 }
 
 #[test]
