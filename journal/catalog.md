@@ -59,8 +59,16 @@ The last two are what ships. Their costs:
 
 - With no quorum, a member waits until *every* supervisor answers. With one machine gone for good, a
   restart of another stops the controllers until the first is replaced, or `--trust-disk` is given.
-- While a member is being replaced there are two voters. If one of those loses its disk in that second,
-  etcd needs an operator. Nothing confirmed is lost.
+- While a member is being replaced there are two voters. If one of those crashes in that second, the
+  controllers wait until it is back. If it loses its disk, etcd needs an operator. Nothing confirmed is lost.
+
+An end-to-end test that kills the members in turn found the first half of that. On a loaded machine it
+killed one 1.6 s into another's replacement, and waited for progress before restarting it, for ever. Some
+such window is required: a member that has not caught up may not vote. So the test now waits for each
+member to vote again, and another crashes a second member at each step of a replacement. Thinking that
+through exposed a livelock, never seen: a member whose removal was under way could resume its former self
+in a cold start and hold up the one that was needed. Now it commits a write through the others, which
+makes its own log redundant, and gives that log up *before* it asks to be removed.
 
 ## Surprises
 

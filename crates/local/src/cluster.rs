@@ -19,6 +19,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use tidewater_catalog::member::is_voting;
 use tidewater_client::{Client, Config};
 use tidewater_model::api::NodeState;
 
@@ -34,7 +35,7 @@ pub struct Cluster {
     client: Client,
     /// Each tier depends on the ones before it, and is stopped before them.
     tiers: Mutex<Vec<BTreeMap<String, Process>>>,
-    _ports: Ports,
+    ports: Ports,
     _lock: File,
 }
 
@@ -71,10 +72,11 @@ impl Cluster {
             ports.controllers.iter().map(|ports| format!("https://127.0.0.1:{}", ports.http));
         let config = keys.admin_config(urls.collect())?;
         let client = Client::new(&config)?;
-        Ok(Self { layout, config, client, tiers: Mutex::new(tiers), _ports: ports, _lock: lock })
+        Ok(Self { layout, config, client, tiers: Mutex::new(tiers), ports, _lock: lock })
     }
 
-    /// Whether every node that has a process has joined as that process. If so, `admin.toml` is
+    /// Whether every node that has a process has joined as that process, and every etcd member
+    /// that has one votes. If so, `admin.toml` is
     /// written. It is an error for a process to have died unasked.
     pub fn check_up(&self) -> Result<bool> {
         if let Some((name, status)) = self.take_exits().pop() {
@@ -90,10 +92,18 @@ impl Cluster {
         let up = self.layout.nodes.iter().all(|node| {
             self.pid(&node.name).is_none_or(|pid| joined.get(&node.name) == Some(&pid))
         });
+        let up = up && self.etcd_members_vote();
         if up {
             write_durably(&self.config_path(), &self.config.to_toml())?;
         }
         Ok(up)
+    }
+
+    /// Whether every etcd member that has a process has caught up and votes.
+    fn etcd_members_vote(&self) -> bool {
+        (0..self.ports.etcd.len())
+            .map(|index| format!("etcd-{index}"))
+            .all(|name| self.pid(&name).is_none_or(|pid| is_voting(&self.dir_of(&name), pid)))
     }
 
     pub fn wait_until_up(&self) -> Result<()> {

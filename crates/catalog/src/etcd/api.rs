@@ -118,6 +118,10 @@ pub struct Txn {
 }
 
 impl Txn {
+    pub fn always(ops: Vec<Op>) -> Self {
+        Self { conditions: Vec::new(), ops }
+    }
+
     /// Does `ops` if `key` was last written at `revision`. An absent key's is 0.
     pub fn if_written_at(key: &str, revision: i64, ops: Vec<Op>) -> Self {
         const MOD_REVISION: i32 = 2;

@@ -2,8 +2,9 @@
 //!
 //! ```text
 //! data/        etcd's own
-//! joining      there from when the member has been removed until its successor has a vote
+//! joining      there from before the member is removed until its successor has a vote
 //! replaced/    the former data, kept until then in case an operator needs it
+//! voting       the supervisor's pid, once its member has caught up and votes
 //! etcd.pid     the process that was last started
 //! ```
 
@@ -40,7 +41,12 @@ impl Disk {
         fs::write(self.0.join("etcd.pid"), pid.to_string())
     }
 
-    /// Call it only once the member has been removed from the cluster.
+    pub fn note_voting(&self, voting: bool) -> io::Result<()> {
+        let note = if voting { std::process::id().to_string() } else { String::new() };
+        fs::write(self.0.join("voting"), note)
+    }
+
+    /// Call it only once the other members hold everything in this one's log.
     pub fn begin_joining(&self) -> io::Result<()> {
         if self.0.join("joining").try_exists()? && self.0.join("replaced").try_exists()? {
             unless_absent(fs::remove_dir_all(self.data_dir()))?;
@@ -62,6 +68,12 @@ impl Disk {
     fn sync(&self) -> io::Result<()> {
         fs::File::open(&self.0)?.sync_all()
     }
+}
+
+/// Whether the member that the process `supervisor_pid` runs in `dir` has caught up and votes. Until
+/// it does, the cluster cannot spare another.
+pub fn is_voting(dir: &Path, supervisor_pid: u32) -> bool {
+    fs::read_to_string(dir.join("voting")).is_ok_and(|pid| pid == supervisor_pid.to_string())
 }
 
 fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {

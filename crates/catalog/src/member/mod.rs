@@ -13,6 +13,7 @@ mod supervisor;
 mod wal;
 
 pub use address::Address;
+pub use disk::is_voting;
 pub use process::find_etcd;
 pub use supervisor::supervise;
 

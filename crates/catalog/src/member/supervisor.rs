@@ -4,7 +4,9 @@ use super::admission::{Admission, Holding, Report, decide};
 use super::process::{self, Cluster};
 use super::{Args, disk::Disk};
 use crate::etcd::Client;
-use crate::etcd::api::{AddMember, ListMembers, Member, PromoteMember, Range, RemoveMember};
+use crate::etcd::api::{
+    AddMember, ListMembers, Member, Op, PromoteMember, Range, RemoveMember, Txn,
+};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -13,6 +15,7 @@ use tidewater_transport::{Credentials, Endpoint, Inbound, Incoming, Options, Rol
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
+const QUORUM: &str = "tidewater/quorum";
 const POLL: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_millis(400);
 const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
@@ -24,6 +27,7 @@ struct Supervisor {
     endpoint: Endpoint,
     /// Every member. This one does not answer while it is stopped or learning.
     etcd: Client,
+    own_etcd: Client,
     running: AtomicBool,
 }
 
@@ -38,10 +42,12 @@ pub async fn supervise(args: Args) -> Result<()> {
     let (disk, _lock) = Disk::open(&args.dir)?;
     let urls: Vec<_> = args.members.iter().map(|member| member.client_url()).collect();
     let etcd = Client::new(&urls, credentials.controller_client_config())?;
+    let own_etcd = Client::new(&[me.client_url()], credentials.controller_client_config())?;
     let listen = format!("{}:{}", me.listen_ip(), me.supervisor_port).parse()?;
     let (endpoint, incoming) = Endpoint::bind(listen, credentials, Options::default()).await?;
 
-    let supervisor = Supervisor { args, disk, endpoint, etcd, running: AtomicBool::new(false) };
+    let supervisor =
+        Supervisor { args, disk, endpoint, etcd, own_etcd, running: AtomicBool::new(false) };
     tokio::join!(supervisor.answer(incoming), supervisor.keep_running());
     Ok(())
 }
@@ -73,6 +79,8 @@ impl Supervisor {
                 tracing::warn!("{error:#}");
             }
             self.running.store(false, SeqCst);
+            // The note is only for onlookers.
+            let _ = self.disk.note_voting(false);
             sleep(AFTER_FAILURE).await;
         }
     }
@@ -84,7 +92,7 @@ impl Supervisor {
                 self.endpoint.call(&member.supervisor(), &(), REQUEST_DEADLINE).await.ok()
             };
             // A read that is not served locally needs a quorum, which cannot include us.
-            let quorum = timeout(QUORUM_DEADLINE, self.etcd.call(&Range::key("quorum"))).await;
+            let quorum = timeout(QUORUM_DEADLINE, self.etcd.call(&Range::key(QUORUM))).await;
             let reports: Vec<Option<Report>> = match quorum {
                 Ok(_) => Vec::new(),
                 Err(_) => join_all(self.args.members.iter().map(ask)).await,
@@ -115,11 +123,16 @@ impl Supervisor {
         };
         self.running.store(true, SeqCst);
         let mut child: Child = process::start(&self.args, &self.disk, cluster)?;
-        if let Some(id) = learner {
-            tokio::select! {
-                promoted = self.promote(id) => promoted?,
-                _ = child.wait() => {}
+        let come_to_vote = async {
+            if let Some(id) = learner {
+                self.promote(id).await?;
             }
+            self.own_etcd.call(&Range::key(QUORUM)).await;
+            anyhow::Ok(self.disk.note_voting(true)?)
+        };
+        tokio::select! {
+            voting = come_to_vote => voting?,
+            _ = child.wait() => {}
         }
         anyhow::bail!("etcd ended ({})", child.wait().await?)
     }
@@ -128,10 +141,14 @@ impl Supervisor {
     /// crash at any step.
     async fn enrol_as_learner(&self) -> Result<(Vec<String>, u64)> {
         let url = self.args.members[self.args.index].peer_url();
+        // Once a write has committed without us, the others hold all that our log does. Only then
+        // may we give it up, and we must before the removal: a former self would block a cold start.
+        let write = Txn::always(vec![Op::put(QUORUM, "")]);
+        self.etcd.call(&write).await;
+        self.disk.begin_joining().context("cannot put the former data aside")?;
         for former in self.members().await.iter().filter(|member| member.peer_urls.contains(&url)) {
             self.etcd.call_once(&RemoveMember { id: former.id }).await?;
         }
-        self.disk.begin_joining().context("cannot put the former data aside")?;
         let request = AddMember { peer_urls: vec![url], is_learner: true };
         let added = self.etcd.call_once(&request).await?;
         let peer_urls = added.members.into_iter().flat_map(|member| member.peer_urls);

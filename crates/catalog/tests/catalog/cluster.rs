@@ -98,6 +98,10 @@ impl Cluster {
         let _ = fs::remove_file(self.disk(member).join("etcd.pid"));
     }
 
+    pub fn is_joining(&self, member: usize) -> bool {
+        self.disk(member).join("joining").exists()
+    }
+
     pub fn has_started_etcd(&self, member: usize) -> bool {
         self.disk(member).join("etcd.pid").exists()
     }
@@ -106,7 +110,7 @@ impl Cluster {
     pub async fn await_vote(&self, member: usize) {
         let alone = self.catalog_through(&[member]).await;
         crate::soon(async { while alone.leader().await.is_none() {} }).await;
-        until(|| !self.disk(member).join("joining").exists()).await;
+        until(|| !self.is_joining(member)).await;
     }
 
     pub fn signal(&self, member: usize, signal: Signal) {

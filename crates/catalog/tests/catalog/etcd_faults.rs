@@ -112,6 +112,30 @@ async fn no_confirmed_commit_is_lost_while_members_fail_in_turn_and_together() {
 }
 
 #[tokio::test]
+async fn a_crash_at_any_step_of_another_members_replacement_loses_nothing_and_heals() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog().await;
+    for (round, delay_ms) in [0, 2, 5, 10, 30, 150].into_iter().enumerate() {
+        let (returning, crashing, value) = (round % 3, (round + 1) % 3, round.to_string());
+        cluster.kill(returning).await;
+        save(&catalog, vec![set("key", &value)]).await;
+
+        cluster.revive(returning);
+        while !cluster.is_joining(returning) && !cluster.has_started_etcd(returning) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.kill(crashing).await;
+        cluster.revive(crashing);
+
+        for member in 0..3 {
+            cluster.await_vote(member).await;
+        }
+        assert_eq!(contents(&catalog).await, pairs(&[("key", &value)]));
+    }
+}
+
+#[tokio::test]
 async fn a_paused_leader_is_invalid_before_its_successor_leads_and_can_write_nothing() {
     let cluster = Cluster::start(1).await;
     let (paused, successor) = (cluster.catalog().await, cluster.catalog().await);
