@@ -170,6 +170,8 @@ fn log_to_stderr() {
         .with_env_filter(filter)
         .with_ansi(false)
         .with_writer(io::stderr)
+        // Or it would panic on being unable to say that the log's disk is full.
+        .log_internal_errors(false)
         .init();
 }
 

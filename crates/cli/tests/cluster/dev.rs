@@ -1,14 +1,21 @@
 //! `tidewater dev`: what it starts, what it leaves behind, and what survives it.
 
 use crate::support::{
+    TIDEWATER,
     command::{Ran, Running},
-    eventually,
+    eventually, launch,
     programs::behave,
     scratch, show_logs, system, until,
 };
 use rustix::process::{Pid, Signal, kill_process};
-use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf, thread};
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, symlink},
+    path::PathBuf,
+    thread,
+};
 use tempfile::TempDir;
+use tidewater_local::{Cluster, Layout};
 
 struct Dev {
     process: Running,
@@ -172,4 +179,21 @@ fn with_no_cluster_configured_run_makes_its_own_and_other_commands_say_what_to_d
     assert_eq!(tidewater(&format!("run '{}' greet", behave().display())).ok(), "rank 0 of 1\n");
     tidewater("jobs").refused(&["TIDEWATER_CONFIG", "tidewater dev"]);
     tidewater("no-such-command").refused(&["--help"]);
+}
+
+#[test]
+fn a_log_that_cannot_be_written_stops_nothing() {
+    let dir = scratch();
+    let logs = dir.path().join("logs");
+    fs::create_dir(&logs).unwrap();
+    for log in ["controller-0.log", "node-0.log"] {
+        symlink("/dev/full", logs.join(log)).unwrap();
+    }
+    let cluster = Cluster::launch(Layout::new(TIDEWATER, dir.path(), 1)).unwrap();
+    until("the node is up", || {
+        assert_eq!(cluster.take_exits(), []);
+        cluster.client().nodes().is_ok_and(|nodes| nodes.len() == 1)
+    });
+    let job = cluster.client().start(&launch(&behave(), 1, &["greet"])).unwrap().id;
+    until("a job succeeds", || cluster.client().job(job).unwrap().exit_status == Some(0));
 }
