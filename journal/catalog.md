@@ -74,3 +74,13 @@ makes its own log redundant, and gives that log up *before* it asks to be remove
 
 etcd 3.5.1 refuses TLS 1.3, so its client is the one place that allows 1.2. The few gRPC messages are
 written out by hand over `h2`, so that the build needs no `protoc`.
+
+**etcd 3.5.1 lost a confirmed write.** The tests used it at first, as the release that could be had without
+root. In one full run, the test that crashes all three members at once ended with a chunk missing from the
+middle of the log. Releases 3.5.0 to 3.5.2 are known to save their applied index ahead of their data
+(etcd-io/etcd#13766), and a cold start is the one time that a member resumes from its own database. A
+throwaway test crashed all three under a writer again and again, six clusters of each release side by side,
+on a shared machine at a load of 40 to 90: 3.5.1 lost a chunk once in 96 crashes, and 3.4.23 never in 163.
+That is too few to prove the cause, but it fits. `cargo xtask` now unpacks Debian's package, which needs no
+root either, and `tidewater etcd` warns about the bad releases. Both times the check for gaps stopped the
+catalog from serving what was left; a lost *last* chunk would leave no gap.

@@ -8,7 +8,7 @@ use std::{
     env,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, ExitCode},
 };
 
 const USAGE: &str = "\
@@ -21,12 +21,18 @@ Usage: cargo xtask COMMAND
 
 All but `test` have a --help of their own.";
 
-fn main() -> Result<()> {
-    let args: Vec<String> = env::args().skip(1).collect();
+fn main() -> ExitCode {
+    let outcome = dispatch(&Vec::from_iter(env::args().skip(1)));
+    outcome
+        .inspect_err(|error| eprintln!("xtask: {error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+fn dispatch(args: &[String]) -> Result<()> {
     match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["test"] => test::run_all(),
-        ["faults", ..] => tools::ensure_etcd().and_then(|()| harness(&args)),
-        ["demo" | "bench", ..] => harness(&args),
+        ["faults", ..] => tools::ensure_etcd().and_then(|()| harness(args)),
+        ["demo" | "bench", ..] => harness(args),
         [] | ["help" | "--help" | "-h"] => {
             println!("{USAGE}");
             Ok(())

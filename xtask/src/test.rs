@@ -26,7 +26,7 @@ const CHECKS: [(&str, &[&str]); 3] = [
 
 pub fn run_all() -> Result<()> {
     if let Err(error) = tools::ensure_etcd() {
-        eprintln!("cannot fetch etcd: {error:#}");
+        eprintln!("{error:#}");
     }
     let missing: Vec<_> = TOOLS.iter().filter(|(tool, ..)| !tools::is_installed(tool)).collect();
 

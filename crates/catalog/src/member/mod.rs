@@ -49,6 +49,7 @@ pub struct Args {
 
 /// Runs until SIGINT or SIGTERM.
 pub fn main(args: Args) -> anyhow::Result<()> {
+    process::warn_of_lossy_release()?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
