@@ -34,7 +34,7 @@ pub struct Entry {
     /// An exited thread keeps its entry while it holds mail that a receiver may yet need.
     pub exited: bool,
     /// The thread was given up for lost while it had holders, so its charge may be in nobody's
-    /// lease. Its tenant gets no more quota until the owner says `Restored`.
+    /// lease. Quota is held back for it until the owner says `Restored`.
     pub restoring: bool,
 }
 

@@ -5,7 +5,7 @@
 //!
 //! Invariant: no grant takes a tenant past its quota or the cluster past its capacity. While a
 //! number may be too low, because a session has not reported to this leader or because the charge
-//! of a lost thread is in nobody's lease, the answer is `Later`.
+//! of a lost thread is in nobody's lease, the answer is `Later` unless it fits even at the worst.
 
 mod recall;
 #[cfg(test)]
@@ -46,6 +46,8 @@ struct Account {
     restoring: u64,
     /// What ended sessions had leased. The cluster keeps this free until restoring is over.
     lost_bytes: u64,
+    /// The most that its restoring threads can be owed: all that leases have fallen by meanwhile.
+    owed_bytes: u64,
 }
 
 /// The memory that nodes have declared.
@@ -87,13 +89,16 @@ impl Ledger {
 
     /// Records what a job's entries count, and how many of them are being restored.
     pub fn set_job(&mut self, job: JobId, tenant: TenantId, born: Amount, restoring: u64) {
-        let (_, was_born, was_restoring) =
-            self.jobs.insert(job, (tenant, born, restoring)).unwrap_or_default();
+        let known = self.jobs.insert(job, (tenant, born, restoring));
+        let (_, was_born, was_restoring) = known.unwrap_or_default();
         if let Some(account) = self.accounts.get_mut(&tenant) {
             account.born = account.born - was_born + born;
             account.restoring = account.restoring - was_restoring + restoring;
             if account.restoring == 0 {
-                account.lost_bytes = 0;
+                (account.lost_bytes, account.owed_bytes) = (0, 0);
+            } else if known.is_none() && restoring > 0 {
+                // They were lost under an earlier leader, which alone knew what they had.
+                account.owed_bytes = u64::MAX;
             }
         }
     }
@@ -116,6 +121,7 @@ impl Ledger {
             if let Some(account) = self.accounts.get_mut(&tenant) {
                 account.leased -= amount;
                 account.lost_bytes += if account.restoring > 0 { amount.bytes } else { 0 };
+                account.note_fall(amount.bytes);
             }
         }
         self.unreported.remove(&session);
@@ -133,7 +139,11 @@ impl Ledger {
         now: Duration,
     ) -> Vec<Grant> {
         for (tenant, amount) in self.leases.remove(&session).unwrap_or_default() {
-            self.accounts.entry(tenant).and_modify(|account| account.leased -= amount);
+            let kept = leased.iter().find(|(it, _)| *it == tenant).map_or(0, |(_, it)| it.bytes);
+            self.accounts.entry(tenant).and_modify(|account| {
+                account.leased -= amount;
+                account.note_fall(amount.bytes.saturating_sub(kept));
+            });
         }
         leased.iter().for_each(|&(tenant, amount)| self.lease(session, tenant, amount));
         self.unreported.remove(&session);
@@ -217,7 +227,10 @@ impl Ledger {
                 Size(largest_node_bytes)
             ));
         }
-        if !self.unreported.is_empty() || account.restoring > 0 {
+        let at_worst = want.need.bytes.saturating_add(account.owed_bytes);
+        let in_doubt =
+            account.restoring > 0 && (at_worst > account.left().bytes || at_worst == u64::MAX);
+        if !self.unreported.is_empty() || in_doubt {
             return Grant::Later;
         }
         let Some(shortfall) = self.shortfall(account, want.need, usable_bytes) else {
@@ -279,7 +292,7 @@ impl Ledger {
 
     /// As much of `extra` as leaves plenty for every other node, unless somebody is short.
     fn spare(&self, account: &Account, want: &Want) -> Amount {
-        if !self.tickets.is_empty() {
+        if !self.tickets.is_empty() || account.restoring > 0 {
             return Amount::ZERO;
         }
         let left = account.left();
@@ -308,6 +321,12 @@ impl Ledger {
 }
 
 impl Account {
+    fn note_fall(&mut self, bytes: u64) {
+        if self.restoring > 0 {
+            self.owed_bytes = self.owed_bytes.saturating_add(bytes);
+        }
+    }
+
     fn left(&self) -> Amount {
         self.quota - self.born - self.leased
     }

@@ -122,3 +122,21 @@ fn one_who_waits_for_an_absent_node_has_quota_recalled_again_from_time_to_time()
     answer_recall(&mut ledger, A, 0);
     assert!(matches!(admit(&mut ledger, TICKET_LIFE), Grant::Granted(_)));
 }
+
+#[test]
+fn a_lost_threads_charge_is_held_back_and_the_rest_of_the_quota_is_not() {
+    let mut ledger = ledger();
+    ledger.set_job(JobId(1), TENANT, Amount::ZERO, 0);
+    assert_eq!(ask(&mut ledger, A, 0, 600), Grant::Granted(Amount::bytes(600)));
+    ledger.set_job(JobId(1), TENANT, Amount::ZERO, 1);
+    ledger.end_session(A);
+    assert_eq!(ask(&mut ledger, B, 0, 401), Grant::Later);
+    assert_eq!(ask(&mut ledger, B, 0, 400), Grant::Granted(Amount::bytes(400)));
+}
+
+#[test]
+fn a_new_leader_assumes_the_worst_of_threads_that_were_already_lost() {
+    let mut ledger = ledger();
+    ledger.set_job(JobId(1), TENANT, Amount::ZERO, 1);
+    assert_eq!(ask(&mut ledger, B, 0, 1), Grant::Later);
+}
