@@ -31,7 +31,9 @@ fn main() -> ExitCode {
 fn dispatch(args: &[String]) -> Result<()> {
     match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["test"] => test::run_all(),
-        ["faults", ..] => tools::ensure_etcd().and_then(|()| harness(args)),
+        ["faults", ref options @ ..] => {
+            tools::ensure_etcd().and_then(|()| Err(faults(options)?.exec().into()))
+        }
         ["demo" | "bench", ..] => harness(args),
         [] | ["help" | "--help" | "-h"] => {
             println!("{USAGE}");
@@ -47,6 +49,15 @@ fn harness(args: &[String]) -> Result<()> {
     run(cargo(root()).args(["build", "--release"]).args(packages))?;
     let harness = target_dir().join("release/tidewater-harness");
     Err(Command::new(&harness).args(args).exec()).with_context(|| harness.display().to_string())
+}
+
+/// Builds with crash points, so never for release. Overflow checks and debug assertions come too.
+fn faults(options: &[&str]) -> Result<Command> {
+    let packages = ["--package", "tidewater-cli", "--package", "tidewater-harness"];
+    run(cargo(root()).args(["build", "--features", "tidewater-cli/sabotage"]).args(packages))?;
+    let mut harness = Command::new(target_dir().join("debug/tidewater-harness"));
+    harness.arg("faults").args(options);
+    Ok(harness)
 }
 
 fn root() -> &'static Path {

@@ -3,7 +3,7 @@
 //! Invariant: no test passes for want of a tool. A test that needs one has the tool in its name,
 //! and is left out by that name, which the summary then says.
 
-use crate::{cargo, root, run, tools};
+use crate::{cargo, faults, root, run, tools};
 use anyhow::{Result, ensure};
 use std::{fs, path::PathBuf, time::Instant};
 
@@ -46,6 +46,14 @@ pub fn run_all() -> Result<()> {
             let verdict = if passed { "ok" } else { "FAILED" };
             summary.push(format!("{verdict:8} {step} ({} s)", began.elapsed().as_secs()));
         }
+    }
+    if tools::is_installed("etcd") {
+        eprintln!("\n── faults");
+        let passed = faults(&["--minutes", "1.5"]).and_then(|mut it| run(&mut it)).is_ok();
+        failures += usize::from(!passed);
+        summary.push(format!("{:8} a short fault campaign", if passed { "ok" } else { "FAILED" }));
+    } else {
+        summary.push("SKIPPED  the fault campaign, because etcd is missing".into());
     }
     for (tool, word, remedy) in missing {
         summary.push(format!(

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Term;
 use tidewater_protocol::wire::peer;
+use tidewater_sabotage::{Step, reach};
 use tidewater_transport::Endpoint;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
@@ -133,6 +134,7 @@ impl Leader {
             if let Err(error) = term.commit(writes).await {
                 return format!("cannot write to the catalog: {error}");
             }
+            reach(Step::BatchSaved);
             let number = self.decide_at_once(|state| state.publish(batch));
             self.saved.send_replace(Some(number));
         }

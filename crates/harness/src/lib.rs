@@ -11,6 +11,7 @@
 
 pub mod bench;
 pub mod demo;
+pub mod faults;
 pub mod figures;
 pub mod interrupt;
 pub mod micro;

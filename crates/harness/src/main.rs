@@ -1,8 +1,8 @@
-//! What `cargo xtask` runs for `bench` and `demo`.
+//! What `cargo xtask` runs for `bench`, `demo` and `faults`.
 
 use clap::Parser;
 use std::process::ExitCode;
-use tidewater_harness::{bench, demo, interrupt};
+use tidewater_harness::{bench, demo, faults, interrupt};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -11,12 +11,15 @@ enum Command {
     Bench(bench::Args),
     /// Runs a small spike on this machine, and writes a report.
     Demo(demo::Args),
+    /// Injects random faults under load, and checks every promise.
+    Faults(faults::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = interrupt::catch().and_then(|()| match Command::parse() {
         Command::Bench(args) => bench::main(args),
         Command::Demo(args) => demo::main(args),
+        Command::Faults(args) => faults::main(args),
     });
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -76,7 +76,8 @@ impl Commands<'_> {
     }
 
     fn named(&self, name: String, argv: Vec<String>) -> (String, Process) {
-        let process = Process::new(argv, self.layout.log_of(&name));
+        let prefix = self.layout.prefixes.get(&name).cloned().unwrap_or_default();
+        let process = Process::new([prefix, argv].concat(), self.layout.log_of(&name));
         (name, process)
     }
 }

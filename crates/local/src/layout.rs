@@ -1,6 +1,7 @@
 //! What a local cluster is made of.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::{IpAddr, Ipv4Addr},
     path::PathBuf,
@@ -22,6 +23,8 @@ pub struct Layout {
     pub controller_args: Vec<String>,
     /// Like [`NodeOptions::prefix`], for every controller.
     pub controller_prefix: Vec<String>,
+    /// The same for single processes of any kind, by name. It goes first.
+    pub prefixes: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +58,7 @@ impl Layout {
             controller_ip: Ipv4Addr::LOCALHOST.into(),
             controller_args: Vec::new(),
             controller_prefix: Vec::new(),
+            prefixes: BTreeMap::new(),
         }
     }
 

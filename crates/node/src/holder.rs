@@ -12,6 +12,7 @@ use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Append, Refusal, Stamp};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::peer::Reply;
+use tidewater_sabotage::{Step, reach};
 use tidewater_storage::{Chains, Checkpoint, Finished, Saving};
 use tidewater_transport::{BulkReader, BulkWriter};
 
@@ -24,10 +25,12 @@ fn check(node: &Node, holder: Holder) -> Result<(), Refusal> {
 }
 
 pub fn append(node: &Node, holder: Holder, appends: Vec<(ThreadKey, Append)>) -> Reply {
-    Reply::Appended(match check(node, holder) {
+    let answers = match check(node, holder) {
         Ok(()) => node.chains.append(appends),
         Err(refusal) => vec![Err(refusal); appends.len()],
-    })
+    };
+    reach(Step::HolderAppended);
+    Reply::Appended(answers)
 }
 
 pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch)>) -> Reply {
@@ -109,7 +112,10 @@ pub fn take_saves(
             _ => intake.take(&deposit, &[]),
         }
     }
-    writer.send(&intake.commit())?;
+    reach(Step::HolderTookPages);
+    let committed = intake.commit();
+    reach(Step::HolderSynced);
+    writer.send(&committed)?;
     writer.finish()
 }
 

@@ -10,6 +10,7 @@ use tidewater_protocol::custody::Phase;
 use tidewater_protocol::wire::control::{Advice, Heartbeat, JobAdvice, JobLoad, Report};
 use tidewater_protocol::wire::peer::{ThreadState, ThreadStatus};
 use tidewater_protocol::wire::worker::ToWorker;
+use tidewater_sabotage::{Bug, planted};
 
 impl Session {
     pub fn heartbeat(&mut self) -> Heartbeat {
@@ -54,6 +55,7 @@ impl Session {
     }
 
     pub fn on_advice(&mut self, deadline: Duration, advice: Advice) {
+        let deadline = if planted(Bug::SkipFence) { 2 * deadline } else { deadline };
         self.deadline = deadline;
         for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {
             worker.process.set_lease(deadline);

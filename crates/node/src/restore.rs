@@ -20,6 +20,7 @@ use tidewater_protocol::entry::{Holder, Op};
 use tidewater_protocol::recovery::{self, Recovery, Testimony};
 use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_protocol::wire::worker::Command;
+use tidewater_sabotage::{Step, reach};
 use tidewater_transport::{Class, Flow};
 use tokio::task::spawn_blocking;
 
@@ -117,6 +118,7 @@ impl Session {
             self.restores.batches += 1;
             tokio::spawn(async move {
                 let decisions = consult(&node, &batch, &addresses).await;
+                reach(Step::Sealed);
                 let _ =
                     spawn_blocking(move || carry_out(&node, batch, decisions, &addresses)).await;
                 handle.post(|session| session.restores.batches -= 1);
@@ -293,6 +295,7 @@ impl Plan {
                 },
             );
             session.begin_life(key, History::restored(epoch, stamp));
+            reach(Step::Restored);
         });
     }
 }

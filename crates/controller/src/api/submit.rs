@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidewater_model::api::{JobInfo, Submit};
 use tidewater_model::units::Size;
 use tidewater_model::{Digest, Extent, INPUT_SPACE, Input, JobSpec};
+use tidewater_sabotage::{Bug, Step, planted, reach};
 use tidewater_worker::program::{self, Footprint};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -35,7 +36,11 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
     };
     check(&submit).map_err(Error::Invalid)?;
     let footprint = inspect(&leader.store, &submit).await?;
-    let key = submit.key.clone();
+    let key = if planted(Bug::SkipSubmissionDedup) {
+        rand::random::<u64>().to_string()
+    } else {
+        submit.key.clone()
+    };
     let spec = specify(&leader.store, submit).await?;
     let admission = Admission { tenant, key, spec, footprint, seed: rand::random() };
 
@@ -48,7 +53,7 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
         });
         match admitted.await? {
             Err(Error::Unavailable(_)) if Instant::now() < deadline => sleep(ASK_EVERY).await,
-            outcome => return outcome.map(Json),
+            outcome => return outcome.map(Json).inspect(|_| reach(Step::Admitted)),
         }
     }
 }

@@ -14,6 +14,7 @@ use std::io;
 use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::control::{OutputChunk, Stream};
+use tidewater_sabotage::{Bug, Step, planted, reach};
 use tokio::sync::{mpsc, oneshot};
 
 /// Each node has few requests in flight. When the queue is full they are told to ask again.
@@ -105,6 +106,7 @@ impl Writer {
                 self.open.take_if(|_| error.kind() == io::ErrorKind::NotFound);
                 return Err(cannot_store(error));
             }
+            reach(Step::OutputCopied);
             leader.decide(|state| state.extend_output(job, segment)).await??;
             open.confirmed_len = segment.len;
         }
@@ -138,6 +140,9 @@ impl Open {
 
 /// Frames the part of a record that lies past `end`, unless it would leave a gap.
 fn take_new(Record { thread, chunk }: Record, end: &mut u64, frames: &mut Vec<u8>, start: u64) {
+    if planted(Bug::SkipOutputDedup) {
+        *end = chunk.offset;
+    }
     let Some(known) = end.checked_sub(chunk.offset) else { return };
     if matches!(&chunk.stream, Stream::File(name) if name.len() > LONGEST_FILE_NAME_BYTES) {
         return;

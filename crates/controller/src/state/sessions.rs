@@ -8,6 +8,7 @@ use tidewater_protocol::entry::{Op, Seat};
 use tidewater_protocol::wire::control::{
     Advice, Heartbeat, JobAdvice, Reply, Report, Sync, Synced,
 };
+use tidewater_sabotage::{Step, reach};
 
 impl State {
     /// Renews the lease, or returns `None` if the session is over. The advice holds nothing that
@@ -112,6 +113,12 @@ impl State {
         let moves = |state: &Self| state.directory.entry(key).map(|entry| entry.moves);
         let before = moves(self);
         self.directory.apply(seat, key, epoch, op);
+        match op {
+            Op::Intend { .. } => reach(Step::IntentDecided),
+            Op::Commit => reach(Step::CommitDecided),
+            Op::Hold { .. } => reach(Step::HoldDecided),
+            _ => {}
+        }
         if *op == Op::Commit && moves(self) > before {
             self.change_history(key.job, |history| history.moves += 1);
         }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 use tidewater_model::api::{DEFAULT_TENANT, TenantChange, TenantInfo};
 use tidewater_model::{Amount, TenantId};
+use tidewater_sabotage::{Bug, planted};
 
 const WEIGHTS: RangeInclusive<f64> = 1e-3..=1e6;
 const LONGEST_NAME_BYTES: usize = 64;
@@ -127,7 +128,8 @@ impl State {
             bytes: tenant.max_memory_bytes.unwrap_or(u64::MAX),
         };
         self.ledger.set_tenant(id, &tenant.name, quota);
-        self.planner.set_tenant(id, &tenant.name, tenant.weight, tenant.max_threads);
+        let weight = if planted(Bug::IgnoreWeights) { 1.0 } else { tenant.weight };
+        self.planner.set_tenant(id, &tenant.name, weight, tenant.max_threads);
         self.tokens.retain(|_, tenant| *tenant != id);
         self.tokens.extend(tenant.tokens.iter().map(|&token| (token, id)));
         self.tenants.insert(id, tenant);

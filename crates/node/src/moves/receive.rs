@@ -15,6 +15,7 @@ use tidewater_model::{Job, NodeId, PageSet, ThreadId};
 use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::worker::Command;
+use tidewater_sabotage::{Step, reach};
 use tidewater_transport::{BulkReader, BulkWriter};
 
 /// Answers the source without waiting for it. The source's window bounds what can pile up.
@@ -102,7 +103,7 @@ fn make_ready(node: &Node, errand: &Errand, offer: Offer) -> Receipt {
         }
         Ok(loaded.into())
     };
-    match load() {
+    match load().inspect(|_| reach(Step::Accepted)) {
         Ok(held) => Receipt::Accepted { thread: offer.thread, held, post_copy: node.post_copy },
         Err(CalledOff) => {
             errand.post(Session::lose);
@@ -161,6 +162,7 @@ impl Lane {
     ) -> Result<(), CalledOff> {
         let (errand, lacking) = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
         errand.fill(&pages, bytes)?;
+        reach(Step::PagesFilled);
         if let Some(lacking) = lacking {
             *lacking = lacking.saturating_sub(pages.bytes());
             errand.post(|session, key| session.command(key, Command::Delivered(pages)));
@@ -176,6 +178,7 @@ impl Lane {
         let (errand, lacking) = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
         let missing_bytes = release.missing.bytes();
         *lacking = Some(missing_bytes);
+        reach(Step::ReleaseReceived);
         errand.await_intent()?;
         errand.wait(move |session, key, answer| {
             session.land(key, from, release, at, receipts);
@@ -186,6 +189,7 @@ impl Lane {
                 session.await_on(key, Waiting::Landing(answer));
             }
         })?;
+        reach(Step::Landed);
         self.receipts.send(Receipt::Landed(thread));
         if missing_bytes == 0 {
             self.arriving.remove(&thread);

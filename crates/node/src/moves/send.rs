@@ -17,6 +17,7 @@ use tidewater_model::{NodeId, PageSet, ThreadId};
 use tidewater_protocol::postcopy::Postcopy;
 use tidewater_protocol::precopy::Precopy;
 use tidewater_protocol::wire::worker::Purpose;
+use tidewater_sabotage::{Step, reach};
 use tidewater_transport::{BulkReader, BulkStream, BulkWriter};
 use tidewater_worker::host::Scan;
 
@@ -183,7 +184,9 @@ impl Lane<'_> {
             offer.unchanged = scan.present.difference(&errand.unsaved()?);
         }
         self.writer.send(&Shipment::Offer(offer))?;
-        Ok(self.writer.flush()?)
+        self.writer.flush()?;
+        reach(Step::Offered);
+        Ok(())
     }
 
     fn ship(&mut self, errand: &Errand, held: PageSet, post_copy: bool) -> Result<(), Halt> {
@@ -195,9 +198,11 @@ impl Lane<'_> {
         }
         self.writer.flush()?;
         errand.await_intent()?;
+        reach(Step::IntentRecorded);
 
         let (frozen_at, pause) = (SystemTime::now(), Instant::now());
         let record = errand.freeze(Purpose::Move)?.record;
+        reach(Step::Frozen);
         let Scan { present, written } = errand.scan()?;
         let mut missing = precopy.missing(&present, &written);
         sent_bytes += missing.bytes() + record.len() as u64;
@@ -209,6 +214,7 @@ impl Lane<'_> {
             session.counters.bytes_moved += sent_bytes;
             session.release(key, lending)
         })?;
+        reach(Step::Released);
         let (thread, postcopy, frozen_for) =
             (errand.key.thread, Postcopy::new(missing.clone()), pause.elapsed());
         self.shared.released.lock().insert(thread, errand.clone());
@@ -218,6 +224,7 @@ impl Lane<'_> {
             .writer
             .send(&Shipment::Release(thread, Box::new(release)))
             .and_then(|()| self.writer.flush());
+        reach(Step::ReleaseSent);
         let lent = sent.map_err(Halt::from).and_then(|()| self.lend(errand, postcopy));
         if lending {
             errand.post(Session::stop_lending);

@@ -13,6 +13,7 @@ use tidewater_protocol::chain::{Append, Refusal};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::peer::{Reply, Request};
+use tidewater_sabotage::{Bug, planted};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -102,6 +103,9 @@ async fn send(
     address: Option<&str>,
     appends: Vec<(ThreadKey, Append)>,
 ) -> Vec<Result<(), Refusal>> {
+    if planted(Bug::SkipLog) && !appends.iter().any(|(_, append)| append.since_birth) {
+        return vec![Ok(()); appends.len()];
+    }
     let node = node.clone();
     let reply = match address {
         Some(address) => {

@@ -17,6 +17,7 @@ use tidewater_protocol::durability::{Next, Safe};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::peer::Notice;
 use tidewater_protocol::wire::worker::{Capture, Command};
+use tidewater_sabotage::{Step, reach};
 use tidewater_transport::Class;
 
 /// Batches under way at once: in the background, and urgent.
@@ -296,6 +297,7 @@ impl Session {
 
     /// The directory has recorded the holders that `safe` was written to.
     pub fn on_holders_changed(&mut self, key: ThreadKey, mut old: Vec<Holder>, safe: Safe) {
+        reach(Step::HoldersRecorded);
         if let Safe::Checkpoint(stamp, _) = safe {
             let new = self.thread(key).copy.keeper.holders();
             old.retain(|old| new.iter().all(|new| new.node != old.node));

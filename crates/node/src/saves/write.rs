@@ -13,6 +13,7 @@ use tidewater_protocol::chain::{Refusal, Save, Stamp};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::precopy::Precopy;
 use tidewater_protocol::wire::worker::Purpose;
+use tidewater_sabotage::{Bug, Step, planted, reach};
 use tidewater_transport::{BulkReader, BulkWriter, Flow};
 
 /// No more than this is worth writing ahead of the pause.
@@ -67,6 +68,7 @@ pub fn write(
         Outcome { fates: vec![Fate::Failed; batch.len()], at_fault: Vec::new(), sent_bytes: 0 };
     match crew.run(node, flow, holders, batch) {
         Ok(answers) => {
+            reach(Step::Synced);
             for ((errand, _), fate) in batch.iter().zip(&mut outcome.fates) {
                 let judge = |(holder, answers): &(NodeId, Committed)| match answers
                     .iter()
@@ -108,6 +110,12 @@ impl Crew {
         let keys: Vec<_> = batch.iter().map(|(errand, _)| errand.key).collect();
         let mut saves: Vec<_> = batch.iter().map(|(_, save)| *save).collect();
         for (holder, address) in holders {
+            if planted(Bug::SkipSecondCopy)
+                && !self.sinks.is_empty()
+                && saves.iter().all(|save| save.base.is_some())
+            {
+                break;
+            }
             let (sink, stamps) = open(node, flow, *holder, address.as_deref(), &keys)
                 .map_err(|error| (holder.node, error))?;
             for (save, held) in saves.iter_mut().zip(stamps) {
@@ -127,6 +135,7 @@ impl Crew {
         if let Err(Halt::Holder(holder, error)) = self.deposit(&Deposit::Commit, &[]) {
             return Err((holder, error));
         }
+        reach(Step::Deposited);
         // This disk syncs first, while the other holder is doing the same.
         self.sinks.sort_by_key(|(_, sink)| matches!(sink, Sink::There(..)));
         let commit = |(holder, sink)| match sink {
@@ -159,6 +168,7 @@ impl Crew {
         let capture = errand.freeze(Purpose::Checkpoint)?;
         let scan = errand.scan()?;
         errand.mark_capture()?;
+        reach(Step::Captured);
         let rest = precopy.missing(&scan.present, &scan.written);
         let mut buffered = Vec::new();
         let streamed_bytes = rest.bytes().saturating_sub(BUFFER_BYTES);

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use tidewater_model::Epoch;
+use tidewater_sabotage::{Bug, planted};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Incoming {
@@ -123,6 +124,9 @@ impl Incoming {
             return Ok(if told { Answer::Not } else { Answer::Resend });
         }
         if offer.number < self.received {
+            if planted(Bug::SkipMailDedup) {
+                self.queue(body, head.rest, arrival);
+            }
             return Ok(Answer::Now);
         }
         if !self.awaited && (free_bytes == 0 || self.bytes >= INBOX_STREAM_BYTES) {

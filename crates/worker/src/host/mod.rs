@@ -84,6 +84,7 @@ impl Worker {
         let mut child = Command::new(&setup.exe)
             .args(["worker", &setup.job.id.to_string()])
             .env_clear()
+            .envs(tidewater_sabotage::heritage())
             .stdin(OwnedFd::from(their_channel))
             .stdout(OwnedFd::from(their_hatch))
             .stderr(Stdio::piped())

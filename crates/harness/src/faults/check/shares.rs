@@ -1,0 +1,61 @@
+//! P4, from the kernel's accounting of the tenants whose threads only spin.
+//!
+//! They always want more than there is, so each is owed its weight's part of what they got between
+//! them. That is the capacity that was left, whatever faults and other work on the machine took.
+//! Time in which one of their threads was lost or held up is left out.
+
+use super::{Promise, Verdict};
+use crate::faults::history::{Entry, Event, Role};
+use std::collections::BTreeMap;
+
+const WINDOW_S: f64 = 60.0;
+/// A short campaign is judged on all the time that it has, if that is at least this.
+const SHORTEST_S: f64 = 20.0;
+const ALLOWED_ERROR: f64 = 0.10;
+
+pub fn check(history: &[Entry], verdict: &mut Verdict) {
+    let (mut weights, mut spans) = (BTreeMap::new(), Vec::new());
+    for entry in history {
+        match &entry.event {
+            Event::Submitted { role: Role::Spinner { tenant, weight }, .. } => {
+                weights.insert(tenant, *weight);
+            }
+            Event::Delivered { seconds, whole: true, cpu_s } => {
+                spans.push((entry.at_s, *seconds, cpu_s));
+            }
+            _ => {}
+        }
+    }
+    let counted_s: f64 = spans.iter().map(|(_, seconds, _)| seconds).sum();
+    verdict.evidence.insert((Promise::FairShare, "seconds counted"), counted_s as u64);
+    let window_s = WINDOW_S.min(counted_s - 1e-6).max(SHORTEST_S);
+    let mut worst = None;
+    for first in 0..spans.len() {
+        let (mut seconds, mut used) = (0.0, BTreeMap::new());
+        for (at_s, span_s, cpu_s) in &spans[first..] {
+            cpu_s.iter().for_each(|(tenant, cpu_s)| *used.entry(tenant).or_insert(0.0) += cpu_s);
+            seconds += span_s;
+            if seconds >= window_s {
+                let error = error(&weights, &used);
+                if worst.as_ref().is_none_or(|(worst, _)| error > *worst) {
+                    let from_s = spans[first].0;
+                    worst = Some((error, format!("{from_s:.0} to {at_s:.0} s: {used:.2?}")));
+                }
+                break;
+            }
+        }
+    }
+    let Some((error, window)) = worst else { return };
+    verdict.share_error = Some(error);
+    verdict.judge(Promise::FairShare, "worst windows", error <= ALLOWED_ERROR, || {
+        format!("a share was off by {:.1}% from {window}, for {weights:?}", 100.0 * error)
+    });
+}
+
+fn error(weights: &BTreeMap<&String, f64>, used: &BTreeMap<&String, f64>) -> f64 {
+    let per_weight = used.values().sum::<f64>() / weights.values().sum::<f64>();
+    let error = |(tenant, weight): (&&String, &f64)| {
+        (used.get(tenant).unwrap_or(&0.0) / (weight * per_weight) - 1.0).abs()
+    };
+    weights.iter().map(error).fold(0.0, f64::max)
+}

@@ -1,0 +1,131 @@
+//! A small history that keeps every promise, and one change to it that breaks each.
+
+use super::{Promise, Promise::*, check};
+use crate::faults::history::{Entry, Event, Role, Sighting, hash_more};
+
+const RANK_0: &str = "beacon 8\nsent 1 5\nspawned 9 3\nstep 1 0 11\nsent 1 6\njoined 9 4\n\
+                      step 2 11 12\nhomes 8 16 24\ndone\n";
+const RANK_1: &str = "beacon 16\ngot 0 5\ngot 0 6\nstep 1 0 21\ndone\n";
+const CHILD: &str = "child 3 4\n";
+
+fn broken(events: impl IntoIterator<Item = (f64, Event)>) -> Vec<Promise> {
+    let history = Vec::from_iter(events.into_iter().map(|(at_s, event)| Entry { at_s, event }));
+    let mut broken = Vec::from_iter(check(&history, 3.0).violations.into_iter().map(|(it, _)| it));
+    broken.dedup();
+    broken
+}
+
+fn submitted(key: &str, role: Role, job: Option<&str>) -> (f64, Event) {
+    (0.0, Event::Submitted { key: key.into(), role, ranks: 2, job: job.map(String::from) })
+}
+
+fn printed(thread: u64, text: &str) -> (f64, Event) {
+    (1.0, Event::Printed { job: "j".into(), thread, text: text.into() })
+}
+
+/// A job that succeeded, with `from` replaced by `to` in all that it printed.
+fn job(from: &str, to: &str) -> Vec<(f64, Event)> {
+    let texts = [(0, RANK_0), (1, RANK_1), (9, CHILD)];
+    let mut events = vec![submitted("k", Role::Talker, Some("j"))];
+    events.extend(texts.map(|(thread, text)| printed(thread, &text.replace(from, to))));
+    events.push((2.0, Event::Ended { job: "j".into(), succeeded: true, reason: None }));
+    events
+}
+
+fn seen(node: &str, stint_s: (f64, f64), step: u64, saved: (u64, u64)) -> (f64, Event) {
+    let (job, node, read_s) = ("j".into(), node.into(), stint_s.1 + 0.01);
+    (read_s, Event::Sighted(Sighting { job, rank: 0, node, read_s, stint_s, step, saved }))
+}
+
+#[test]
+fn any_slip_in_what_threads_printed_is_noticed() {
+    assert_eq!(broken(job("done", "done")), []);
+    for (from, to, promise) in [
+        ("got 0 6\n", "", Messages),
+        ("got 0 6\n", "got 0 6\ngot 0 6\n", Messages),
+        ("got 0 5\ngot 0 6\n", "got 0 6\ngot 0 5\n", Messages),
+        ("step 2 11", "step 2 10", Messages),
+        ("step 1 0 21\n", "step 1 0 21\nstep 1 0 21\n", OutputOnce),
+        ("24\ndone\n", "24\n", OutputOnce),
+        (CHILD, "child 3 4\nchild 3 4\n", SpawnOnce),
+        (CHILD, "child 3 7\n", SpawnOnce),
+        ("spawned 9 3\n", "", SpawnOnce),
+        ("homes 8 16 24", "homes 8 16 32", NoLeaks),
+        ("homes 8 16 24", "homes 8 8 8", NoLeaks),
+        ("got 0 5\n", "torn page 3\ngot 0 5\n", Checkpoints),
+    ] {
+        assert_eq!(broken(job(from, to)), [promise], "{from:?} became {to:?}");
+    }
+}
+
+#[test]
+fn a_move_or_a_rollback_is_one_copy_but_overlapping_stints_are_two() {
+    let first = seen("a", (1.0, 1.15), 5, (0, 0));
+    let moved = seen("b", (1.0, 1.19), 6, (0, 0));
+    let half_copied = seen("c", (1.0, 1.05), 4, (0, 0));
+    let rolled_back = seen("c", (5.0, 5.1), 2, (0, 0));
+    assert_eq!(broken([first.clone(), moved, half_copied, rolled_back]), []);
+    assert_eq!(broken([first, seen("b", (1.1, 1.12), 5, (0, 0))]), [OneCopy]);
+}
+
+#[test]
+fn a_thread_may_run_until_its_lease_ends_and_no_longer() {
+    let silence = (9.0, Event::Silenced { node: "a".into(), from_s: 1.0 });
+    let ran = |node, at_s| broken([seen(node, (at_s, at_s), 1, (0, 0)), silence.clone()]);
+    assert_eq!([ran("a", 3.9), ran("b", 5.0), ran("a", 9.5)], [[], [], []]);
+    assert_eq!(ran("a", 4.1), [OneCopy]);
+}
+
+#[test]
+fn a_rollback_may_reach_the_last_returned_checkpoint_and_no_further() {
+    let before = seen("a", (1.0, 1.1), 9, (7, 70));
+    assert_eq!(broken([before.clone(), seen("b", (5.0, 5.1), 7, (3, 30))]), []);
+    assert_eq!(broken([before, seen("b", (5.0, 5.1), 6, (3, 30))]), [Checkpoints]);
+
+    let saved =
+        |state| job("done", "done").into_iter().chain([seen("a", (1.0, 1.1), 2, (1, state))]);
+    assert_eq!(broken(saved(11)), []);
+    assert_eq!(broken(saved(99)), [Checkpoints]);
+}
+
+#[test]
+fn a_submission_makes_one_job_whose_output_stays() {
+    let try_made = |job| submitted("k", Role::Talker, Some(job));
+    let listed = |job: &str, key: &str, text: &str| {
+        let outputs = vec![(1, hash_more(0, text.as_bytes()))];
+        (9.0, Event::Listed { job: job.into(), key: key.into(), outputs })
+    };
+    let story = |last| broken([try_made("j"), try_made("j"), printed(1, RANK_1), last]);
+    assert_eq!(story(listed("j", "k", RANK_1)), []);
+    assert_eq!(story(try_made("other")), [SubmissionOnce]);
+    assert_eq!(story(listed("other", "unrelated", "")), [SubmissionOnce]);
+    assert_eq!(story(listed("j", "k", "beacon 16\n")), [OutputOnce]);
+}
+
+#[test]
+fn quota_is_refused_and_not_overcommitted() {
+    let greedy = |quota, job, spawns| {
+        let said = printed(0, &format!("rank 0 starts\nrank 0 got {spawns} no quota\n"));
+        broken([submitted("k", Role::Greedy { quota }, job), said])
+    };
+    assert_eq!([greedy(8, Some("j"), 6), greedy(1, None, 0)], [[], []]);
+    assert_eq!([greedy(8, Some("j"), 7), greedy(1, Some("j"), 0)], [[FairShare], [FairShare]]);
+}
+
+#[test]
+fn one_unfair_minute_among_ten_is_noticed_unless_threads_were_lost() {
+    let minutes = |light_in_the_third: f64, whole: bool| {
+        let spinner = |(tenant, weight): (&str, f64)| {
+            submitted(tenant, Role::Spinner { tenant: tenant.into(), weight }, Some(tenant))
+        };
+        let seconds = (0..600).map(|second| {
+            let is_odd = (120..180).contains(&second);
+            let light = if is_odd { light_in_the_third } else { 1.0 };
+            let cpu_s = [("light".into(), light), ("heavy".into(), 4.0 - light)].into();
+            (second.into(), Event::Delivered { seconds: 1.0, whole: whole || !is_odd, cpu_s })
+        });
+        broken([("light", 1.0), ("heavy", 3.0)].map(spinner).into_iter().chain(seconds))
+    };
+    assert_eq!([minutes(0.91, true), minutes(0.5, false)], [[], []]);
+    assert_eq!(minutes(0.89, true), [FairShare]);
+}

@@ -1,0 +1,213 @@
+//! The tenants: they submit jobs, retry, follow their output, and keep asking for moves.
+
+use super::Campaign;
+use super::history::{Event, Role, hash_more};
+use anyhow::Result;
+use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+use std::{collections::BTreeMap, path::Path, thread, time::Duration};
+use tidewater_client::{Client, Error, Launch};
+use tidewater_model::JobId;
+use tidewater_model::api::{JobState, Submit, TenantChange};
+
+/// Each tenant that only spins, with its weight.
+pub const SPINNERS: [(&str, f64); 3] = [("light", 1.0), ("middle", 2.0), ("heavy", 3.0)];
+const SPINNER_RANKS: u64 = 6;
+/// These weigh enough to get all that they want.
+pub const TALKERS: [&str; 3] = ["ash", "birch", "cedar"];
+const TALKER_WEIGHT: f64 = 6.0;
+const GREEDY: &str = "greedy";
+const GREEDY_QUOTA: u64 = 8;
+const POLL: Duration = Duration::from_millis(200);
+
+/// A job that has not been seen to end.
+#[derive(Clone)]
+pub struct Job {
+    pub role: Role,
+    pub ranks: u64,
+    /// By rank.
+    pub beacons: BTreeMap<u64, u64>,
+    /// How many lines each rank has printed, until it is done.
+    pub lines: BTreeMap<u64, u64>,
+}
+
+impl Job {
+    pub fn spinning_tenant(&self) -> Option<&str> {
+        if let Role::Spinner { tenant, .. } = &self.role { Some(tenant) } else { None }
+    }
+}
+
+pub struct Clients<'a> {
+    campaign: &'a Campaign,
+    witness: Submit,
+    greedy: Submit,
+}
+
+impl<'a> Clients<'a> {
+    /// Adds the tenants and uploads the programs, which no fault may then take away.
+    pub fn enrol(campaign: &'a Campaign, witness: &Path, greedy: &Path) -> Result<Self> {
+        let client = campaign.site.cluster.client();
+        for (tenant, weight) in SPINNERS.into_iter().chain(TALKERS.map(|it| (it, TALKER_WEIGHT))) {
+            client.add_tenant(tenant, &TenantChange { weight: Some(weight), ..<_>::default() })?;
+        }
+        let quota = TenantChange { max_threads: Some(GREEDY_QUOTA), ..<_>::default() };
+        client.add_tenant(GREEDY, &quota)?;
+        let [witness, greedy] =
+            [witness, greedy].map(|program| client.prepare(&Launch::new(program), &mut |_| ()));
+        Ok(Self { campaign, witness: witness?, greedy: greedy? })
+    }
+
+    pub fn spin(&self, tenant: &str, weight: f64) {
+        let submit = Submit {
+            args: vec!["spin".into()],
+            ranks: SPINNER_RANKS,
+            checkpoint_every_s: Some(5.0),
+            ..named(&self.witness, tenant, 0)
+        };
+        let role = Role::Spinner { tenant: tenant.into(), weight };
+        self.run(&submit, &role, |_| self.campaign.is_ending());
+    }
+
+    /// One job after another. Some are over in a moment, and some outlast many faults.
+    pub fn talk(&self, tenant: &str, mut rng: SmallRng) {
+        for nth in (0..).take_while(|_| !self.campaign.is_ending()) {
+            let steps = [10, 60, 200, 400].choose(&mut rng).expect("there are some");
+            let submit = Submit {
+                args: vec!["talk".into(), steps.to_string()],
+                ranks: rng.random_range(2..=5),
+                checkpoint_every_s: Some(rng.random_range(0.5..8.0)),
+                ..named(&self.witness, tenant, nth)
+            };
+            self.run(&submit, &Role::Talker, |_| false);
+        }
+    }
+
+    /// Jobs that spawn until they are refused, and some that ask for too much from the start.
+    pub fn grab(&self, mut rng: SmallRng) {
+        for nth in (0..).take_while(|_| !self.campaign.is_ending()) {
+            let submit = Submit {
+                args: vec!["threads".into()],
+                ranks: if nth % 4 == 3 { GREEDY_QUOTA + 1 } else { rng.random_range(2..=4) },
+                checkpoint_every_s: Some(2.0),
+                ..named(&self.greedy, GREEDY, nth)
+            };
+            let is_sated = |job: &Job| job.lines.values().sum::<u64>() >= 2 * job.ranks;
+            self.run(&submit, &Role::Greedy { quota: GREEDY_QUOTA }, is_sated);
+            thread::sleep(Duration::from_secs(1));
+        }
+    }
+
+    /// Moves a talker, or one of its ranks, again and again. Many of these requests fail.
+    pub fn shuffle(&self, mut rng: SmallRng) {
+        let (client, nodes) = (self.client(), self.campaign.site.nodes());
+        while !self.campaign.is_ending() {
+            let jobs = self.campaign.jobs.lock().clone();
+            let talkers = Vec::from_iter(jobs.iter().filter(|(_, job)| job.role == Role::Talker));
+            if let Some(((id, job), to)) = talkers.choose(&mut rng).zip(nodes.choose(&mut rng)) {
+                let rank = rng.random_bool(0.8).then(|| vec![rng.random_range(0..job.ranks)]);
+                let _ = client.move_threads(id, to, rank);
+            }
+            thread::sleep(Duration::from_millis(rng.random_range(0..150)));
+        }
+    }
+
+    /// Reads everything again, once every job has ended.
+    pub fn take_stock(&self) -> Result<()> {
+        let (client, recorder) = (self.campaign.site.cluster.client(), &self.campaign.recorder);
+        for job in client.jobs()? {
+            let mut outputs = BTreeMap::new();
+            client.read_log(job.id, false, |record| {
+                let hash = outputs.entry(record.thread).or_default();
+                *hash = hash_more(*hash, &record.bytes);
+                Ok(())
+            })?;
+            let outputs = outputs.into_iter().collect();
+            recorder.note(Event::Listed { job: job.id.to_string(), key: job.name, outputs });
+        }
+        for tenant in client.tenants()? {
+            let (threads, memory_bytes) = (tenant.threads, tenant.memory_bytes);
+            recorder.note(Event::LeftOver { tenant: tenant.name, threads, memory_bytes });
+        }
+        Ok(())
+    }
+
+    /// Submits twice at once, follows the job until it ends or has `served`, and submits again.
+    fn run(&self, submit: &Submit, role: &Role, served: impl Fn(&Job) -> bool) -> Option<()> {
+        let id = thread::scope(|scope| {
+            let twin = scope.spawn(|| self.submit(submit, role));
+            self.submit(submit, role).or(twin.join().expect("submitting does not panic"))
+        })?;
+        let (beacons, lines) = Default::default();
+        let mut job = Job { role: role.clone(), ranks: submit.ranks, beacons, lines };
+        let (mut offset, mut cancelled) = (0, false);
+        loop {
+            self.campaign.jobs.lock().insert(id, job.clone());
+            if !cancelled && served(&job) {
+                cancelled = self.insist(|client| client.cancel(id))?.is_ok();
+            }
+            let Ok(page) = self.insist(|client| client.log(id, offset, POLL))? else { break };
+            for record in page.records {
+                let text = String::from_utf8_lossy(&record.bytes).into_owned();
+                job.hear(record.thread, &text);
+                let (job, thread) = (id.to_string(), record.thread);
+                self.campaign.recorder.note(Event::Printed { job, thread, text });
+            }
+            if page.ended {
+                break;
+            }
+            offset = page.next_offset;
+            thread::sleep(POLL / 4);
+        }
+        let (succeeded, reason) = match self.insist(|client| client.job(id))? {
+            Ok(info) if cancelled => (info.state == JobState::Cancelled, info.reason),
+            Ok(info) => (info.state == JobState::Succeeded, info.reason),
+            Err(error) => (false, Some(error.to_string())),
+        };
+        self.campaign.recorder.note(Event::Ended { job: id.to_string(), succeeded, reason });
+        self.campaign.jobs.lock().remove(&id);
+        self.submit(submit, role).map(drop)
+    }
+
+    fn submit(&self, submit: &Submit, role: &Role) -> Option<JobId> {
+        let id = self.insist(|client| client.submit(submit))?.ok().map(|info| info.id);
+        self.campaign.recorder.note(Event::Submitted {
+            key: submit.key.clone(),
+            role: role.clone(),
+            ranks: submit.ranks,
+            job: id.map(|id| id.to_string()),
+        });
+        id
+    }
+
+    /// Asks until a controller answers, or the campaign is given up.
+    fn insist<T>(&self, ask: impl Fn(&Client) -> Result<T, Error>) -> Option<Result<T, Error>> {
+        while !self.campaign.is_over() {
+            match ask(&self.client()) {
+                Err(Error::Unreachable { .. }) => thread::sleep(POLL),
+                answer => return Some(answer),
+            }
+        }
+        None
+    }
+
+    fn client(&self) -> Client {
+        self.campaign.site.cluster.client().with_patience(Duration::ZERO)
+    }
+}
+
+impl Job {
+    fn hear(&mut self, thread: u64, text: &str) {
+        for line in text.lines().filter(|_| thread < self.ranks) {
+            let count = self.lines.entry(thread).or_default();
+            *count = if line == "done" { u64::MAX } else { count.saturating_add(1) };
+            if let Some(Ok(address)) = line.strip_prefix("beacon ").map(str::parse) {
+                self.beacons.insert(thread, address);
+            }
+        }
+    }
+}
+
+/// The key is the job's name too, so that a second job for it shows in the list.
+fn named(program: &Submit, tenant: &str, nth: u64) -> Submit {
+    let key = format!("{tenant}-{nth}");
+    Submit { name: key.clone(), key, tenant: Some(tenant.into()), ..program.clone() }
+}

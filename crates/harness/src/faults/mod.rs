@@ -1,0 +1,220 @@
+//! `cargo xtask faults`: random faults on real processes under load, and a check of every promise.
+//!
+//! ```text
+//! nemesis ──▶ site ◀── clients ──┐
+//!              ▲                 ├──▶ history ──▶ check
+//!              └────── watch ────┘
+//! ```
+//!
+//! Invariant: the verdict comes from the history file alone, so `--check` gives it again.
+//! `journal/faults.md` says why each promise is observed as it is.
+
+mod calm;
+mod check;
+mod clients;
+mod history;
+mod nemesis;
+mod site;
+mod watch;
+
+use crate::places;
+use anyhow::{Result, ensure};
+use check::{Promise, Verdict};
+use clients::{Clients, Job, SPINNERS, TALKERS};
+use history::{Entry, Event, Recorder};
+use nemesis::Nemesis;
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::SmallRng};
+use site::Site;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{collections::BTreeMap, fs, path::Path, path::PathBuf, thread};
+use tidewater_local::build;
+use tidewater_model::JobId;
+use tidewater_sabotage::Bug;
+
+const LEASE_S: f64 = 3.0;
+const VIOLATIONS_SHOWN: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Decides the faults and the jobs, though not their timing [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How long to go on striking.
+    #[arg(long, default_value_t = 5.0)]
+    minutes: f64,
+    /// Plants this bug in the system, and succeeds as soon as the checker catches it.
+    #[arg(long, value_name = "BUG", value_parser = parse_bug)]
+    plant: Option<Bug>,
+    /// Runs nothing, and judges the history of an earlier campaign.
+    #[arg(long, value_name = "FILE")]
+    check: Option<PathBuf>,
+}
+
+/// What the campaign's threads share.
+struct Campaign {
+    site: Site,
+    recorder: Recorder,
+    jobs: Mutex<BTreeMap<JobId, Job>>,
+    ending: AtomicBool,
+    over: AtomicBool,
+}
+
+impl Campaign {
+    /// No more jobs are to be submitted.
+    fn is_ending(&self) -> bool {
+        self.ending.load(SeqCst)
+    }
+
+    /// Nothing more is to be waited for.
+    fn is_over(&self) -> bool {
+        self.over.load(SeqCst)
+    }
+}
+
+pub fn main(args: Args) -> Result<()> {
+    let path = args.check.clone().map_or_else(|| run(&args), Ok)?;
+    let history = history::read(&path)?;
+    let verdict = check::check(&history, LEASE_S);
+    show(&history, &verdict);
+    println!("\nThe history and the logs are in {}", path.with_file_name("").display());
+    match args.plant {
+        None => ensure!(verdict.violations.is_empty(), "promises were broken"),
+        Some(bug) => {
+            ensure!(verdict.is_broken(victim(bug)), "the planted bug went unnoticed");
+            println!("The planted bug, {}, was caught under {}.", bug.name(), victim(bug));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the history's path.
+fn run(args: &Args) -> Result<PathBuf> {
+    site::enclose()?;
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let results = places::results()?.join(format!("faults-{seed}"));
+    let _ = fs::remove_dir_all(&results);
+    fs::create_dir_all(&results)?;
+    let [witness, greedy] = ["witness", "greedy"]
+        .map(|name| build::binary(&places::repository().join("tests/programs"), name));
+    let path = results.join("history.jsonl");
+    let campaign = Campaign {
+        site: Site::start(args.plant, LEASE_S, &results)?,
+        recorder: Recorder::create(&path)?,
+        jobs: Mutex::default(),
+        ending: false.into(),
+        over: false.into(),
+    };
+    println!("seed {seed}, for {} minutes", args.minutes);
+    if !campaign.site.is_enclosed {
+        println!("SKIPPED partitions and full disks, which need root, util-linux and nftables");
+    }
+    let clients = &Clients::enrol(&campaign, &witness?, &greedy?)?;
+    let mut seeds = SmallRng::seed_from_u64(seed);
+    let mut rng = || SmallRng::from_rng(&mut seeds);
+
+    thread::scope(|scope| {
+        scope.spawn(|| watch::watch(&campaign));
+        let mut tenants =
+            Vec::from(SPINNERS.map(|(it, weight)| scope.spawn(move || clients.spin(it, weight))));
+        tenants.extend(
+            TALKERS
+                .map(|it| (it, rng()))
+                .map(|(it, rng)| scope.spawn(move || clients.talk(it, rng))),
+        );
+        tenants.extend([rng()].map(|rng| scope.spawn(move || clients.grab(rng))));
+        for rng in [rng(), rng(), rng()] {
+            scope.spawn(move || clients.shuffle(rng));
+        }
+        let outcome = strike(args, &campaign, rng(), &path).and_then(|is_well| {
+            campaign.ending.store(true, SeqCst);
+            let unfinished = || {
+                let jobs = Vec::from_iter(
+                    campaign.jobs.lock().iter().map(|(id, job)| (*id, job.lines.clone())),
+                );
+                tenants
+                    .iter()
+                    .any(|it| !it.is_finished())
+                    .then(|| format!("all jobs end: {jobs:?}"))
+            };
+            if is_well && calm::wait(&campaign, unfinished)? {
+                clients.take_stock()?;
+            }
+            Ok(())
+        });
+        campaign.ending.store(true, SeqCst);
+        campaign.over.store(true, SeqCst);
+        // Requests that are being held return at once.
+        site::processes().iter().try_for_each(|name| campaign.site.cluster.kill(name))?;
+        outcome
+    })?;
+    calm::note_panics(&campaign);
+    campaign.recorder.flush()?;
+    Ok(path)
+}
+
+/// Runs the rounds, and returns whether the jobs are worth waiting for.
+fn strike(args: &Args, campaign: &Campaign, rng: SmallRng, history: &Path) -> Result<bool> {
+    let mut nemesis = Nemesis::new(campaign, rng);
+    let (mut damaged, until_s) = (Vec::new(), 60.0 * args.minutes);
+    while calm::await_repair(campaign, &damaged)? {
+        let now_s = campaign.recorder.now_s();
+        if now_s >= until_s {
+            return Ok(true);
+        }
+        if let Some(bug) = args.plant
+            && check::check(&campaign.recorder.so_far(history)?, LEASE_S).is_broken(victim(bug))
+        {
+            break;
+        }
+        eprintln!("{now_s:5.0} s: all work goes on, and the next round begins");
+        damaged = nemesis.round(until_s)?;
+    }
+    Ok(false)
+}
+
+fn show(history: &[Entry], verdict: &Verdict) {
+    let mut faults = BTreeMap::new();
+    for entry in history {
+        if let Event::Struck { fault, .. } = &entry.event {
+            *faults.entry(fault).or_insert(0) += 1;
+        }
+    }
+    let kinds = Vec::from_iter(faults.iter().map(|(fault, count)| format!("{count} {fault}")));
+    println!("\n{} faults: {}\n", faults.values().sum::<u64>(), kinds.join(", "));
+    let judged = verdict.evidence.keys().map(|(promise, _)| promise);
+    let broken = verdict.violations.iter().map(|(promise, _)| promise);
+    for promise in std::collections::BTreeSet::from_iter(judged.chain(broken)) {
+        let evidence = verdict.evidence.iter().filter(|((of, _), _)| of == promise);
+        let evidence = Vec::from_iter(evidence.map(|((_, kind), count)| format!("{count} {kind}")));
+        let word = if verdict.is_broken(*promise) { "BROKEN" } else { "kept" };
+        println!("{word:7}{promise:20}{}", evidence.join(", "));
+        let violations = verdict.violations.iter().filter(|(of, _)| of == promise);
+        violations.take(VIOLATIONS_SHOWN).for_each(|(_, what)| println!("         {what}"));
+    }
+    match verdict.share_error {
+        Some(error) => println!("The worst share was off by {:.1}%.", 100.0 * error),
+        None => println!("Shares were NOT judged: all threads ran for too little of the time."),
+    }
+}
+
+/// The promise that the bug breaks.
+fn victim(bug: Bug) -> Promise {
+    match bug {
+        Bug::SkipFence => Promise::OneCopy,
+        Bug::SkipSecondCopy => Promise::Checkpoints,
+        Bug::SkipLog | Bug::SkipMailDedup => Promise::Messages,
+        Bug::SkipOutputDedup => Promise::OutputOnce,
+        Bug::SkipSubmissionDedup => Promise::SubmissionOnce,
+        Bug::IgnoreWeights => Promise::FairShare,
+    }
+}
+
+fn parse_bug(name: &str) -> Result<Bug, String> {
+    Bug::ALL.iter().copied().find(|bug| bug.name() == name).ok_or_else(|| {
+        format!(
+            "choose one of {}",
+            Vec::from_iter(Bug::ALL.iter().map(|bug| bug.name())).join(", ")
+        )
+    })
+}

@@ -1,0 +1,229 @@
+//! `witness talk STEPS` or `witness spin`: the load of `cargo xtask faults`, which judges it.
+//!
+//! Every rank keeps a [`Beacon`] for the harness to read from outside, and first prints
+//! `beacon ADDRESS`. One that spins does no more. One that talks folds the clock, randomness, arrival
+//! order and timeouts into a state that decides all that it does, and prints what that was:
+//!
+//! ```text
+//! step N BEFORE AFTER     sent TO VALUE       got FROM VALUE      torn WHAT
+//! spawned ID SEED         joined ID VALUE     child SEED VALUE    homes ADDRESS…      done
+//! ```
+
+use std::hint::black_box;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, SystemTime};
+use test_programs::{arg, mix, pattern};
+use tidewater::{JoinHandle, ThreadId, peer, rank, size};
+
+const PAGE_WORDS: usize = 512;
+/// The beacon's unit of time is 2^14 cycles. A stint lasts under 2^15 of those, about 0.2 s.
+const UNIT_BITS: u32 = 14;
+const STINT_UNITS: u64 = 1 << 15;
+/// The first word of a message that is not a value.
+const FAREWELL: u64 = u64::MAX;
+
+/// The cycle counter escapes the log, so it tells when a copy really ran. Nothing else depends on it.
+#[repr(C, align(64))]
+struct Beacon {
+    magic: AtomicU64,
+    /// When this stint began, and in the low 16 bits how much later the thread last ran.
+    stint: AtomicU64,
+    step: AtomicU64,
+    /// The last step whose `checkpoint()` has returned, and the state that it saved.
+    saved_step: AtomicU64,
+    saved_state: [AtomicU64; 2],
+}
+
+static BEACON: Beacon = Beacon {
+    magic: AtomicU64::new(0),
+    stint: AtomicU64::new(0),
+    step: AtomicU64::new(0),
+    saved_step: AtomicU64::new(0),
+    saved_state: [const { AtomicU64::new(0) }; 2],
+};
+
+impl Beacon {
+    fn address(&self) -> u64 {
+        std::ptr::from_ref(self) as u64
+    }
+
+    fn light(&self) {
+        self.beat();
+        self.magic.store(self.address(), SeqCst);
+        println!("beacon {}", self.address());
+    }
+
+    fn beat(&self) {
+        // SAFETY: every x86-64 processor has the instruction.
+        let now = unsafe { std::arch::x86_64::_rdtsc() } >> UNIT_BITS;
+        let began = self.stint.load(SeqCst) >> 16;
+        let age = now.saturating_sub(began);
+        self.stint.store(if age < STINT_UNITS { began << 16 | age } else { now << 16 }, SeqCst);
+    }
+
+    /// The state goes into the slot that is not in use, which the step's low bit then names.
+    fn note_saved(&self, step: u64, state: u64) {
+        let slot = !self.saved_step.load(SeqCst) & 1;
+        self.saved_state[slot as usize].store(state, SeqCst);
+        self.saved_step.store(step << 1 | slot, SeqCst);
+    }
+}
+
+struct Talker {
+    state: u64,
+    heap: Vec<u64>,
+    versions: Vec<u64>,
+    child: Option<JoinHandle<u64>>,
+    /// The beacons of the ranks that have sent their last message.
+    homes: Vec<u64>,
+}
+
+impl Talker {
+    fn stir(&mut self, value: u64) -> u64 {
+        self.state = mix(self.state, value);
+        self.state
+    }
+
+    fn step(&mut self, step: u64) {
+        let before = self.state;
+        BEACON.step.store(step, SeqCst);
+        BEACON.beat();
+        self.stir(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64);
+        let dice = self.stir(rand::random());
+        self.rewrite_heap();
+        self.send(dice % size());
+        while let Some((from, bytes)) = tidewater::recv_timeout(Duration::from_millis(10)) {
+            self.take(from, &bytes);
+        }
+        if (dice >> 8).is_multiple_of(24) {
+            self.join();
+            let child = tidewater::spawn(child, dice).unwrap();
+            println!("spawned {} {dice}", child.id().as_u64());
+            self.child = Some(child);
+        }
+        self.stir(step);
+        // One rank in three leaves its checkpoints to the runtime.
+        if rank() % 3 != 2 && (dice >> 16).is_multiple_of(6) {
+            tidewater::checkpoint();
+            BEACON.note_saved(step, self.state);
+        }
+        BEACON.beat();
+        println!("step {step} {before} {}", self.state);
+        tidewater::progress(1);
+        std::thread::sleep(Duration::from_millis(30));
+    }
+
+    fn rewrite_heap(&mut self) {
+        let pages = self.heap.chunks_mut(PAGE_WORDS).zip(&mut self.versions);
+        for (nth, (page, version)) in pages.enumerate() {
+            if [page[0], page[PAGE_WORDS - 1]] != [*version; 2] {
+                println!("torn page {nth}");
+            }
+            if mix(self.state, nth as u64).is_multiple_of(64) {
+                page.fill(self.state);
+                *version = self.state;
+            }
+        }
+    }
+
+    fn send(&mut self, to: u64) {
+        let value = self.stir(to) >> 1;
+        tidewater::send(peer(to), &[&value.to_le_bytes()[..], &padding(value)].concat());
+        println!("sent {to} {value}");
+    }
+
+    fn take(&mut self, from: ThreadId, bytes: &[u8]) {
+        BEACON.beat();
+        let (value, rest) = bytes.split_first_chunk().unwrap();
+        match u64::from_le_bytes(*value) {
+            FAREWELL => self.homes.push(u64::from_le_bytes(rest.try_into().unwrap())),
+            value if rest == padding(value) => {
+                println!("got {} {value}", from.as_u64());
+                self.stir(value);
+            }
+            value => println!("torn message {value}"),
+        }
+    }
+
+    fn join(&mut self) {
+        let Some(child) = self.child.take() else { return };
+        let (id, value) = (child.id().as_u64(), child.join().unwrap());
+        println!("joined {id} {value}");
+        self.stir(value);
+    }
+
+    fn finish(mut self) {
+        self.join();
+        let farewell = [FAREWELL, BEACON.address()].map(u64::to_le_bytes);
+        (0..size()).for_each(|to| tidewater::send(peer(to), farewell.as_flattened()));
+        while self.homes.len() < size() as usize {
+            let (from, bytes) = tidewater::recv();
+            self.take(from, &bytes);
+        }
+        if rank() == 0 {
+            survey_homes(&self.homes);
+            (1..size()).for_each(|to| tidewater::send(peer(to), &[]));
+        } else {
+            tidewater::recv_from(peer(0));
+        }
+        println!("done");
+    }
+}
+
+/// One message in 64 takes several packets.
+fn padding(value: u64) -> Vec<u8> {
+    pattern(value, if value.is_multiple_of(64) { 200_000 } else { value as usize % 200 })
+}
+
+/// Its heap must start as zeros, and stay its own.
+fn child(seed: u64) -> u64 {
+    let mut heap = black_box(vec![0; 8 << 10 << (seed % 8)]);
+    let marks = (0..heap.len()).step_by(heap.len() / 16);
+    let was_clean = marks.clone().all(|at| std::mem::replace(&mut heap[at], seed) == 0);
+    std::thread::sleep(Duration::from_millis(seed % 400));
+    if !was_clean || marks.into_iter().any(|at| black_box(&heap)[at] != seed) {
+        println!("torn heap {seed}");
+    }
+    let value = rand::random();
+    println!("child {seed} {value}");
+    value
+}
+
+fn probe((): ()) -> u64 {
+    tidewater::send(peer(0), &[]);
+    tidewater::recv();
+    BEACON.address()
+}
+
+/// Addresses are handed out lowest first, so with all other children gone, a crowd of new ones
+/// must fill every gap that the job's life has left. An exit takes a while to be recorded.
+fn survey_homes(ranks: &[u64]) {
+    let mut homes = Vec::new();
+    for _ in 0..100 {
+        let probes = Vec::from_iter((0..2 * size()).map(|_| tidewater::spawn(probe, ()).unwrap()));
+        probes.iter().for_each(|probe| drop(tidewater::recv_from(probe.id())));
+        probes.iter().for_each(|probe| tidewater::send(probe.id(), &[]));
+        homes = probes.into_iter().map(|probe| probe.join().unwrap()).collect();
+        homes.extend(ranks);
+        homes.sort();
+        if homes.windows(2).all(|pair| pair[1] - pair[0] == homes[1] - homes[0]) {
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    println!("homes {}", Vec::from_iter(homes.iter().map(u64::to_string)).join(" "));
+}
+
+fn main() {
+    tidewater::main(|| {
+        BEACON.light();
+        while std::env::args().nth(1).unwrap() == "spin" {
+            (0..1 << 20).for_each(|_| BEACON.beat());
+        }
+        let pages = 32 << (rank() % 4 * 2);
+        let (heap, versions) = (vec![1; pages * PAGE_WORDS], vec![1; pages]);
+        let mut talker = Talker { state: 0, heap, versions, child: None, homes: Vec::new() };
+        (1..=arg(2)).for_each(|step| talker.step(step));
+        talker.finish();
+    })
+}
