@@ -23,6 +23,8 @@ const SMALL_NODE_CPUS: f64 = 0.25;
 
 /// How long a worker's past use and demand are remembered.
 const MEMORY_S: f64 = 0.1;
+/// A worker with nothing to run for this long is asleep, not between two messages.
+const ASLEEP_S: f64 = 0.04;
 /// The node's balance is settled over this time: slowly, so that paying back goes unnoticed.
 const SETTLE_S: f64 = 1.0;
 /// Bounds on the node's balance, in seconds of the whole node.
@@ -85,6 +87,7 @@ struct Worker {
     runnable: f64,
     /// It had threads to run at this step and at the one before.
     backlogged: bool,
+    idle_s: f64,
     overrun_s: f64,
     stopped_at: Option<Duration>,
 }
@@ -195,6 +198,7 @@ impl Worker {
             used: 0.0,
             runnable: sample.runnable_now as f64,
             backlogged: sample.runnable_now > 0,
+            idle_s: 0.0,
             overrun_s: 0.0,
             stopped_at: None,
         }
@@ -222,9 +226,10 @@ impl Worker {
         self.backlogged = throughout > 0;
         // A lasting backlog is believed at once, so that an owner who returns is not kept waiting.
         self.runnable = self.runnable.max((throughout as f64).min(runnable_s / elapsed_s));
-        if runnable_s == 0.0 {
-            // So is a sleep, or a thousand threads would take most of a second to fade.
-            self.runnable = self.runnable.min(1.0);
+        // So is a sleep, or a thousand threads would take most of a second to fade.
+        self.idle_s = if runnable_s == 0.0 { self.idle_s + elapsed_s } else { 0.0 };
+        if self.idle_s >= ASLEEP_S && self.runnable > 0.5 {
+            self.runnable = 0.0;
         }
         self.last = sample;
 

@@ -15,6 +15,7 @@ mod methods;
 mod moving;
 mod quota;
 mod replay;
+mod sharing;
 mod spawning;
 mod support;
 mod tenants;

@@ -3,7 +3,7 @@
 use super::books::Books;
 use super::survey::{Survey, shares};
 use super::temper::Temper;
-use crate::Claim;
+use crate::{Claim, MaxMin};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -12,7 +12,12 @@ const HISTORY_S: u64 = 60;
 const PAYBACK_S: f64 = 10.0;
 /// Paying back changes a tenant's weight by this part at most.
 const MOST_CORRECTION: f64 = 0.2;
-/// Reports lag, so use is compared with entitlement only after this much unbroken contention.
+/// No more than this many seconds of a share is owed. Paying back is itself an error, in any minute
+/// that does not hold the debt too.
+const MOST_OWED_S: f64 = 3.0;
+/// Reports lag, so use is still compared with entitlement for this long after contention ends.
+const REPORT_LAG: Duration = Duration::from_millis(600);
+/// After this much unbroken contention a tenant is taken to be hungry for good.
 const CONTENTION_SETTLES: Duration = Duration::from_secs(1);
 
 /// Bursts are averaged over this time.
@@ -34,6 +39,9 @@ pub struct Account {
     /// CPU seconds owed to the tenant, or by it if negative.
     owed_s: f64,
     contending_since: Option<Duration>,
+    /// When it last contended, and its entitlement then.
+    contended_at: Option<Duration>,
+    contended_cpus: f64,
     /// The mean of its recent entitlements.
     usual_cpus: f64,
     peak_cpus: f64,
@@ -75,6 +83,10 @@ impl Account {
         }
     }
 
+    fn contended_lately(&self, now: Duration) -> bool {
+        self.contended_at.is_some_and(|at| now < at + REPORT_LAG)
+    }
+
     fn contends_steadily(&self, now: Duration) -> bool {
         self.contending_since.is_some_and(|since| now >= since + CONTENTION_SETTLES)
     }
@@ -104,7 +116,7 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
     let (mut all_used_s, mut all_entitled) = (0.0, 0.0);
     for tenant in &past.tenants {
         if let Some(book) = books.tenants.get(&tenant.id)
-            && book.account.contends_steadily(now)
+            && book.account.contended_lately(now)
         {
             all_used_s += book.account.unsettled_s;
             all_entitled += tenant.entitled;
@@ -113,14 +125,14 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
     for tenant in &past.tenants {
         let Some(book) = books.tenants.get_mut(&tenant.id) else { continue };
         let account = &mut book.account;
-        if account.contends_steadily(now) && all_entitled > 0.0 {
+        if account.contended_lately(now) && all_entitled > 0.0 {
             let due_s = all_used_s * tenant.entitled / all_entitled;
-            let most_s = MOST_CORRECTION * PAYBACK_S * tenant.entitled;
+            let most_s = MOST_OWED_S * account.contended_cpus;
             account.owed_s = (account.owed_s * fade(HISTORY_S as f64) + due_s
                 - account.unsettled_s)
                 .clamp(-most_s, most_s);
         } else {
-            account.owed_s *= fade(PAYBACK_S);
+            account.owed_s *= fade(HISTORY_S as f64);
         }
         account.usual_cpus += (1.0 - fade(STEADY_S)) * (tenant.entitled - account.usual_cpus);
         account.peak_cpus =
@@ -140,7 +152,10 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
         let was_steady = account.contends_steadily(now);
         account.contending_since =
             tenant.contends().then(|| account.contending_since.unwrap_or(now));
-        let correction = account.owed_s / (PAYBACK_S * tenant.entitled.max(f64::EPSILON));
+        if tenant.contends() {
+            (account.contended_at, account.contended_cpus) = (Some(now), tenant.entitled);
+        }
+        let correction = account.owed_s / (PAYBACK_S * account.contended_cpus.max(f64::EPSILON));
         let weight = tenant.weight * (1.0 + correction.clamp(-MOST_CORRECTION, MOST_CORRECTION));
         corrected.push(Claim { weight, demand: tenant.demand });
 
@@ -170,8 +185,9 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
     for (tenant, book) in survey.tenants.iter_mut().zip(books.tenants.values()) {
         tenant.yielding |= jumpers > usize::from(book.account.has_jumped(now));
     }
-    let targets = shares(survey.cpus, &corrected);
-    for ((tenant, steady), target) in survey.tenants.iter_mut().zip(steady).zip(targets) {
-        (tenant.steady, tenant.target) = (steady, target);
+    let split = MaxMin::new(survey.cpus, corrected.iter().copied());
+    for ((tenant, steady), claim) in survey.tenants.iter_mut().zip(steady).zip(corrected) {
+        tenant.steady = steady;
+        (tenant.target, tenant.potential_target) = (split.share(claim), split.potential(claim));
     }
 }

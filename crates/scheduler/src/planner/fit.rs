@@ -8,6 +8,7 @@
 //! end up short by the same part, and what is left over is a reason to move.
 
 use super::survey::{Cell, Standing, Survey};
+use crate::{Claim, MaxMin};
 
 const FITTING_ROUNDS: usize = 6;
 const MOST_SWEEPS: usize = 100;
@@ -22,7 +23,7 @@ const HEAD_START: f64 = 20.0;
 const PRECEDENCE: f64 = 1.15;
 
 /// Scales a tenant's pull on a node that it is leaving.
-pub const LEAVING: f64 = 0.02;
+const LEAVING: f64 = 0.02;
 /// No thread is starved. A cell keeps this part of its node, or this part of what it would have if
 /// its tenant's threads all ran equally fast, whichever is less.
 const FLOOR_OF_NODE: f64 = 0.015;
@@ -34,11 +35,18 @@ const STEP_OF_NODE: f64 = 0.03;
 
 /// Fills in `given`, for each cell and each tenant.
 pub fn fit(survey: &mut Survey) {
+    find_rightful_parts(survey);
     for cell in &mut survey.cells {
         let tenant = &survey.tenants[cell.tenant];
 
-        let even = cell.appetite * tenant.target / tenant.demand;
+        let even = cell.appetite * tenant.target / tenant.demand.max(1e-9);
         cell.ceiling = if tenant.is_in_step() { cell.demand.min(even) } else { cell.demand };
+        if tenant.waking {
+            // Nodes that have yet to report are giving it their parts too.
+            cell.ceiling = cell.ceiling.min(cell.rightful);
+        }
+        let of_node = FLOOR_OF_NODE * survey.sites[cell.site].cpus;
+        cell.floor = of_node.min(FLOOR_OF_EVEN * even).min(cell.ceiling);
     }
     let pull = |cell: &Cell| cell.appetite * if cell.leaving { LEAVING } else { 1.0 };
     let mut pulls: Vec<f64> = survey.cells.iter().map(pull).collect();
@@ -72,6 +80,22 @@ pub fn fit(survey: &mut Survey) {
         let mut changes = survey.tenants.iter().zip(before);
         if changes.all(|(tenant, before)| (tenant.given - before).abs() <= CLOSE_ENOUGH * before) {
             break;
+        }
+    }
+}
+
+fn find_rightful_parts(survey: &mut Survey) {
+    for tenant in &survey.tenants {
+        let claim = |cell: &Cell| Claim {
+            weight: cell.threads as f64 * if cell.leaving { LEAVING } else { 1.0 },
+            demand: survey.sites[cell.site].cpus.min(cell.threads as f64),
+        };
+        let split = MaxMin::new(
+            tenant.potential_target,
+            tenant.cells.iter().map(|&at| claim(&survey.cells[at])),
+        );
+        for &cell in &tenant.cells {
+            survey.cells[cell].rightful = split.share(claim(&survey.cells[cell]));
         }
     }
 }
@@ -136,10 +160,8 @@ impl Scratch {
         for cell in &*cells {
             let tenant = &survey.tenants[cell.tenant];
             let step = STEP_OF_CELL * cell.given + STEP_OF_NODE * site.cpus;
-            let even = cell.appetite * tenant.target / tenant.demand.max(1e-9);
-            let floor = (FLOOR_OF_NODE * site.cpus).min(FLOOR_OF_EVEN * even).min(cell.ceiling);
             let span = Span {
-                least: (cell.given - step).max(floor),
+                least: (cell.given - step).max(cell.floor),
                 most: (cell.given + step).min(cell.ceiling),
                 elsewhere: tenant.given - cell.given,
                 target: tenant.target.max(1e-9) * if is_rigid(tenant) { PRECEDENCE } else { 1.0 },

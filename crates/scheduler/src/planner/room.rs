@@ -157,6 +157,14 @@ impl Search {
     ) -> Vec<(usize, f64)> {
         let idle = |site| (survey.idle_cpus(site), 0);
         let mut rooms: Vec<(f64, usize)> = (0..survey.sites.len()).map(idle).collect();
+        // Where a tenant is crowded already, weights have given it all that others can yield.
+        let mut open: Vec<bool> = survey.sites.iter().map(|site| site.accepts(self.need)).collect();
+        if self.housing == Housing::Crowded {
+            survey
+                .cells_of(self.tenant)
+                .filter(|c| c.given < c.demand)
+                .for_each(|cell| open[cell.site] = false);
+        }
         let entitlements = match self.is_large(survey) {
             true => survey.outlook(self.tenant, demand),
             false => survey.entitlements_if(self.tenant, demand),
@@ -168,10 +176,13 @@ impl Search {
             }
             for (turn, at) in vacating(survey, books, other, by_cost).into_iter().enumerate() {
                 let cell = &survey.cells[at];
-                if surplus > 0.0 && survey.sites[cell.site].accepts(self.need) {
+                // A floor is given up only by leaving, which a small tenant may never do.
+                let yields =
+                    cell.given - if survey.is_large(standing.given) { 0.0 } else { cell.floor };
+                if surplus > 0.0 && yields > 0.0 && open[cell.site] {
                     let (cpus, _) = rooms[cell.site];
-                    rooms[cell.site] = (cpus + cell.given.min(surplus), 1 + turn);
-                    surplus -= cell.given;
+                    rooms[cell.site] = (cpus + yields.min(surplus), 1 + turn);
+                    surplus -= yields;
                 }
             }
         }
@@ -180,7 +191,7 @@ impl Search {
             .map(|(at, (site, (cpus, _)))| (at, cpus - site.inbound_cpus))
             .filter(|&(at, cpus)| cpus > 1e-6 && survey.sites[at].accepts(self.need))
             .collect();
-        let grain = survey.cpus / survey.sites.len() as f64 / 4.0;
+        let grain = (survey.cpus / survey.sites.len() as f64).min(self.goal).max(1e-6) / 4.0;
         offers.sort_by_cached_key(|&(at, cpus)| {
             let site = &survey.sites[at];
             let size = (cpus / grain).round() as u64;

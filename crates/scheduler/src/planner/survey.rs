@@ -65,6 +65,8 @@ pub struct Standing {
     pub coupled: bool,
     /// Its entitlement keeps falling and rebounding.
     pub volatile: bool,
+    /// Many of its threads have just woken, and others may have on nodes that have not said so yet.
+    pub waking: bool,
     /// It is leaving machines, or may be about to.
     pub yielding: bool,
     /// Some job of its is established.
@@ -86,6 +88,8 @@ pub struct Standing {
     pub quota: f64,
     /// Its entitlement, corrected for what it has lately had too much or too little of.
     pub target: f64,
+    /// Its target if it wanted everything.
+    pub potential_target: f64,
     /// What the weights will give it where its threads now are.
     pub given: f64,
 }
@@ -101,8 +105,11 @@ pub struct Cell {
     pub demand: f64,
     /// How many would, if no other node held them back.
     pub appetite: f64,
-    /// The most CPU that would do its tenant any good here.
+    /// The least CPU that it is given, and the most that would do its tenant any good.
+    pub floor: f64,
     pub ceiling: f64,
+    /// Its part of what its tenant would be entitled to if all its threads woke.
+    pub rightful: f64,
     pub given: f64,
     /// How many of the threads have a checkpoint on another node.
     pub warm: u64,

@@ -15,6 +15,9 @@ const REBOUND: f64 = 1.4;
 /// Rises this close together are one.
 const ONE_RISE: Duration = Duration::from_secs(1);
 
+/// Every busy node reports within this time.
+const ALL_REPORT: Duration = Duration::from_millis(400);
+
 #[derive(Debug, Default)]
 pub struct Temper {
     held_back_since: Option<Duration>,
@@ -22,10 +25,12 @@ pub struct Temper {
     low_cpus: f64,
     rose_at: Option<Duration>,
     volatile_until: Duration,
+    demand: f64,
+    waking_until: Duration,
 }
 
 impl Temper {
-    /// Fills in `coupled` and `volatile`.
+    /// Fills in `coupled`, `volatile` and `waking`.
     pub fn observe(&mut self, now: Duration, tenant: &mut Standing) {
         // Lockstep shows only while nodes serve a job unevenly, so it is remembered. A job that
         // merely starts with a barrier, or whose threads are frozen to move, soon proves otherwise.
@@ -51,5 +56,11 @@ impl Temper {
             self.low_cpus = tenant.entitled;
         }
         tenant.volatile = now < self.volatile_until;
+
+        if tenant.demand > 1.5 * self.demand + 0.5 && now >= self.waking_until {
+            self.waking_until = now + ALL_REPORT;
+        }
+        self.demand = tenant.demand;
+        tenant.waking = now < self.waking_until && tenant.demand < 0.9 * tenant.threads as f64;
     }
 }

@@ -1,8 +1,7 @@
 //! The fast lever: the weights that make each node's governor divide its CPUs as planned.
 
-use super::fit::LEAVING;
 use super::survey::{Cell, Site, Survey};
-use crate::{Claim, MaxMin};
+
 use tidewater_model::TenantId;
 
 /// A tenant that gets all it wants on a node is left room for this much more.
@@ -13,43 +12,26 @@ const FLOOR: f64 = 0.015;
 /// The weights for each site, in CPUs. A tenant that wants more than it is given there weighs what
 /// it is given. Any other weighs enough to take its rightful part the moment that it wakes.
 pub fn advise(survey: &Survey) -> Vec<Vec<(TenantId, f64)>> {
-    let rightful = rightful_parts(survey);
     let advise_site = |site: &Site| {
         let cells = &survey.cells[site.cells.clone()];
         let is_short = |cell: &Cell| cell.given < 0.97 * cell.demand;
         let contested: f64 = cells.iter().filter(|c| is_short(c)).map(|cell| cell.given).sum();
-        let weigh = |(cell, &rightful): (&Cell, &f64)| {
+        let weigh = |cell: &Cell| {
             let tenant = &survey.tenants[cell.tenant];
             let weight = if site.draining {
                 tenant.weight
             } else if is_short(cell) {
                 cell.given.max(1e-6 * site.cpus)
             } else {
-                let wish = rightful.max(HEADROOM * cell.demand).max(FLOOR * site.cpus);
+                let wish = cell.rightful.max(HEADROOM * cell.demand).max(FLOOR * site.cpus);
                 let wish = wish.min((1.0 - FLOOR) * site.cpus);
                 (wish * contested / (site.cpus - wish)).max(wish).max(cell.demand)
             };
             (tenant.id, weight)
         };
-        cells.iter().zip(&rightful[site.cells.clone()]).map(weigh).collect()
+        cells.iter().map(weigh).collect()
     };
     survey.sites.iter().map(advise_site).collect()
-}
-
-/// For each cell, its part of what its tenant would be entitled to if all its threads woke.
-fn rightful_parts(survey: &Survey) -> Vec<f64> {
-    let mut parts = vec![0.0; survey.cells.len()];
-    for (at, tenant) in survey.tenants.iter().enumerate() {
-        let claim = |cell: &Cell| Claim {
-            weight: cell.threads as f64 * if cell.leaving { LEAVING } else { 1.0 },
-            demand: survey.sites[cell.site].cpus.min(cell.threads as f64),
-        };
-        let split = MaxMin::new(tenant.potential, survey.cells_of(at).map(claim));
-        for &cell in &tenant.cells {
-            parts[cell] = split.share(claim(&survey.cells[cell]));
-        }
-    }
-    parts
 }
 
 /// Whether a governor with the old weights would be far enough out that it should be told now.

@@ -37,6 +37,21 @@ fn fifty_unequal_tenants_each_get_their_share() {
 }
 
 #[test]
+fn tenants_that_all_arrive_at_once_are_served_fairly_from_the_first_minute() {
+    let weights: Vec<f64> = [1.0, 2.0, 3.0, 5.0, 10.0].iter().flat_map(|&w| [w; 10]).collect();
+    let mut world = World::uniform(8, 0.5, &weights);
+    for tenant in 0..50 {
+        world.submit(tenant, 6, MB, Habit::Busy);
+        let gap_s = if tenant % 10 == 9 { 0.4 } else { 0.0 } * world.random();
+        world.run(gap_s);
+    }
+    world.run(1.0);
+    world.ledger.restart();
+    world.run(70.0);
+    assert_fair("50 tenants at once", &world);
+}
+
+#[test]
 fn a_hundred_times_the_threads_earn_no_more_cpu() {
     for threads in [[6, 60, 600], [600, 60, 6]] {
         let mut world = World::uniform(8, 1.5, &[1.0; 3]);

@@ -75,7 +75,7 @@ impl Totals {
     /// Use over entitlement, unless the tenant wanted next to nothing.
     fn part(&self, start: usize, end: usize) -> Option<f64> {
         let entitled = self.entitled[end] - self.entitled[start];
-        (entitled > 0.02 * (end - start) as f64)
+        (entitled > 0.01 * (end - start) as f64)
             .then(|| (self.used[end] - self.used[start]) / entitled)
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     fs,
     net::{IpAddr, SocketAddr},
+    time::Duration,
 };
 
 /// Not gone, and not a zombie.
@@ -25,6 +26,14 @@ pub fn status_number(pid: u32, field: &str) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let value = status.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix(':'))?;
     value.split_whitespace().next()?.parse().ok()
+}
+
+/// The CPU time of all its threads that are still alive.
+pub fn cpu_time(pid: u32) -> Duration {
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let nanos = |stat: String| stat.split(' ').next()?.parse::<u64>().ok();
+    let stats = tasks.filter_map(|task| fs::read_to_string(task.path().join("schedstat")).ok());
+    Duration::from_nanos(stats.filter_map(nanos).sum())
 }
 
 /// The TCP addresses on which it listens.
