@@ -1,7 +1,7 @@
 //! Each tenant's CPU over time: what it is owed, what it steadily wants, and the last minute.
 
 use super::books::Books;
-use super::survey::{Survey, shares};
+use super::survey::{Standing, Survey, shares};
 use super::temper::Temper;
 use crate::{Claim, MaxMin};
 use std::collections::VecDeque;
@@ -114,31 +114,43 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
     // Contenders are measured against one another, so that a machine which delivers less than it
     // declared puts nobody in debt.
     let (mut all_used_s, mut all_entitled) = (0.0, 0.0);
-    for tenant in &past.tenants {
+    let entitlements = as_reported(past);
+    for (tenant, entitled) in past.tenants.iter().zip(&entitlements) {
         if let Some(book) = books.tenants.get(&tenant.id)
             && book.account.contended_lately(now)
         {
             all_used_s += book.account.unsettled_s;
-            all_entitled += tenant.entitled;
+            all_entitled += entitled;
         }
     }
-    for tenant in &past.tenants {
+    for (tenant, entitled) in past.tenants.iter().zip(entitlements) {
         let Some(book) = books.tenants.get_mut(&tenant.id) else { continue };
         let account = &mut book.account;
+        account.owed_s *= fade(HISTORY_S as f64);
         if account.contended_lately(now) && all_entitled > 0.0 {
-            let due_s = all_used_s * tenant.entitled / all_entitled;
+            let due_s = all_used_s * entitled / all_entitled;
             let most_s = MOST_OWED_S * account.contended_cpus;
-            account.owed_s = (account.owed_s * fade(HISTORY_S as f64) + due_s
-                - account.unsettled_s)
-                .clamp(-most_s, most_s);
-        } else {
-            account.owed_s *= fade(HISTORY_S as f64);
+            account.owed_s = (account.owed_s + due_s - account.unsettled_s).clamp(-most_s, most_s);
         }
         account.usual_cpus += (1.0 - fade(STEADY_S)) * (tenant.entitled - account.usual_cpus);
         account.peak_cpus =
             tenant.entitled + fade(PEAK_S) * (account.peak_cpus - tenant.entitled).max(0.0);
-        account.record(now, elapsed_s, tenant.entitled);
+        account.record(now, elapsed_s, entitled);
     }
+}
+
+/// Entitlements to set against reported use. One node's backlog is enough to claim a whole share,
+/// so a tenant would seem awake from its first node's report of waking to its last one's of sleep.
+/// While it stirs, it is due only its parts of the nodes where it has been seen awake.
+fn as_reported(survey: &Survey) -> Vec<f64> {
+    let claim = |(at, tenant): (usize, &Standing)| {
+        let seen = || survey.cells_of(at).map(|cell| cell.demand.min(cell.rightful)).sum();
+        Claim {
+            weight: tenant.weight,
+            demand: if tenant.stirring { seen() } else { tenant.demand },
+        }
+    };
+    shares(survey.cpus, &Vec::from_iter(survey.tenants.iter().enumerate().map(claim)))
 }
 
 /// Fills in each tenant's `target`, `steady` and `peak`, and its temper.

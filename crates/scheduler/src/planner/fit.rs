@@ -41,7 +41,7 @@ pub fn fit(survey: &mut Survey) {
 
         let even = cell.appetite * tenant.target / tenant.demand.max(1e-9);
         cell.ceiling = if tenant.is_in_step() { cell.demand.min(even) } else { cell.demand };
-        if tenant.waking {
+        if tenant.stirring {
             // Nodes that have yet to report are giving it their parts too.
             cell.ceiling = cell.ceiling.min(cell.rightful);
         }

@@ -65,8 +65,8 @@ pub struct Standing {
     pub coupled: bool,
     /// Its entitlement keeps falling and rebounding.
     pub volatile: bool,
-    /// Many of its threads have just woken, and others may have on nodes that have not said so yet.
-    pub waking: bool,
+    /// Many of its threads have just woken or gone to sleep, and some nodes may not have said so yet.
+    pub stirring: bool,
     /// It is leaving machines, or may be about to.
     pub yielding: bool,
     /// Some job of its is established.

@@ -26,11 +26,11 @@ pub struct Temper {
     rose_at: Option<Duration>,
     volatile_until: Duration,
     demand: f64,
-    waking_until: Duration,
+    stirring_until: Duration,
 }
 
 impl Temper {
-    /// Fills in `coupled`, `volatile` and `waking`.
+    /// Fills in `coupled`, `volatile` and `stirring`.
     pub fn observe(&mut self, now: Duration, tenant: &mut Standing) {
         // Lockstep shows only while nodes serve a job unevenly, so it is remembered. A job that
         // merely starts with a barrier, or whose threads are frozen to move, soon proves otherwise.
@@ -57,10 +57,13 @@ impl Temper {
         }
         tenant.volatile = now < self.volatile_until;
 
-        if tenant.demand > 1.5 * self.demand + 0.5 && now >= self.waking_until {
-            self.waking_until = now + ALL_REPORT;
+        let change = (tenant.demand - self.demand).abs();
+        if change > 0.2 * self.demand + 0.5 && now >= self.stirring_until {
+            self.stirring_until = now + ALL_REPORT;
         }
         self.demand = tenant.demand;
-        tenant.waking = now < self.waking_until && tenant.demand < 0.9 * tenant.threads as f64;
+        tenant.stirring = now < self.stirring_until
+            && !tenant.coupled
+            && tenant.demand < 0.9 * tenant.threads as f64;
     }
 }
