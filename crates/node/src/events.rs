@@ -59,14 +59,16 @@ impl Session {
             }
             _ if !live => {}
             Event::Started { .. } if copy.started => return Err("started a thread twice"),
-            Event::Started { charge_bytes } => {
+            Event::Started { charge_bytes, children } => {
                 copy.started = true;
                 let has_moved = copy.arrival.is_some();
                 self.attach_memory(key);
                 if has_moved {
                     self.on_running(key)
                 } else {
-                    self.bring_charge(key, charge_bytes, 0)
+                    // Children that its log names are born whatever the quota says by now.
+                    let tickets = children.saturating_sub(self.thread(key).entry().spawned);
+                    self.bring_charge(key, charge_bytes, tickets)
                 }
             }
             Event::Fault { address } => {

@@ -60,6 +60,21 @@ fn spawns_that_race_from_every_node_get_the_whole_quota_and_no_more() {
     }
 }
 
+/// A restored thread spawns the children that its log names, and they must have been kept room for.
+#[test]
+fn spawns_that_are_replayed_still_count_against_the_quota() {
+    let cluster = TestCluster::start(3);
+    cluster.tidewater("tenant set default --max-threads 300").ok();
+    for node in ["node-0", "node-1", "node-2"].repeat(2) {
+        let job = cluster.submit(&greedy(&["threads"]));
+        until("spawning is under way", || cluster.alive(job).threads > 3 * RANKS);
+        cluster.restart(node).unwrap();
+        assert_eq!(RANKS + total_taken(&cluster, job), 300);
+        cluster.client().cancel(job).unwrap();
+        cluster.wait_until_up().unwrap();
+    }
+}
+
 #[test]
 fn allocations_that_race_from_every_node_get_nearly_the_whole_quota_and_no_more() {
     let cluster = TestCluster::start(4);

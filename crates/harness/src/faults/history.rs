@@ -56,10 +56,12 @@ pub enum Event {
     },
     Sighted(Sighting),
     /// The CPU that each spinning tenant got since the last such entry, by the kernel's accounting.
-    /// It is `whole` if each of their threads was running somewhere all the while.
+    /// It is `whole` if each of their threads was running somewhere all the while. `queued_s` is
+    /// the longest that one of their workers spent waiting for this machine to give it a core.
     Delivered {
         seconds: f64,
         whole: bool,
+        queued_s: f64,
         cpu_s: BTreeMap<String, f64>,
     },
     Struck {

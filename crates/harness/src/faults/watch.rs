@@ -21,6 +21,7 @@ struct Worker {
     memory: File,
     pagemap: File,
     cpu_time: Duration,
+    queued: Duration,
     /// By rank: the newest sighting, and whether it has been noted.
     last: BTreeMap<u64, (Sighting, bool)>,
 }
@@ -67,7 +68,14 @@ pub fn watch(campaign: &Campaign) {
             let threads = spinners.flat_map(|(id, job)| (0..job.ranks).map(|rank| (*id, rank)));
             let ran = threads.map(|thread| last_ran.get(&thread).copied().unwrap_or(f64::MIN));
             let is_whole = ran.reduce(f64::min).is_some_and(|ran_s| now_s < ran_s + MISSED_S);
+            let spins = |job| jobs.get(&job).is_some_and(|job| job.spinning_tenant().is_some());
+            let queued =
+                workers.iter_mut().filter(|(_, it)| spins(it.job)).map(|(&pid, worker)| {
+                    let queued = process::queued_time(pid);
+                    queued.saturating_sub(std::mem::replace(&mut worker.queued, queued))
+                });
             recorder.note(Event::Delivered {
+                queued_s: queued.max().unwrap_or_default().as_secs_f64(),
                 seconds: now_s - std::mem::replace(&mut accounted_s, now_s),
                 whole: std::mem::replace(&mut was_whole, is_whole) && is_whole,
                 cpu_s: std::mem::take(&mut cpu_s),
@@ -84,6 +92,7 @@ impl Worker {
             memory: File::open(format!("/proc/{pid}/mem")).ok()?,
             pagemap: File::open(format!("/proc/{pid}/pagemap")).ok()?,
             cpu_time: Duration::ZERO,
+            queued: Duration::ZERO,
             last: BTreeMap::new(),
         })
     }

@@ -22,6 +22,13 @@ pub fn cpu_time(pid: u32) -> Option<Duration> {
     Some(clock.now().ok()?.into())
 }
 
+/// How long its kernel threads, together, have been ready to run with no core to run on.
+pub fn queued_time(pid: u32) -> Duration {
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let stats = tasks.filter_map(|task| fs::read_to_string(task.path().join("schedstat")).ok());
+    Duration::from_nanos(stats.filter_map(|it| it.split(' ').nth(1)?.parse::<u64>().ok()).sum())
+}
+
 /// Private and shared memory, resident or swapped. Mapped files are not counted.
 pub fn memory_bytes(pid: u32) -> Option<u64> {
     status_bytes(pid, &["RssAnon", "RssShmem", "VmSwap"])

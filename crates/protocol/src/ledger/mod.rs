@@ -47,7 +47,7 @@ struct Account {
     /// What ended sessions had leased. The cluster keeps this free until restoring is over.
     lost_bytes: u64,
     /// The most that its restoring threads can be owed: all that leases have fallen by meanwhile.
-    owed_bytes: u64,
+    owed: Amount,
 }
 
 /// The memory that nodes have declared.
@@ -95,10 +95,10 @@ impl Ledger {
             account.born = account.born - was_born + born;
             account.restoring = account.restoring - was_restoring + restoring;
             if account.restoring == 0 {
-                (account.lost_bytes, account.owed_bytes) = (0, 0);
+                (account.lost_bytes, account.owed) = (0, Amount::ZERO);
             } else if known.is_none() && restoring > 0 {
                 // They were lost under an earlier leader, which alone knew what they had.
-                account.owed_bytes = u64::MAX;
+                account.owed = Amount { threads: u64::MAX, bytes: u64::MAX };
             }
         }
     }
@@ -121,7 +121,7 @@ impl Ledger {
             if let Some(account) = self.accounts.get_mut(&tenant) {
                 account.leased -= amount;
                 account.lost_bytes += if account.restoring > 0 { amount.bytes } else { 0 };
-                account.note_fall(amount.bytes);
+                account.note_fall(amount);
             }
         }
         self.unreported.remove(&session);
@@ -139,10 +139,11 @@ impl Ledger {
         now: Duration,
     ) -> Vec<Grant> {
         for (tenant, amount) in self.leases.remove(&session).unwrap_or_default() {
-            let kept = leased.iter().find(|(it, _)| *it == tenant).map_or(0, |(_, it)| it.bytes);
+            let kept =
+                leased.iter().find(|(it, _)| *it == tenant).map_or(Amount::ZERO, |(_, it)| *it);
             self.accounts.entry(tenant).and_modify(|account| {
                 account.leased -= amount;
-                account.note_fall(amount.bytes.saturating_sub(kept));
+                account.note_fall(amount - kept);
             });
         }
         leased.iter().for_each(|&(tenant, amount)| self.lease(session, tenant, amount));
@@ -227,9 +228,10 @@ impl Ledger {
                 Size(largest_node_bytes)
             ));
         }
-        let at_worst = want.need.bytes.saturating_add(account.owed_bytes);
-        let in_doubt =
-            account.restoring > 0 && (at_worst > account.left().bytes || at_worst == u64::MAX);
+        let mut at_worst = want.need + account.owed;
+        at_worst.threads *= want.need.threads.min(1);
+        let in_doubt = account.restoring > 0
+            && (!at_worst.fits_in(account.left()) || at_worst.bytes == u64::MAX);
         if !self.unreported.is_empty() || in_doubt {
             return Grant::Later;
         }
@@ -321,9 +323,9 @@ impl Ledger {
 }
 
 impl Account {
-    fn note_fall(&mut self, bytes: u64) {
+    fn note_fall(&mut self, amount: Amount) {
         if self.restoring > 0 {
-            self.owed_bytes = self.owed_bytes.saturating_add(bytes);
+            self.owed += amount;
         }
     }
 

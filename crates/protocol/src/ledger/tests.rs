@@ -140,3 +140,19 @@ fn a_new_leader_assumes_the_worst_of_threads_that_were_already_lost() {
     ledger.set_job(JobId(1), TENANT, Amount::ZERO, 1);
     assert_eq!(ask(&mut ledger, B, 0, 1), Grant::Later);
 }
+
+#[test]
+fn children_that_a_lost_threads_log_may_name_are_not_granted_again() {
+    let (mut ledger, threads) = (ledger(), |threads| Amount { threads, bytes: 0 });
+    let ask = |ledger: &mut Ledger, session, count| {
+        let want = Want { tenant: TENANT, need: threads(count), extra: Amount::ZERO };
+        ledger.sync(session, &[], &[want], Duration::ZERO).remove(0)
+    };
+    ledger.set_tenant(TENANT, "t", Amount { threads: 8, bytes: 1000 });
+    ledger.set_job(JobId(1), TENANT, threads(3), 0);
+    assert_eq!(ask(&mut ledger, A, 4), Grant::Granted(threads(4)));
+    ledger.set_job(JobId(1), TENANT, threads(3), 1);
+    ledger.end_session(A);
+    assert_eq!(ask(&mut ledger, B, 2), Grant::Later);
+    assert_eq!(ask(&mut ledger, B, 1), Grant::Granted(threads(1)));
+}

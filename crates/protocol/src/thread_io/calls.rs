@@ -138,6 +138,13 @@ impl ThreadIo {
         self.log.unread().chain(self.answer.clone()).map(granted).max().unwrap_or(0)
     }
 
+    /// How many children the thread has been granted since its birth, heard of yet or not.
+    pub fn promised_children(&self) -> u64 {
+        let unheard = self.log.unread().chain(self.answer.clone());
+        let unheard = unheard.filter(|entry| matches!(entry, Entry::Child(Ok(_))));
+        self.children.spawned() + unheard.count() as u64
+    }
+
     pub(super) fn check_exists(&self, thread: ThreadId) -> Result<(), MailError> {
         match thread.rank() {
             Some(rank) if rank >= self.ranks => Err(MailError::NoSuchThread),

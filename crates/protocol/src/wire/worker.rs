@@ -105,8 +105,10 @@ pub enum FromWorker {
 pub enum Event {
     Prepared,
     /// `charge_bytes` includes `birth_bytes`, and all that a replay will be granted.
+    /// `children` likewise counts all that it has spawned, and that a replay will.
     Started {
         charge_bytes: u64,
+        children: u64,
     },
     Frozen(Capture),
     Dropped,

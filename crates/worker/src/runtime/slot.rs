@@ -186,7 +186,9 @@ impl Seat {
             Ok(mut thread) => {
                 thread.io.recoveries(world.recoveries.load(SeqCst), fx);
                 // The node must hear of the thread before it hears what the thread wants.
-                fx.events.insert(0, Event::Started { charge_bytes: thread.charge_bytes() });
+                let (charge_bytes, children) =
+                    (thread.charge_bytes(), thread.io.promised_children());
+                fx.events.insert(0, Event::Started { charge_bytes, children });
                 self.occupant = Occupant::Thread(Box::new(thread));
             }
             Err(error) => fx.events = vec![broken("start it", &error)],

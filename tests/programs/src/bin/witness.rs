@@ -76,6 +76,8 @@ struct Talker {
     child: Option<JoinHandle<u64>>,
     /// The beacons of the ranks that have sent their last message.
     homes: Vec<u64>,
+    /// Rank 0 has sent the empty message that lets this one exit.
+    dismissed: bool,
 }
 
 impl Talker {
@@ -134,7 +136,7 @@ impl Talker {
 
     fn take(&mut self, from: ThreadId, bytes: &[u8]) {
         BEACON.beat();
-        let (value, rest) = bytes.split_first_chunk().unwrap();
+        let Some((value, rest)) = bytes.split_first_chunk() else { return self.dismissed = true };
         match u64::from_le_bytes(*value) {
             FAREWELL => self.homes.push(u64::from_le_bytes(rest.try_into().unwrap())),
             value if rest == padding(value) => {
@@ -163,7 +165,7 @@ impl Talker {
         if rank() == 0 {
             survey_homes(&self.homes);
             (1..size()).for_each(|to| tidewater::send(peer(to), &[]));
-        } else {
+        } else if !self.dismissed {
             tidewater::recv_from(peer(0));
         }
         println!("done");
@@ -222,7 +224,8 @@ fn main() {
         }
         let pages = 32 << (rank() % 4 * 2);
         let (heap, versions) = (vec![1; pages * PAGE_WORDS], vec![1; pages]);
-        let mut talker = Talker { state: 0, heap, versions, child: None, homes: Vec::new() };
+        let mut talker =
+            Talker { state: 0, heap, versions, child: None, homes: Vec::new(), dismissed: false };
         (1..=arg(2)).for_each(|step| talker.step(step));
         talker.finish();
     })

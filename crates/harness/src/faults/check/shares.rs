@@ -2,7 +2,8 @@
 //!
 //! They always want more than there is, so each is owed its weight's part of what they got between
 //! them. That is the capacity that was left, whatever faults and other work on the machine took.
-//! Time in which one of their threads was lost or held up is left out.
+//! Two kinds of time are left out, and reported. In one, a thread was lost or held up. In the other,
+//! this machine was so busy that its kernel divided the CPU, and not the nodes.
 
 use super::{Promise, Verdict};
 use crate::faults::history::{Entry, Event, Role};
@@ -11,23 +12,32 @@ use std::collections::BTreeMap;
 const WINDOW_S: f64 = 60.0;
 /// A short campaign is judged on all the time that it has, if that is at least this.
 const SHORTEST_S: f64 = 20.0;
+/// A worker that queues for a core for this part of the time may not reach the rate that it is given.
+const STARVED: f64 = 0.5;
 const ALLOWED_ERROR: f64 = 0.10;
 
 pub fn check(history: &[Entry], verdict: &mut Verdict) {
     let (mut weights, mut spans) = (BTreeMap::new(), Vec::new());
+    let (mut lost_s, mut starved_s) = (0.0, 0.0);
     for entry in history {
         match &entry.event {
             Event::Submitted { role: Role::Spinner { tenant, weight }, .. } => {
                 weights.insert(tenant, *weight);
             }
-            Event::Delivered { seconds, whole: true, cpu_s } => {
+            Event::Delivered { seconds, whole: false, .. } => lost_s += seconds,
+            Event::Delivered { seconds, queued_s, .. } if *queued_s > STARVED * seconds => {
+                starved_s += seconds;
+            }
+            Event::Delivered { seconds, cpu_s, .. } => {
                 spans.push((entry.at_s, *seconds, cpu_s));
             }
             _ => {}
         }
     }
     let counted_s: f64 = spans.iter().map(|(_, seconds, _)| seconds).sum();
-    verdict.evidence.insert((Promise::FairShare, "seconds counted"), counted_s as u64);
+    let times =
+        [("s counted", counted_s), ("s with threads lost", lost_s), ("s starved", starved_s)];
+    verdict.evidence.extend(times.map(|(kind, it)| ((Promise::FairShare, kind), it as u64)));
     let window_s = WINDOW_S.min(counted_s - 1e-6).max(SHORTEST_S);
     let mut worst = None;
     for first in 0..spans.len() {

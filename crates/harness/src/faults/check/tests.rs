@@ -122,7 +122,10 @@ fn one_unfair_minute_among_ten_is_noticed_unless_threads_were_lost() {
             let is_odd = (120..180).contains(&second);
             let light = if is_odd { light_in_the_third } else { 1.0 };
             let cpu_s = [("light".into(), light), ("heavy".into(), 4.0 - light)].into();
-            (second.into(), Event::Delivered { seconds: 1.0, whole: whole || !is_odd, cpu_s })
+            (
+                second.into(),
+                Event::Delivered { seconds: 1.0, whole: whole || !is_odd, queued_s: 0.1, cpu_s },
+            )
         });
         broken([("light", 1.0), ("heavy", 3.0)].map(spinner).into_iter().chain(seconds))
     };

@@ -232,7 +232,7 @@ impl Rig {
         let replies = match event {
             Event::Broken(reason) => panic!("thread {id} broke: {reason}"),
             Event::Prepared | Event::Dropped => return seen.owed -= 1,
-            Event::Started { charge_bytes } => {
+            Event::Started { charge_bytes, .. } => {
                 return (seen.owed, seen.charge_bytes) = (seen.owed - 1, charge_bytes);
             }
             Event::Frozen(capture) => {
