@@ -7,6 +7,7 @@ use super::grow::Pressure;
 use super::level::Leveller;
 use super::patience::Patience;
 use super::retreat::Retreat;
+use super::survey::MOST_THREADS_OF_A_JOB;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewater_model::{CpuNeed, JobId, Member, NodeId, NodeSpec, SessionId, TenantId};
@@ -206,6 +207,15 @@ impl Books {
 }
 
 impl NodeBook {
+    /// Whether one more of the job's threads fits.
+    pub fn has_room(&self, job: JobId, bytes: u64) -> bool {
+        self.free_bytes() >= bytes && self.threads_left(job) > 0
+    }
+
+    pub fn threads_left(&self, job: JobId) -> u64 {
+        MOST_THREADS_OF_A_JOB.saturating_sub(self.loads.get(&job).map_or(0, Load::threads))
+    }
+
     pub fn free_bytes(&self) -> u64 {
         let bookings = self.loads.values().flat_map(|load| &load.bookings);
         let booked: u64 = bookings.map(|booking| booking.unseen * booking.thread_bytes).sum();

@@ -52,6 +52,7 @@ struct Aim {
     tolerance: f64,
     /// Its room comes and goes faster than threads can follow.
     volatile: bool,
+    most_machines: usize,
     /// A site to spread onto in any case, and the room there.
     also: Option<(usize, f64)>,
 }
@@ -118,9 +119,15 @@ pub fn review(
         if !pressure.may_attempt(now, after_jump) || moving || !(acute || chronic || caught_out) {
             continue;
         }
-        let volatile = standing.volatile || (bursts && lack > SEVERE * passing);
+        // A shrunk borrower keeps to its spare machine, unless that has failed it again and again.
+        let confined = book.patience.is_shrunk()
+            && survey.is_large(lasting)
+            && (pressure.attempts < 2 || own < SEVERE);
+        let volatile = !confined && (standing.volatile || (bursts && lack > SEVERE * passing));
+        let fewest = ((lasting - tolerance(survey, lasting)) / survey.machine_cpus).ceil() as usize;
+        let most_machines = if confined { fewest + 1 } else { usize::MAX };
         pressure.note_attempt(now);
-        if after_jump {
+        if after_jump && !confined {
             book.leveller.note_spread(now);
             book.retreat.thaw();
         }
@@ -132,7 +139,14 @@ pub fn review(
         }
         let tolerance = tolerance(survey, goal);
         unsettled.insert(standing.id);
-        spread(now, survey, books, orders, at, Aim { goal, tolerance, volatile, also: None });
+        spread(
+            now,
+            survey,
+            books,
+            orders,
+            at,
+            Aim { goal, tolerance, volatile, most_machines, also: None },
+        );
     }
     relieve_glut(now, survey, books, orders, &unsettled);
 }
@@ -180,7 +194,13 @@ fn relieve_glut(
     let can_come = |&(at, tenant): &(usize, &Standing)| {
         let has_a_spare_thread = tenant.threads as f64 > 1.5 * tenant.cells.len() as f64;
         let is_there = survey.cells_at(site).iter().any(|cell| cell.tenant == at);
-        tenant.contends() && has_a_spare_thread && !is_there && !unsettled.contains(&tenant.id)
+        let is_packed =
+            survey.is_large(tenant.steady) && books.tenants[&tenant.id].patience.is_shrunk();
+        tenant.contends()
+            && !is_packed
+            && has_a_spare_thread
+            && !is_there
+            && !unsettled.contains(&tenant.id)
     };
     let guests = survey.tenants.iter().enumerate().filter(can_come);
     if let Some((at, neediest)) = guests.max_by(|a, b| lack(a.1).total_cmp(&lack(b.1))) {
@@ -192,7 +212,13 @@ fn relieve_glut(
             books,
             orders,
             at,
-            Aim { goal, tolerance: tolerance(survey, goal), volatile: false, also },
+            Aim {
+                goal,
+                tolerance: tolerance(survey, goal),
+                volatile: false,
+                most_machines: usize::MAX,
+                also,
+            },
         );
     }
 }
@@ -231,8 +257,10 @@ fn spread(
             thread_bytes,
             housing,
             fluid,
+            new_job: false,
         };
         let mut found = search.run(survey, books);
+        found.confine(survey, aim.most_machines);
         if let Some((site, room)) = aim.also.filter(|&(site, _)| survey.sites[site].accepts(need)) {
             found.raise(survey, site, room);
         }

@@ -223,7 +223,7 @@ impl Planner {
             let at_home = cell.is_some_and(|cell| !cell.leaving);
             let welcome = at_home || !tenant.is_some_and(|at| survey.tenants[at].contends());
             let fits =
-                !node.draining && node.spec.cpu.meets(book.need) && node.free_bytes() >= bytes;
+                !node.draining && node.spec.cpu.meets(book.need) && node.has_room(job, bytes);
             let threads = node.loads.get(&job).map_or(0, |load| load.threads());
             (welcome && fits).then_some((threads, *id))
         };
@@ -245,7 +245,7 @@ impl Planner {
         near: Option<NodeId>,
     ) -> Result<NodeId, Wait> {
         let mut slots = self.slots.remove(&(job, bytes)).unwrap_or_default();
-        let has_room = |node: &NodeId| self.books.nodes[node].free_bytes() >= bytes;
+        let has_room = |node: &NodeId| self.books.nodes[node].has_room(job, bytes);
         if !slots.nodes.last().is_some_and(has_room) {
             let batch = slots.used.max(self.books.nodes.len() as u64 / 16).max(1);
             slots.nodes = match self.place(now, job, batch, bytes, near) {
@@ -275,7 +275,8 @@ impl Planner {
         let survey = self.survey(now);
         let book = self.books.jobs.get(&job).ok_or(Wait::Unknown)?;
         let tenant = survey.tenant(book.tenant).ok_or(Wait::Unknown)?;
-        let new = Newcomers { tenant, need: book.need, threads, thread_bytes, near };
+        let first = self.books.nodes.values().all(|node| !node.loads.contains_key(&job));
+        let new = Newcomers { tenant, need: book.need, threads, thread_bytes, first, near };
         let sites = placement::place(&survey, &self.books, new)?;
         Ok(sites.into_iter().map(|site| survey.sites[site].id).collect())
     }

@@ -39,6 +39,8 @@ pub struct Patience {
     observed_at: Duration,
     /// The entitlement for which it was last spread out.
     grown_for_cpus: Option<f64>,
+    /// The entitlement for which it was shrunk at a stroke, until that rebounds.
+    shrunk_for_cpus: Option<f64>,
     squeeze: Option<Squeeze>,
     burst: Option<Burst>,
 }
@@ -100,6 +102,7 @@ impl Patience {
         self.recent_cpus = fade(self.recent_cpus, self.smooth_cpus, RECENT_S).max(self.smooth_cpus);
         self.observed_at = now;
 
+        self.shrunk_for_cpus.take_if(|cpus| seen.cpus > 1.25 * *cpus);
         self.grown_for_cpus.take_if(|cpus| seen.cpus < SPARSE * *cpus);
         let sparse = seen.cpus < SPARSE * seen.node_cpus && self.grown_for_cpus.is_none();
         let fell = seen.after_jump && seen.cpus < SUDDEN_FALL * self.recent_cpus;
@@ -129,6 +132,7 @@ impl Patience {
             let pause = SHORTEST_WAIT * (1 << squeeze.attempts.min(8));
             squeeze.retry_at = now + pause.min(LONGEST_RETRY);
             squeeze.attempts += 1;
+            self.shrunk_for_cpus = squeeze.sudden.then_some(squeeze.cpus);
         }
     }
 
@@ -147,6 +151,11 @@ impl Patience {
             lasted: PAYBACK / 4,
             fall_cpus: f64::INFINITY,
         });
+    }
+
+    /// Whether it was shrunk for an owner who is still there.
+    pub fn is_shrunk(&self) -> bool {
+        self.shrunk_for_cpus.is_some()
     }
 
     pub fn remembers_a_burst(&self) -> bool {

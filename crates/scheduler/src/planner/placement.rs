@@ -16,7 +16,8 @@ pub enum Wait {
     )]
     NoNode { up: usize },
     #[error(
-        "{threads} threads need {each} each, and the nodes have room for only {fit}; it goes on \
+        "{threads} threads need {each} each, and the nodes have room for only {fit} (and take 15,000 \
+         of a job each at most); it goes on \
          when memory is freed (see `tidewater jobs`) or a node is added"
     )]
     NoMemory { threads: u64, each: Size, fit: u64 },
@@ -31,6 +32,8 @@ pub struct Newcomers {
     pub need: CpuNeed,
     pub threads: u64,
     pub thread_bytes: u64,
+    /// The job has no threads anywhere yet.
+    pub first: bool,
     /// Where they would best go, if there is CPU for them.
     pub near: Option<NodeId>,
 }
@@ -51,6 +54,7 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
         thread_demand: 1.0,
         thread_bytes: new.thread_bytes,
         housing: Housing::New(new.threads),
+        new_job: new.first,
         fluid: demand >= 3.0 * goal,
     };
     let mut found = search.run(survey, books);

@@ -43,6 +43,7 @@ pub fn drain(survey: &mut Survey, books: &Books, orders: &mut Orders) {
                 thread_demand,
                 thread_bytes,
                 housing,
+                new_job: false,
                 fluid: survey.tenants[tenant].is_fluid(),
             };
             let flows = balance(survey, parts, search.run(survey, books).berths);
@@ -109,6 +110,7 @@ fn evict(
     let mut sinks: Vec<usize> = (0..survey.sites.len())
         .filter(|&at| at != site && survey.sites[at].accepts(book.need))
         .filter(|&at| survey.sites[at].spare_bytes() >= needs_each)
+        .filter(|&at| books.nodes[&survey.sites[at].id].threads_left(job) > 0)
         .collect();
     sinks.sort_by_cached_key(|&at| {
         let ours = survey
@@ -121,8 +123,11 @@ fn evict(
     let mut threads_left = load.reported.threads;
     for at in sinks.into_iter().take(FAN_OUT) {
         let sink = &mut survey.sites[at];
-        let threads =
-            bytes.div_ceil(needs_each).min(threads_left).min(sink.spare_bytes() / needs_each);
+        let threads = bytes
+            .div_ceil(needs_each)
+            .min(threads_left)
+            .min(sink.spare_bytes() / needs_each)
+            .min(books.nodes[&sink.id].threads_left(job));
         if threads == 0 {
             break;
         }

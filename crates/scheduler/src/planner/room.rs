@@ -6,9 +6,9 @@
 
 use super::books::Books;
 use super::retreat::is_warm;
-use super::survey::{Site, Survey};
+use super::survey::{MOST_THREADS_OF_A_JOB, Survey};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::CpuNeed;
 
 /// Less than this part of a node is not worth a large tenant's spreading onto.
@@ -33,6 +33,8 @@ pub struct Search {
     pub housing: Housing,
     /// Room that is less than a thread is due is useful all the same.
     pub fluid: bool,
+    /// The threads are the first of their job.
+    pub new_job: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +55,7 @@ pub struct Berth {
     pub demand: f64,
     /// So much of that stays, unless the site is to be emptied.
     pub least_demand: f64,
-    /// How many more fit in memory.
+    /// How many more there is room for.
     pub fit: u64,
 }
 
@@ -158,12 +160,12 @@ impl Search {
         let idle = |site| (survey.idle_cpus(site), 0);
         let mut rooms: Vec<(f64, usize)> = (0..survey.sites.len()).map(idle).collect();
         // Where a tenant is crowded already, weights have given it all that others can yield.
-        let mut open: Vec<bool> = survey.sites.iter().map(|site| site.accepts(self.need)).collect();
+        let mut crowded = vec![false; survey.sites.len()];
         if self.housing == Housing::Crowded {
             survey
                 .cells_of(self.tenant)
                 .filter(|c| c.given < c.demand)
-                .for_each(|cell| open[cell.site] = false);
+                .for_each(|cell| crowded[cell.site] = true);
         }
         let entitlements = match self.is_large(survey) {
             true => survey.outlook(self.tenant, demand),
@@ -179,7 +181,12 @@ impl Search {
                 // A floor is given up only by leaving, which a small tenant may never do.
                 let yields =
                     cell.given - if survey.is_large(standing.given) { 0.0 } else { cell.floor };
-                if surplus > 0.0 && yields > 0.0 && open[cell.site] {
+                let real = !crowded[cell.site] || entitled == 0.0;
+                if surplus > 0.0
+                    && yields > 0.0
+                    && real
+                    && survey.sites[cell.site].accepts(self.need)
+                {
                     let (cpus, _) = rooms[cell.site];
                     rooms[cell.site] = (cpus + yields.min(surplus), 1 + turn);
                     surplus -= yields;
@@ -259,7 +266,7 @@ impl Found {
         for cell in survey.cells_of(search.tenant) {
             let site = &survey.sites[cell.site];
             if site.accepts(search.need) && !cell.leaving {
-                let fit = found.fit_at(site);
+                let fit = found.fit_at(survey, cell.site);
                 found.put(
                     cell.site,
                     Berth { cpus: cell.given, demand: cell.appetite, fit, ..Berth::default() },
@@ -269,14 +276,17 @@ impl Found {
         found
     }
 
-    fn fit_at(&self, site: &Site) -> u64 {
+    fn fit_at(&self, survey: &Survey, at: usize) -> u64 {
+        let site = &survey.sites[at];
+        let own = survey.cells_at(at).iter().find(|cell| cell.tenant == self.search.tenant);
+        let own = own.filter(|_| !self.search.new_job).map_or(0, |cell| cell.largest_job_threads);
         let bytes = match self.search.housing {
             Housing::New(_) => site.free_bytes,
             Housing::Evicted(_) => site.spare_bytes(),
             // A move that is only for CPU must not be the cause of one for memory.
             Housing::Crowded => site.spare_bytes().saturating_sub(site.memory_bytes / 20),
         };
-        bytes / self.search.thread_bytes.max(1)
+        (bytes / self.search.thread_bytes.max(1)).min(MOST_THREADS_OF_A_JOB.saturating_sub(own))
     }
 
     /// Adds room on a site to what the tenant is given there, in place of any room added before.
@@ -286,7 +296,7 @@ impl Found {
         let berth = Berth {
             cpus: given + room,
             demand,
-            fit: self.fit_at(&survey.sites[site]),
+            fit: self.fit_at(survey, site),
             ..Berth::default()
         };
         let better = self.berths.get(&site).is_none_or(|known| known.cpus < berth.cpus);
@@ -321,7 +331,7 @@ impl Found {
             let site = &survey.sites[at];
             if self.fit < self.search.threads() {
                 let cpus = survey.idle_cpus(at).max(SLIVER * site.cpus / 2.0);
-                self.put(at, Berth { cpus, fit: self.fit_at(site), ..Berth::default() });
+                self.put(at, Berth { cpus, fit: self.fit_at(survey, at), ..Berth::default() });
             }
         }
     }
@@ -329,6 +339,21 @@ impl Found {
     /// How many more threads the sites found have the memory for.
     pub fn fit(&self) -> u64 {
         self.fit
+    }
+
+    /// Lets go of the new sites with the least room, until the tenant is on no more machines than this.
+    pub fn confine(&mut self, survey: &Survey, most_machines: usize) {
+        let machine = |site: usize| survey.sites[site].machine;
+        let mut kept: BTreeSet<u32> =
+            survey.cells_of(self.search.tenant).map(|c| machine(c.site)).collect();
+        let mut roomiest: Vec<(&usize, &Berth)> = self.berths.iter().collect();
+        roomiest.sort_by(|a, b| b.1.cpus.total_cmp(&a.1.cpus));
+        for (&site, _) in roomiest {
+            if kept.len() < most_machines {
+                kept.insert(machine(site));
+            }
+        }
+        self.berths.retain(|&site, _| kept.contains(&machine(site)));
     }
 
     /// Sees that a fluid tenant has threads on every site found, however small its room there.
@@ -348,9 +373,9 @@ impl Found {
         others.sort_by_key(|&at| survey.cells_at(at).len());
         for at in others {
             let site = &survey.sites[at];
-            if spanned < cpus && self.fit_at(site) > 0 {
+            if spanned < cpus && self.fit_at(survey, at) > 0 {
                 spanned += site.cpus;
-                self.put(at, Berth { fit: self.fit_at(site), ..Berth::default() });
+                self.put(at, Berth { fit: self.fit_at(survey, at), ..Berth::default() });
             }
         }
         self.even_out(survey);

@@ -56,7 +56,8 @@ impl Convoy<'_> {
 
         for (job, flow) in flows {
             let leeway = if lenient { LEEWAY } else { 1 };
-            let quotas = flow.into.iter().map(|(&site, &n)| (site, leeway * n)).collect();
+            let room = |site: usize| books.nodes[&survey.sites[site].id].threads_left(job);
+            let quotas = flow.into.iter().map(|(&at, &n)| (at, room(at).min(leeway * n))).collect();
             let mut sinks = Sinks { survey, quotas, busy_s: &mut busy_s, lots: BTreeMap::new() };
             sinks.fill(books, job, &flow.out);
             for ((from, to), threads) in sinks.lots {

@@ -11,7 +11,7 @@ use super::patience::{Sighting, Verdict};
 use super::retreat::{Holding, is_warm};
 use super::room::{Berth, tolerance};
 use super::routes::{Convoy, WARM_COST};
-use super::survey::{Cell, Survey};
+use super::survey::{Cell, MOST_THREADS_OF_A_JOB, Survey};
 use crate::{Claim, MaxMin};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -238,7 +238,12 @@ impl Loose {
             let cpus = cpus.max(0.01 * survey.sites[cell.site].cpus);
             berths.insert(
                 cell.site,
-                Berth { cpus, demand: cell.appetite, least_demand: 0.0, fit: u64::MAX },
+                Berth {
+                    cpus,
+                    demand: cell.appetite,
+                    least_demand: 0.0,
+                    fit: MOST_THREADS_OF_A_JOB.saturating_sub(cell.largest_job_threads),
+                },
             );
         }
         let leaving: Vec<&Cell> = vacated.iter().flat_map(cells).collect();
@@ -247,7 +252,8 @@ impl Loose {
         Packing { kept: berths, machines_before, machines_after, move_time }
     }
 
-    /// How many of the machines, in order, have room for all the tenant's memory and a little more.
+    /// How many of the machines, in order, have room for all the tenant's threads, and for its memory
+    /// and a little more.
     fn to_hold_memory(&self, survey: &Survey) -> usize {
         let room = |held: &Holding| {
             (held.bytes + sites(survey, held).map(|at| survey.sites[at].free_bytes).sum::<u64>())
@@ -255,7 +261,10 @@ impl Loose {
         };
         let bytes = self.machines.iter().map(|held| held.bytes).sum::<u64>() as f64;
         let slack = (0.05 * bytes).min(room(&self.machines[0]) / 2.0);
+        let threads: u64 = survey.cells_of(self.tenant).map(|cell| cell.largest_job_threads).sum();
+        let places = |held: &Holding| (held.cells.len() as u64 * MOST_THREADS_OF_A_JOB) as f64;
         count_to_hold(bytes + slack, self.machines.iter().map(room))
+            .max(count_to_hold(threads as f64, self.machines.iter().map(places)))
     }
 }
 

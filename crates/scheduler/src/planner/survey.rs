@@ -9,6 +9,8 @@ use std::ops::Range;
 use std::time::Duration;
 use tidewater_model::{Cpu, CpuNeed, JobId, NodeId, TenantId};
 
+/// One worker holds a job's threads on a node, and the kernel limits its mappings.
+pub const MOST_THREADS_OF_A_JOB: u64 = 15_000;
 /// What a link is taken to carry if its operator did not say.
 const USUAL_LINK_BITS_PER_S: u64 = 10_000_000_000;
 
@@ -100,6 +102,7 @@ pub struct Cell {
     pub site: usize,
     pub tenant: usize,
     pub threads: u64,
+    pub largest_job_threads: u64,
     pub bytes: u64,
     /// How many of the threads want a CPU.
     pub demand: f64,
@@ -175,6 +178,7 @@ impl Survey {
             let (cell, demand) = (&mut self.cells[at], load.demand(now));
             let warm: u64 = load.reported.warm.iter().map(|&(_, threads)| threads).sum();
             cell.threads += load.threads();
+            cell.largest_job_threads = cell.largest_job_threads.max(load.threads());
             cell.bytes += load.reported.memory_bytes;
             cell.demand += demand;
             cell.appetite += appetite;

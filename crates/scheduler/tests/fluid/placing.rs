@@ -2,6 +2,7 @@
 
 use crate::node::{Node, Thread};
 use crate::world::{BIRTH_BYTES, Habit, MB, World};
+use std::collections::BTreeMap;
 use tidewater_model::{CpuNeed, NodeId};
 use tidewater_scheduler::Wait;
 
@@ -56,6 +57,23 @@ fn a_job_waits_until_there_is_memory_to_be_born_in() {
     world.run(1.0);
     world.submit(0, 20, 0, Habit::Busy);
     world.run(1.0);
+}
+
+#[test]
+fn no_node_is_given_more_of_a_job_than_one_worker_holds() {
+    let mut world = World::uniform(8, 1.0, &[1.0, 15.0]);
+    let wait = world.try_submit(0, 120_001, 0, Habit::Asleep, CpuNeed::Level(1)).unwrap_err();
+    assert!(matches!(wait, Wait::NoMemory { fit: 120_000, .. }), "{wait}");
+    let job = world.submit(0, 40_000, 0, Habit::Busy);
+    world.run(3.0);
+    world.submit(1, 100, 0, Habit::Busy);
+    world.run_until(2.0, |world| !world.issued.is_empty());
+    let mut threads: BTreeMap<NodeId, u64> = BTreeMap::new();
+    for issued in world.issued.iter().filter(|issued| issued.order.job == job) {
+        *threads.entry(issued.order.to).or_default() += issued.order.threads;
+    }
+    assert!((3..=4).contains(&threads.len()), "{threads:?}");
+    assert!(threads.values().all(|&more| 5000 + more <= 15_000), "{threads:?}");
 }
 
 #[test]

@@ -146,6 +146,30 @@ fn small_bursty_tenants_neither_move_the_borrower_nor_change_its_retreat() {
 }
 
 #[test]
+fn a_shrunk_borrower_stays_packed_while_small_jobs_crowd_it() {
+    let mut story = Story::new(true);
+    let brief = story.spike();
+    story.run(0.6);
+    story.end(brief);
+    story.run(20.0);
+    story.spike();
+    story.run_until(|story| story.machines() <= 7);
+    // Two more threads of another tenant's are stuck on its machines.
+    let lodger = story.world.submit(SMALL.start, 2, MB, Habit::Busy);
+    story.world.planner.pin(story.world.now, lodger);
+    let homes = story.world.nodes_of(story.borrower);
+    let lodgers = story.world.nodes.iter_mut().filter_map(|node| node.workers.remove(&lodger));
+    for (thread, home) in lodgers.flat_map(|w| w.threads).collect::<Vec<_>>().into_iter().zip(homes)
+    {
+        story.world.nodes[home.0 as usize].admit(lodger, thread);
+    }
+    for _ in 0..60 {
+        story.run(1.0);
+        assert!(story.machines() <= 7, "\n{}", story.world.picture());
+    }
+}
+
+#[test]
 fn a_spike_that_ends_halfway_calls_off_its_moves() {
     let mut story = Story::new(false);
     let moved = story.world.threads_moved[BORROWER];
