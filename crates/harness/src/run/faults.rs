@@ -6,9 +6,11 @@ use crate::{
     trace::{NodeView, Outage, Span, Trace},
 };
 use anyhow::{Context, Result};
+use tidewater_model::api::NodeInfo;
 
 /// How far back "busiest" looks.
 const LATELY_S: f64 = 2.0;
+const POLL_S: f64 = 0.05;
 
 pub fn inflict(stage: &Stage, wanted: Fault, node: &Label, lasts_s: Option<f64>) -> Result<()> {
     let recorder = stage.recorder;
@@ -19,12 +21,23 @@ pub fn inflict(stage: &Stage, wanted: Fault, node: &Label, lasts_s: Option<f64>)
         recorder.note("without namespaces no node can be isolated, so it was paused".into());
     }
     let from = recorder.now();
-    let during = Span { from, until: from + lasts_s.unwrap_or(stage.limit_s) };
-    recorder.trace().outages.push(Outage { node, fault, during });
+    let outage = {
+        let outages = &mut recorder.trace().outages;
+        outages.push(Outage { node, fault, during: Span { from, until: stage.limit_s } });
+        outages.len() - 1
+    };
     testbed.strike(node, fault)?;
     recorder.note(format!("{fault:?} of {} at {from:.1} s", testbed.node_name(node)));
-    if lasts_s.is_some() && recorder.sleep_until(during.until) {
+    if lasts_s.is_some_and(|lasts_s| recorder.sleep_until(from + lasts_s)) {
         testbed.heal(node, fault)?;
+        // Until a restarted node has joined, the cluster still shows the threads that died with it.
+        let name = testbed.node_name(node);
+        let is_back = |it: &NodeInfo| it.name == name && Some(it.pid) == testbed.cluster.pid(name);
+        while !stage.client.nodes()?.iter().any(is_back)
+            && recorder.now() < stage.limit_s
+            && recorder.sleep_until(recorder.now() + POLL_S)
+        {}
+        recorder.trace().outages[outage].during.until = recorder.now();
     }
     Ok(())
 }

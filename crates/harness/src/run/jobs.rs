@@ -32,7 +32,9 @@ impl Submitter<'_> {
             let outcome;
             (outcome, ended_at) = self.run_once();
             admitted |= outcome != Outcome::Refused;
-            if let Outcome::Wrong(why) = &outcome {
+            if let Outcome::Wrong(why) = &outcome
+                && !recorder.is_stopped()
+            {
                 recorder.note(format!("a job `{}` went wrong: {why}", self.kind));
             }
             let failed = matches!(outcome, Outcome::Refused | Outcome::Wrong(_));
