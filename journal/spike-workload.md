@@ -47,6 +47,11 @@ make 11, and in lockstep all run at the pairs' 0.75. Every figure about shares w
 the survey has more threads than CPUs, and it is the weights that triple its share, from 4 CPUs to 13.2. Its 24
 shots end and are resubmitted during the spike, so their answers are checked and thread starts are part of the load.
 
+The demo began with 10 shots on five nodes, and its `share_s` was 15 to 18 s in four runs. In the least disturbed,
+the share came after 0.25 s, and was lost for half a second whenever a node's two shots ended together and their
+successors were placed elsewhere. That is a real weakness of placement, and any scenario with so few jobs to a node
+will show it. With 20 shots of half the length the next run gave 0.55 s. The full spike has 24 on nine nodes.
+
 ## Why a bystander has three threads
 
 A clock read is logged, and the reader's next send waits for the log. A sender that timed itself would always

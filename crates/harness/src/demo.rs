@@ -35,9 +35,11 @@ pub fn main(args: Args) -> Result<()> {
 /// A quarter of the machine is left for the nodes themselves, the controller and the harness.
 fn scenario(cores: usize) -> Result<Scenario> {
     let node_cpus = (cores as f64 * 0.75 / NODES as f64).min(1.0);
+    let threads = (60.0 + 340.0 * node_cpus) as u64;
     let text = (TEMPLATE.replace("NODE_CPUS", &format!("{node_cpus:.3}")))
-        .replace("MARROW_THREADS", &format!("{:.0}", 60.0 + 340.0 * node_cpus))
-        .replace("SHOT_STEPS", &format!("{:.0}", 5000.0 * node_cpus));
+        .replace("MARROW_THREADS", &threads.to_string())
+        .replace("LARGEST_KIB", &(100 * threads).to_string())
+        .replace("SHOT_STEPS", &format!("{:.0}", 2500.0 * node_cpus));
     Scenario::parse(&text)
 }
 

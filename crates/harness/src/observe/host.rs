@@ -15,6 +15,10 @@ pub fn cores() -> usize {
 }
 
 pub fn watch(recorder: &Recorder, testbed: &Testbed) {
+    let declared: f64 = testbed.cluster.layout().nodes.iter().map(|node| node.cpus).sum();
+    if declared > cores() as f64 {
+        recorder.note(format!("the nodes declare {declared} CPUs, but there are only {}", cores()));
+    }
     let mut runnable = Vec::new();
     recorder.every(PERIOD_S, || {
         for (name, status) in testbed.cluster.take_exits() {
@@ -29,7 +33,10 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
         runnable.extend(load.split([' ', '/']).nth(3).and_then(|tasks| tasks.parse::<f64>().ok()));
     });
     let usual = percentile(runnable, 0.5).unwrap_or(0.0);
-    if usual > CROWDED * cores() as f64 {
-        recorder.note(format!("the machine was crowded: {usual} tasks wanted {} cores", cores()));
+    // The count is of the whole machine's tasks, even if this process may use only part of it.
+    let processors = fs::read_to_string("/proc/cpuinfo").unwrap_or_default();
+    let all_cores = processors.lines().filter(|line| line.starts_with("processor")).count();
+    if usual > CROWDED * all_cores as f64 {
+        recorder.note(format!("the machine was crowded: {usual} tasks wanted {all_cores} cores"));
     }
 }

@@ -72,9 +72,9 @@ fn cards(figures: &Figures) -> String {
     let checked = figures.right_answers + figures.wrong_answers;
     let cards = [
         (shown(figures.spike.handover_s, 2, " s"), "to hand over".to_owned()),
-        (shown(figures.spike.packed_s, 2, " s"), "to shrink the borrower".into()),
+        (shown(figures.spike.packed_s, 2, " s"), "to make room".into()),
         (shown(figures.spike.share_s, 2, " s"), "to a lasting share".into()),
-        (figures.threads_moved.to_string(), format!("live moves, {}", Size(figures.bytes_moved))),
+        (figures.threads_moved.to_string(), format!("moves, {}", Size(figures.bytes_moved))),
         (shown(figures.pause_p99_ms, 0, " ms"), "pause, at p99".into()),
         (percent(figures.useful_work), "of native work".into()),
     ];

@@ -45,7 +45,8 @@ impl Submitter<'_> {
         }
         // A job that is kept going wants CPU in the gaps between its copies as well.
         let during = Span { from: due_at, until: self.keep_until.unwrap_or(ended_at) };
-        let cpus = if admitted { self.kind().spec.demand_cpus() } else { 0.0 };
+        let largest = recorder.trace().nodes.iter().map(|node| node.cpus).fold(0.0, f64::max);
+        let cpus = if admitted { self.kind().spec.demand_cpus(largest) } else { 0.0 };
         let awake_s = self.kind().spec.naps_s.unwrap_or(during.seconds());
         let mut from = during.from;
         while from < during.until {

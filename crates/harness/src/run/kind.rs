@@ -71,7 +71,7 @@ impl Kind {
 
     /// The native CPU time of the work of a job that printed this.
     pub fn worth_cpu_s(&self, stdout: &str) -> Option<f64> {
-        if self.spec.demand_cpus() == 0.0 {
+        if self.spec.wants_cpus == Some(0.0) {
             return Some(0.0);
         }
         self.spec.expect.native_cpu_s.or_else(|| {

@@ -239,8 +239,9 @@ impl Scenario {
 }
 
 impl JobKind {
-    pub fn demand_cpus(&self) -> f64 {
-        self.wants_cpus.unwrap_or(self.run.threads as f64)
+    /// A thread can use one CPU, or all of the largest node if that is less.
+    pub fn demand_cpus(&self, largest_node_cpus: f64) -> f64 {
+        self.wants_cpus.unwrap_or(self.run.threads as f64 * largest_node_cpus.min(1.0))
     }
 }
 
