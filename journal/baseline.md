@@ -39,3 +39,14 @@ So measure the baseline's binary with the present harness, which also gives both
 git worktree add ../baseline baseline && (cd ../baseline && cargo build --release)
 cargo xtask bench spike-cold --binary ../baseline/target/release/tidewater
 ```
+
+One such run, given priority over the machine's other work (load average near 240), seed 3377048093:
+
+| `floor_s` | `share_s` | `useful_work` | `pause_p99_ms` | `bystander_p99_ms` | `share_error` | `wrong_answers` |
+|---|---|---|---|---|---|---|
+| 10.84 | 46.9 (first at 0.30) | at most 0.80 | 221 | 35 (quiet 12) | 0.169 | 0 of 321 |
+
+The borrower had not begun to move 14 s into the spike, and was on seven machines by 30 s. Yet `packed_s`, and so
+`handover_s`, was again never reached. The trace was not kept; the likely cause is the same growth of the nodes'
+processes. The test was not loosened further. `emptied_s` was added, which heeds the workers' memory alone.
+The baseline has still to be measured on a quiet machine.

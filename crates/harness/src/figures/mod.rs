@@ -61,6 +61,8 @@ pub struct SpikeFigures {
     pub regrow_s: Option<f64>,
     /// The part of the handover that is about placement and memory.
     pub packed_s: Option<f64>,
+    /// The same, overlooking what the nodes' own processes and files hold.
+    pub emptied_s: Option<f64>,
     pub share_first_s: Option<f64>,
     pub share_lapses: Option<f64>,
     pub displaced_bytes: u64,
@@ -140,8 +142,10 @@ impl SpikeFigures {
         };
         let packed_s = last_borrower(placement::packed_at, spike.from);
 
-        // The links are busy until the borrower has shrunk. Any later time would dilute the trips.
-        let storm = Span { until: packed_s.map_or(spike.until, |it| spike.from + it), ..spike };
+        let emptied_s = last_borrower(placement::emptied_at, spike.from);
+
+        // The links are busy until the borrower has left. Any later time would dilute the trips.
+        let storm = Span { until: emptied_s.map_or(spike.until, |it| spike.from + it), ..spike };
         let quiet = Span { from: trace.cycle.from, until: spike.from };
         let busy = delays::busy_nodes(trace, storm);
         let trips = |kind, span| delays::bystander_p99_ms(trace, kind, &busy, span);
@@ -164,6 +168,7 @@ impl SpikeFigures {
             share_s: gained.kept_s,
             regrow_s: last_borrower(placement::spread_at, spike.until),
             packed_s,
+            emptied_s,
             share_first_s: gained.first_s,
             share_lapses: gained.lapses,
             displaced_bytes: floor.displaced_bytes,

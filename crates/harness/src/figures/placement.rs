@@ -18,6 +18,20 @@ const SLACK_BYTES: u64 = 64 << 20;
 /// The first moment at which a borrower is whole, has left nothing behind, and is on few enough
 /// machines, never to be on more for the rest of the spike.
 pub fn packed_at(trace: &Trace, borrower: &Borrower, spike: Span) -> Option<f64> {
+    shrunk_at(trace, borrower, spike, is_gone)
+}
+
+/// The same, but heeding only its workers' memory. The difference is the nodes' own doing.
+pub fn emptied_at(trace: &Trace, borrower: &Borrower, spike: Span) -> Option<f64> {
+    shrunk_at(trace, borrower, spike, is_gone_from_workers)
+}
+
+fn shrunk_at(
+    trace: &Trace,
+    borrower: &Borrower,
+    spike: Span,
+    is_gone: fn(&Memory, &Memory, usize) -> bool,
+) -> Option<f64> {
     let machines = machines(trace);
     let views = trace.views_during(spike);
     let too_wide = views.iter().rposition(|view| {
@@ -87,13 +101,18 @@ fn parts(trace: &Trace, machines: &[Machine], view: &View, tenant: usize) -> Vec
 
 /// Whether the kernel agrees that the tenant's memory is gone from a node.
 fn is_gone(before: &Memory, now: &Memory, tenant: usize) -> bool {
-    let in_workers = |memory: &Memory| memory.workers_bytes.get(&tenant).copied().unwrap_or(0);
-    let (had, has) = (in_workers(before), in_workers(now));
-    if had == 0 {
-        return has <= WORKER_SLACK_BYTES;
-    }
+    let had = in_workers(before, tenant);
     let slack = (had / SLACK_PARTS).max(SLACK_BYTES);
     let in_node = now.node_bytes.saturating_sub(before.node_bytes);
-    has <= (had / WORKER_SLACK_PARTS).max(WORKER_SLACK_BYTES)
-        && now.files_bytes.is_some_and(|files| in_node + files <= slack)
+    is_gone_from_workers(before, now, tenant)
+        && (had == 0 || now.files_bytes.is_some_and(|files| in_node + files <= slack))
+}
+
+fn is_gone_from_workers(before: &Memory, now: &Memory, tenant: usize) -> bool {
+    let slack = (in_workers(before, tenant) / WORKER_SLACK_PARTS).max(WORKER_SLACK_BYTES);
+    in_workers(now, tenant) <= slack
+}
+
+fn in_workers(memory: &Memory, tenant: usize) -> u64 {
+    memory.workers_bytes.get(&tenant).copied().unwrap_or(0)
 }

@@ -32,7 +32,11 @@ impl Figures {
             (
                 "handover_s",
                 shown(spike.handover_s, 2),
-                format!("borrower packed after {} s", shown(spike.packed_s, 2)),
+                format!(
+                    "borrower packed after {} s; its workers emptied after {} s",
+                    shown(spike.packed_s, 2),
+                    shown(spike.emptied_s, 2)
+                ),
             ),
             (
                 "floor_s",
