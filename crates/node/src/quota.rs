@@ -90,7 +90,8 @@ impl Session {
     /// The thread has come, by a move or a restore, with what it had been granted elsewhere.
     pub fn bring_charge(&mut self, key: ThreadKey, charge_bytes: u64, tickets: u64) {
         let charge_bytes = charge_bytes.min(self.node.spec.memory_bytes);
-        let tickets = tickets.min(self.node.spec.memory_bytes / self.hosted(key.job).job.birth_bytes);
+        let tickets =
+            tickets.min(self.node.spec.memory_bytes / self.hosted(key.job).job.birth_bytes);
         let heap = Amount::bytes(charge_bytes.saturating_sub(self.hosted(key.job).job.birth_bytes));
         let amount = heap + self.tickets(key, tickets);
         self.set_charge(key, charge_bytes);

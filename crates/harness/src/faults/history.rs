@@ -112,6 +112,7 @@ pub struct Sighting {
     pub read_s: f64,
     /// The copy ran at both these times. It starts a new stint whenever one has got too long.
     pub stint_s: (f64, f64),
+    /// The step at which the stint began.
     pub step: u64,
     /// The last step whose `checkpoint()` had returned, or 0, and the state that it saved.
     pub saved: (u64, u64),

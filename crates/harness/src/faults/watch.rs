@@ -121,7 +121,7 @@ impl Worker {
         let ran_s = seen.stint_s.1;
         match self.last.get(&rank) {
             Some((last, _)) if (last.stint_s, last.saved) == (seen.stint_s, seen.saved) => {}
-            Some((last, _)) if last.stint_s.0 == seen.stint_s.0 && last.step <= seen.step => {
+            Some((last, _)) if last.stint_s.0 == seen.stint_s.0 => {
                 self.last.insert(rank, (seen, false));
             }
             _ => {

@@ -127,6 +127,31 @@ fn shares_hold_when_a_node_is_lost_and_the_planner_is_replaced() {
 }
 
 #[test]
+fn shares_hold_while_nodes_keep_going_and_coming_back_empty() {
+    for seed in 0..20 {
+        let mut world = World::uniform(5, 0.25, &[1.0, 2.0, 3.0]);
+        (0..seed).for_each(|_| _ = world.random());
+        (0..3).for_each(|tenant| _ = world.submit(tenant, 6, MB, Habit::Busy));
+        world.run(1.0);
+        world.ledger.restart();
+        for _ in 0..25 {
+            let first = (5.0 * world.random()) as usize;
+            let lost = (first..=first + (3.0 * world.random()) as usize).map(|node| node % 5);
+            lost.clone().for_each(|node| world.lose(node));
+            if world.random() < 0.4 {
+                world.fail_over();
+            }
+            let (away_s, calm_s) = (3.0 * world.random(), 10.0 * world.random());
+            world.run(away_s);
+            lost.for_each(|node| world.bring_back(node));
+            world.run(calm_s);
+        }
+        let error = world.ledger.relative_error();
+        assert!(error <= 0.10, "with seed {seed} a tenant was out by {error:.3}");
+    }
+}
+
+#[test]
 fn shares_report_the_last_minute() {
     let mut world = World::uniform(4, 2.0, &[1.0, 3.0]);
     world.submit(0, 50, MB, Habit::Busy);

@@ -53,6 +53,20 @@ impl Ledger {
         self.tenants.iter().map(worst).zip(0..).max_by(|a, b| a.0.total_cmp(&b.0)).unwrap()
     }
 
+    /// The same, but of what the tenants got between them, so that idle nodes are nobody's loss.
+    pub fn relative_error(&self) -> f64 {
+        let minute = ticks(60.0);
+        let error = |end: usize| {
+            let sum = |of: fn(&Totals) -> &Vec<f64>| -> f64 {
+                self.tenants.iter().map(|it| of(it)[end] - of(it)[end - minute]).sum()
+            };
+            let usual = sum(|it| &it.used) / sum(|it| &it.entitled);
+            let parts = self.tenants.iter().filter_map(|it| it.part(end - minute, end));
+            parts.map(|part| (part / usual - 1.0).abs()).fold(0.0, f64::max)
+        };
+        (minute..self.tenants[0].used.len()).map(error).fold(0.0, f64::max)
+    }
+
     /// The seconds from `since_s` until the tenant has had 90% of its entitlement for 250 ms, and the
     /// part of the later such windows in which it has not.
     pub fn gain(&self, tenant: usize, since_s: f64) -> (f64, f64) {

@@ -166,6 +166,14 @@ impl World {
         self.plan_at = self.now;
     }
 
+    /// A lost node joins again, empty.
+    pub fn bring_back(&mut self, node: usize) {
+        let spec = &self.nodes[node].member.spec;
+        self.nodes[node] = Node::new(node as u32, spec.cpus, spec.memory_bytes);
+        self.planner.set_member(&self.nodes[node].member);
+        self.plan_at = self.now;
+    }
+
     pub fn run(&mut self, seconds: f64) {
         (0..(seconds / TICK.as_secs_f64()).round() as u64).for_each(|_| self.tick());
     }

@@ -28,15 +28,19 @@ struct Beacon {
     magic: AtomicU64,
     /// When this stint began, and in the low 16 bits how much later the thread last ran.
     stint: AtomicU64,
-    step: AtomicU64,
+    /// The step at which this stint began. It shows where a restore went back to, however quickly
+    /// the replay then catches up.
+    first_step: AtomicU64,
     /// The last step whose `checkpoint()` has returned, and the state that it saved.
     saved_step: AtomicU64,
     saved_state: [AtomicU64; 2],
+    step: AtomicU64,
 }
 
 static BEACON: Beacon = Beacon {
     magic: AtomicU64::new(0),
     stint: AtomicU64::new(0),
+    first_step: AtomicU64::new(0),
     step: AtomicU64::new(0),
     saved_step: AtomicU64::new(0),
     saved_state: [const { AtomicU64::new(0) }; 2],
@@ -58,6 +62,9 @@ impl Beacon {
         let now = unsafe { std::arch::x86_64::_rdtsc() } >> UNIT_BITS;
         let began = self.stint.load(SeqCst) >> 16;
         let age = now.saturating_sub(began);
+        if age >= STINT_UNITS {
+            self.first_step.store(self.step.load(SeqCst), SeqCst);
+        }
         self.stint.store(if age < STINT_UNITS { began << 16 | age } else { now << 16 }, SeqCst);
     }
 

@@ -50,15 +50,15 @@ fn stints_are_disjoint(sightings: &mut [&Sighting], verdict: &mut Verdict) {
     }
 }
 
-/// Whatever runs after a checkpoint was seen to have returned is at that step, or past it.
+/// A stint that begins after a checkpoint was seen to have returned begins at that step, or past it.
 fn nothing_saved_is_redone(sightings: &mut [&Sighting], verdict: &mut Verdict) {
     let mut by_reading = sightings.to_vec();
     by_reading.sort_by(|a, b| a.read_s.total_cmp(&b.read_s));
-    sightings.sort_by(|a, b| a.stint_s.1.total_cmp(&b.stint_s.1));
+    sightings.sort_by(|a, b| a.stint_s.0.total_cmp(&b.stint_s.0));
     let mut by_reading = by_reading.into_iter().peekable();
     let (mut saved_step, mut last_step) = (0, 0);
     for seen in sightings {
-        while let Some(earlier) = by_reading.next_if(|it| it.read_s < seen.stint_s.1) {
+        while let Some(earlier) = by_reading.next_if(|it| it.read_s < seen.stint_s.0) {
             saved_step = earlier.saved.0.max(saved_step);
         }
         let rolled_back = seen.step < std::mem::replace(&mut last_step, seen.step);
