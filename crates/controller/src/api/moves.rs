@@ -27,6 +27,7 @@ pub async fn move_threads(
     });
     let (job, to, mut pending, mut sources) = begun.await??;
     let (leader, threads) = (&caller.leader, pending.len() as u64);
+    let mut wait = Duration::ZERO;
     while !pending.is_empty() {
         let replies = join_all(sources.into_iter().map(async |(address, threads)| {
             leader.ask_node(&address, &Request::Move { job, threads, to }, MOVE_PATIENCE).await
@@ -43,8 +44,12 @@ pub async fn move_threads(
                 let text = format!("{left} of {threads} threads could not move to {to}: {why}");
                 return Err(Error::Refused(text));
             }
-            // Some are starting, being restored, or on a node that does not answer.
-            _ => sleep(LOOK_EVERY).await,
+            // Most likely the last commit is on its way. Otherwise some are starting, being
+            // restored, or on a node that does not answer.
+            _ => {
+                sleep(wait).await;
+                wait = (2 * wait + Duration::from_millis(1)).min(LOOK_EVERY);
+            }
         }
     }
     Ok(Json(Moved { threads }))

@@ -1,10 +1,7 @@
-//! Each way of copying a thread, across heap sizes and dirty rates, on a link of 1 Gbit/s.
+//! Each way of copying a thread over a shaped link: by heap size and dirty rate, and from a checkpoint.
 
-use super::{Bench, Results, rig::Rig};
-use crate::{
-    scenario::NodeGroup,
-    testbed::{Subject, Testbed},
-};
+use super::{Bench, Results, rig::timed};
+use crate::observe::drop_from_page_cache;
 use anyhow::Result;
 use std::time::SystemTime;
 
@@ -22,20 +19,7 @@ const HEAPS: [(&str, &str); 7] = [
 
 pub fn compare(bench: &Bench, results: &mut Results) -> Result<()> {
     for method in METHODS {
-        let nodes = NodeGroup {
-            count: 2,
-            cpus: 1.0,
-            memory_mib: 2048,
-            link_mbit: Some(1000),
-            per_machine: 1,
-            rack: None,
-        };
-        let subject = Subject {
-            binary: bench.subject.binary.clone(),
-            node_arg: vec![format!("--move-method={method}")],
-        };
-        let rig = Rig { testbed: Testbed::start(&[nodes], &subject)? };
-        rig.testbed.unshaped_because.iter().for_each(|why| println!("  unshaped: {why}"));
+        let rig = bench.shaped_pair(1000, &[format!("--move-method={method}")])?;
         for (name, args) in HEAPS {
             let job =
                 rig.avoiding(1..2, || rig.hold(&bench.launch(1, &format!("scribble {args}"))?))?;
@@ -59,6 +43,30 @@ pub fn compare(bench: &Bench, results: &mut Results) -> Result<()> {
             );
             rig.cancel(job)?;
         }
+    }
+    Ok(())
+}
+
+/// Threads that have not changed since a checkpoint which their destination holds, on its disk alone.
+pub fn warm(bench: &Bench, results: &mut Results) -> Result<()> {
+    const THREADS: u64 = 250;
+    const KIB: u64 = 8 << 10;
+    for link_mbit in [1_000, 10_000] {
+        let rig = bench.shaped_pair(link_mbit, &[])?;
+        let job = rig.hold(
+            &bench
+                .launch(THREADS, &format!("probe hold --seed {{seed}} --kib {KIB} --checkpoint"))?,
+        )?;
+        rig.place(job, 0..THREADS, 0)?;
+        drop_from_page_cache(&rig.testbed.cluster.layout().dir);
+        let (seconds, ()) = timed(|| rig.place(job, 0..THREADS, 1))?;
+        let arrivals = rig.client().arrivals(rig.testbed.node_name(1), 0)?;
+        let sent_bytes: u64 =
+            arrivals.iter().rev().take(THREADS as usize).map(|it| it.sent_bytes).sum();
+        let bytes = (THREADS * KIB) as f64 * 1024.0;
+        let name = format!("warm_at_{}gbit", link_mbit / 1000);
+        results.compare(&name, "s", &[seconds], "floor", &[bytes * 8.0 / (link_mbit as f64 * 1e6)]);
+        results.add(&format!("{name}_sent"), sent_bytes as f64 / bytes);
     }
     Ok(())
 }

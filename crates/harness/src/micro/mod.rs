@@ -17,13 +17,14 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 9] = [
+const PARTS: [(&str, Measure); 10] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
     ("messages", messages::round_trips),
     ("moves", moves::single),
     ("storm", moves::storm),
     ("methods", methods::compare),
+    ("warm", methods::warm),
     ("recovery", durability::recovery),
     ("checkpoints", durability::checkpoint_cost),
     ("overhead", compute::with_checkpoints),

@@ -1,7 +1,11 @@
 //! A small cluster, and the few things that every micro benchmark does with it.
 
 use super::Bench;
-use crate::{interrupt, scenario::NodeGroup, testbed::Testbed};
+use crate::{
+    interrupt,
+    scenario::NodeGroup,
+    testbed::{Subject, Testbed},
+};
 use anyhow::{Result, bail, ensure};
 use std::{
     thread,
@@ -30,6 +34,25 @@ impl Bench<'_> {
             rack: None,
         };
         Ok(Rig { testbed: Testbed::start(&[nodes], self.subject)? })
+    }
+
+    /// Two nodes behind shaped links, with these flags besides the subject's.
+    pub fn shaped_pair(&self, link_mbit: u64, flags: &[String]) -> Result<Rig> {
+        let nodes = NodeGroup {
+            count: 2,
+            cpus: 1.0,
+            memory_mib: 8192,
+            link_mbit: Some(link_mbit),
+            per_machine: 1,
+            rack: None,
+        };
+        let subject = Subject {
+            binary: self.subject.binary.clone(),
+            node_arg: [&self.subject.node_arg, flags].concat(),
+        };
+        let testbed = Testbed::start(&[nodes], &subject)?;
+        testbed.unshaped_because.iter().for_each(|why| println!("  unshaped: {why}"));
+        Ok(Rig { testbed })
     }
 
     /// A job that never checkpoints by itself, from a command line.

@@ -19,6 +19,8 @@ use tidewater_transport::{Class, Responder};
 
 const WINDOW_THREADS: usize = 64;
 const WINDOW_BYTES: u64 = 32 << 20;
+/// A window holds this much more of warm threads, so that the lane can share them between disk and link.
+const WARM_DISCOUNT: u64 = 4;
 /// About what one lane carries, since one core encrypts and one lands its bytes.
 const LANE_BITS_PER_S: u64 = 3_000_000_000;
 const MAX_LANES: usize = 8;
@@ -42,7 +44,7 @@ enum Patron {
 
 struct Lane {
     signals: mpsc::Sender<Signal>,
-    /// Each thread in the window, with its charge.
+    /// Each thread in the window, with how much of it the thread takes.
     window: BTreeMap<ThreadId, u64>,
 }
 
@@ -254,7 +256,10 @@ impl Session {
                 self.open_lane(id);
             }
             let lane = &mut self.moves.convoys.get_mut(&id).expect("just seen").lanes[lane];
-            lane.window.insert(thread, cargo.offer.charge_bytes);
+            lane.window.insert(
+                thread,
+                cargo.offer.charge_bytes / if cargo.warm { WARM_DISCOUNT } else { 1 },
+            );
             let _ = lane.signals.send(Signal::Cargo(Box::new(cargo)));
         }
         true

@@ -28,6 +28,12 @@ impl Receipts {
     }
 }
 
+/// Make accepted threads ready. There are two, so that no offer waits for another's disk.
+struct Readiers {
+    cold: mpsc::Sender<(Errand, Offer)>,
+    warm: mpsc::Sender<(Errand, Offer)>,
+}
+
 struct Lane {
     session: Handle,
     job: Arc<Job>,
@@ -58,17 +64,23 @@ pub fn receive(
         receipts: receipts.clone(),
         arriving: HashMap::new(),
     };
-    let (offers, accepted) = mpsc::channel::<(Errand, Offer)>();
     std::thread::scope(|scope| {
         scope.spawn(|| answer(writer, to_send));
-        scope.spawn(move || {
-            accepted
-                .into_iter()
-                .for_each(|(errand, offer)| receipts.send(make_ready(node, &errand, offer)));
-            receipts.send(Receipt::End);
+        let result = std::thread::scope(|scope| {
+            let readier = || {
+                let ((offers, accepted), receipts) = (mpsc::channel(), receipts.clone());
+                scope.spawn(move || {
+                    for (errand, offer) in accepted {
+                        receipts.send(make_ready(node, &errand, offer));
+                    }
+                });
+                offers
+            };
+            let result = lane.serve(&mut reader, Readiers { cold: readier(), warm: readier() });
+            lane.arriving.values().for_each(|(errand, _)| errand.post(Session::lose));
+            result.inspect_err(|_| reader.abort_handle().abort())
         });
-        let result = lane.serve(&mut reader, offers).inspect_err(|_| reader.abort_handle().abort());
-        lane.arriving.values().for_each(|(errand, _)| errand.post(Session::lose));
+        receipts.send(Receipt::End);
         result
     })
 }
@@ -113,16 +125,12 @@ fn make_ready(node: &Node, errand: &Errand, offer: Offer) -> Receipt {
 }
 
 impl Lane {
-    fn serve(
-        &mut self,
-        reader: &mut BulkReader,
-        offers: mpsc::Sender<(Errand, Offer)>,
-    ) -> io::Result<()> {
+    fn serve(&mut self, reader: &mut BulkReader, readiers: Readiers) -> io::Result<()> {
         let mut buffer = chunk_buffer();
         loop {
             let (thread, outcome) = match reader.recv()? {
                 Shipment::Offer(offer) => {
-                    self.on_offer(offer, &offers);
+                    self.on_offer(offer, &readiers);
                     continue;
                 }
                 Shipment::Pages(thread, pages) => {
@@ -142,13 +150,15 @@ impl Lane {
         }
     }
 
-    fn on_offer(&mut self, offer: Offer, offers: &mpsc::Sender<(Errand, Offer)>) {
+    fn on_offer(&mut self, offer: Offer, readiers: &Readiers) {
         let (job, to, asked) = (self.job.clone(), self.to, offer.clone());
         let answer = self.session.query_blocking(move |session| session.consider(&job, to, &asked));
         match answer.unwrap_or(Err(None)) {
             Ok(errand) => {
                 self.arriving.insert(offer.thread, (errand.clone(), None));
-                offers.send((errand, offer)).expect("offers are read until the lane ends");
+                let readier =
+                    if offer.unchanged.is_empty() { &readiers.cold } else { &readiers.warm };
+                readier.send((errand, offer)).expect("offers are read until the lane ends");
             }
             Err(why) => self.receipts.send(Receipt::Refused(offer.thread, why)),
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::mpsc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use tidewater_model::{NodeId, PageSet, ThreadId};
 use tidewater_protocol::postcopy::Postcopy;
 use tidewater_protocol::precopy::Precopy;
@@ -23,6 +23,10 @@ use tidewater_worker::host::Scan;
 
 /// The first answer to a fault is short, so that the thread need not wait for much else.
 const FAULT_BYTES: u64 = 32 << 10;
+/// How much the destination is asked to load from its disk at a time.
+const LOADING_BYTES: u64 = 32 << 20;
+/// A link that has waited this long for that disk carries a warm thread in full meanwhile.
+const DISK_PATIENCE: Duration = Duration::from_millis(10);
 
 pub struct Cargo {
     pub errand: Errand,
@@ -62,6 +66,10 @@ struct Lane<'a> {
     writer: BulkWriter,
     method: Method,
     buffer: Vec<u8>,
+    /// Warm threads that wait their turn to be offered.
+    warm: VecDeque<Cargo>,
+    /// For each offer that is unanswered, the bytes that the destination is loading from its disk.
+    unanswered: HashMap<ThreadId, u64>,
     /// Threads that have been offered, and neither sent in full nor withdrawn.
     offered: HashMap<ThreadId, Errand>,
     /// With the pages that the destination already has, and whether it can take the rest late.
@@ -88,9 +96,17 @@ pub fn run(
     let abort = stream.abort_handle();
     let (mut writer, reader) = stream.split();
     writer.send(opening)?;
-    let (shared, offered, accepted) = Default::default();
-    let mut lane =
-        Lane { writer, method, buffer: chunk_buffer(), offered, accepted, shared: &shared };
+    let (shared, warm, unanswered, offered, accepted) = Default::default();
+    let mut lane = Lane {
+        writer,
+        method,
+        buffer: chunk_buffer(),
+        warm,
+        unanswered,
+        offered,
+        accepted,
+        shared: &shared,
+    };
     std::thread::scope(|scope| {
         let listener = scope.spawn(|| listen(reader, to.node, &shared, signals));
         let result = lane.serve(&inbox).inspect_err(|_| abort.abort());
@@ -128,35 +144,64 @@ impl Lane<'_> {
         loop {
             let signal = match inbox.try_recv() {
                 Ok(signal) => signal,
-                Err(_) => {
-                    if let Some((thread, held, post_copy)) = self.accepted.pop_front() {
-                        self.attempt(thread, |lane, errand| lane.ship(errand, held, post_copy))?;
-                        continue;
-                    }
-                    self.writer.flush()?;
-                    inbox.recv().unwrap_or(Signal::End)
-                }
+                Err(_) if self.work()? => continue,
+                Err(_) => match self.rest(inbox)? {
+                    Some(signal) => signal,
+                    None => continue,
+                },
             };
             match signal {
-                Signal::Cargo(cargo) => {
-                    self.offered.insert(cargo.offer.thread, cargo.errand.clone());
-                    self.attempt(cargo.offer.thread, |lane, _| lane.offer(*cargo))?;
-                }
+                Signal::Cargo(cargo) if cargo.warm => self.warm.push_back(*cargo),
+                Signal::Cargo(cargo) => self.offer(*cargo)?,
                 Signal::Accepted(thread, held, post_copy) => {
-                    self.accepted.push_back((thread, held, post_copy))
+                    self.unanswered.remove(&thread);
+                    self.accepted.push_back((thread, held, post_copy));
                 }
                 Signal::Refused(thread, why) => {
+                    self.unanswered.remove(&thread);
                     if let Some(errand) = self.offered.remove(&thread) {
                         errand.post(|session, key| session.on_refused(key, why));
                     }
                 }
-                Signal::Left(thread) => self.attempt(thread, |_, _| Err(Halt::Thread))?,
+                Signal::Left(thread) => {
+                    self.warm.retain(|cargo| cargo.offer.thread != thread);
+                    self.attempt(thread, |_, _| Err(Halt::Thread))?;
+                }
                 Signal::Broken(error) => return Err(error),
                 Signal::End => {
                     return self.writer.send(&Shipment::End).and_then(|()| self.writer.flush());
                 }
             }
         }
+    }
+
+    /// Keeps the destination's disk busy, or else the link. Says whether there was anything to do.
+    fn work(&mut self) -> io::Result<bool> {
+        if self.unanswered.values().sum::<u64>() < LOADING_BYTES
+            && let Some(cargo) = self.warm.pop_front()
+        {
+            self.offer(cargo)?;
+        } else if let Some((thread, held, post_copy)) = self.accepted.pop_front() {
+            self.attempt(thread, |lane, errand| lane.ship(errand, held, post_copy))?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Waits for a signal. If it is the disk that keeps it waiting, the link is put to use instead.
+    fn rest(&mut self, inbox: &mpsc::Receiver<Signal>) -> io::Result<Option<Signal>> {
+        self.writer.flush()?;
+        if self.warm.is_empty() || self.unanswered.values().any(|bytes| *bytes == 0) {
+            return Ok(Some(inbox.recv().unwrap_or(Signal::End)));
+        }
+        let signal = inbox.recv_timeout(DISK_PATIENCE).ok();
+        if signal.is_none()
+            && let Some(cargo) = self.warm.pop_back()
+        {
+            self.offer(Cargo { warm: false, ..cargo })?;
+        }
+        Ok(signal)
     }
 
     /// Takes a step for an offered thread. If it cannot, the thread is withdrawn and stays here.
@@ -177,16 +222,19 @@ impl Lane<'_> {
         }
     }
 
-    fn offer(&mut self, Cargo { errand, mut offer, warm }: Cargo) -> Result<(), Halt> {
-        // From this scan on, a page that is written counts as hot.
-        let scan = errand.scan()?;
-        if warm {
-            offer.unchanged = scan.present.difference(&errand.unsaved()?);
-        }
-        self.writer.send(&Shipment::Offer(offer))?;
-        self.writer.flush()?;
-        reach(Step::Offered);
-        Ok(())
+    fn offer(&mut self, Cargo { errand, mut offer, warm }: Cargo) -> io::Result<()> {
+        let thread = offer.thread;
+        self.offered.insert(thread, errand);
+        self.attempt(thread, |lane, errand| {
+            // From this scan on, a page that is written counts as hot.
+            let scan = errand.scan()?;
+            if warm {
+                offer.unchanged = scan.present.difference(&errand.unsaved()?);
+            }
+            lane.unanswered.insert(thread, offer.unchanged.bytes());
+            lane.writer.send(&Shipment::Offer(offer))?;
+            Ok(lane.writer.flush()?)
+        })
     }
 
     fn ship(&mut self, errand: &Errand, held: PageSet, post_copy: bool) -> Result<(), Halt> {
