@@ -5,7 +5,7 @@ use crate::session::Session;
 use std::collections::{BTreeSet, VecDeque};
 use tidewater_model::ThreadKey;
 use tidewater_protocol::custody::Phase;
-use tidewater_protocol::wire::control::{OutputChunk, Reply, Request};
+use tidewater_protocol::wire::control::{Mark, OutputChunk, Reply, Request};
 use tidewater_protocol::wire::worker::Command;
 
 const REQUEST_BYTES: usize = 2 << 20;
@@ -90,18 +90,18 @@ impl Session {
         tokio::spawn(async move {
             let stored = match node.controllers.ask_patiently(&Request::Output(chunks)).await {
                 Some(Reply::Stored(stored)) => stored,
-                _ => vec![0; keys.len()],
+                _ => vec![Mark::default(); keys.len()],
             };
             handle.post(move |session| session.on_stored(keys.into_iter().zip(stored).collect()));
         });
     }
 
-    fn on_stored(&mut self, stored: Vec<(ThreadKey, u64)>) {
+    fn on_stored(&mut self, stored: Vec<(ThreadKey, Mark)>) {
         let mut advanced = false;
         for of_one in stored.chunk_by(|a, b| a.0 == b.0) {
             let (key, upto) = of_one[of_one.len() - 1];
             let Some(thread) = self.threads.get_mut(&key) else { continue };
-            if thread.copy.wishes.output.release(upto) {
+            if thread.copy.wishes.output.release(upto.offset) {
                 advanced = true;
                 self.command(key, Command::Stored(upto));
             }

@@ -44,6 +44,7 @@ impl Session {
             hosted.threads.iter().map(|&thread| &self.threads[&ThreadKey { job, thread }]);
         for thread in threads.filter(|thread| thread.is_living()) {
             load.threads += 1;
+            load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
             load.memory_bytes += thread.copy.charge_bytes;
             load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);
             for node in thread.copy.warm_nodes().filter(|node| *node != self.seat.node) {

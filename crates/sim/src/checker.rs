@@ -4,6 +4,7 @@ use crate::guest::Program;
 use std::collections::BTreeMap;
 use tidewater_model::ThreadId;
 use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::wire::control::Mark;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Violation {
@@ -105,12 +106,14 @@ impl Checker {
     }
 
     /// Gives how much of the thread's output is stored.
-    pub fn on_output(&mut self, thread: ThreadId, offset: u64, bytes: &[u8]) -> u64 {
+    pub fn on_output(&mut self, thread: ThreadId, offset: u64, bytes: &[u8]) -> Mark {
         let stored = self.output.entry(thread).or_default();
-        let Some(overlap) = stored.get(offset as usize..) else { return stored.len() as u64 };
+        let Some(overlap) = stored.get(offset as usize..) else {
+            return Mark::default().after(stored);
+        };
         let agrees = overlap.iter().zip(bytes).all(|(old, new)| old == new);
         stored.extend_from_slice(bytes.get(overlap.len()..).unwrap_or_default());
-        let stored = stored.len() as u64;
+        let stored = Mark::default().after(stored);
         self.require(agrees, || Violation::P3(format!("{thread} contradicts its own output")));
         stored
     }

@@ -452,7 +452,9 @@ impl World {
             else {
                 return;
             };
-            copy.wishes.output.retain(|chunk| chunk.offset + chunk.bytes.len() as u64 > stored);
+            copy.wishes
+                .output
+                .retain(|chunk| chunk.offset + chunk.bytes.len() as u64 > stored.offset);
             world.command(at, thread, Command::Stored(stored));
         });
     }

@@ -110,8 +110,18 @@ fn children_that_have_exited_are_still_joined_by_a_parent_that_rolled_back() {
 
 #[test]
 fn a_program_that_escapes_the_log_fails_loudly_when_it_is_replayed() {
+    fails_loudly(&[]);
+}
+
+#[test]
+fn so_does_one_that_only_prints_what_escaped() {
+    fails_loudly(&["print"]);
+}
+
+fn fails_loudly(args: &[&str]) {
     let cluster = TestCluster::start(3);
-    let job = cluster.submit(&Launch { checkpoint_every: None, ..launch(&rust("escape"), 2, &[]) });
+    let job =
+        cluster.submit(&Launch { checkpoint_every: None, ..launch(&rust("escape"), 2, args) });
     for (rank, node) in [(0, "node-0"), (1, "node-1")] {
         cluster.running(job);
         cluster.client().move_threads(job, node, Some(vec![rank])).unwrap();

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
-use tidewater_protocol::wire::control::OutputChunk;
+use tidewater_protocol::wire::control::{Mark, OutputChunk};
 use tokio::sync::mpsc;
 use writer::Delivery;
 
@@ -57,7 +57,7 @@ impl Leader {
     pub async fn store_output(
         self: &Arc<Self>,
         chunks: Vec<(ThreadKey, Epoch, OutputChunk)>,
-    ) -> Result<Vec<u64>> {
+    ) -> Result<Vec<Mark>> {
         let keys = Vec::from_iter(chunks.iter().map(|(key, ..)| *key));
         let mut by_job = BTreeMap::<JobId, Vec<_>>::new();
         for (key, epoch, chunk) in chunks {
@@ -83,7 +83,7 @@ impl Leader {
             return Err(trouble);
         }
         let end = |key: &ThreadKey| ends.get(&key.job)?.get(&key.thread).copied();
-        Ok(keys.iter().map(|key| end(key).unwrap_or(0)).collect())
+        Ok(keys.iter().map(|key| end(key).unwrap_or_default()).collect())
     }
 
     fn writer(self: &Arc<Self>, job: JobId) -> Result<mpsc::Sender<Delivery>> {

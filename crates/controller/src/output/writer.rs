@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
-use tidewater_protocol::wire::control::{OutputChunk, Stream};
+use tidewater_protocol::wire::control::{Mark, OutputChunk, Stream};
 use tidewater_sabotage::{Bug, Step, planted, reach};
 use tokio::sync::{mpsc, oneshot};
 
@@ -22,7 +22,7 @@ const QUEUED_DELIVERIES: usize = 2048;
 const LONGEST_FILE_NAME_BYTES: usize = 4096;
 
 /// How far each thread's output goes.
-type Ends = BTreeMap<ThreadId, u64>;
+type Ends = BTreeMap<ThreadId, Mark>;
 
 /// One node's chunks for one job.
 pub struct Delivery {
@@ -84,7 +84,7 @@ impl Writer {
 
         let (mut ends, mut frames) = (Ends::new(), Vec::new());
         for ((_, record), current) in records.into_iter().zip(current) {
-            let known = open.ends.get(&record.thread).copied().unwrap_or(0);
+            let known = open.ends.get(&record.thread).copied().unwrap_or_default();
             let end = ends.entry(record.thread).or_insert(known);
             if current {
                 take_new(record, end, &mut frames, open.segment.len);
@@ -131,7 +131,8 @@ impl Open {
         let (mut reader, mut ends) = (Reader::new(leader.store.clone(), segments, 0), Ends::new());
         while let Some(records) = reader.next(PIECE_BYTES).await? {
             for (_, Record { thread, chunk }) in records {
-                ends.insert(thread, chunk.offset + chunk.bytes.len() as u64);
+                let end = ends.entry(thread).or_default();
+                *end = end.after(&chunk.bytes);
             }
         }
         Ok(Self { segment: Segment { id: rand::random(), len: 0 }, confirmed_len: 0, ends })
@@ -139,19 +140,19 @@ impl Open {
 }
 
 /// Frames the part of a record that lies past `end`, unless it would leave a gap.
-fn take_new(Record { thread, chunk }: Record, end: &mut u64, frames: &mut Vec<u8>, start: u64) {
+fn take_new(Record { thread, chunk }: Record, end: &mut Mark, frames: &mut Vec<u8>, start: u64) {
     if planted(Bug::SkipOutputDedup) {
-        *end = chunk.offset;
+        end.offset = chunk.offset;
     }
-    let Some(known) = end.checked_sub(chunk.offset) else { return };
+    let Some(known) = end.offset.checked_sub(chunk.offset) else { return };
     if matches!(&chunk.stream, Stream::File(name) if name.len() > LONGEST_FILE_NAME_BYTES) {
         return;
     }
     for piece in chunk.bytes.get(known as usize..).unwrap_or_default().chunks(PIECE_BYTES) {
         let (stream, bytes) = (chunk.stream.clone(), chunk.bytes.slice_ref(piece));
-        let record = Record { thread, chunk: OutputChunk { offset: *end, stream, bytes } };
+        let record = Record { thread, chunk: OutputChunk { offset: end.offset, stream, bytes } };
         frames::encode(frames, start, &postcard::to_stdvec(&record).expect("it always serialises"));
-        *end += piece.len() as u64;
+        *end = end.after(piece);
     }
 }
 

@@ -19,6 +19,7 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 /// A job's load, summed over the nodes' last reports.
 #[derive(Clone, Copy, Default)]
 struct Load {
+    pub unsaved_threads: u64,
     nodes: u64,
     memory_bytes: u64,
 }
@@ -125,6 +126,7 @@ impl State {
         for part in reported.filter(|part| only.is_none_or(|job| job == part.job)) {
             let load = loads.entry(part.job).or_default();
             load.nodes += u64::from(part.threads > 0);
+            load.unsaved_threads += part.unsaved_threads;
             load.memory_bytes = load.memory_bytes.saturating_add(part.memory_bytes);
         }
         loads
@@ -155,7 +157,7 @@ impl State {
             memory_bytes: load.memory_bytes,
             progress: history.progress,
             moves: history.moves,
-            waiting: tally.and_then(|tally| why_waiting(job, tally)),
+            waiting: tally.and_then(|tally| why_waiting(job, tally, load.unsaved_threads)),
             exit_status,
             reason,
             submitted_at: submission.submitted_at,
@@ -222,12 +224,21 @@ fn counters(counted: Counters) -> NodeCounters {
     }
 }
 
-fn why_waiting(job: &JobState, Tally { unplaced, restoring, .. }: Tally) -> Option<String> {
+fn why_waiting(
+    job: &JobState,
+    Tally { unplaced, restoring, .. }: Tally,
+    unsaved: u64,
+) -> Option<String> {
     if unplaced > 0 {
         let why = job.unplaceable.as_deref().unwrap_or("most nodes are down, and expected back");
         Some(format!("{unplaced} threads have no node: {why}"))
     } else if restoring > 0 {
         Some(format!("{restoring} threads are being restored from their checkpoints"))
+    } else if unsaved > 0 {
+        Some(format!(
+            "{unsaved} threads cannot be checkpointed: that needs two machines that are up and have \
+             room on their disks; see `tidewater nodes`"
+        ))
     } else {
         job.output_trouble.clone()
     }

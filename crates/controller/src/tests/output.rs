@@ -6,7 +6,7 @@ impl Rig {
     fn write(&self, key: ThreadKey, epoch: Epoch, at: u64, stream: Stream, text: &str) -> u64 {
         let chunk = OutputChunk { offset: at, stream, bytes: text.to_owned().into() };
         match self.call(Request::Output(vec![(key, epoch, chunk)])) {
-            Reply::Stored(ends) => ends[0],
+            Reply::Stored(ends) => ends[0].offset,
             other => panic!("{other:?}"),
         }
     }

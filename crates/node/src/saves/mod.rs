@@ -54,6 +54,8 @@ pub struct Schedule {
     tried: bool,
     /// A holder could not build on its last checkpoint.
     in_full: bool,
+    /// Its last write failed, or had nowhere to go.
+    pub is_stuck: bool,
 }
 
 /// A capture that is being written.
@@ -167,6 +169,7 @@ impl Session {
 
     fn hold_back(&mut self, key: ThreadKey) {
         let copy = &mut self.thread(key).copy;
+        copy.saving.is_stuck = true;
         (copy.not_before, copy.saving.tried) = (Some(Instant::now() + RETRY), true);
         self.stir(key);
     }
@@ -280,6 +283,7 @@ impl Session {
 
     fn confirm(&mut self, key: ThreadKey, safe: Safe) {
         self.stir(key);
+        self.thread(key).copy.saving.is_stuck = false;
         if let Safe::Log(upto) = safe {
             return self.command(key, Command::Logged(upto));
         }

@@ -248,9 +248,9 @@ impl ThreadIo {
                     fx.wake |= io.children.is_full();
                     io.children.record(count);
                 }
-                (Command::Stored(offset), _) => {
+                (Command::Stored(mark), _) => {
                     fx.wake |= io.output.is_full();
-                    io.output.stored(offset);
+                    io.output.stored(mark);
                 }
                 (Command::Memory(answer), Some(Need::Memory { charge_bytes })) => {
                     io.answered(Entry::Memory(charge_bytes, answer), fx);
@@ -356,6 +356,9 @@ impl ThreadIo {
         }
         let first_packet = fx.packets.len();
         let result = change(self, fx);
+        if self.life != Life::Broken && self.output.differs() {
+            self.diverged(self.me(), "wrote other output", fx);
+        }
         if self.life != Life::Broken {
             self.release_mail(fx);
             self.children.flush(&self.log, &mut fx.events);

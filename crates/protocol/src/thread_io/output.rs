@@ -6,9 +6,9 @@
 
 use super::limits::{LINE_BYTES, LINE_DELAY, OUTPUT_BATCH_BYTES, OUTPUT_BYTES};
 use super::log::Log;
-use crate::wire::control::{OutputChunk, Stream};
+use crate::wire::control::{Mark, OutputChunk, Stream};
 use crate::wire::worker::Event;
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,9 +22,11 @@ pub struct Output {
     stretches: VecDeque<(u64, Stream)>,
     /// Pairs of a log offset, and the output that may leave when it is safe.
     held: VecDeque<(u64, u64)>,
-    /// Offsets. `stored` is ahead of `written` during a replay. `cleared` needs no more log, and
-    /// `whole` leaves out an unfinished line.
-    stored: u64,
+    /// What the store has, which is ahead of `written` during a replay.
+    stored: Mark,
+    /// Where `unstored` begins, by this copy's own account.
+    let_go: Mark,
+    /// Offsets. `cleared` needs no more log, and `whole` leaves out an unfinished line.
     sent: u64,
     cleared: u64,
     whole: u64,
@@ -45,7 +47,12 @@ impl Output {
 
     /// Whether more is stored than was ever written, which is wrong once the thread has ended.
     pub fn fell_short(&self) -> bool {
-        self.stored > self.written
+        self.stored.offset > self.written
+    }
+
+    /// Whether a replay has caught up with the store, and wrote something else on the way.
+    pub fn differs(&self) -> bool {
+        self.let_go.offset == self.stored.offset && self.let_go != self.stored
     }
 
     pub fn hash(&self) -> u32 {
@@ -83,11 +90,14 @@ impl Output {
         (self.whole, self.give_up_on_line_at) = (self.written, None);
     }
 
-    pub fn stored(&mut self, offset: u64) {
-        self.stored = self.stored.max(offset);
-        let left = self.written.saturating_sub(self.stored) as usize;
-        self.unstored.advance(self.unstored.len() - left);
-        while self.stretches.pop_front_if(|(end, _)| *end <= self.stored).is_some() {}
+    pub fn stored(&mut self, mark: Mark) {
+        if mark.offset > self.stored.offset {
+            self.stored = mark;
+        }
+        let left = self.written.saturating_sub(self.stored.offset) as usize;
+        let done = self.unstored.split_to(self.unstored.len() - left);
+        self.let_go = self.let_go.after(&done);
+        while self.stretches.pop_front_if(|(end, _)| *end <= self.stored.offset).is_some() {}
         if left == 0 {
             self.unstored = BytesMut::new();
         }
@@ -98,16 +108,18 @@ impl Output {
         while let Some((_, end)) = self.held.pop_front_if(|(offset, _)| log.is_safe(*offset)) {
             self.cleared = end;
         }
-        let mut end = self.cleared.min(self.whole).min(self.stored + OUTPUT_BATCH_BYTES);
-        if self.sent > self.stored || end <= self.stored || log.is_restored() {
+        let mut end = self.cleared.min(self.whole).min(self.stored.offset + OUTPUT_BATCH_BYTES);
+        if self.sent > self.stored.offset || end <= self.stored.offset || log.is_restored() {
             return;
         }
-        let bytes =
-            |from, to| &self.unstored[(from - self.stored) as usize..(to - self.stored) as usize];
+        let bytes = |from, to| {
+            &self.unstored[(from - self.stored.offset) as usize..(to - self.stored.offset) as usize]
+        };
         if end < self.whole {
-            end = whole_lines(bytes(self.stored, end)).map_or(end, |len| self.stored + len);
+            end = whole_lines(bytes(self.stored.offset, end))
+                .map_or(end, |len| self.stored.offset + len);
         }
-        let mut offset = self.stored;
+        let mut offset = self.stored.offset;
         for (stretch_end, stream) in &self.stretches {
             if offset == end {
                 break;
@@ -122,7 +134,7 @@ impl Output {
 
     /// The node may have forgotten the batch that it was given.
     pub fn repeat(&mut self, now: Duration) {
-        self.sent = self.stored;
+        self.sent = self.stored.offset;
         self.watch_line(now);
     }
 

@@ -44,7 +44,7 @@ pub enum Reply {
     Located(Vec<Location>),
     /// For each chunk, how far that thread's output is now safely stored. It falls short of the
     /// chunk's end if the chunk left a gap or came from a stale copy.
-    Stored(Vec<u64>),
+    Stored(Vec<Mark>),
     /// The bytes asked for, and the size of the whole.
     Blob {
         bytes: Bytes,
@@ -95,6 +95,8 @@ pub struct JobLoad {
     pub largest_thread_bytes: u64,
     /// The sum of their `progress` calls.
     pub progress: u64,
+    /// How many of them have a checkpoint or a log that could not be written when last tried.
+    pub unsaved_threads: u64,
     /// For each other node, how many of them have a checkpoint there.
     pub warm: Vec<(NodeId, u64)>,
 }
@@ -210,6 +212,24 @@ pub struct OutputChunk {
     pub offset: u64,
     pub stream: Stream,
     pub bytes: Bytes,
+}
+
+/// A point in a thread's output, with a checksum of all that comes before it. By that, a restored
+/// thread can tell whether it has written again just what was stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub offset: u64,
+    crc: u32,
+}
+
+impl Mark {
+    #[must_use]
+    pub fn after(self, bytes: &[u8]) -> Self {
+        Self {
+            offset: self.offset + bytes.len() as u64,
+            crc: crc32c::crc32c_append(self.crc, bytes),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

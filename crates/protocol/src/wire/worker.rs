@@ -5,7 +5,7 @@
 //! because the node that it asked may be gone or may have forgotten. Either side ignores a message
 //! about a thread that it no longer has.
 
-use super::control::OutputChunk;
+use super::control::{Mark, OutputChunk};
 use super::mail::Head;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -74,8 +74,8 @@ pub enum Command {
     Saved,
     /// The directory has this many of the thread's children.
     Spawned(u64),
-    /// Output is safe up to this offset.
-    Stored(u64),
+    /// Output is safe up to here.
+    Stored(Mark),
     /// Answers `Need::Memory`.
     Memory(Result<(), String>),
     /// Answers `Need::Child`.

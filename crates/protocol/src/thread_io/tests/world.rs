@@ -259,7 +259,7 @@ impl World {
                     }
                     assert_eq!(thread.output.get(at), Some(&byte), "output changed, or has a gap");
                 }
-                Command::Stored(thread.output.len() as u64)
+                Command::Stored(crate::wire::control::Mark::default().after(&thread.output))
             }
             Event::Spawn { ordinal, child } => {
                 if ordinal == thread.children.len() as u64 {

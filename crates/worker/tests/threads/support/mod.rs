@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use tidewater_model::*;
-use tidewater_protocol::wire::control::Stream;
+use tidewater_protocol::wire::control::{Mark, Stream};
 use tidewater_protocol::wire::worker::*;
 use tidewater_worker::host::{Sender, Setup, Worker};
 use tokio::sync::mpsc;
@@ -272,7 +272,7 @@ impl Rig {
                     Stream::Stderr => seen.stderr.extend(new),
                     Stream::File(name) => seen.files.entry(name).or_default().extend(new),
                 }
-                vec![Command::Stored(seen.output.len() as u64)]
+                vec![Command::Stored(Mark::default().after(&seen.output))]
             }
             Event::Need(Need::Memory { charge_bytes }) if charge_bytes > quota_bytes => {
                 vec![Command::Memory(Err("the quota is used up".into()))]
