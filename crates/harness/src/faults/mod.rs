@@ -13,6 +13,7 @@ mod calm;
 mod check;
 mod clients;
 mod history;
+mod kinds;
 mod nemesis;
 mod site;
 mod watch;

@@ -5,6 +5,7 @@
 //! is [repaired](super::calm). A process suffers one fault at a time.
 
 use super::history::Event;
+use super::kinds::{Kind, THEMES, Theme};
 use super::site::{Cut, TIERS, processes, tier};
 use super::{Campaign, calm};
 use anyhow::Result;
@@ -16,50 +17,9 @@ use tidewater_sabotage::Step;
 
 const ROUND_S: f64 = 20.0;
 const MOST_AT_ONCE: usize = 3;
-const LONGEST_GAP_S: f64 = 1.2;
 /// A trap that nothing has walked into by then is taken away, and not counted.
 const TRAP_PATIENCE_S: f64 = 4.0;
 const TICK: Duration = Duration::from_millis(20);
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Kind {
-    Kill,
-    KillTwo,
-    KillAll,
-    Pause,
-    PauseWithoutChildren,
-    KillChild,
-    PauseChild,
-    Isolate,
-    Split,
-    Mute,
-    Deafen,
-    NoCalls,
-    FullDisk,
-    EmptyDisk,
-    OldDisk,
-    CorruptDisk,
-}
-
-/// Each with its odds. A child is a node's worker, or etcd itself under its supervisor.
-const KINDS: [(Kind, u32); 16] = [
-    (Kind::Kill, 10),
-    (Kind::KillTwo, 4),
-    (Kind::KillAll, 1),
-    (Kind::Pause, 8),
-    (Kind::PauseWithoutChildren, 5),
-    (Kind::KillChild, 8),
-    (Kind::PauseChild, 5),
-    (Kind::Isolate, 6),
-    (Kind::Split, 5),
-    (Kind::Mute, 4),
-    (Kind::Deafen, 4),
-    (Kind::NoCalls, 4),
-    (Kind::FullDisk, 6),
-    (Kind::EmptyDisk, 6),
-    (Kind::OldDisk, 6),
-    (Kind::CorruptDisk, 6),
-];
 
 struct Wound {
     victims: Vec<String>,
@@ -81,6 +41,7 @@ enum Cure {
 pub struct Nemesis<'a> {
     campaign: &'a Campaign,
     rng: SmallRng,
+    rounds: usize,
     wounds: Vec<Wound>,
     /// For each tier that has lost no data in this round, the process that may.
     doomed: BTreeMap<&'static str, String>,
@@ -93,8 +54,8 @@ pub struct Nemesis<'a> {
 
 impl<'a> Nemesis<'a> {
     pub fn new(campaign: &'a Campaign, rng: SmallRng) -> Self {
-        let (wounds, doomed, damaged, steps, trap) = Default::default();
-        Self { campaign, rng, wounds, doomed, damaged, steps, trap }
+        let (rounds, wounds, doomed, damaged, steps, trap) = Default::default();
+        Self { campaign, rng, rounds, wounds, doomed, damaged, steps, trap }
     }
 
     /// Strikes for a while, heals everything, and says whose data was lost.
@@ -104,12 +65,14 @@ impl<'a> Nemesis<'a> {
             self.campaign.site.back_up(&name)?;
             self.doomed.insert(kind, name);
         }
+        let theme = &THEMES[self.rounds % THEMES.len()];
+        self.rounds += 1;
         let (until_s, mut next_s) = (not_past_s.min(self.now_s() + ROUND_S), 0.0);
         while self.now_s() < until_s {
             crate::interrupt::check()?;
             self.tend(self.now_s())?;
-            if self.now_s() >= next_s && self.wounds.len() < MOST_AT_ONCE && self.strike()? {
-                next_s = self.now_s() + self.rng.random_range(0.0..LONGEST_GAP_S);
+            if self.now_s() >= next_s && self.wounds.len() < MOST_AT_ONCE && self.strike(theme)? {
+                next_s = self.now_s() + self.rng.random_range(0.0..theme.longest_gap_s);
             }
             thread::sleep(TICK);
         }
@@ -121,14 +84,13 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Returns whether the fault that it drew could be dealt.
-    fn strike(&mut self) -> Result<bool> {
-        if self.trap.is_none() && self.rng.random_bool(0.35) {
+    fn strike(&mut self, theme: &Theme) -> Result<bool> {
+        if self.trap.is_none() && self.rng.random_bool(theme.trap_odds) {
             return self.set_trap().map(|()| true);
         }
         let site = &self.campaign.site;
-        let (kind, _) = *KINDS.choose_weighted(&mut self.rng, |(_, odds)| *odds)?;
-        let tier_name =
-            *["node", "node", "node", "controller", "etcd"].choose(&mut self.rng).expect("some");
+        let (kind, _) = *theme.kinds.choose_weighted(&mut self.rng, |(_, odds)| *odds)?;
+        let tier_name = *theme.tiers.choose(&mut self.rng).expect("some");
         let mut well = tier(tier_name);
         well.retain(|name| self.wounds.iter().all(|wound| !wound.victims.contains(name)));
         well.shuffle(&mut self.rng);

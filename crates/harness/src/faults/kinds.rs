@@ -1,0 +1,67 @@
+//! The kinds of fault, and the mixes of them that rounds take in turn.
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Kill,
+    KillTwo,
+    KillAll,
+    Pause,
+    PauseWithoutChildren,
+    KillChild,
+    PauseChild,
+    Isolate,
+    Split,
+    Mute,
+    Deafen,
+    NoCalls,
+    FullDisk,
+    EmptyDisk,
+    OldDisk,
+    CorruptDisk,
+}
+
+/// Each with its odds. A child is a node's worker, or etcd itself under its supervisor.
+const KINDS: [(Kind, u32); 16] = [
+    (Kind::Kill, 10),
+    (Kind::KillTwo, 4),
+    (Kind::KillAll, 1),
+    (Kind::Pause, 8),
+    (Kind::PauseWithoutChildren, 5),
+    (Kind::KillChild, 8),
+    (Kind::PauseChild, 5),
+    (Kind::Isolate, 6),
+    (Kind::Split, 5),
+    (Kind::Mute, 4),
+    (Kind::Deafen, 4),
+    (Kind::NoCalls, 4),
+    (Kind::FullDisk, 6),
+    (Kind::EmptyDisk, 6),
+    (Kind::OldDisk, 6),
+    (Kind::CorruptDisk, 6),
+];
+
+/// What one round is made of. Little moves or is restored while the controllers are down, so some
+/// rounds spare them.
+pub struct Theme {
+    /// Some come more than once, for better odds.
+    pub tiers: &'static [&'static str],
+    pub kinds: &'static [(Kind, u32)],
+    pub trap_odds: f64,
+    pub longest_gap_s: f64,
+}
+
+const EVERYTHING: Theme = Theme {
+    tiers: &["node", "node", "node", "controller", "etcd"],
+    kinds: &KINDS,
+    trap_odds: 0.35,
+    longest_gap_s: 1.2,
+};
+const NODES: Theme = Theme { tiers: &["node"], ..EVERYTHING };
+/// A worker's threads are restored at once, so the next blow often lands in the middle of that.
+const FLURRY: Theme = Theme {
+    kinds: &[(Kind::KillChild, 40), (Kind::Kill, 1), (Kind::OldDisk, 1), (Kind::NoCalls, 1)],
+    trap_odds: 0.03,
+    longest_gap_s: 0.4,
+    ..NODES
+};
+pub const THEMES: [Theme; 4] = [EVERYTHING, NODES, EVERYTHING, FLURRY];
