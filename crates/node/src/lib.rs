@@ -60,6 +60,7 @@ pub fn main(args: Args) -> anyhow::Result<()> {
     // Each worker and each peer takes descriptors, and the usual soft limit is low.
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    tidewater_worker::keep_heap_lean();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(serve(args));
     runtime.shutdown_background();

@@ -25,6 +25,6 @@ mod shared_page;
 mod space;
 mod thread;
 
-pub use kernel::{lease_clock, trim_heap};
+pub use kernel::{keep_heap_lean, lease_clock, trim_heap};
 pub use probe::{Features, probe};
 pub use runtime::main;

@@ -12,7 +12,17 @@ pub fn lease_clock() -> Duration {
     read_clock(libc::CLOCK_BOOTTIME).expect("every supported kernel has CLOCK_BOOTTIME")
 }
 
-/// Gives the kernel back what this process has freed. glibc otherwise keeps each arena's peak.
+/// Has large blocks go back to the kernel when they are freed. Left to itself, glibc raises these
+/// thresholds to 32 and 64 MiB once it has seen such a block, and then each arena keeps that much.
+pub fn keep_heap_lean() {
+    // SAFETY: it sets two of the allocator's parameters, under its own lock.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
+    }
+}
+
+/// Gives the kernel back what this process has freed. That is, the gaps within its arenas.
 pub fn trim_heap() {
     // SAFETY: it touches only free memory, under the allocator's own locks.
     unsafe { libc::malloc_trim(0) };
