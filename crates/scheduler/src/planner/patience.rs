@@ -54,6 +54,7 @@ pub struct Sighting {
     pub node_cpus: f64,
     /// Its own call on the cluster has just changed by a lot.
     pub woke: bool,
+
     /// Whether it could leave any machine.
     pub loose: bool,
     /// How long that would take.
@@ -81,6 +82,8 @@ struct Squeeze {
     deepened_at: Duration,
     move_time: Duration,
     easing_since: Option<Duration>,
+    /// It has had a good part of its fall back, which is more than small jobs coming and going.
+    rebounded: bool,
     attempts: u32,
     retry_at: Duration,
 }
@@ -153,6 +156,20 @@ impl Patience {
         });
     }
 
+    /// How long the squeeze has been borne, and why, for the log.
+    pub fn describe_wait(&self, now: Duration) -> String {
+        let Some(squeeze) = &self.squeeze else { return String::new() };
+        let waited_s = (now - squeeze.since).as_secs_f64();
+        match self.burst.filter(|burst| burst.resembles(squeeze)) {
+            Some(burst) => format!(
+                "after {waited_s:.1} s, since a fall of {:.1} CPUs was once over in {:.1} s",
+                burst.fall_cpus,
+                burst.lasted.as_secs_f64()
+            ),
+            None => format!("after {waited_s:.1} s"),
+        }
+    }
+
     /// Whether it was shrunk for an owner who is still there.
     pub fn is_shrunk(&self) -> bool {
         self.shrunk_for_cpus.is_some()
@@ -177,7 +194,7 @@ impl Patience {
     fn end(&mut self, ended_at: Duration) -> Verdict {
         let Some(squeeze) = self.squeeze.take() else { return Verdict::Wait };
         let lasted = ended_at.saturating_sub(squeeze.deepened_at);
-        if squeeze.sudden && lasted < squeeze.payback() {
+        if squeeze.sudden && squeeze.rebounded && lasted < squeeze.payback() {
             let before = self.burst.filter(|burst| burst.resembles(&squeeze));
             self.burst = Some(Burst {
                 ended_at,
@@ -199,6 +216,7 @@ impl Squeeze {
             deepened_at: now,
             move_time: Duration::ZERO,
             easing_since: None,
+            rebounded: false,
             attempts: 0,
             retry_at: now,
         }
@@ -215,7 +233,8 @@ impl Squeeze {
         self.move_time = self.move_time.max(seen.move_time);
         // A tenant that has been shrunk is no longer loose, so only its entitlement can tell.
         let rebound = if seen.after_jump { 1.25 } else { 1.5 };
-        let easing = seen.cpus > rebound * self.cpus || (self.attempts == 0 && !seen.loose);
+        self.rebounded = seen.cpus > (rebound * self.cpus).max(self.cpus + self.fall_cpus() / 3.0);
+        let easing = self.rebounded || (self.attempts == 0 && !seen.loose);
         self.easing_since = easing.then(|| self.easing_since.unwrap_or(now));
     }
 

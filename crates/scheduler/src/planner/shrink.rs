@@ -58,6 +58,7 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
         let seen = Sighting {
             cpus,
             node_cpus: survey.cells_of(at).map(|cell| survey.sites[cell.site].cpus).sum(),
+
             woke: book.account.has_jumped(now),
             loose: packing.as_ref().is_some_and(|p| p.machines_after < p.machines_before),
             move_time: packing.as_ref().map_or(Duration::ZERO, |p| p.move_time),
@@ -105,10 +106,15 @@ fn issue(
 ) {
     let standing = &survey.tenants[tenant];
     let id = standing.id;
+    let book = &books.tenants[&id];
     let reason = format!(
         "{} is entitled to {:.1} CPUs now that others want theirs, so it shrinks from {} machines \
-         to {}",
-        books.tenants[&id].name, standing.steady, packing.machines_before, packing.machines_after,
+         to {} ({})",
+        book.name,
+        standing.steady,
+        packing.machines_before,
+        packing.machines_after,
+        book.patience.describe_wait(now),
     );
     let replaced = |open: &super::orders::Open| open.tenant == id && open.purpose != Purpose::Drain;
     for open in orders.all().filter(|open| replaced(open) && !open.is_done()) {

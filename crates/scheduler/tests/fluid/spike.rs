@@ -25,6 +25,11 @@ impl Story {
         world.submit(SPIKER, 4, 8 * MB, Habit::Lockstep);
         world.run(1.0);
         let borrower = world.submit(BORROWER, 1900, 8 * MB, Habit::Busy);
+        // Its threads wait at a barrier once they have filled their heaps.
+        for habit in [Habit::Asleep, Habit::Busy] {
+            world.run(0.7);
+            world.set_habit(borrower, habit);
+        }
         let mut story = Self { world, borrower, small: vec![(None, 0.0); SMALL.len()] };
         story.run(20.0);
         if warm {
