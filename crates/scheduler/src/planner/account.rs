@@ -12,6 +12,8 @@ const HISTORY_S: u64 = 60;
 const PAYBACK_S: f64 = 10.0;
 /// Paying back changes a tenant's weight by this part at most.
 const MOST_CORRECTION: f64 = 0.2;
+/// Catching up with other steady contenders changes it by this part at most.
+const MOST_CATCHING_UP: f64 = 0.8;
 /// No more than this many seconds of a share is owed. Paying back is itself an error, in any minute
 /// that does not hold the debt too.
 const MOST_OWED_S: f64 = 3.0;
@@ -19,6 +21,8 @@ const MOST_OWED_S: f64 = 3.0;
 const REPORT_LAG: Duration = Duration::from_millis(600);
 /// After this much unbroken contention a tenant is taken to be hungry for good.
 const CONTENTION_SETTLES: Duration = Duration::from_secs(1);
+/// After this much it is compared with others like it. One that naps would bring its lag along.
+const RESTLESS: Duration = Duration::from_secs(4);
 
 /// Bursts are averaged over this time.
 const STEADY_S: f64 = 5.0;
@@ -38,6 +42,9 @@ pub struct Account {
     unsettled_s: f64,
     /// CPU seconds owed to the tenant, or by it if negative.
     owed_s: f64,
+    /// The same, but only between tenants that contend without a break. Neighbours that flicker can
+    /// put all of those at the limit of `owed_s` together, where it no longer tells them apart.
+    behind_s: f64,
     contending_since: Option<Duration>,
     /// When it last contended, and its entitlement then.
     contended_at: Option<Duration>,
@@ -87,6 +94,10 @@ impl Account {
         self.contended_at.is_some_and(|at| now < at + REPORT_LAG)
     }
 
+    fn never_rests(&self, now: Duration) -> bool {
+        self.contending_since.is_some_and(|since| now >= since + RESTLESS)
+    }
+
     fn contends_steadily(&self, now: Duration) -> bool {
         self.contending_since.is_some_and(|since| now >= since + CONTENTION_SETTLES)
     }
@@ -115,6 +126,7 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
     // declared puts nobody in debt.
     let (mut all_used_s, mut all_entitled) = (0.0, 0.0);
     let entitlements = as_reported(past);
+    compare_steady_contenders(now, fade(HISTORY_S as f64), past, books);
     for (tenant, entitled) in past.tenants.iter().zip(&entitlements) {
         if let Some(book) = books.tenants.get(&tenant.id)
             && book.account.contended_lately(now)
@@ -136,6 +148,22 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
         account.peak_cpus =
             tenant.entitled + fade(PEAK_S) * (account.peak_cpus - tenant.entitled).max(0.0);
         account.record(now, elapsed_s, entitled);
+    }
+}
+
+fn compare_steady_contenders(now: Duration, fade: f64, past: &Survey, books: &mut Books) {
+    let steady = |tenant: &&Standing| {
+        books.tenants.get(&tenant.id).is_some_and(|book| book.account.never_rests(now))
+    };
+    let steady = Vec::from_iter(past.tenants.iter().filter(steady));
+    let used_s: f64 = steady.iter().map(|it| books.tenants[&it.id].account.unsettled_s).sum();
+    let weight: f64 = steady.iter().map(|tenant| tenant.weight).sum();
+    books.tenants.values_mut().for_each(|book| book.account.behind_s *= fade);
+    for tenant in steady {
+        let account = &mut books.tenants.get_mut(&tenant.id).expect("it was just seen").account;
+        let most_s = MOST_OWED_S * account.contended_cpus;
+        let behind_s = account.behind_s + used_s * tenant.weight / weight - account.unsettled_s;
+        account.behind_s = behind_s.clamp(-most_s, most_s);
     }
 }
 
@@ -169,6 +197,11 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
         }
         let correction = account.owed_s / (PAYBACK_S * account.contended_cpus.max(f64::EPSILON));
         let weight = tenant.weight * (1.0 + correction.clamp(-MOST_CORRECTION, MOST_CORRECTION));
+        if !tenant.contends() {
+            account.behind_s = 0.0;
+        }
+        let behind = account.behind_s / (MOST_OWED_S * account.contended_cpus.max(f64::EPSILON));
+        let weight = weight * (1.0 + MOST_CATCHING_UP).powf(behind.clamp(-1.0, 1.0));
         corrected.push(Claim { weight, demand: tenant.demand });
 
         // A steady contender's entitlement moves because of what others do, not what it does.

@@ -62,6 +62,11 @@ impl Pressure {
         *self = Self { uneven: true, summed_s: self.summed_s, ..Self::default() };
     }
 
+    /// A node has come or gone, so attempts that came to nothing before say nothing now.
+    pub fn start_afresh(&mut self) {
+        (self.attempts, self.next_attempt) = (0, Duration::ZERO);
+    }
+
     fn add(&mut self, elapsed: Duration, shortfall: f64, lack: f64, entitled: f64) {
         let elapsed_s = elapsed.as_secs_f64();
         let counted = if self.uneven { MOST_COUNTED } else { shortfall - BEARABLE };

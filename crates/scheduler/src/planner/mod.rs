@@ -108,7 +108,11 @@ impl Planner {
 
     /// Adds or updates a node. If its session has ended, its load and its orders are forgotten.
     pub fn set_member(&mut self, member: &Member) {
+        let joined = member.session.is_some() && !self.books.nodes.contains_key(&member.id);
         let ended = self.books.set_member(member);
+        if joined || ended {
+            self.books.tenants.values_mut().for_each(|book| book.pressure.start_afresh());
+        }
         let node = member.id;
         if ended || member.draining {
             // A shrink that has lost a destination is planned afresh, all at once as before.

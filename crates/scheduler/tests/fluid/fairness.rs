@@ -128,6 +128,7 @@ fn shares_hold_when_a_node_is_lost_and_the_planner_is_replaced() {
 
 #[test]
 fn shares_hold_while_nodes_keep_going_and_coming_back_empty() {
+    let mut against_capacity = 0.0;
     for seed in 0..20 {
         let mut world = World::uniform(5, 0.25, &[1.0, 2.0, 3.0]);
         (0..seed).for_each(|_| _ = world.random());
@@ -147,8 +148,14 @@ fn shares_hold_while_nodes_keep_going_and_coming_back_empty() {
             world.run(calm_s);
         }
         let error = world.ledger.relative_error();
+        against_capacity += world.ledger.share_error().0 / 20.0;
         assert!(error <= 0.10, "with seed {seed} a tenant was out by {error:.3}");
     }
+    // A node that returns is idle until threads reach it, which must not take long.
+    assert!(
+        against_capacity <= 0.10,
+        "the worst minute was out by {against_capacity:.3} on average"
+    );
 }
 
 #[test]
@@ -161,5 +168,28 @@ fn shares_report_the_last_minute() {
     for (share, cpus) in world.planner.shares().iter().zip([5.0, 3.0]) {
         assert!((share.entitled_cpus - cpus).abs() < 0.1, "{share:?}");
         assert!((share.used_cpus - cpus).abs() < 0.2, "{share:?}");
+    }
+}
+
+#[test]
+fn neighbours_that_flicker_do_not_upset_the_shares_of_tenants_that_never_sleep() {
+    for seed in 0..4 {
+        let mut world = World::uniform(5, 0.25, &[1.0, 2.0, 3.0, 6.0, 6.0, 6.0]);
+        (0..7 * seed).for_each(|_| _ = world.random());
+        (0..3).for_each(|tenant| _ = world.submit(tenant, 6, MB, Habit::Busy));
+        let neighbours = [3, 4, 5].map(|tenant| world.submit(tenant, 4, MB, Habit::Asleep));
+        for _ in 0..1600 {
+            for job in neighbours {
+                let habit = if world.random() < 0.3 { Habit::Busy } else { Habit::Asleep };
+                world.set_habit(job, habit);
+            }
+            world.run(0.05);
+        }
+        let used = [0, 1, 2].map(|tenant| world.ledger.used(tenant, 60.0));
+        let per_weight = used.iter().sum::<f64>() / 6.0;
+        for (used, weight) in used.into_iter().zip(&world.weights) {
+            let part = used / (weight * per_weight);
+            assert!((part - 1.0).abs() <= 0.10, "with seed {seed}, weight {weight} got {part:.2}");
+        }
     }
 }
