@@ -67,6 +67,9 @@ pub mod port {
     pub const START: u64 = 1;
     /// A child tells its parent how it ended: see [`join`](super::join).
     pub const JOIN: u64 = 2;
+    /// MPI's. A send here waits for a receiver that is slow, but not for one that has stopped
+    /// reading, so two threads may each send up to a gigabyte before either receives.
+    pub const ELASTIC: u64 = 3;
     /// Programs and libraries may use the ports from here up to [`FIRST_CHANNEL`].
     pub const FIRST_FREE: u64 = 16;
     /// Typed channels take their ports from here up.

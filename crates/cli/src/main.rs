@@ -5,6 +5,7 @@
 
 mod certs;
 mod cluster;
+mod compile;
 mod dev;
 mod doctor;
 mod follow;
@@ -18,6 +19,7 @@ use clap::{CommandFactory, Parser};
 use std::{ffi::OsString, io, path::Path, process::ExitCode};
 use tidewater_client::{Client, Config};
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
+use tidewater_mpicc::Language;
 use tracing_subscriber::EnvFilter;
 
 /// As if killed by SIGPIPE, like any other command whose reader has gone.
@@ -44,12 +46,18 @@ Examples:
   tidewater build
   tidewater build --manifest-path solver/Cargo.toml --bin solver
 
-For C, C++ or Fortran, pass -static-pie to gcc, g++ or gfortran instead.")]
+For C, C++ or Fortran, see `tidewater help mpicc`.")]
     Build {
         /// Options for `cargo build`; the profile is `release` unless they choose one
         #[arg(allow_hyphen_values = true, value_name = "CARGO_OPTIONS")]
         options: Vec<OsString>,
     },
+    /// Compile and link a C program, with MPI and tidewater.h
+    Mpicc(compile::Args),
+    /// The same for C++
+    Mpicxx(compile::Args),
+    /// The same for Fortran
+    Mpifort(compile::Args),
     Run(run::Args),
     Wait(jobs::Wait),
     Logs(jobs::Logs),
@@ -125,6 +133,9 @@ impl Command {
                 let programs = tidewater_local::build::cargo(Path::new("."), &options)?;
                 programs.iter().try_for_each(|path| show::line(path.display()))
             }
+            Self::Mpicc(args) => args.run(Language::C),
+            Self::Mpicxx(args) => args.run(Language::Cxx),
+            Self::Mpifort(args) => args.run(Language::Fortran),
             Self::Logs(args) => args.run(),
             Self::Fetch(args) => args.run(),
             Self::Cancel(args) => args.run(),

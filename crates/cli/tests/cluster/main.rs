@@ -1,7 +1,7 @@
 //! Tests of whole clusters: real processes of the real binary, with real sockets and folders.
 //!
-//! They wait for conditions and never for a time. A test that needs etcd, g++ or gfortran has
-//! `etcd`, `cpp` or `fortran` in its name, which is how `cargo xtask test` can leave it out.
+//! They wait for conditions and never for a time. A test that needs etcd, g++, gfortran or Open MPI
+//! has `etcd`, `cpp`, `fortran` or `openmpi` in its name, which is how `cargo xtask test` can leave it out.
 
 mod bad_input;
 mod commands;
@@ -13,6 +13,7 @@ mod files;
 mod mail;
 mod methods;
 mod moving;
+mod mpi;
 mod quota;
 mod replay;
 mod sharing;

@@ -23,6 +23,8 @@ pub const INBOX_BYTES: u64 = 16 * MIB;
 
 /// A send blocks while this much is unreceived on its stream, one larger message aside.
 pub const BACKLOG_STREAM_BYTES: u64 = 4 * MIB;
+/// On the elastic port that bound doubles after a send has waited this long, and so does the wait.
+pub const SLACK_PATIENCE: Duration = Duration::from_millis(20);
 /// A send blocks while this much is unreceived on all streams together.
 pub const BACKLOG_BYTES: u64 = 1024 * MIB;
 

@@ -25,6 +25,7 @@ mod output;
 mod post;
 mod receive;
 mod saves;
+mod slack;
 #[cfg(test)]
 mod tests;
 
@@ -323,6 +324,7 @@ impl ThreadIo {
     pub fn tick(&mut self, fx: &mut Effects) {
         self.step(fx, |io, fx| {
             io.outbox.tick(&mut fx.post(io.identity));
+            fx.wake |= io.outbox.slack.tick(fx.now);
             io.inbox.tick(&mut fx.post(io.identity));
             io.output.tick(fx.now);
             io.saves.tick(fx.now, &mut fx.events);

@@ -7,11 +7,13 @@ use super::id_set::IdSet;
 use super::limits::{BACKLOG_BYTES, kept_bytes, most_kept_bytes};
 use super::outgoing::{Outgoing, Standing};
 use super::post::{Diverged, Key, Post};
+use super::slack::Slack;
 use crate::wire::mail::{Ack, Haste};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
+use tidewater_abi::port;
 use tidewater_model::{Epoch, ThreadId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,6 +29,7 @@ pub struct Outbox {
     asked_at_bytes: u64,
     /// They were asked for with [`Haste::Now`], and nothing has been let go since.
     urged: bool,
+    pub slack: Slack,
     /// An entry counts only if its time is its stream's `alarm_at`.
     #[serde(skip)]
     alarms: BinaryHeap<Reverse<(Duration, Key)>>,
@@ -55,8 +58,11 @@ impl Outbox {
             return false;
         }
         self.trim(thread_bytes, post);
-        self.backlog_bytes < BACKLOG_BYTES
-            && self.streams.get(&key).is_none_or(|stream| stream.has_room_for(len))
+        let has_room = self.streams.get(&key).is_none_or(|stream| match key.port {
+            port::ELASTIC => self.slack.allows(stream.backlog_bytes(), post.now),
+            _ => stream.has_room_for(len),
+        });
+        has_room && self.backlog_bytes < BACKLOG_BYTES
     }
 
     /// Keeps a message, which stays here until [`Outbox::release`] is given the count returned.
@@ -155,7 +161,7 @@ impl Outbox {
     }
 
     pub fn timer(&self) -> Option<Duration> {
-        self.alarms.peek().map(|Reverse((at, _))| *at)
+        self.alarms.peek().map(|Reverse((at, _))| *at).into_iter().chain(self.slack.timer()).min()
     }
 
     pub fn tick(&mut self, post: &mut Post) {

@@ -1,0 +1,228 @@
+//! Collective calls: which of their arguments count on which rank, and `MPI_IN_PLACE`.
+
+use super::*;
+use crate::operation::{Operation, USER_FUNCTIONS, UserFunction};
+
+type MPI_User_function = void;
+
+/// Where each rank's block is, in a buffer that has them all.
+#[derive(Clone, Copy)]
+enum Blocks {
+    Even(*const void, int, MPI_Datatype),
+    Placed(*const void, *const int, *const int, MPI_Datatype),
+}
+
+use Blocks::{Even, Placed};
+
+impl Blocks {
+    fn is_in_place(self) -> bool {
+        matches!(self, Even(buf, ..) | Placed(buf, ..) if buf == IN_PLACE)
+    }
+
+    unsafe fn of(self, comm: &Communicator) -> Vec<Buffer> {
+        let block = |rank: usize| match self {
+            Even(buf, count, datatype) => {
+                Buffer::new(buf, 0, datatype).part(rank as isize * count as isize, length(count))
+            }
+            Placed(buf, counts, displs, datatype) => Buffer::new(buf, 0, datatype)
+                .part(*displs.add(rank) as isize, length(*counts.add(rank))),
+        };
+        (0..comm.size()).map(block).collect()
+    }
+
+    /// The arguments mean nothing on other ranks, and may be invalid there.
+    unsafe fn at_root(self, comm: &Communicator, root: usize) -> Vec<Buffer> {
+        if comm.rank == root { self.of(comm) } else { Vec::new() }
+    }
+}
+
+/// One rank's own block, unless it is in place.
+unsafe fn own(buf: *const void, count: int, datatype: MPI_Datatype) -> Option<Buffer> {
+    (buf != IN_PLACE).then(|| Buffer::new(buf, count, datatype))
+}
+
+unsafe fn gather(mine: Option<Buffer>, into: Blocks, root: int, comm: MPI_Comm) {
+    let comm = Communicator::get(comm);
+    let root = comm.group.index(root);
+    let into = into.at_root(&comm, root);
+    comm.gather(root, &mine.as_ref().map(Buffer::packed).unwrap_or_default(), &into);
+}
+
+unsafe fn scatter(from: Blocks, mine: Option<Buffer>, root: int, comm: MPI_Comm) {
+    let comm = Communicator::get(comm);
+    let root = comm.group.index(root);
+    let block = comm.scatter(root, &from.at_root(&comm, root));
+    mine.inspect(|mine| mine.unpack(&block));
+}
+
+unsafe fn all_gather(mine: Option<Buffer>, into: Blocks, comm: MPI_Comm) {
+    let comm = Communicator::get(comm);
+    let into = into.of(&comm);
+    let all = comm.all_gather(mine.as_ref().unwrap_or(&into[comm.rank]).packed().into());
+    into.iter().zip(all).for_each(|(into, block)| into.unpack(&block));
+}
+
+unsafe fn all_to_all(from: Blocks, into: Blocks, comm: MPI_Comm) {
+    let comm = Communicator::get(comm);
+    let from = if from.is_in_place() { into } else { from };
+    comm.all_to_all(&from.of(&comm), &into.of(&comm));
+}
+
+/// A reduction's input and output.
+unsafe fn operands(
+    sendbuf: *const void,
+    recvbuf: *mut void,
+    count: int,
+    datatype: MPI_Datatype,
+) -> (Buffer, Buffer) {
+    let into = Buffer::new(recvbuf, count, datatype);
+    (own(sendbuf, count, datatype).unwrap_or_else(|| into.clone()), into)
+}
+
+calls! {
+    fn MPI_Barrier as mpi_barrier_(comm: MPI_Comm) {
+        Communicator::get(comm).highest(0);
+    }
+
+    fn MPI_Bcast as mpi_bcast_(
+        buf: *mut void, count: int, datatype: MPI_Datatype, root: int, comm: MPI_Comm,
+    ) {
+        let comm = Communicator::get(comm);
+        comm.broadcast(comm.group.index(root), &Buffer::new(buf, count, datatype));
+    }
+
+    fn MPI_Gather as mpi_gather_(
+        sendbuf: *const void, sendcount: int, sendtype: MPI_Datatype,
+        recvbuf: *mut void, recvcount: int, recvtype: MPI_Datatype, root: int, comm: MPI_Comm,
+    ) {
+        gather(own(sendbuf, sendcount, sendtype), Even(recvbuf, recvcount, recvtype), root, comm);
+    }
+
+    fn MPI_Gatherv as mpi_gatherv_(
+        sendbuf: *const void, sendcount: int, sendtype: MPI_Datatype,
+        recvbuf: *mut void, recvcounts: *const int, displs: *const int, recvtype: MPI_Datatype,
+        root: int, comm: MPI_Comm,
+    ) {
+        let into = Placed(recvbuf, recvcounts, displs, recvtype);
+        gather(own(sendbuf, sendcount, sendtype), into, root, comm);
+    }
+
+    fn MPI_Scatter as mpi_scatter_(
+        sendbuf: *const void, sendcount: int, sendtype: MPI_Datatype,
+        recvbuf: *mut void, recvcount: int, recvtype: MPI_Datatype, root: int, comm: MPI_Comm,
+    ) {
+        scatter(Even(sendbuf, sendcount, sendtype), own(recvbuf, recvcount, recvtype), root, comm);
+    }
+
+    fn MPI_Scatterv as mpi_scatterv_(
+        sendbuf: *const void, sendcounts: *const int, displs: *const int, sendtype: MPI_Datatype,
+        recvbuf: *mut void, recvcount: int, recvtype: MPI_Datatype, root: int, comm: MPI_Comm,
+    ) {
+        let from = Placed(sendbuf, sendcounts, displs, sendtype);
+        scatter(from, own(recvbuf, recvcount, recvtype), root, comm);
+    }
+
+    fn MPI_Allgather as mpi_allgather_(
+        sendbuf: *const void, sendcount: int, sendtype: MPI_Datatype,
+        recvbuf: *mut void, recvcount: int, recvtype: MPI_Datatype, comm: MPI_Comm,
+    ) {
+        all_gather(own(sendbuf, sendcount, sendtype), Even(recvbuf, recvcount, recvtype), comm);
+    }
+
+    fn MPI_Allgatherv as mpi_allgatherv_(
+        sendbuf: *const void, sendcount: int, sendtype: MPI_Datatype,
+        recvbuf: *mut void, recvcounts: *const int, displs: *const int, recvtype: MPI_Datatype,
+        comm: MPI_Comm,
+    ) {
+        let into = Placed(recvbuf, recvcounts, displs, recvtype);
+        all_gather(own(sendbuf, sendcount, sendtype), into, comm);
+    }
+
+    fn MPI_Alltoall as mpi_alltoall_(
+        sendbuf: *const void, sendcount: int, sendtype: MPI_Datatype,
+        recvbuf: *mut void, recvcount: int, recvtype: MPI_Datatype, comm: MPI_Comm,
+    ) {
+        all_to_all(Even(sendbuf, sendcount, sendtype), Even(recvbuf, recvcount, recvtype), comm);
+    }
+
+    fn MPI_Alltoallv as mpi_alltoallv_(
+        sendbuf: *const void, sendcounts: *const int, sdispls: *const int, sendtype: MPI_Datatype,
+        recvbuf: *mut void, recvcounts: *const int, rdispls: *const int, recvtype: MPI_Datatype,
+        comm: MPI_Comm,
+    ) {
+        let from = Placed(sendbuf, sendcounts, sdispls, sendtype);
+        all_to_all(from, Placed(recvbuf, recvcounts, rdispls, recvtype), comm);
+    }
+
+    fn MPI_Reduce as mpi_reduce_(
+        sendbuf: *const void, recvbuf: *mut void, count: int, datatype: MPI_Datatype, op: MPI_Op,
+        root: int, comm: MPI_Comm,
+    ) {
+        let comm = Communicator::get(comm);
+        let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
+        let total = comm.reduce(comm.group.index(root), &mine, &Operation::new(op, datatype));
+        total.inspect(|total| into.unpack(&total.packed()));
+    }
+
+    fn MPI_Allreduce as mpi_allreduce_(
+        sendbuf: *const void, recvbuf: *mut void, count: int, datatype: MPI_Datatype, op: MPI_Op,
+        comm: MPI_Comm,
+    ) {
+        let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
+        let total = Communicator::get(comm).all_reduce(&mine, &Operation::new(op, datatype));
+        into.unpack(&total.packed());
+    }
+
+    fn MPI_Scan as mpi_scan_(
+        sendbuf: *const void, recvbuf: *mut void, count: int, datatype: MPI_Datatype, op: MPI_Op,
+        comm: MPI_Comm,
+    ) {
+        let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
+        into.unpack(&Communicator::get(comm).scan(&mine, &Operation::new(op, datatype)).packed());
+    }
+
+    fn MPI_Exscan as mpi_exscan_(
+        sendbuf: *const void, recvbuf: *mut void, count: int, datatype: MPI_Datatype, op: MPI_Op,
+        comm: MPI_Comm,
+    ) {
+        let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
+        Communicator::get(comm).scan_before(&mine, &into, &Operation::new(op, datatype));
+    }
+
+    fn MPI_Reduce_scatter as mpi_reduce_scatter_(
+        sendbuf: *const void, recvbuf: *mut void, recvcounts: *const int, datatype: MPI_Datatype,
+        op: MPI_Op, comm: MPI_Comm,
+    ) {
+        let comm = Communicator::get(comm);
+        let counts = array(recvcounts, comm.size());
+        let (mine, _) = operands(sendbuf, recvbuf, counts.iter().sum(), datatype);
+        let (mut blocks, mut first) = (Vec::new(), 0);
+        if let Some(total) = comm.reduce(0, &mine, &Operation::new(op, datatype)) {
+            for &count in counts {
+                blocks.push(total.part(first, length(count)));
+                first += count as isize;
+            }
+        }
+        Buffer::new(recvbuf, counts[comm.rank], datatype).unpack(&comm.scatter(0, &blocks));
+    }
+
+    fn MPI_Reduce_scatter_block as mpi_reduce_scatter_block_(
+        sendbuf: *const void, recvbuf: *mut void, recvcount: int, datatype: MPI_Datatype,
+        op: MPI_Op, comm: MPI_Comm,
+    ) {
+        let counts = alloc::vec![recvcount; Communicator::get(comm).size()];
+        MPI_Reduce_scatter(sendbuf, recvbuf, counts.as_ptr(), datatype, op, comm);
+    }
+
+    fn MPI_Op_create as mpi_op_create_(
+        function: *mut MPI_User_function, _commutes: int, op: *mut MPI_Op,
+    ) {
+        let function = core::mem::transmute::<*mut void, Option<UserFunction>>(function);
+        let function = function.unwrap_or_else(|| fatal!("the function is null"));
+        put(op, USER_FUNCTIONS.with(|functions| functions.insert(function)));
+    }
+
+    fn MPI_Op_free as mpi_op_free_(op: *mut MPI_Op) {
+        USER_FUNCTIONS.with(|functions| functions.remove(op.replace(MPI_OP_NULL)));
+    }
+}

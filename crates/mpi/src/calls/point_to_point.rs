@@ -1,0 +1,162 @@
+//! Sends, receives and probes. Standard, buffered and ready sends are all eager, and so the same.
+
+use super::*;
+use crate::engine::{Mode, Transfer};
+use crate::table::Global;
+
+/// What `MPI_Buffer_attach` was given. It is never used.
+static ATTACHED: Global<(*mut void, int)> = Global::new((core::ptr::null_mut(), 0));
+
+fn transfer(mode: Mode, buffer: Buffer, rank: int, tag: int, comm: MPI_Comm) -> Transfer {
+    let (peer, envelope) = Communicator::get(comm).address(mode, rank, tag);
+    Transfer { mode, peer, envelope, buffer }
+}
+
+fn begin(transfer: Transfer) -> MPI_Request {
+    ENGINE.with(|engine| engine.begin(transfer))
+}
+
+fn finish(mut request: MPI_Request) -> Status {
+    ENGINE.with(|engine| engine.finish(&mut request))
+}
+
+fn probe(source: int, tag: int, comm: MPI_Comm, wait: bool) -> Option<Status> {
+    let (peer, envelope) = Communicator::get(comm).address(Mode::Receive, source, tag);
+    ENGINE.with(|engine| engine.probe(peer, envelope, wait))
+}
+
+/// `synchronous.c` calls this at start-up, in just those programs that link a synchronous send.
+#[cfg_attr(feature = "linked", unsafe(no_mangle))]
+pub extern "C" fn tidewater_mpi_expect_synchronous_sends() {
+    ENGINE.with(|engine| engine.synchronous_sends = true);
+}
+
+calls! {
+    fn MPI_Send as mpi_send_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+    ) {
+        finish(begin(transfer(Mode::Send, Buffer::new(buf, count, datatype), dest, tag, comm)));
+    }
+
+    fn MPI_Bsend as mpi_bsend_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+    ) {
+        MPI_Send(buf, count, datatype, dest, tag, comm);
+    }
+
+    fn MPI_Rsend as mpi_rsend_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+    ) {
+        MPI_Send(buf, count, datatype, dest, tag, comm);
+    }
+
+    fn MPI_Recv as mpi_recv_(
+        buf: *mut void, count: int, datatype: MPI_Datatype, source: int, tag: int, comm: MPI_Comm,
+        status: *mut MPI_Status,
+    ) {
+        let buffer = Buffer::new(buf, count, datatype);
+        put(status, finish(begin(transfer(Mode::Receive, buffer, source, tag, comm))));
+    }
+
+    fn MPI_Isend as mpi_isend_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        let buffer = Buffer::new(buf, count, datatype);
+        put(request, begin(transfer(Mode::Send, buffer, dest, tag, comm)));
+    }
+
+    fn MPI_Ibsend as mpi_ibsend_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        MPI_Isend(buf, count, datatype, dest, tag, comm, request);
+    }
+
+    fn MPI_Irsend as mpi_irsend_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        MPI_Isend(buf, count, datatype, dest, tag, comm, request);
+    }
+
+    /// `synchronous.c` makes `MPI_Issend` and `MPI_Ssend` of this.
+    fn tidewater_mpi_issend as tidewater_mpi_issend_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        let buffer = Buffer::new(buf, count, datatype);
+        put(request, begin(transfer(Mode::Synchronous, buffer, dest, tag, comm)));
+    }
+
+    fn MPI_Irecv as mpi_irecv_(
+        buf: *mut void, count: int, datatype: MPI_Datatype, source: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        let buffer = Buffer::new(buf, count, datatype);
+        put(request, begin(transfer(Mode::Receive, buffer, source, tag, comm)));
+    }
+
+    fn MPI_Send_init as mpi_send_init_(
+        buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        let send = transfer(Mode::Send, Buffer::new(buf, count, datatype), dest, tag, comm);
+        put(request, ENGINE.with(|engine| engine.prepare(send)));
+    }
+
+    fn MPI_Recv_init as mpi_recv_init_(
+        buf: *mut void, count: int, datatype: MPI_Datatype, source: int, tag: int, comm: MPI_Comm,
+        request: *mut MPI_Request,
+    ) {
+        let receive = transfer(Mode::Receive, Buffer::new(buf, count, datatype), source, tag, comm);
+        put(request, ENGINE.with(|engine| engine.prepare(receive)));
+    }
+
+    fn MPI_Start as mpi_start_(request: *mut MPI_Request) {
+        ENGINE.with(|engine| engine.start(*request));
+    }
+
+    fn MPI_Startall as mpi_startall_(count: int, requests: *mut MPI_Request) {
+        ENGINE.with(|engine| array(requests, length(count)).iter().for_each(|&it| engine.start(it)));
+    }
+
+    fn MPI_Sendrecv as mpi_sendrecv_(
+        sendbuf: *const void, sendcount: int, sendtype: MPI_Datatype, dest: int, sendtag: int,
+        recvbuf: *mut void, recvcount: int, recvtype: MPI_Datatype, source: int, recvtag: int,
+        comm: MPI_Comm, status: *mut MPI_Status,
+    ) {
+        let outgoing = Buffer::new(sendbuf, sendcount, sendtype);
+        finish(begin(transfer(Mode::Send, outgoing, dest, sendtag, comm)));
+        let incoming = Buffer::new(recvbuf, recvcount, recvtype);
+        put(status, finish(begin(transfer(Mode::Receive, incoming, source, recvtag, comm))));
+    }
+
+    fn MPI_Sendrecv_replace as mpi_sendrecv_replace_(
+        buf: *mut void, count: int, datatype: MPI_Datatype, dest: int, sendtag: int, source: int,
+        recvtag: int, comm: MPI_Comm, status: *mut MPI_Status,
+    ) {
+        MPI_Send(buf, count, datatype, dest, sendtag, comm);
+        MPI_Recv(buf, count, datatype, source, recvtag, comm, status);
+    }
+
+    fn MPI_Probe as mpi_probe_(source: int, tag: int, comm: MPI_Comm, status: *mut MPI_Status) {
+        put(status, probe(source, tag, comm, true).expect("it waited"));
+    }
+
+    fn MPI_Iprobe as mpi_iprobe_(
+        source: int, tag: int, comm: MPI_Comm, flag: *mut int, status: *mut MPI_Status,
+    ) {
+        put(flag, probe(source, tag, comm, false).map(|found| put(status, found)).is_some().into());
+    }
+
+    fn MPI_Buffer_attach as mpi_buffer_attach_(buffer: *mut void, size: int) {
+        ATTACHED.with(|attached| *attached = (buffer, size));
+    }
+
+    fn MPI_Buffer_detach(pointer: *mut void, size: *mut int) {
+        let (buffer, len) = ATTACHED.with(|attached| *attached);
+        put(pointer.cast(), buffer);
+        put(size, len);
+    }
+}

@@ -1,0 +1,149 @@
+//! The collectives that move data, each in a logarithmic number of steps.
+//!
+//! Every receive names its sender, so none is logged. Blocks travel with their lengths, which makes
+//! the `v` forms the same as the plain ones.
+
+use crate::buffer::Buffer;
+use crate::communicator::Communicator;
+use alloc::{vec, vec::Vec};
+use core::iter::successors;
+
+/// A longer block of an all-to-all goes straight to its rank, instead of over several hops.
+const RELAYED_BYTES: usize = 512;
+/// Among this few ranks, relaying saves no steps.
+const FEW_RANKS: usize = 4;
+
+impl Communicator {
+    /// 1, 2, 4 and so on, below the size.
+    pub fn distances(&self) -> impl Iterator<Item = usize> + use<> {
+        let size = self.size();
+        successors(Some(1), |distance| Some(distance * 2)).take_while(move |&step| step < size)
+    }
+
+    /// The highest of the ranks' numbers. It is also a barrier.
+    pub fn highest(&self, mut number: u64) -> u64 {
+        for distance in self.distances() {
+            self.put(self.ahead(distance), &number.to_le_bytes());
+            let other = self.take(self.behind(distance)).try_into();
+            number = number.max(u64::from_le_bytes(other.expect(MISMATCH)));
+        }
+        number
+    }
+
+    pub fn broadcast(&self, root: usize, buffer: &Buffer) {
+        let (parent, children) = self.tree(root);
+        if let Some(parent) = parent {
+            self.take_into(parent, buffer);
+        }
+        if !children.is_empty() {
+            let bytes = buffer.packed();
+            children.iter().rev().for_each(|&distance| self.put(self.ahead(distance), &bytes));
+        }
+    }
+
+    /// `into` has a buffer for each rank at the root, and none elsewhere.
+    pub fn gather(&self, root: usize, mine: &[u8], into: &[Buffer]) {
+        let (parent, children) = self.tree(root);
+        let mut bundle = bundled([mine]);
+        children.iter().for_each(|&distance| bundle.extend(self.take(self.ahead(distance))));
+        match parent {
+            Some(parent) => self.put(parent, &bundle),
+            None => {
+                blocks(&bundle).zip(0..).for_each(|(block, at)| into[self.ahead(at)].unpack(block))
+            }
+        }
+    }
+
+    /// `from` has a buffer for each rank at the root, and none elsewhere. Returns this rank's block.
+    pub fn scatter(&self, root: usize, from: &[Buffer]) -> Vec<u8> {
+        let (parent, children) = self.tree(root);
+        let bundle = match parent {
+            Some(parent) => self.take(parent),
+            None => bundled((0..self.size()).map(|at| from[self.ahead(at)].packed())),
+        };
+        let mut held = Vec::from_iter(blocks(&bundle));
+        for &distance in children.iter().rev() {
+            self.put(self.ahead(distance), &bundled(held.drain(distance..)));
+        }
+        held[0].into()
+    }
+
+    /// Bruck's algorithm. Returns every rank's block.
+    pub fn all_gather(&self, mine: Vec<u8>) -> Vec<Vec<u8>> {
+        let mut held = vec![mine];
+        for distance in self.distances() {
+            let lacking = distance.min(self.size() - distance);
+            self.put(self.behind(distance), &bundled(&held[..lacking]));
+            held.extend(blocks(&self.take(self.ahead(distance))).map(Vec::from));
+        }
+        held.rotate_right(self.rank);
+        held
+    }
+
+    /// Short blocks are relayed by Bruck's algorithm. Both ends of a block know its length, so they
+    /// agree on its way. All that is sent is read before anything is stored, so the two may overlap.
+    pub fn all_to_all(&self, from: &[Buffer], into: &[Buffer]) {
+        let relays = self.size() > FEW_RANKS;
+        let is_direct = |block: &Buffer| block.len() > if relays { RELAYED_BYTES } else { 0 };
+        // Block `at` has `at` ranks to go.
+        let mut held = vec![Vec::new(); self.size()];
+        for (at, slot) in held.iter_mut().enumerate() {
+            let block = &from[self.ahead(at)];
+            if !is_direct(block) {
+                *slot = block.packed().into();
+            }
+        }
+        for distance in self.distances().filter(|_| relays) {
+            let moving = || (0..self.size()).filter(|at| at & distance != 0);
+            self.put(self.ahead(distance), &bundled(moving().map(|at| &held[at])));
+            let bundle = self.take(self.behind(distance));
+            moving().zip(blocks(&bundle)).for_each(|(at, block)| held[at] = block.into());
+        }
+        for to in (0..self.size()).map(|at| self.ahead(at)).filter(|&to| is_direct(&from[to])) {
+            self.put(to, &from[to].packed());
+        }
+        for (at, block) in held.iter().enumerate() {
+            match self.behind(at) {
+                sender if is_direct(&into[sender]) => self.take_into(sender, &into[sender]),
+                sender => into[sender].unpack(block),
+            }
+        }
+    }
+
+    /// This rank's parent in a binomial tree, and how far ahead its children are, nearest first.
+    /// The child at distance `d` heads the `d` ranks from there on.
+    pub fn tree(&self, root: usize) -> (Option<usize>, Vec<usize>) {
+        let place = (self.rank + self.size() - root) % self.size();
+        let heads = if place == 0 { self.size() } else { 1 << place.trailing_zeros() };
+        let children = self.distances().filter(|&step| step < heads && place + step < self.size());
+        ((place > 0).then(|| self.behind(heads)), children.collect())
+    }
+
+    fn ahead(&self, distance: usize) -> usize {
+        (self.rank + distance) % self.size()
+    }
+
+    fn behind(&self, distance: usize) -> usize {
+        (self.rank + self.size() - distance) % self.size()
+    }
+}
+
+const MISMATCH: &str = "the ranks are not all in the same collective call";
+
+fn bundled(blocks: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
+    let mut bundle = Vec::new();
+    for block in blocks {
+        bundle.extend(block.as_ref().len().to_le_bytes());
+        bundle.extend(block.as_ref());
+    }
+    bundle
+}
+
+fn blocks(mut bundle: &[u8]) -> impl Iterator<Item = &[u8]> {
+    core::iter::from_fn(move || {
+        let (len, rest) = bundle.split_first_chunk()?;
+        let block;
+        (block, bundle) = rest.split_at_checked(usize::from_le_bytes(*len)).expect(MISMATCH);
+        Some(block)
+    })
+}

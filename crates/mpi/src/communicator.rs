@@ -1,0 +1,159 @@
+//! Communicators and groups.
+//!
+//! Invariant: no two communicators that share a rank share a context. Each has two: an even one
+//! for the program's messages, and the next for collectives, so that neither can match the other.
+
+use crate::buffer::Buffer;
+use crate::constants::{
+    MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_GROUP_EMPTY, MPI_PROC_NULL, MPI_UNDEFINED,
+};
+use crate::engine::{ENGINE, Mode, Peer, Transfer};
+use crate::grid::Grid;
+use crate::process::fatal;
+use crate::table::{Global, Table};
+use crate::wire::{self, Envelope};
+use alloc::{rc::Rc, vec::Vec};
+
+pub static COMMUNICATORS: Global<Table<Rc<Communicator>>> =
+    Global::new(Table::new("communicator (or MPI_Init was not called)", 1));
+pub static GROUPS: Global<Table<Group>> = Global::new(Table::new("group", MPI_GROUP_EMPTY + 1));
+static NEXT_CONTEXT: Global<u64> = Global::new(4);
+
+/// Ranks of `MPI_COMM_WORLD`, in order.
+#[derive(Clone)]
+pub enum Group {
+    /// No list is kept, or a job's memory would grow with the square of its ranks.
+    First(usize),
+    Listed(Rc<[u32]>),
+}
+
+impl Group {
+    pub fn get(handle: i32) -> Self {
+        match handle {
+            MPI_GROUP_EMPTY => Self::First(0),
+            _ => GROUPS.with(|groups| groups.get(handle).clone()),
+        }
+    }
+
+    pub fn register(self) -> i32 {
+        if self.size() == 0 { MPI_GROUP_EMPTY } else { GROUPS.with(|groups| groups.insert(self)) }
+    }
+
+    pub fn size(&self) -> usize {
+        match self {
+            Self::First(size) => *size,
+            Self::Listed(members) => members.len(),
+        }
+    }
+
+    /// Checks a rank that the program gave.
+    pub fn index(&self, rank: i32) -> usize {
+        if rank as usize >= self.size() {
+            fatal!("there is no rank {rank} among {}", self.size());
+        }
+        rank as usize
+    }
+
+    pub fn member(&self, index: usize) -> u32 {
+        match self {
+            Self::First(_) => index as u32,
+            Self::Listed(members) => members[index],
+        }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = u32> {
+        (0..self.size()).map(|index| self.member(index))
+    }
+
+    /// Or `MPI_UNDEFINED`.
+    pub fn rank_of(&self, member: u32) -> i32 {
+        self.members().position(|other| other == member).map_or(MPI_UNDEFINED, |at| at as i32)
+    }
+}
+
+pub struct Communicator {
+    context: u64,
+    pub group: Group,
+    pub rank: usize,
+    pub grid: Option<Grid>,
+}
+
+impl Communicator {
+    /// Makes `MPI_COMM_WORLD` and `MPI_COMM_SELF`.
+    pub fn start() {
+        let (me, everyone) = (wire::me(), Group::First(wire::size() as usize));
+        Self { context: 0, group: everyone, rank: me as usize, grid: None }.register();
+        Self { context: 2, group: Group::Listed([me].into()), rank: 0, grid: None }.register();
+    }
+
+    pub fn get(handle: i32) -> Rc<Self> {
+        COMMUNICATORS.with(|all| all.get(handle).clone())
+    }
+
+    pub fn size(&self) -> usize {
+        self.group.size()
+    }
+
+    /// Collective. Makes a communicator of `group`, or the null one if this rank is not in it.
+    pub fn create(&self, group: Group, grid: Option<Grid>) -> i32 {
+        let context = self.highest(NEXT_CONTEXT.with(|next| *next));
+        NEXT_CONTEXT.with(|next| *next = context + 2);
+        let rank = usize::try_from(group.rank_of(wire::me()));
+        rank.map_or(0, |rank| Self { context, group, rank, grid }.register())
+    }
+
+    /// Collective.
+    pub fn split(&self, colour: i32, key: i32, grid: Option<Grid>) -> i32 {
+        let all = self.all_gather([colour, key].map(i32::to_le_bytes).concat());
+        let word = |rank: usize, at: usize| i32::from_le_bytes(all[rank].as_chunks().0[at]);
+        let alike = |&rank: &usize| colour != MPI_UNDEFINED && word(rank, 0) == colour;
+        let mut ranks = Vec::from_iter((0..self.size()).filter(alike));
+        ranks.sort_unstable_by_key(|&rank| (word(rank, 1), rank));
+        self.create(
+            Group::Listed(ranks.iter().map(|&rank| self.group.member(rank)).collect()),
+            grid,
+        )
+    }
+
+    /// The two ends of one of the program's own messages. `rank` is the other's.
+    pub fn address(&self, mode: Mode, rank: i32, tag: i32) -> (Peer, Envelope) {
+        let receives = mode == Mode::Receive;
+        if tag < 0 && !(receives && tag == MPI_ANY_TAG) {
+            fatal!("the tag {tag} is negative");
+        }
+        let peer = match rank {
+            MPI_PROC_NULL => Peer::Nobody,
+            MPI_ANY_SOURCE if receives => Peer::Anyone,
+            _ => Peer::Rank(self.group.member(self.group.index(rank))),
+        };
+        let source = if receives { rank } else { self.rank as i32 };
+        (peer, Envelope { context: self.context, source, tag })
+    }
+
+    /// Sends as a step of a collective. Those need no tag, since all ranks call them in one order.
+    pub fn put(&self, to: usize, bytes: &[u8]) {
+        let envelope = self.step_from(self.rank);
+        ENGINE.with(|engine| engine.send(self.group.member(to), envelope, 0, bytes));
+    }
+
+    pub fn take(&self, from: usize) -> Vec<u8> {
+        ENGINE.with(|engine| engine.receive_bytes(self.group.member(from), self.step_from(from)))
+    }
+
+    pub fn take_into(&self, from: usize, buffer: &Buffer) {
+        let (peer, envelope) = (Peer::Rank(self.group.member(from)), self.step_from(from));
+        let transfer = Transfer { mode: Mode::Receive, peer, envelope, buffer: buffer.clone() };
+        ENGINE.with(|engine| {
+            let mut request = engine.begin(transfer);
+            engine.finish(&mut request);
+        });
+    }
+
+    fn step_from(&self, rank: usize) -> Envelope {
+        Envelope { context: self.context + 1, source: rank as i32, tag: 0 }
+    }
+
+    fn register(self) -> i32 {
+        COMMUNICATORS.with(|all| all.insert(Rc::new(self)))
+    }
+}

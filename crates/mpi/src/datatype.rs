@@ -1,0 +1,130 @@
+//! Datatypes, each flattened when it is made into the runs of bytes that one element covers.
+//!
+//! A message is those runs, one after another, so sender and receiver may lay it out differently.
+
+use crate::constants::*;
+use crate::table::{Global, Table};
+use alloc::{rc::Rc, vec::Vec};
+
+const FIRST_DERIVED: i32 = 128;
+
+pub static DERIVED: Global<Table<Rc<Datatype>>> =
+    Global::new(Table::new("datatype", FIRST_DERIVED));
+
+#[derive(Clone, Debug, Default)]
+pub struct Datatype {
+    /// Offset and length, in the order of sending. Neighbours are merged.
+    pub runs: Vec<(isize, usize)>,
+    /// The sum of the runs.
+    pub size: usize,
+    pub lower: isize,
+    /// From one element to the next.
+    pub extent: isize,
+    /// The predefined type that it is made of, if there is just one.
+    pub element: Option<i32>,
+    alignment: usize,
+    /// The bounds were set by the program, and outrank those of other parts.
+    resized: bool,
+}
+
+/// So many elements in a row, at an offset in bytes.
+pub type Block = (isize, usize, Rc<Datatype>);
+
+impl Datatype {
+    pub fn get(handle: i32) -> Rc<Self> {
+        static PREDEFINED: Global<[Option<Rc<Datatype>>; FIRST_DERIVED as usize]> =
+            Global::new([const { None }; FIRST_DERIVED as usize]);
+        let Some((size, extent, alignment)) = predefined(handle) else {
+            return DERIVED.with(|derived| derived.get(handle).clone());
+        };
+        let make = || {
+            let (runs, element) = ([(0, size)].into(), Some(handle));
+            Rc::new(Self { runs, size, extent, alignment, element, ..Self::default() })
+        };
+        PREDEFINED.with(|made| made[handle as usize].get_or_insert_with(make).clone())
+    }
+
+    pub fn register(self) -> i32 {
+        DERIVED.with(|derived| derived.insert(Rc::new(self)))
+    }
+
+    pub fn of(blocks: impl IntoIterator<Item = Block>) -> Self {
+        let mut whole = Self { alignment: 1, ..Self::default() };
+        let mut bounds: Option<(isize, isize)> = None;
+        for (offset, count, part) in blocks.into_iter().filter(|(_, count, _)| *count > 0) {
+            if whole.size == 0 || whole.element != part.element {
+                whole.element = part.element.filter(|_| whole.size == 0);
+            }
+            part.each_run(count, |at, len| whole.push(offset + at, len));
+            whole.alignment = whole.alignment.max(part.alignment);
+            if part.resized && !whole.resized {
+                (whole.resized, bounds) = (true, None);
+            }
+            if part.resized == whole.resized {
+                let (first, last) = (offset + part.lower, (count as isize - 1) * part.extent);
+                let (low, high) = (first + last.min(0), first + last.max(0) + part.extent);
+                bounds = Some(bounds.map_or((low, high), |(l, h)| (l.min(low), h.max(high))));
+            }
+        }
+        let (low, high) = bounds.unwrap_or_default();
+        (whole.lower, whole.extent) = (low, high - low);
+        whole
+    }
+
+    /// Rounds the extent up as a C compiler pads a struct.
+    pub fn padded(mut self) -> Self {
+        if !self.resized {
+            self.extent = (self.extent as usize).next_multiple_of(self.alignment) as isize;
+        }
+        self
+    }
+
+    pub fn resized(self, lower: isize, extent: isize) -> Self {
+        Self { lower, extent, resized: true, ..self }
+    }
+
+    /// Whether `count` elements are one run.
+    pub fn is_dense(&self, count: usize) -> bool {
+        self.runs.len() == 1 && (count == 1 || self.extent == self.size as isize)
+    }
+
+    pub fn each_run(&self, count: usize, mut visit: impl FnMut(isize, usize)) {
+        if self.is_dense(count) {
+            return visit(self.runs[0].0, count * self.size);
+        }
+        for index in 0..count as isize {
+            self.runs.iter().for_each(|&(at, len)| visit(index * self.extent + at, len));
+        }
+    }
+
+    /// The first offset that `count` elements touch, and the one past their last.
+    pub fn span(&self, count: usize) -> (isize, isize) {
+        let low = self.runs.iter().map(|&(at, _)| at).min().unwrap_or(0);
+        let high = self.runs.iter().map(|&(at, len)| at + len as isize).max().unwrap_or(0);
+        let last = count.saturating_sub(1) as isize * self.extent;
+        (low + last.min(0), high + last.max(0))
+    }
+
+    fn push(&mut self, offset: isize, len: usize) {
+        self.size += len;
+        match self.runs.last_mut() {
+            Some((at, last)) if *at + *last as isize == offset => *last += len,
+            _ => self.runs.push((offset, len)),
+        }
+    }
+}
+
+/// Size, extent and alignment.
+fn predefined(handle: i32) -> Option<(usize, isize, usize)> {
+    Some(match handle {
+        MPI_INT8_T..=MPI_CXX_BOOL => (1, 1, 1),
+        MPI_INT16_T..=MPI_UNSIGNED_SHORT => (2, 2, 2),
+        MPI_INT32_T..=MPI_UNSIGNED | MPI_FLOAT..=MPI_REAL4 => (4, 4, 4),
+        MPI_INT64_T..=MPI_UNSIGNED_LONG_LONG | MPI_DOUBLE..=MPI_REAL8 => (8, 8, 8),
+        MPI_LONG_DOUBLE => (16, 16, 16),
+        MPI_C_FLOAT_COMPLEX..=MPI_COMPLEX8 | MPI_FLOAT_INT | MPI_2INT..=MPI_2REAL => (8, 8, 4),
+        MPI_C_DOUBLE_COMPLEX..=MPI_COMPLEX16 | MPI_2DOUBLE_PRECISION => (16, 16, 8),
+        MPI_DOUBLE_INT | MPI_LONG_INT => (12, 16, 8),
+        _ => return None,
+    })
+}

@@ -1,0 +1,84 @@
+//! What the library takes from the program's libc, and how it fails.
+
+use crate::table::Global;
+use alloc::format;
+use core::ffi::{c_int, c_void};
+use core::fmt::Arguments;
+
+unsafe extern "C" {
+    safe fn _exit(status: c_int) -> !;
+    safe fn sched_yield() -> c_int;
+    fn fflush(stream: *mut c_void) -> c_int;
+    fn write(descriptor: c_int, bytes: *const u8, len: usize) -> isize;
+    fn clock_gettime(clock: c_int, time: *mut [i64; 2]) -> c_int;
+    pub safe fn malloc(len: usize) -> *mut c_void;
+    pub fn free(block: *mut c_void);
+}
+
+/// The call in hand, for errors to name.
+pub static CALL: Global<&str> = Global::new("MPI");
+
+/// Ends the job with a message.
+macro_rules! fatal {
+    ($($message:tt)*) => { $crate::process::abort(1, format_args!($($message)*)) };
+}
+pub(crate) use fatal;
+
+/// A rank's non-zero exit fails its whole job.
+pub fn abort(status: c_int, message: Arguments) -> ! {
+    let line = format!("{} on rank {}: {message}\n", CALL.with(|call| *call), crate::wire::me());
+    // SAFETY: a null stream means all of them, and `write` reads only the line.
+    unsafe {
+        fflush(core::ptr::null_mut());
+        write(2, line.as_ptr(), line.len());
+    }
+    _exit(if status as u8 == 0 { 1 } else { status })
+}
+
+/// Lets the node's other threads run.
+pub fn give_way() {
+    sched_yield();
+}
+
+/// Monotonic time. The reading is logged, so the next send waits for the log.
+pub fn seconds() -> f64 {
+    const CLOCK_MONOTONIC: c_int = 1;
+    /// An `f64` of seconds since 1970 would resolve only a quarter of a microsecond.
+    static ORIGIN: Global<Option<i64>> = Global::new(None);
+    let mut time = [0; 2];
+    // SAFETY: a `timespec` is two 64-bit words.
+    unsafe { clock_gettime(CLOCK_MONOTONIC, &mut time) };
+    (time[0] - ORIGIN.with(|origin| *origin.get_or_insert(time[0]))) as f64 + time[1] as f64 * 1e-9
+}
+
+#[cfg(feature = "linked")]
+mod runtime {
+    use super::{free, malloc};
+    use core::alloc::{GlobalAlloc, Layout};
+
+    struct Malloc;
+
+    // SAFETY: malloc aligns to 16 bytes, and nothing in this crate needs more.
+    unsafe impl GlobalAlloc for Malloc {
+        unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+            malloc(layout.size()).cast()
+        }
+
+        unsafe fn dealloc(&self, block: *mut u8, _: Layout) {
+            // SAFETY: the caller got the block from `alloc`.
+            unsafe { free(block.cast()) }
+        }
+    }
+
+    #[global_allocator]
+    static ALLOCATOR: Malloc = Malloc;
+
+    // The precompiled `alloc` names this, though nothing here unwinds. It is weak because the
+    // program may link other Rust code, which has the real one.
+    core::arch::global_asm!(".weak rust_eh_personality", "rust_eh_personality: ud2");
+
+    #[panic_handler]
+    fn panic(info: &core::panic::PanicInfo) -> ! {
+        fatal!("{}", info.message())
+    }
+}

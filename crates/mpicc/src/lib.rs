@@ -1,0 +1,50 @@
+//! `tidewater mpicc`, `mpicxx` and `mpifort`: the machine's own compilers, with what it takes to
+//! make a static-PIE program that has `mpi.h`, `mpif.h`, `tidewater.h` and the MPI library.
+
+mod kit;
+
+use anyhow::Result;
+use std::{env, ffi::OsString, process::Command};
+
+/// With one of these the compiler makes no executable.
+const NOT_LINKING: [&str; 8] = ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only", "-r", "-shared"];
+/// A Makefile's own choice of linkage, which would make a program that Tidewater cannot run.
+const OVERRULED: [&str; 5] = ["-static", "-no-pie", "-pie", "-fno-pie", "-fno-PIE"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Language {
+    C,
+    Cxx,
+    Fortran,
+}
+
+impl Language {
+    fn compiler(self) -> String {
+        let (variable, usual) = match self {
+            Self::C => ("TIDEWATER_CC", "gcc"),
+            Self::Cxx => ("TIDEWATER_CXX", "g++"),
+            Self::Fortran => ("TIDEWATER_FC", "gfortran"),
+        };
+        env::var(variable).unwrap_or_else(|_| usual.into())
+    }
+
+    /// The compiler's command for the user's arguments.
+    pub fn command(self, arguments: &[OsString]) -> Result<Command> {
+        let (compiler, kit) = (self.compiler(), kit::unpack()?);
+        let mut command = Command::new(&compiler);
+        // First, so that it wins over another MPI's folder that a Makefile names.
+        command.arg("-I").arg(&kit).arg("-L").arg(&kit).arg("-fPIE");
+        if self == Self::Fortran {
+            command.arg("-I").arg(kit::fortran_module(&kit, &compiler)?);
+            // One subroutine takes buffers of every type.
+            command.arg("-fallow-argument-mismatch");
+        }
+        let among = |argument: &OsString, options: &[&str]| options.iter().any(|it| argument == it);
+        command.args(arguments.iter().filter(|argument| !among(argument, &OVERRULED)));
+        let only_asks = arguments.len() <= 1 && arguments.iter().all(|it| among(it, &["-v"]));
+        if !only_asks && !arguments.iter().any(|argument| among(argument, &NOT_LINKING)) {
+            command.args(["-static-pie", "-Wl,--gc-sections", "-lmpi"]);
+        }
+        Ok(command)
+    }
+}
