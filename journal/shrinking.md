@@ -48,6 +48,13 @@ move's time (0.25 to 2 s), and called off if it ends. One that proves too short 
 must last twice as long first. A much deeper one does not wait on its account, so small bursts cannot slow the
 spike. Ten bursts of 2 s move 257 threads for the first and none for the other nine (*model*).
 
+In one real `spike-cold` the orders went out 2.4 s after the spike instead of 0.8 s. My best guess, not proved, is
+that a dip during the borrower's start-up had been learned as a burst. A squeeze now teaches only if a third of
+its fall came back, and each order's reason says how long it waited and why. In the next run, shortened 3.5 times
+on a very crowded machine, they went out after 0.4 s, and the handover took 11.67 s against a floor of 9.25 s. That
+run also shrank the borrower from 16 machines to 13 in its first seconds, as the demand of the lockstep job beside
+it swung, and the spike's short wait came from being taken for more of that squeeze. Both remain to be tamed.
+
 A new job is presumed busy so that its weights are right at once, but nobody is moved for it until nodes have seen
 that it is. Small tenants' demand is averaged over 5 s, and only a change of 1.5 machines is believed at once.
 
