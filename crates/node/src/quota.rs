@@ -159,6 +159,17 @@ impl Session {
                 format!("the thread's memory is capped at {}; raise --memory", Size(cap)),
             );
         }
+        if let Need::Memory { charge_bytes } = need
+            && charge_bytes > self.node.spec.memory_bytes
+            && charge_bytes > self.roster.largest_memory_bytes()
+        {
+            let (wanted, largest) = (Size(charge_bytes), Size(self.roster.largest_memory_bytes()));
+            let why = format!(
+                "the thread would need {wanted} but the largest node has {largest}; divide the \
+                 work among more threads, or add a larger node"
+            );
+            return self.refuse(key, why);
+        }
         let mut purse = *self.purse(key);
         if purse.spend(price).is_err() {
             if self.thread(key).copy.not_before.is_none() {

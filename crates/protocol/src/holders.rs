@@ -32,6 +32,11 @@ impl Roster {
         self.get(node).filter(|member| member.session.is_some())
     }
 
+    /// The most memory that any node has, up or not.
+    pub fn largest_memory_bytes(&self) -> u64 {
+        self.members.values().map(|member| member.spec.memory_bytes).max().unwrap_or(0)
+    }
+
     fn copies(&self) -> usize {
         if self.several_machines { 2 } else { 1 }
     }

@@ -125,3 +125,13 @@ fn quota_is_neither_forgotten_nor_leaked_when_the_controller_and_then_a_node_die
     assert!((2560 - RANKS * 32..=2560).contains(&both_mib), "{both_mib} MiB");
     cluster.alive(first);
 }
+
+#[test]
+fn a_thread_that_would_outgrow_every_node_is_refused_instead_of_waiting() {
+    let cluster = TestCluster::with(3, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.memory_bytes = 256 * MIB);
+    });
+    let job = cluster.submit(&launch(&rust("greedy"), 1, &["memory", "16"]));
+    assert_eq!(cluster.lines(job, 1), ["rank 0 got 15"]);
+    until("it is told why", || cluster.stderr(job).contains("the largest node has 256MiB"));
+}
