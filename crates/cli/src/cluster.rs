@@ -10,9 +10,22 @@ use tidewater_model::units::Size;
 
 const DRAIN_GLANCE: Duration = Duration::from_millis(500);
 
+pub const ONE_MACHINE: &str = "this cluster is one machine, so checkpoints have one copy: they survive \
+                               a crash or a restart, but not a disk that is lost or rolled back";
+
 pub fn nodes(format: Format) -> Result<()> {
+    let nodes = connect()?.nodes()?;
+    let exposed: u64 = nodes.iter().map(|node| node.exposed_threads).sum();
+    if nodes.first().is_some_and(|first| nodes.iter().all(|it| it.machine == first.machine)) {
+        show::note(ONE_MACHINE);
+    } else if exposed > 0 {
+        show::note(format_args!(
+            "{exposed} threads are short of a copy of their checkpoint; take no other machine out \
+             until it has been rebuilt"
+        ));
+    }
     let headings = ["NAME", "STATE", "PID", "THREADS", "MEMORY", "CPUS", "MACHINE", "ADDRESS"];
-    format.list(&connect()?.nodes()?, headings, |node| {
+    format.list(&nodes, headings, |node| {
         [
             node.name.clone(),
             show::word(node.state),

@@ -3,6 +3,7 @@
 //! It stands in for a service manager: a process that dies is started again, and takes no other
 //! down with it.
 
+use crate::cluster::ONE_MACHINE;
 use crate::show::note;
 use anyhow::Result;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -81,6 +82,10 @@ impl Args {
              export {CONFIG_VARIABLE}={}\n",
             cluster.config_path().display()
         ));
+
+        if self.nodes <= self.nodes_per_machine {
+            note(ONE_MACHINE);
+        }
 
         let mut dead = VecDeque::new();
         while carry_on() {

@@ -26,8 +26,8 @@ use ureq::{
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A controller that is silent for this long is taken to be paused or cut off.
-const SILENCE: Duration = Duration::from_secs(20);
-/// For requests that have real work behind them.
+pub(crate) const SILENCE: Duration = Duration::from_secs(20);
+/// For whole files, which may first have to be copied between controllers.
 pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(120);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LAST_BACKOFF: Duration = Duration::from_millis(500);
@@ -140,7 +140,7 @@ impl Client {
         body: &impl Serialize,
     ) -> Result<R, Error> {
         let body = serde_json::to_vec(body).expect("the API's types always serialise");
-        let send = |to: &Controller| read(to.send(method.clone(), path, &body, LONG_SILENCE)?);
+        let send = |to: &Controller| read(to.send(method.clone(), path, &body, SILENCE)?);
         parse(&self.retry(send)?)
     }
 }

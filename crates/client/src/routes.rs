@@ -4,7 +4,7 @@
 
 use crate::{
     Client, Error,
-    http::{Failure, LONG_SILENCE, escape, parse},
+    http::{Failure, LONG_SILENCE, SILENCE, escape, parse},
 };
 use std::{
     fmt::Display,
@@ -136,7 +136,7 @@ impl Client {
             match self.json(Method::POST, &path, &order) {
                 // A move over a slow link can outlast any timeout.
                 Err(Error::Unreachable { waited, .. })
-                    if waited >= LONG_SILENCE && self.cluster().is_ok() => {}
+                    if waited >= SILENCE && self.cluster().is_ok() => {}
                 outcome => return outcome,
             }
         }

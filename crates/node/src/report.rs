@@ -24,6 +24,7 @@ impl Session {
             cpu_used: self.cpu_used(),
             memory_bytes: self.quota.charged_bytes,
             memory_wanted_bytes: self.quota.wanted_bytes(),
+            exposed_threads: self.threads.values().filter(|it| it.is_exposed()).count() as u64,
             orders_done: self.moves.orders_done(),
             counters: self.counters,
         };

@@ -93,6 +93,12 @@ impl Resident {
         self.entry.as_ref().expect("an owner has seen its entry")
     }
 
+    /// Whether one more lost disk could lose it.
+    pub fn is_exposed(&self) -> bool {
+        let restoring = self.custody.phase() == Phase::Starting && !self.entry().holders.is_empty();
+        restoring || self.copy.keeper.must_save()
+    }
+
     /// Whether it counts as one of its job's threads here.
     pub fn is_living(&self) -> bool {
         let here = self.custody.is_live()

@@ -187,6 +187,7 @@ impl State {
             pid: spec.pid,
             threads,
             memory_bytes: report.memory_bytes,
+            exposed_threads: node.report.exposed_threads,
             memory_capacity_bytes: spec.memory_bytes,
             cpus: spec.cpus,
             address: spec.address.clone(),

@@ -25,6 +25,9 @@ pub struct NodeInfo {
     /// Charged to its threads.
     pub memory_bytes: u64,
     pub memory_capacity_bytes: u64,
+    /// Its threads that have lost a copy of their checkpoint, which has yet to be rebuilt.
+    #[serde(default)]
+    pub exposed_threads: u64,
     pub cpus: f64,
     pub address: String,
     pub machine: String,
