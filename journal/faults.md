@@ -1,0 +1,129 @@
+# Faults on real processes
+
+**Problem.** The simulator runs the protocol, but not the drivers, the worker, the disks or etcd.
+`cargo xtask faults` attacks the real thing, and must judge it without trusting its books.
+
+**Where it stands.** In 2,979 faults there was no wrong answer and no breach of P1, P2, P3 or a once-only
+promise. That is *not* a clean run: two campaigns ended with the catalog stopped for good, and P4 was
+broken in ten of the eleven that could judge it. Both are [open](#open).
+
+## Method
+
+Five nodes of a quarter CPU, sending by `auto`, `stop`, `pre` and `post`; three controllers; three etcd
+members. Three tenants spin with weights 1, 2 and 3. Three run one job after another whose every message
+depends on the clock, randomness, arrival order and timeouts. One spawns until its quota refuses. Each
+submission is made twice at once and again after the job's end. Three clients keep asking for moves.
+
+Faults come up to three at a time, in rounds of 20 s. In a round at most one node, one controller and one
+etcd member lose data, as if one machine had held all three. After it, all work must go on and every lost
+copy be rebuilt within 90 s. The seed fixes the draws but not the timing, so a run cannot be replayed; its
+history can be judged again with `--check`.
+
+Everything runs on loopback in one private network namespace. Each process has a group id of its own,
+which nftables stamps on its connections. So any two can be cut apart, one way or both, controllers and
+etcd too, which a namespace for each node would not have allowed.
+
+Power loss is not tested here: a killed process loses nothing that it wrote. Nor is rot under a running
+process.
+
+## Seeing two copies, and a rollback
+
+The harness reads a beacon from each worker's `/proc/PID/mem` every 15 ms. These were rejected on paper:
+
+- *A counter that advances in two workers.* Pre-copy makes it advance at the destination too.
+- *A counter that goes back and forth.* So does a thread that is restored twice.
+- *The lease as the node knows it.* That is the system's own word.
+
+The thread stamps its beacon with `rdtsc`, which escapes the log, and begins a new *stint* when the current
+one is 0.2 s old. Copying and rolling back can show a stint again or begin a later one, but only two copies
+running at once make two stints overlap. It does not matter in which worker either was read. Separately, a
+node that the harness has stopped or muted may run nothing from one lease later.
+
+For P2 the beacon names the last `checkpoint()` that returned. The first version compared that with the
+thread's current step, which was weak: a replay skips its sleeps, and can catch up between two readings. Now
+each stint keeps the step at which it began. The state that was saved must also be the one that the job's
+output goes on from.
+
+Addresses are handed out lowest first. So each job ends by spawning a crowd, whose addresses must leave no gap.
+
+## Seeing shares
+
+The spinning tenants are compared by the kernel's accounting, over any 60 s of counted time, or over all of
+it if there are at least 20 s. Time in which one of their threads has not run for a second is left out.
+
+The first version counted all other time, and saw errors of 12 to 68%. The machine was shared, at a load of
+100 to 250 on 32 cores, and workers queued for a core nearly all the time, so the kernel was dividing the CPU.
+Such time is now left out too, by `/proc/PID/schedstat`, and reported. That *narrows* the check, and it hides
+something real: on a host that delivers much less than its nodes declare, weights do not bind. The wrong
+guess was that this explained everything. It did not.
+
+## The checker can fail
+
+`--plant BUG` succeeds only if the bug is caught under its own promise. Each was, at its first run.
+
+| bug | caught as |
+|---|---|
+| `skip-fence` | overlapping stints on two nodes; a thread running 1.7 s past its lease |
+| `skip-second-copy` | a stint that began at step 99, after the checkpoint of step 152 had returned |
+| `skip-log` | messages got that were never sent; a broken chain of states |
+| `skip-mail-dedup` | messages got out of turn |
+| `skip-output-dedup` | steps printed twice |
+| `skip-submission-dedup` | three jobs for one key |
+| `ignore-weights` | a share off by 88%; this proves little while the real system is out too |
+
+## Counts
+
+Twelve campaigns of 1 to 9 minutes (seeds 11 to 17, 21, 22, 31 to 33), on etcd 3.4.23, after the fix to quota.
+The last five had the fixes to shares too. Only 21 and 22 had cores to themselves.
+
+| faults | |
+|---|---|
+| killed: one process, two, all, a worker or etcd under its supervisor | 231, 92, 21, 990 |
+| paused: with children, without, a child alone | 182, 130, 55 |
+| cut off: from all, from some, mute, deaf, calls one way only | 137, 103, 91, 101, 129 |
+| disks: full, empty, old, corrupt | 96, 54, 68, 66 |
+| at one of 24 named steps: crashed (3 times or more at each), paused | 291, 142 |
+
+Judged: 232,609 stints, 165 lapsed leases, 29,000 checkpoints, 771 rollbacks seen, 255,208 messages, 423 finished
+jobs with their addresses, 1,823 submission keys, and 3,739 tries at the quota.
+
+## Found and fixed
+
+**Replayed spawns overran the quota:** 9, 11 and 12 threads under a quota of 8. A child is logged before the
+directory has it. If the parent's node died in between, its lease was granted again, and the replay then spawned
+the child for free. Memory had been thought of, and threads had not. Now a restored thread brings a ticket
+for each child that its log names, and the ledger holds threads back until it has. Tests:
+`children_that_a_lost_threads_log_may_name_are_not_granted_again`,
+`spawns_that_are_replayed_still_count_against_the_quota`.
+
+**Nodes that came back stayed empty for over 10 s.** The planner's pause between attempts to spread doubles,
+up to 16 s, and nothing reset it. A node's coming or going now does. In the fluid model the worst minute's error
+fell from 13% to 8% on average; other changes to the planner landed between those two figures. Test:
+`shares_hold_while_nodes_keep_going_and_coming_back_empty`.
+
+**Neighbours that flicker upset the tenants that never sleep,** by up to 19% in the fluid model. The likely cause
+is that they drive all steady contenders to the limit of their debt together, where it no longer tells them
+apart. Those now keep a second account among themselves. Opened after 1 s of contention, it put napping tenants
+21% out, so it takes 4 s. Test: `neighbours_that_flicker_do_not_upset_the_shares_of_tenants_that_never_sleep`.
+
+One job failed by the test program's own fault: rank 0's last message could overtake another rank's.
+
+## Open
+
+**The catalog can stop for good** (seeds 13 and 16). A member that restarts is replaced, so for a moment only two
+vote. One of those then lost its disk. That is one disk fault and one restart, which the promises cover. All the
+data is on the last member, but it can never have a quorum. etcd's `--force-new-cluster` is the obvious cure, and
+from what we know of it not safe as it stands: it drops entries that the member does not know to be committed,
+which may have been confirmed. The supervisor would first have to mark its whole log committed, and be sure
+that the bad disk is not its own. The campaign still deals this fault.
+
+**P4 does not hold through a storm.** With the fixes, the worst window was out by 4% and 15% on cores of their
+own, and by 13, 30 and 31% on the busy machine. Before them it was 23 to 68%. At a fault a second, nearly all
+counted time is the few seconds after a recovery, and in those:
+
+- recovered threads go to the nodes that their tenant is already on, so one tenant can have a node to itself;
+- spreading takes 2 to 4 s, and debts are forgotten whenever the leader changes;
+- a tenant whose threads wake every 10 ms seems to be credited with demand that it never uses. With 0.01 for
+  0.05 in the test of flickering neighbours, the others were 60 to 80% out.
+
+The short campaign in `cargo xtask test` fails on this some of the time. It should.
