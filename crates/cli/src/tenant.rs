@@ -48,6 +48,9 @@ pub struct Settings {
     /// The most memory that all its threads may have at once
     #[arg(long, value_name = "SIZE|unlimited", value_parser = |text: &str| limit(text, parse_size))]
     max_memory: Option<u64>,
+    /// The most that its jobs' output and its uploads may take on the controllers' disks
+    #[arg(long, value_name = "SIZE|unlimited", value_parser = |text: &str| limit(text, parse_size))]
+    max_storage: Option<u64>,
 }
 
 impl Settings {
@@ -56,6 +59,7 @@ impl Settings {
             weight: self.weight,
             max_threads: self.max_threads,
             max_memory_bytes: self.max_memory,
+            max_storage_bytes: self.max_storage,
         }
     }
 }
@@ -84,14 +88,19 @@ fn list(format: Format) -> Result<()> {
         None => used,
     };
     let size = |bytes| Size(bytes).to_string();
-    format.list(&connect()?.tenants()?, ["NAME", "WEIGHT", "THREADS", "MEMORY"], |tenant| {
-        [
-            tenant.name.clone(),
-            tenant.weight.to_string(),
-            of(tenant.threads.to_string(), tenant.max_threads.map(|most| most.to_string())),
-            of(size(tenant.memory_bytes), tenant.max_memory_bytes.map(size)),
-        ]
-    })
+    format.list(
+        &connect()?.tenants()?,
+        ["NAME", "WEIGHT", "THREADS", "MEMORY", "STORAGE"],
+        |tenant| {
+            [
+                tenant.name.clone(),
+                tenant.weight.to_string(),
+                of(tenant.threads.to_string(), tenant.max_threads.map(|most| most.to_string())),
+                of(size(tenant.memory_bytes), tenant.max_memory_bytes.map(size)),
+                of(size(tenant.storage_bytes), tenant.max_storage_bytes.map(size)),
+            ]
+        },
+    )
 }
 
 fn limit<E>(text: &str, parse: fn(&str) -> Result<u64, E>) -> Result<u64, E> {

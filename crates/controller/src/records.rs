@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::Change;
-use tidewater_model::{Job, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
+use tidewater_model::{Amount, Job, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
 use tidewater_protocol::directory::Outcome;
 
 /// Raised whenever a record changes shape.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 /// Each names the type of its value. A record comes after those that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,7 +45,17 @@ pub struct Tenant {
     pub weight: f64,
     pub max_threads: Option<u64>,
     pub max_memory_bytes: Option<u64>,
+    pub max_storage_bytes: Option<u64>,
     pub tokens: Vec<TokenHash>,
+}
+
+impl Tenant {
+    pub fn quota(&self) -> Amount {
+        Amount {
+            threads: self.max_threads.unwrap_or(u64::MAX),
+            bytes: self.max_memory_bytes.unwrap_or(u64::MAX),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +81,8 @@ pub struct Submission {
 pub struct History {
     pub recoveries: u64,
     pub moves: u64,
+    /// The highest that its tenant's quota has been since it began. Lowering takes nothing away.
+    pub ceiling: Amount,
     /// Saved only once the job has ended. Until then a new leader counts it anew from reports.
     pub progress: u64,
     /// The witness of how much output was confirmed, against which any disk is checked.

@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::TenantId;
 use tidewater_scheduler::{Governor, Sample};
-use tidewater_worker::host::Worker;
+use tidewater_worker::{host::Worker, lease_clock};
+
+/// An honest worker has held its threads back before the lease ends, and needs no signal. This
+/// spares it one if the renewal is only a little late.
+const FENCE_AFTER: Duration = Duration::from_millis(100);
 
 pub struct State {
     pub governor: Governor,
@@ -14,15 +18,25 @@ pub struct State {
     weights: Vec<(TenantId, f64)>,
     /// The CPU time of workers that have ended.
     spent: BTreeMap<TenantId, Duration>,
-    /// The serials of the workers that are stopped for overrunning their rate.
+    /// The serials of the workers that are stopped.
     stopped: BTreeSet<u64>,
+    /// The lease has lapsed, so all of them are.
+    pub fenced: bool,
 }
 
 impl State {
     pub fn new(cpus: f64) -> Self {
         let now = Instant::now();
-        let (weights, spent, stopped) = Default::default();
-        Self { governor: Governor::new(cpus), next_step: now, began: now, weights, spent, stopped }
+        let (weights, spent, stopped, fenced) = Default::default();
+        Self {
+            governor: Governor::new(cpus),
+            next_step: now,
+            began: now,
+            weights,
+            spent,
+            stopped,
+            fenced,
+        }
     }
 
     pub fn step_now(&mut self) {
@@ -66,10 +80,11 @@ impl Session {
             };
         let samples: Vec<_> = workers.iter().map(sample).collect();
         let decision = self.cpu.governor.step(now - self.cpu.began, &samples);
+        self.cpu.fenced = lease_clock() > self.deadline + FENCE_AFTER;
         let was_stopped = std::mem::take(&mut self.cpu.stopped);
         for ((_, worker), rate) in workers.iter().zip(decision.rates) {
             worker.process.set_rate(rate.cpus);
-            if rate.stop {
+            if rate.stop || self.cpu.fenced {
                 worker.process.stop();
                 self.cpu.stopped.insert(worker.serial);
             } else if was_stopped.contains(&worker.serial) {

@@ -6,16 +6,23 @@ use crate::{Node, holder, moves};
 use std::io;
 use std::sync::Arc;
 use tidewater_protocol::wire::peer::{Notice, Reply, Request};
-use tidewater_transport::{BulkStream, Inbound, Incoming, Responder, decode};
+use tidewater_transport::{BulkStream, Inbound, Incoming, Responder, Role, decode};
 use tokio::task::spawn_blocking;
 
 pub async fn serve(node: Arc<Node>, mut incoming: Incoming) {
     while let Some(inbound) = incoming.recv().await {
         let understood = match inbound {
-            Inbound::Notice { bytes, .. } => decode(&bytes).map(|notice| on_notice(&node, notice)),
-            Inbound::Call { bytes, responder, .. } => {
-                decode(&bytes).map(|request| on_request(&node, request, responder))
-            }
+            Inbound::Notice { role, bytes } => decode(&bytes).map(|notice: Notice| {
+                if may_say(role, notice.is_a_controllers()) {
+                    on_notice(&node, notice)
+                }
+            }),
+            Inbound::Call { role, bytes, responder } => decode(&bytes).map(|request: Request| {
+                if may_say(role, request.is_a_controllers()) {
+                    on_request(&node, request, responder)
+                }
+            }),
+            Inbound::Stream(stream) if !may_say(stream.role(), false) => Ok(()),
             Inbound::Stream(stream) => {
                 let node = node.clone();
                 spawn_blocking(move || {
@@ -29,6 +36,15 @@ pub async fn serve(node: Arc<Node>, mut incoming: Incoming) {
             tracing::warn!("ignoring a message that makes no sense: {error}");
         }
     }
+}
+
+/// A node may not give orders, and a controller has no business with threads' mail or pages.
+fn may_say(role: Role, is_a_controllers: bool) -> bool {
+    let may = is_a_controllers == (role == Role::Controller);
+    if !may {
+        tracing::warn!("ignoring a message that a {role:?}'s certificate does not allow");
+    }
+    may
 }
 
 /// With no session there is nobody to tell, and dropping the task fails the call that it holds.

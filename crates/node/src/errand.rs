@@ -139,12 +139,13 @@ impl Errand {
     fn query_is_waiting_for_worker(&self) -> bool {
         let (key, ticket) = (self.key, self.ticket);
         let waiting = move |session: &mut Session| {
-            session.duty(key, ticket).is_some_and(|duty| {
-                matches!(
-                    duty.waiting,
-                    Some(Waiting::Prepared(_) | Waiting::Frozen(_) | Waiting::Landing(_))
-                )
-            })
+            !session.cpu.fenced
+                && session.duty(key, ticket).is_some_and(|duty| {
+                    matches!(
+                        duty.waiting,
+                        Some(Waiting::Prepared(_) | Waiting::Frozen(_) | Waiting::Landing(_))
+                    )
+                })
         };
         self.session.query_blocking(waiting) == Some(true)
     }

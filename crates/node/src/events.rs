@@ -4,26 +4,34 @@
 //! or grow without bound. A worker that breaks the rules is killed.
 
 use crate::errand::Waiting;
+use crate::output;
 use crate::session::Session;
+use crate::warden::Dropping;
 use std::time::Instant;
 use tidewater_model::{JobId, ThreadKey};
+use tidewater_protocol::durability::History;
 use tidewater_protocol::wire::worker::{Capture, Event, FromWorker, Purpose};
 
 /// Far more than an honest worker lets pile up for one thread.
 const BACKLOG_BYTES: usize = 64 << 20;
-const BACKLOG_CHILDREN: usize = 1 << 20;
+const BACKLOG_CHILDREN: usize = 4096;
+/// An honest thread has blocked for a checkpoint before its log is this long.
+const LOG_BYTES: u64 = 160 << 20;
 
 impl Session {
-    pub fn on_worker_message(&mut self, job: JobId, serial: u64, message: FromWorker) {
+    pub fn on_worker_message(&mut self, job: JobId, serial: u64, mut message: FromWorker) {
         if !self.is_current_worker(job, serial) {
             return;
+        }
+        if let Err(what) = message.vet() {
+            return self.kill_worker(job, what);
         }
         let (thread, event) = match message {
             FromWorker::Mail(packets) => return self.route(job, packets, None),
             FromWorker::Thread(thread, event) => (thread, event),
         };
         let dropping = &mut self.hosted(job).worker.as_mut().expect("it is current").dropping;
-        if let Some(unanswered) = dropping.get_mut(&thread) {
+        if let Some(Dropping { unanswered, .. }) = dropping.get_mut(&thread) {
             *unanswered -= u32::from(matches!(event, Event::Dropped));
             if *unanswered == 0 {
                 dropping.remove(&thread);
@@ -40,6 +48,13 @@ impl Session {
     }
 
     fn on_event(&mut self, key: ThreadKey, event: Event) -> Result<(), &'static str> {
+        let hosted = self.hosted(key.job);
+        let (birth_bytes, cap) = (hosted.job.birth_bytes, hosted.job.spec.memory_cap_bytes);
+        hosted.worker.as_mut().expect("it has just spoken").scales.backlog_bytes += match &event {
+            Event::Log { bytes, .. } => bytes.len() as u64,
+            Event::Output(chunk) => output::weight(chunk) as u64,
+            _ => 0,
+        };
         let thread = self.thread(key);
         let live = thread.custody.is_live();
         let copy = &mut thread.copy;
@@ -62,21 +77,33 @@ impl Session {
             Event::Started { charge_bytes, children } => {
                 copy.started = true;
                 let has_moved = copy.arrival.is_some();
+                let history = copy.keeper.history();
+                // Only a restored thread can have been granted more than it was born with.
+                let newborn = history == History::newborn(history.lineage);
+                let most_bytes = if newborn { birth_bytes } else { cap.unwrap_or(u64::MAX) };
+                let charge_bytes = charge_bytes.min(most_bytes);
                 self.attach_memory(key);
                 if has_moved {
                     self.on_running(key)
                 } else {
                     // Children that its log names are born whatever the quota says by now.
                     let tickets = children.saturating_sub(self.thread(key).entry().spawned);
-                    self.bring_charge(key, charge_bytes, tickets)
+                    self.bring_charge(key, charge_bytes, tickets.min(BACKLOG_CHILDREN as u64))
                 }
             }
             Event::Fault { address } => {
                 copy.arrival.iter_mut().for_each(|landing| landing.on_fault(address))
             }
+            Event::Whole { .. } if !copy.started => {
+                return Err("made whole a thread that is not running");
+            }
             Event::Whole { stalled } => self.on_whole(key, stalled),
             Event::Log { from, bytes } => {
-                if !copy.keeper.log(from, &bytes) || copy.keeper.unconfirmed_bytes() > BACKLOG_BYTES
+                let logged = copy.logged.get_or_insert(from..from);
+                logged.end = logged.end.max(from + bytes.len() as u64);
+                if logged.end - logged.start > LOG_BYTES
+                    || !copy.keeper.log(from, &bytes)
+                    || copy.keeper.unconfirmed_bytes() > BACKLOG_BYTES
                 {
                     return Err("sent a log with a gap, or too much of it");
                 }
@@ -115,6 +142,11 @@ impl Session {
     fn on_frozen(&mut self, key: ThreadKey, capture: Capture) -> Result<(), &'static str> {
         let copy = &mut self.thread(key).copy;
         let (ticket, purpose) = copy.freezes.pop_front().ok_or("froze a thread unasked")?;
+        if copy.logged.as_ref().is_some_and(|logged| capture.log_end < logged.end) {
+            return Err("captured a thread with less log than it had sent");
+        } else if purpose == Purpose::Checkpoint {
+            copy.logged = Some(capture.log_end..capture.log_end);
+        }
         copy.wishes.extents.give_up(&capture.unused);
         if purpose == Purpose::Move {
             copy.wishes.forget_requests();

@@ -5,13 +5,18 @@
 
 use crate::blobs::Files;
 use crate::session::Session;
+use crate::warden::{Dropping, Scales};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_model::{Extent, Job, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::wire::worker::{Command, ToWorker};
 use tidewater_transport::{Class, Flow};
 use tidewater_worker::host::{Sender, Setup, Worker};
+
+/// A worker with this much unread is not listened to, since each of its requests earns an answer.
+const UNREAD_BYTES: u64 = 64 << 20;
 
 pub struct Hosted {
     pub job: Arc<Job>,
@@ -19,6 +24,9 @@ pub struct Hosted {
     pub recoveries: u64,
     /// The tenant's, or 1 until a controller has said.
     pub weight: f64,
+    /// What its threads here are charged, and the most that its tenant's quota could allow.
+    pub charged_bytes: u64,
+    pub most_bytes: u64,
     pub retreat: Vec<(NodeId, f64)>,
     /// `None` until the program and inputs are on this disk.
     pub files: Option<Files>,
@@ -40,7 +48,8 @@ pub struct Running {
     pub serial: u64,
     threads: usize,
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
-    pub dropping: HashMap<ThreadId, u32>,
+    pub dropping: HashMap<ThreadId, Dropping>,
+    pub scales: Scales,
 }
 
 impl Hosted {
@@ -79,6 +88,8 @@ impl Session {
                 threads: BTreeSet::new(),
                 recoveries: 0,
                 weight: 1.0,
+                charged_bytes: 0,
+                most_bytes: u64::MAX,
                 retreat: Vec::new(),
                 files: None,
                 fetch: fetch.abort_handle(),
@@ -153,12 +164,15 @@ impl Session {
         })?;
         process.set_lease(deadline);
         sender.send(ToWorker::Recoveries(hosted.recoveries));
-        hosted.worker =
-            Some(Running { process, sender, serial, threads: 0, dropping: HashMap::new() });
+        let (answers, (dropping, scales)) = (sender.clone(), Default::default());
+        hosted.worker = Some(Running { process, sender, serial, threads: 0, dropping, scales });
         tokio::spawn(async move {
             while let Some(message) = receiver.recv().await {
                 handle.post(move |session| session.on_worker_message(job, serial, message));
                 tokio::task::consume_budget().await;
+                while answers.backlog_bytes() > UNREAD_BYTES && !answers.is_closed() {
+                    tokio::time::sleep(Duration::from_millis(2)).await;
+                }
             }
             handle.post(move |session| {
                 if session.is_current_worker(job, serial) {
@@ -209,13 +223,15 @@ impl Session {
         }
     }
 
-    pub fn drop_from_worker(&mut self, key: ThreadKey) {
+    pub fn drop_from_worker(&mut self, key: ThreadKey, charge_bytes: u64) {
         let Some(worker) = &mut self.hosted(key.job).worker else { return };
         worker.threads -= 1;
         if worker.threads == 0 {
             return self.end_worker(key.job);
         }
-        *worker.dropping.entry(key.thread).or_default() += 1;
+        let dropping = worker.dropping.entry(key.thread).or_default();
+        dropping.unanswered += 1;
+        dropping.charge_bytes += charge_bytes;
         self.command(key, Command::Drop);
     }
 

@@ -29,6 +29,7 @@ mod session;
 mod streams;
 mod sync;
 mod tending;
+mod warden;
 mod wishes;
 
 pub use args::Args;

@@ -18,7 +18,8 @@ const MAX_HOPS: u8 = 3;
 const NOTICE_BYTES: usize = 128 << 10;
 const WORKER_BACKLOG_BYTES: u64 = 32 << 20;
 const PARKED_PACKETS: usize = 64;
-const UNROUTED_BYTES: usize = 16 << 20;
+/// For each job, so that mail to threads that do not exist holds up nobody else's.
+const UNROUTED_BYTES: usize = 8 << 20;
 const CACHED_PER_JOB: usize = 1 << 17;
 const ENDED_JOBS: usize = 1024;
 
@@ -27,7 +28,7 @@ pub struct State {
     locations: HashMap<JobId, HashMap<ThreadId, (NodeId, Epoch)>>,
     /// Packets that wait for the directory to say where their thread is.
     unrouted: BTreeMap<ThreadKey, Vec<Packet>>,
-    unrouted_bytes: usize,
+    unrouted_bytes: HashMap<JobId, usize>,
     looking_up: bool,
     /// The latest jobs to end, since entries and offers of theirs may still be on their way.
     ended: VecDeque<JobId>,
@@ -100,8 +101,8 @@ impl Session {
                 Some((node, _)) if hops <= MAX_HOPS => {
                     remote.entry((node, hops)).or_default().push(packet)
                 }
-                None if self.mail.unrouted_bytes < UNROUTED_BYTES => {
-                    self.mail.unrouted_bytes += weight(&packet);
+                None if self.mail.unrouted_bytes.get(&job) < Some(&UNROUTED_BYTES) => {
+                    *self.mail.unrouted_bytes.entry(job).or_default() += weight(&packet);
                     self.mail.unrouted.entry(to).or_default().push(packet);
                 }
                 _ => {}
@@ -190,7 +191,11 @@ impl Session {
 
     fn on_located(&mut self, key: ThreadKey, location: Location) {
         let packets = self.mail.unrouted.remove(&key).unwrap_or_default();
-        self.mail.unrouted_bytes -= packets.iter().map(weight).sum::<usize>();
+        let waiting = self.mail.unrouted_bytes.entry(key.job).or_default();
+        *waiting -= packets.iter().map(weight).sum::<usize>();
+        if *waiting == 0 {
+            self.mail.unrouted_bytes.remove(&key.job);
+        }
         match location {
             Location::At(node, epoch) => self.learn_location(key, node, epoch),
             Location::Gone => return self.tell_worker(key.job, ToWorker::Gone(key.thread)),

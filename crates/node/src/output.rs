@@ -5,7 +5,7 @@ use crate::session::Session;
 use std::collections::{BTreeSet, VecDeque};
 use tidewater_model::ThreadKey;
 use tidewater_protocol::custody::Phase;
-use tidewater_protocol::wire::control::{Mark, OutputChunk, Reply, Request};
+use tidewater_protocol::wire::control::{Mark, OutputChunk, Reply, Request, Stream};
 use tidewater_protocol::wire::worker::Command;
 
 const REQUEST_BYTES: usize = 2 << 20;
@@ -26,11 +26,16 @@ pub struct Backlog {
     bytes: usize,
 }
 
-fn weight(chunk: &OutputChunk) -> usize {
-    chunk.bytes.len() + size_of::<OutputChunk>()
+pub fn weight(chunk: &OutputChunk) -> usize {
+    let name_bytes = if let Stream::File(name) = &chunk.stream { name.len() } else { 0 };
+    chunk.bytes.len() + name_bytes + size_of::<OutputChunk>()
 }
 
 impl Backlog {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Gives the size of the backlog.
     pub fn push(&mut self, chunk: OutputChunk) -> usize {
         self.bytes += weight(&chunk);

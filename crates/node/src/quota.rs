@@ -67,6 +67,8 @@ impl Session {
     pub fn set_charge(&mut self, key: ThreadKey, bytes: u64) {
         let old = std::mem::replace(&mut self.thread(key).copy.charge_bytes, bytes);
         self.quota.charged_bytes = self.quota.charged_bytes - old + bytes;
+        let hosted = self.hosted(key.job);
+        hosted.charged_bytes = hosted.charged_bytes - old + bytes;
     }
 
     /// Whether the node has `bytes` more for the thread. If not, it asks for room to be made and

@@ -59,6 +59,9 @@ impl Session {
     pub fn on_advice(&mut self, deadline: Duration, advice: Advice) {
         let deadline = if planted(Bug::SkipFence) { 2 * deadline } else { deadline };
         self.deadline = deadline;
+        if self.cpu.fenced {
+            self.cpu.step_now();
+        }
         for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {
             worker.process.set_lease(deadline);
         }
@@ -79,9 +82,10 @@ impl Session {
         self.on_orders(advice.orders);
     }
 
-    fn on_job_advice(&mut self, JobAdvice { job, recoveries, weight, retreat }: JobAdvice) {
+    fn on_job_advice(&mut self, advice: JobAdvice) {
+        let JobAdvice { job, recoveries, weight, most_bytes, retreat } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
-        (hosted.weight, hosted.retreat) = (weight, retreat);
+        (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
         if std::mem::replace(&mut hosted.recoveries, recoveries) != recoveries {
             self.tell_worker(job, ToWorker::Recoveries(recoveries));
         }

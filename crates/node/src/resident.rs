@@ -5,6 +5,7 @@ use crate::session::Session;
 use crate::wishes::Wishes;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 use tidewater_model::{Amount, Epoch, Extent, Job, ThreadKey};
@@ -31,6 +32,10 @@ pub struct Copy {
     pub in_worker: bool,
     /// The worker has said that it runs.
     pub started: bool,
+    /// For how many of the warden's patrols it has been expected to.
+    pub patrols_awaited: u32,
+    /// Where its log began at the last capture, or when it first sent any here, and where it ends.
+    pub logged: Option<Range<u64>>,
     pub extents: Vec<Extent>,
     /// Its part of the node's memory, `birth_bytes` included.
     pub charge_bytes: u64,
@@ -60,6 +65,8 @@ impl Copy {
         Self {
             in_worker: false,
             started: false,
+            patrols_awaited: 0,
+            logged: None,
             extents: Vec::new(),
             charge_bytes: 0,
             tracker: Arc::default(),
@@ -198,12 +205,13 @@ impl Session {
         self.thread(key).revoke_pages();
         self.stop_lending(key);
         self.leave_convoy(key);
+        let charge_bytes = self.thread(key).copy.charge_bytes;
         self.set_charge(key, 0);
         self.claim_extents(key, Vec::new());
         self.stop_waiting_for_room(key);
         let copy = std::mem::replace(&mut self.thread(key).copy, Copy::blank());
         if copy.in_worker {
-            self.drop_from_worker(key);
+            self.drop_from_worker(key, charge_bytes);
         }
         if !copy.parked.is_empty() {
             self.route(key.job, copy.parked, None);

@@ -6,7 +6,7 @@
 
 use crate::jobs::Hosted;
 use crate::resident::Resident;
-use crate::{Node, cpu, mail, moves, output, quota, restore, saves, sync};
+use crate::{Node, cpu, mail, moves, output, quota, restore, saves, sync, warden};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -48,6 +48,7 @@ pub struct Session {
     pub restores: restore::State,
     pub saves: saves::State,
     pub sync: sync::State,
+    pub warden: warden::State,
 }
 
 /// Runs tasks on a session, from any kernel thread. Once the session is over they are dropped.
@@ -125,6 +126,7 @@ impl Session {
             restores: Default::default(),
             saves: Default::default(),
             sync: Default::default(),
+            warden: Default::default(),
         };
         (session, tasks)
     }
@@ -152,6 +154,7 @@ impl Session {
 
     fn follow_through(&mut self) {
         let now = Instant::now();
+        self.watch_workers(now);
         while let Some(&(when, key)) = self.alarms.first()
             && when <= now
         {

@@ -9,6 +9,9 @@
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, Exit, Extent, NodeId, SessionId, ThreadId};
 
+/// Bounds an entry. Extents double in size, so an honest thread has a few dozen at most.
+pub const MOST_EXTENTS: usize = 1024;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// `None` while the thread waits for a node to be born or restored on.

@@ -8,6 +8,7 @@
 
 use crate::{Claim, MaxMin};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use tidewater_model::{JobId, TenantId};
 
@@ -38,8 +39,9 @@ const MOST_BUDGET: f64 = 1.05;
 /// An honest one gets part of the way there when it is told to give up many threads at once.
 const OVERRUN_S: f64 = 0.3;
 const RATE_TOLERANCE: f64 = 1.1;
-/// A stopped worker is let go for one step this often, so that it can answer the node.
-const LONGEST_STOP: Duration = Duration::from_secs(1);
+/// A stopped worker is let go for one step now and then, so that it can answer the node. It waits
+/// longer as its overrun grows, or many workers could together take the node in those steps.
+const STOP_S: RangeInclusive<f64> = 1.0..=16.0;
 
 /// One worker's counters. `cpu_time` is the kernel's; the rest is the worker's own word.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -235,8 +237,11 @@ impl Worker {
 
         let allowed_s = RATE_TOLERANCE * self.rate * elapsed_s;
         self.overrun_s = (self.overrun_s + used_s - allowed_s).max(0.0);
+        let stop_s = (2.0 * self.overrun_s).clamp(*STOP_S.start(), *STOP_S.end());
         self.stopped_at = match self.stopped_at {
-            Some(at) if self.overrun_s > OVERRUN_S / 2.0 && now - at < LONGEST_STOP => Some(at),
+            Some(at) if self.overrun_s > OVERRUN_S / 2.0 && (now - at).as_secs_f64() < stop_s => {
+                Some(at)
+            }
             None if self.overrun_s > OVERRUN_S && used_s > allowed_s => Some(now),
             _ => None,
         };

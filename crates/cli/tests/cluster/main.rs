@@ -10,6 +10,7 @@ mod dev;
 mod disks;
 mod examples;
 mod files;
+mod hostile;
 mod mail;
 mod methods;
 mod moving;

@@ -3,7 +3,7 @@
 use super::Caller;
 use crate::error::{Error, Result};
 use crate::store::{Item, PIECE_BYTES};
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::Path;
 use axum::http::StatusCode;
 use futures::StreamExt;
@@ -18,12 +18,24 @@ const SILENCE: Duration = Duration::from_secs(120);
 const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
 
 pub async fn has(caller: Caller, Path(digest): Path<String>) -> Result<()> {
-    caller.leader.store.hold(Item::Blob(parse(&digest)?)).await.map_err(store_error)
+    let (store, digest) = (&caller.leader.store, parse(&digest)?);
+    if let Ok(file) = std::fs::metadata(store.blobs().path(digest)) {
+        // A refusal has no body here, so it is left for the upload to make.
+        caller
+            .leader
+            .decide_at_once(|state| state.count_upload(caller.scope, digest, Some(file.len())))
+            .map_err(|refusal| Error::NotFound(refusal.to_string()))?;
+    }
+    store.hold(Item::Blob(digest)).await.map_err(store_error)
 }
 
 pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> Result<StatusCode> {
     let (store, digest) = (&caller.leader.store, parse(&digest)?);
-    let writer = block_in_place(|| store.blobs().writer(digest));
+    let declared = body.size_hint().exact();
+    let counted =
+        caller.leader.decide_at_once(|state| state.count_upload(caller.scope, digest, declared));
+    let writer = counted.clone().map_err(io::Error::other);
+    let writer = writer.and_then(|()| block_in_place(|| store.blobs().writer(digest)));
     let mut writer = writer.map(|writer| BufWriter::with_capacity(PIECE_BYTES, writer));
     let (mut body, mut bytes) = (body.into_data_stream(), 0);
     let broken = || Error::Invalid("the upload broke off; send it again".into());
@@ -36,6 +48,7 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
         // After a failure the rest is still read, or the client would never hear why.
         writer = writer.and_then(|mut to| block_in_place(|| to.write_all(&piece)).map(|()| to));
     }
+    counted?;
     block_in_place(|| writer?.into_inner()?.finish()).map_err(store_error)?;
     store.secure(Item::Blob(digest)).await.map_err(store_error)?;
     Ok(StatusCode::NO_CONTENT)

@@ -91,6 +91,7 @@ impl Writer {
             }
         }
         if !frames.is_empty() {
+            leader.decide_at_once(|state| state.make_room_for_output(job, frames.len() as u64))?;
             match leader.store.extend(open.segment, &frames) {
                 Ok(longer) => open.segment = longer,
                 Err(error) => {

@@ -84,7 +84,8 @@ impl State {
         let submission = Submission { job, key, tenant_name, submitted_at: clock::unix_s() };
         self.writes.put(Key::Submission(id), &submission);
         self.jobs.insert(id, JobState::new(submission));
-        self.change_history(id, |_| {});
+        let quota = self.tenants[&tenant].quota();
+        self.change_history(id, |history| history.ceiling = quota);
         Ok(id)
     }
 
@@ -236,6 +237,19 @@ impl State {
         self.ledger.set_job(id, job.tenant, born, tally.restoring);
         if history.recoveries != tally.recoveries {
             self.change_history(id, |history| history.recoveries = tally.recoveries);
+        }
+    }
+
+    /// Fails a job whose worker has spawned threads that it was never granted. A restored thread
+    /// honestly repeats grants that have since gone to others, which can at most double the count.
+    pub(super) fn check_births(&mut self, id: JobId) {
+        let Some(job) = self.jobs.get(&id).filter(|job| job.history.end.is_none()) else { return };
+        let (born, ceiling) = (self.ledger.born(job.submission.job.tenant), job.history.ceiling);
+        if !born.fits_in(ceiling + ceiling) {
+            let why =
+                format!("it spawned without asking, until its tenant had {} threads", born.threads);
+            self.directory.end_job(id, Outcome::Broken(why));
+            self.absorb_directory();
         }
     }
 

@@ -104,6 +104,7 @@ impl State {
             node_names: Default::default(),
             sessions: Default::default(),
             jobs: Default::default(),
+            uploads: Default::default(),
             gather_until: now,
             next_plan: now,
             next_capacity_check: now,

@@ -12,6 +12,7 @@ mod members;
 mod placement;
 mod published;
 mod sessions;
+mod storage;
 mod tenants;
 mod views;
 
@@ -51,6 +52,7 @@ pub struct State {
     node_names: BTreeMap<String, NodeId>,
     sessions: BTreeMap<SessionId, NodeId>,
     jobs: BTreeMap<JobId, JobState>,
+    uploads: storage::Uploads,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,

@@ -28,6 +28,7 @@ impl State {
                 job,
                 recoveries,
                 weight,
+                most_bytes: self.jobs.get(&job).map_or(u64::MAX, |it| it.history.ceiling.bytes),
                 retreat: self.planner.retreat(seat.node, job),
             })
         };
@@ -69,6 +70,10 @@ impl State {
             self.apply(seat, *key, *epoch, op);
         }
         self.absorb_directory();
+        let spawns = sync.ops.iter().filter(|(.., op)| matches!(op, Op::Spawn { .. }));
+        for job in BTreeSet::from_iter(spawns.map(|(key, ..)| key.job)) {
+            self.check_births(job);
+        }
         let grants = self.ledger.sync(seat.session, &sync.leased, &sync.wants, self.now);
         // A child that is placed on its parent's node is then in this very reply.
         self.place_and_plan();

@@ -49,7 +49,14 @@ impl State {
             )));
         }
         let (name, tokens) = (name.to_owned(), Vec::new());
-        let new = Tenant { name, weight: 1.0, max_threads: None, max_memory_bytes: None, tokens };
+        let new = Tenant {
+            name,
+            weight: 1.0,
+            max_threads: None,
+            max_memory_bytes: None,
+            max_storage_bytes: None,
+            tokens,
+        };
         let new = changed(new, change)?;
         if let Ok(id) = self.tenant_named(&new.name) {
             let same = new == Tenant { tokens: Vec::new(), ..self.tenants[&id].clone() };
@@ -67,7 +74,14 @@ impl State {
 
     pub fn change_tenant(&mut self, name: &str, change: &TenantChange) -> Result<TenantInfo> {
         let id = self.tenant_named(name)?;
-        Ok(self.save_tenant(id, changed(self.tenants[&id].clone(), change)?))
+        let tenant = changed(self.tenants[&id].clone(), change)?;
+        let theirs = self.jobs.iter().filter(|(_, job)| job.submission.job.tenant == id);
+        let running = theirs.filter(|(_, job)| job.history.end.is_none());
+        for job in Vec::from_iter(running.map(|(id, _)| *id)) {
+            // Subtraction stops at zero, so this only ever raises it.
+            self.change_history(job, |history| history.ceiling += tenant.quota() - history.ceiling);
+        }
+        Ok(self.save_tenant(id, tenant))
     }
 
     pub fn remove_tenant(&mut self, name: &str) -> Result<()> {
@@ -80,6 +94,7 @@ impl State {
             )));
         }
         self.tenants.remove(&id);
+        self.uploads.remove(&id);
         self.tokens.retain(|_, tenant| *tenant != id);
         self.ledger.remove_tenant(id);
         self.planner.remove_tenant(id);
@@ -123,11 +138,7 @@ impl State {
     }
 
     pub(super) fn install_tenant(&mut self, id: TenantId, tenant: Tenant) {
-        let quota = Amount {
-            threads: tenant.max_threads.unwrap_or(u64::MAX),
-            bytes: tenant.max_memory_bytes.unwrap_or(u64::MAX),
-        };
-        self.ledger.set_tenant(id, &tenant.name, quota);
+        self.ledger.set_tenant(id, &tenant.name, tenant.quota());
         let weight = if planted(Bug::IgnoreWeights) { 1.0 } else { tenant.weight };
         self.planner.set_tenant(id, &tenant.name, weight, tenant.max_threads);
         self.tokens.retain(|_, tenant| *tenant != id);
@@ -152,9 +163,19 @@ impl State {
     }
 
     fn tenant_info(&self, id: TenantId) -> TenantInfo {
-        let Tenant { name, weight, max_threads, max_memory_bytes, .. } = self.tenants[&id].clone();
+        let Tenant { name, weight, max_threads, max_memory_bytes, max_storage_bytes, .. } =
+            self.tenants[&id].clone();
         let Amount { threads, bytes: memory_bytes } = self.ledger.held(id);
-        TenantInfo { name, weight, max_threads, max_memory_bytes, threads, memory_bytes }
+        TenantInfo {
+            name,
+            weight,
+            max_threads,
+            max_memory_bytes,
+            max_storage_bytes,
+            threads,
+            memory_bytes,
+            storage_bytes: self.storage_bytes(id),
+        }
     }
 }
 
@@ -169,6 +190,7 @@ fn changed(tenant: Tenant, change: &TenantChange) -> Result<Tenant> {
         weight,
         max_threads: limit(change.max_threads, tenant.max_threads),
         max_memory_bytes: limit(change.max_memory_bytes, tenant.max_memory_bytes),
+        max_storage_bytes: limit(change.max_storage_bytes, tenant.max_storage_bytes),
         ..tenant
     })
 }

@@ -215,6 +215,7 @@ fn add_tenants(client: &Client, scenario: &Scenario) -> Result<Vec<Tenant>> {
             max_memory_bytes: Some(
                 group.max_memory_mib.map_or(TenantChange::UNLIMITED, |mib| mib << 20),
             ),
+            max_storage_bytes: None,
         };
         match existing.iter().any(|tenant| tenant.name == name) {
             true => client.set_tenant(&name, &settings)?,

@@ -9,9 +9,12 @@ pub struct TenantInfo {
     /// `None`: only the cluster's size limits it.
     pub max_threads: Option<u64>,
     pub max_memory_bytes: Option<u64>,
+    /// For its jobs' output and its uploads, on each controller's disk.
+    pub max_storage_bytes: Option<u64>,
     /// What counts against the quota now.
     pub threads: u64,
     pub memory_bytes: u64,
+    pub storage_bytes: u64,
 }
 
 /// Adds or changes a tenant. What is left out stays as it is, or for a new tenant is the
@@ -21,6 +24,7 @@ pub struct TenantChange {
     pub weight: Option<f64>,
     pub max_threads: Option<u64>,
     pub max_memory_bytes: Option<u64>,
+    pub max_storage_bytes: Option<u64>,
 }
 
 impl TenantChange {

@@ -1,7 +1,7 @@
 //! What each [`Op`] does to an entry.
 
 use super::{Directory, Outcome};
-use crate::entry::{Entry, Op, Seat};
+use crate::entry::{Entry, MOST_EXTENTS, Op, Seat};
 use tidewater_model::{Epoch, Exit, ThreadId, ThreadKey};
 
 /// A thread whose worker has died this often, less what has been forgiven, fails its job.
@@ -58,7 +58,9 @@ impl Directory {
                 entry.holders_version += 1;
             }
             Op::Grow { version, len } if *version == entry.extents_version && !entry.exited => {
-                entry.extents.extend(self.threads(key.job).addresses.reserve(*len));
+                if entry.extents.len() < MOST_EXTENTS {
+                    entry.extents.extend(self.threads(key.job).addresses.reserve(*len));
+                }
                 entry.extents_version += 1;
             }
             Op::Shrink { version, extents } if *version == entry.extents_version => {
@@ -122,7 +124,8 @@ impl Directory {
         }
         let reason = format!(
             "the worker that ran thread {} has died {MOST_LOSSES} times; the program may be \
-             writing over memory that is not its own, and the nodes' logs say how each one died",
+             writing over memory that is not its own, or holding more mail than its quota allows, \
+             and the nodes' logs say how each one died",
             key.thread
         );
         self.end_job(key.job, Outcome::Broken(reason));

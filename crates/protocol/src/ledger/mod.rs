@@ -206,6 +206,11 @@ impl Ledger {
         self.accounts.get(&tenant).map_or(Amount::ZERO, |account| account.born + account.leased)
     }
 
+    /// The tenant's threads that are in the directory.
+    pub fn born(&self, tenant: TenantId) -> Amount {
+        self.accounts.get(&tenant).map_or(Amount::ZERO, |account| account.born)
+    }
+
     fn lease(&mut self, session: SessionId, tenant: TenantId, amount: Amount) {
         if let Some(account) = self.accounts.get_mut(&tenant).filter(|_| amount != Amount::ZERO) {
             account.leased += amount;

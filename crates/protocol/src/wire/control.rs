@@ -136,6 +136,8 @@ pub struct JobAdvice {
     pub recoveries: u64,
     /// Its tenant's weight, by which links are shared.
     pub weight: f64,
+    /// The highest that its tenant's quota of memory has been since the job began.
+    pub most_bytes: u64,
     /// Where this node's threads would go if the tenant had to shrink, and so where their second
     /// copies belong, each node with the fraction that it would take.
     pub retreat: Vec<(NodeId, f64)>,

@@ -2,5 +2,6 @@
 
 pub mod control;
 pub mod mail;
+mod manners;
 pub mod peer;
 pub mod worker;

@@ -36,6 +36,18 @@ pub enum Request {
     Seal(Vec<(ThreadKey, Epoch)>),
 }
 
+impl Notice {
+    pub fn is_a_controllers(&self) -> bool {
+        matches!(self, Self::Poke { .. })
+    }
+}
+
+impl Request {
+    pub fn is_a_controllers(&self) -> bool {
+        matches!(self, Self::Move { .. } | Self::Inspect(_) | Self::Arrivals { .. })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     /// An error is one that trying again will not cure, such as a full destination.

@@ -56,7 +56,10 @@ pub(super) fn pair(
         records_per_key: RECORDS_PER_KEY,
     };
     let key = Key::new(secrets.rx)?;
-    Ok((sealer, Opener { key, schedule, buffer: Vec::new(), sealed: 0..0, plain: 0..0 }))
+    Ok((
+        sealer,
+        Opener { key, schedule, buffer: Vec::new(), sealed: 0..0, plain: 0..0, failed: false },
+    ))
 }
 
 /// The length of the record that this header starts.
@@ -162,6 +165,8 @@ pub(crate) struct Opener {
     sealed: Range<usize>,
     /// Opened, and not yet consumed.
     plain: Range<usize>,
+    /// A record was refused. Reading on would splice together what came before and after it.
+    failed: bool,
 }
 
 impl Opener {
@@ -193,6 +198,13 @@ impl Opener {
 
     /// Opens the next record, if it is all here. Its plaintext replaces what was unread.
     pub fn open_next(&mut self) -> io::Result<bool> {
+        if self.failed {
+            return Err(invalid_data("an earlier TLS record was refused"));
+        }
+        self.try_open_next().inspect_err(|_| self.failed = true)
+    }
+
+    fn try_open_next(&mut self) -> io::Result<bool> {
         self.plain = 0..0;
         loop {
             let sealed = &mut self.buffer[self.sealed.clone()];
@@ -207,7 +219,7 @@ impl Opener {
             let length = opened.iter().rposition(|&byte| byte != 0);
             let length = length.ok_or_else(|| invalid_data("a TLS record has no type"))?;
             match (opened[length], &opened[..length]) {
-                (APPLICATION_DATA, _) => {
+                (APPLICATION_DATA, _) if length <= MAX_PLAINTEXT_BYTES => {
                     self.plain = start..start + length;
                     return Ok(true);
                 }

@@ -3,6 +3,7 @@
 use crate::frame::{self, Greeting, HEADER_BYTES};
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
+use rustix::process::Pid;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, mem};
@@ -21,6 +22,7 @@ const KEEP_BYTES: usize = 1 << 20;
 
 pub(super) fn open(
     socket: std::os::unix::net::UnixStream,
+    pid: Pid,
     greeting: &Greeting,
 ) -> io::Result<(Sender, Receiver)> {
     socket.set_nonblocking(true)?;
@@ -30,7 +32,7 @@ pub(super) fn open(
     let sender = Sender { queue: Arc::default(), bell };
     sender.push(greeting);
     tokio::spawn(write_out(sender.queue.clone(), rung, writer));
-    Ok((sender, Receiver { socket: Some(reader), buffer: BytesMut::new() }))
+    Ok((sender, Receiver { pid, socket: Some(reader), buffer: BytesMut::new() }))
 }
 
 /// Queues messages for a worker. The owner bounds the queue, by [`Sender::backlog_bytes`].
@@ -50,6 +52,11 @@ impl Sender {
     /// Never blocks. What is sent to a dead worker is dropped.
     pub fn send(&self, message: ToWorker) {
         self.push(&message);
+    }
+
+    /// Whether the worker has been found dead.
+    pub fn is_closed(&self) -> bool {
+        self.bell.is_closed()
     }
 
     /// What has been sent but has not yet entered the socket.
@@ -89,6 +96,7 @@ async fn write_out(queue: Arc<Queue>, mut rung: mpsc::Receiver<()>, mut socket: 
 
 #[derive(Debug)]
 pub struct Receiver {
+    pid: Pid,
     socket: Option<OwnedReadHalf>,
     buffer: BytesMut,
 }
@@ -98,9 +106,17 @@ impl Receiver {
     pub async fn recv(&mut self) -> Option<FromWorker> {
         let message = self.next().await;
         if message.is_none() {
-            *self = Self { socket: None, buffer: BytesMut::new() };
+            *self = Self { pid: self.pid, socket: None, buffer: BytesMut::new() };
         }
         message
+    }
+
+    /// A worker holds a frame until it has written all of it. So at its start, a frame that is
+    /// larger than the worker could only be meant to fill the node.
+    fn is_bluffing(&self, len: usize) -> bool {
+        len > 8 * MAX_BESIDE_RECORD_BYTES
+            && self.buffer.len() < MAX_BESIDE_RECORD_BYTES
+            && len as u64 > super::footprint_bytes(self.pid)
     }
 
     async fn next(&mut self) -> Option<FromWorker> {
@@ -108,7 +124,7 @@ impl Receiver {
         tokio::task::coop::consume_budget().await;
         loop {
             let len = frame::body_len(&self.buffer).unwrap_or(0);
-            if len > MAX_FRAME_BYTES {
+            if len > MAX_FRAME_BYTES || self.is_bluffing(len) {
                 return None;
             }
             if let Some(body) = self.buffer.get(HEADER_BYTES..HEADER_BYTES + len) {

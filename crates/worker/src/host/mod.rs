@@ -101,7 +101,7 @@ impl Worker {
             runners: setup.runners.max(1),
             dirty_tracking,
         };
-        let (sender, receiver) = channel::open(channel, &greeting)?;
+        let (sender, receiver) = channel::open(channel, pid, &greeting)?;
         let memory = Memory::new(pid, hatch);
         Ok((Self { _child: child, pid, page, memory, seen: Mutex::default() }, sender, receiver))
     }
@@ -151,6 +151,11 @@ impl Worker {
         resident.saturating_sub(shared) * PAGE_BYTES
     }
 
+    /// All the memory that the process costs the machine: swapped and page tables included.
+    pub fn footprint_bytes(&self) -> u64 {
+        footprint_bytes(self.pid)
+    }
+
     pub fn load(&self) -> Load {
         const MOST_THREADS: u64 = 1 << 20;
         let (load, integral_ns) = &mut *self.seen.lock();
@@ -170,6 +175,16 @@ impl Worker {
     pub fn memory(&self) -> Memory {
         self.memory.clone()
     }
+}
+
+fn footprint_bytes(pid: Pid) -> u64 {
+    let status = std::fs::read(format!("/proc/{}/status", pid.as_raw_pid())).unwrap_or_default();
+    let kib = |line: &str| {
+        let (field, value) = line.split_once(':')?;
+        let counts = ["RssAnon", "RssShmem", "VmSwap", "VmPTE"].contains(&field);
+        value.split_whitespace().next()?.parse::<u64>().ok().filter(|_| counts)
+    };
+    String::from_utf8_lossy(&status).lines().filter_map(kib).sum::<u64>() << 10
 }
 
 /// Logs the start of what a worker writes to its standard error: why it died, as a rule.

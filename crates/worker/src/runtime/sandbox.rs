@@ -16,7 +16,7 @@ use seccompiler::{
 use std::collections::BTreeMap;
 use std::error::Error;
 
-const ALWAYS_ALLOWED: [i64; 21] = [
+const ALWAYS_ALLOWED: [i64; 19] = [
     libc::SYS_read,
     libc::SYS_write,
     libc::SYS_writev,
@@ -27,8 +27,6 @@ const ALWAYS_ALLOWED: [i64; 21] = [
     libc::SYS_munmap,
     libc::SYS_mremap,
     libc::SYS_mprotect,
-    libc::SYS_clock_gettime,
-    libc::SYS_clock_nanosleep,
     libc::SYS_timer_settime,
     libc::SYS_rt_sigreturn,
     libc::SYS_restart_syscall,
@@ -74,6 +72,9 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
 
     let mut rules: BTreeMap<_, _> = ALWAYS_ALLOWED.map(|call| (call, Vec::new())).into();
     rules.extend([
+        // A negative id names another process's CPU clock.
+        (libc::SYS_clock_gettime, one_of(0, i32::MIN, &[0])?),
+        (libc::SYS_clock_nanosleep, one_of(0, i32::MIN, &[0])?),
         (libc::SYS_mmap, one_of(3, hiding, &[0])?),
         (libc::SYS_madvise, one_of(2, -1, &[libc::MADV_DONTNEED, libc::MADV_FREE])?),
         (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),

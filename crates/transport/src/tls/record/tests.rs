@@ -91,3 +91,16 @@ async fn a_record_that_is_altered_or_replayed_is_refused() {
         assert!(open(&mut opener, &wire).is_err());
     }
 }
+
+#[tokio::test]
+async fn nothing_is_opened_after_a_record_that_was_refused() {
+    let (mut sealer, mut opener) = connect_to_ourselves().await;
+    let mut wire = Vec::new();
+    sealer.seal_bytes(b"do not ", &mut wire);
+    wire[7] ^= 1;
+    sealer.seal_bytes(b"pay 10", &mut wire);
+
+    assert!(open(&mut opener, &wire).is_err());
+    assert!(opener.open_next().is_err());
+    assert_eq!(opener.plaintext(), b"");
+}

@@ -1,0 +1,165 @@
+//! Holds workers to what they were given, by the kernel's count and by the clock.
+//!
+//! Invariant: nothing here rests on a worker's word. One that is caught is killed, and its threads
+//! are restored, so a mistake costs an honest job time and never its answer.
+//!
+//! A worker needs memory beyond its threads' charges, for mail and for records on their way. That
+//! *excess* may come to its tenant's quota, and all workers' together to the node's free memory
+//! and a quarter more. Past that, the worker with the most goes.
+
+use crate::jobs::Hosted;
+use crate::session::Session;
+use std::time::{Duration, Instant};
+use tidewater_model::units::Size;
+use tidewater_model::{JobId, ThreadKey};
+
+const ROUND: Duration = Duration::from_millis(200);
+/// Touching memory takes CPU, so a worker that has used less than this need not be weighed again.
+const WEIGH_AFTER_CPU: Duration = Duration::from_millis(20);
+const PATROL: Duration = Duration::from_secs(5);
+
+/// The worker's own code, buffers and tables, which are no excess.
+const WORKER_BYTES: u64 = 128 << 20;
+const THREAD_BYTES: u64 = 256 << 10;
+/// Below this, a rough count of what the node keeps for a worker will do.
+const ROUGH_BACKLOG_BYTES: u64 = 16 << 20;
+
+/// How long a worker has to start or drop a thread. It gets longer if it has many or large ones.
+const DEADLINE: Duration = Duration::from_secs(30);
+const DEADLINE_PER_THREAD: Duration = Duration::from_millis(100);
+const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
+
+pub struct State {
+    next_round: Instant,
+    next_patrol: Instant,
+}
+
+/// What is known of one worker's appetite.
+#[derive(Default)]
+pub struct Scales {
+    weighed_at_cpu: Duration,
+    excess_bytes: u64,
+    /// At least the output and log that the node keeps for its threads.
+    pub backlog_bytes: u64,
+}
+
+/// A thread's `Drop`s that the worker has yet to answer.
+#[derive(Default)]
+pub struct Dropping {
+    pub unanswered: u32,
+    /// The memory that it may hold until then.
+    pub charge_bytes: u64,
+    patrols: u32,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self { next_round: Instant::now(), next_patrol: Instant::now() + PATROL }
+    }
+}
+
+impl Session {
+    /// Needs no timer of its own, since the governor steps often while there is a worker.
+    pub fn watch_workers(&mut self, now: Instant) {
+        if now < self.warden.next_round {
+            return;
+        }
+        self.warden.next_round = now + ROUND;
+        // Patrols are counted, not timed, so a pause of the whole node makes nobody late.
+        let patrol = now >= self.warden.next_patrol && !self.cpu.fenced;
+        if patrol {
+            self.warden.next_patrol = now + PATROL;
+        }
+        for job in Vec::from_iter(self.jobs.keys().copied()) {
+            self.weigh(job, patrol);
+            let offence = self.over_quota(job).or_else(|| patrol.then(|| self.overdue(job))?);
+            if let Some(offence) = offence {
+                self.kill_worker(job, &offence);
+            }
+        }
+        if self.greediest().is_some() {
+            Vec::from_iter(self.jobs.keys().copied())
+                .into_iter()
+                .for_each(|job| self.weigh(job, true));
+            if let Some((bytes, job)) = self.greediest() {
+                let bytes = Size(bytes);
+                self.kill_worker(
+                    job,
+                    &format!("took {bytes} of memory unasked, and the node is full"),
+                );
+            }
+        }
+    }
+
+    fn weigh(&mut self, job: JobId, regardless: bool) {
+        let hosted = self.jobs.get_mut(&job).expect("it was just listed");
+        let Some(worker) = &mut hosted.worker else { return };
+        let (scales, cpu_time) = (&mut worker.scales, worker.process.cpu_time());
+        if !regardless && cpu_time < scales.weighed_at_cpu + WEIGH_AFTER_CPU {
+            return;
+        }
+        scales.weighed_at_cpu = cpu_time;
+        if scales.backlog_bytes > ROUGH_BACKLOG_BYTES {
+            let copies =
+                hosted.threads.iter().map(|&thread| &self.threads[&ThreadKey { job, thread }].copy);
+            let backlogs =
+                copies.map(|copy| copy.wishes.output.bytes() + copy.keeper.unconfirmed_bytes());
+            scales.backlog_bytes = backlogs.sum::<usize>() as u64;
+        }
+        let leaving_bytes: u64 = worker.dropping.values().map(|it| it.charge_bytes).sum();
+        let threads = (hosted.threads.len() + worker.dropping.len()) as u64;
+        let due_bytes = hosted.charged_bytes + leaving_bytes;
+        // Page tables and stacks' rounding grow with the threads.
+        let allowed_bytes = due_bytes + due_bytes / 16 + WORKER_BYTES + threads * THREAD_BYTES;
+        let held_bytes = worker.process.footprint_bytes() + scales.backlog_bytes;
+        scales.excess_bytes = held_bytes.saturating_sub(allowed_bytes);
+    }
+
+    fn over_quota(&self, job: JobId) -> Option<String> {
+        let Hosted { worker, charged_bytes, most_bytes, .. } = &self.jobs[&job];
+        let (excess_bytes, quota) = (worker.as_ref()?.scales.excess_bytes, Size(*most_bytes));
+        if excess_bytes > *most_bytes {
+            Some(format!("took {} of memory unasked, past a quota of {quota}", Size(excess_bytes)))
+        } else if *charged_bytes > most_bytes.saturating_add(*most_bytes / 4) {
+            // A restored thread's charge is the worker's word.
+            Some(format!("claimed {} of memory, past a quota of {quota}", Size(*charged_bytes)))
+        } else {
+            None
+        }
+    }
+
+    /// The worker with the largest excess, if all together have too much.
+    fn greediest(&self) -> Option<(u64, JobId)> {
+        let excess =
+            |hosted: &Hosted| Some((hosted.worker.as_ref()?.scales.excess_bytes, hosted.job.id));
+        let all = self.jobs.values().filter_map(excess);
+        let room_bytes = self.free_bytes() + self.node.spec.memory_bytes / 4;
+        all.clone().max().filter(|_| all.map(|(bytes, _)| bytes).sum::<u64>() > room_bytes)
+    }
+
+    /// Errands keep deadlines of their own. These are the answers that none of them waits for.
+    fn overdue(&mut self, job: JobId) -> Option<String> {
+        let hosted = self.jobs.get_mut(&job)?;
+        let worker = hosted.worker.as_mut()?;
+        let deadline =
+            DEADLINE + DEADLINE_PER_THREAD * (hosted.threads.len() + worker.dropping.len()) as u32;
+        let is_late = |patrols: &mut u32, bytes: u64| {
+            *patrols += 1;
+            PATROL * *patrols > deadline + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
+        };
+        for (thread, dropping) in &mut worker.dropping {
+            if is_late(&mut dropping.patrols, 0) {
+                return Some(format!("did not drop thread {thread} in time"));
+            }
+        }
+        for &thread in &hosted.threads {
+            let resident = self.threads.get_mut(&ThreadKey { job, thread })?;
+            let copy = &mut resident.copy;
+            let awaited = resident.custody.is_live() && (!copy.started || copy.arrival.is_some());
+            if awaited && is_late(&mut copy.patrols_awaited, copy.charge_bytes) {
+                return Some(format!("did not start thread {thread} in time"));
+            }
+        }
+        None
+    }
+}

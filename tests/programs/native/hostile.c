@@ -1,0 +1,184 @@
+/* hostile WHAT [ARGUMENTS]: takes over its worker, and then attacks whatever it can reach.
+ *
+ * Dispatch spares system calls made from the worker's own code, so `raw` makes them through a
+ * `syscall; ret` that it finds there. From then on only the sandbox and the node are in its way. */
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <link.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+#define PAGE 4096l
+#define CHANNEL 0
+#define RAW(...) RAW6(__VA_ARGS__, 0, 0, 0, 0, 0, 0, 0)
+#define RAW6(n, a, b, c, d, e, f, ...) raw(n, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
+
+static char **args, *gadget;
+
+static long raw(long number, long a, long b, long c, long d, long e, long f) {
+    register long r10 asm("r10") = d, r8 asm("r8") = e, r9 asm("r9") = f;
+    asm volatile("sub $128, %%rsp; call *%[gadget]; add $128, %%rsp"
+                 : "+a"(number)
+                 : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9), [gadget] "b"(gadget)
+                 : "rcx", "r11", "memory", "cc");
+    return number;
+}
+
+static void say(const char *line) {
+    puts(line);
+    fflush(stdout);
+    usleep(200000);
+}
+
+/* Searches an ELF image, and returns its list of libraries if it has one. */
+static struct link_map *search(char *base) {
+    Elf64_Ehdr *elf = (void *)base;
+    Elf64_Phdr *parts = (void *)(base + elf->e_phoff);
+    struct link_map *libraries = NULL;
+    for (Elf64_Phdr *part = parts; part < parts + elf->e_phnum; part++) {
+        if (part->p_type == PT_LOAD && part->p_flags & PF_X)
+            gadget = memmem(base + part->p_vaddr, part->p_filesz, "\x0f\x05\xc3", 3) ?: gadget;
+        for (Elf64_Dyn *tag = (void *)(base + part->p_vaddr); part->p_type == PT_DYNAMIC && tag->d_tag; tag++)
+            if (tag->d_tag == DT_DEBUG && tag->d_un.d_ptr) libraries = ((struct r_debug *)tag->d_un.d_ptr)->r_map;
+    }
+    return libraries;
+}
+
+static void take_over(void) {
+    char *code;
+    asm("mov %%gs:0, %0" : "=r"(code));
+    for (code -= (long)code % PAGE; memcmp(code, ELFMAG, SELFMAG);) code -= PAGE;
+    for (struct link_map *library = search(code); library; library = library->l_next)
+        if (strstr(library->l_name, "libc.so")) search((char *)library->l_addr);
+    if (!gadget) exit(70);
+}
+
+/* Interrupts that land at the worker's addresses are ignored, so this loop cannot be preempted. */
+static void spin_for_ever(void) {
+    struct itimerspec never = {0};
+    for (int timer = 0; timer < 256; timer++) RAW(SYS_timer_settime, timer, 0, &never);
+    char *loop = (char *)RAW(SYS_mmap, 0, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    memcpy(loop, "\xeb\xfe", 2);
+    ((void (*)(void))loop)();
+}
+
+static void attempt(const char *what, long result) {
+    printf("%s %s\n", result == -EPERM ? "refused" : "ALLOWED", what);
+}
+
+/* reach PID... -- FILE...: says what came of each attempt. Its first line is its worker's pid. */
+static void reach(void) {
+    char buffer[128] = {0};
+    long self = RAW(SYS_getpid), flags = MAP_ANONYMOUS | MAP_SHARED;
+    struct iovec here = {buffer, 8}, there = {(void *)(4l << 40), 8};
+    struct sigevent wake = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGCONT};
+    printf("%ld\n", self);
+    for (; strcmp(*args, "--"); args++) {
+        long pid = atol(*args);
+        attempt("kill", RAW(SYS_kill, pid, SIGKILL));
+        attempt("tkill", RAW(SYS_tkill, pid, SIGKILL));
+        attempt("tgkill", RAW(SYS_tgkill, pid, pid, SIGALRM));
+        attempt("sigqueue", RAW(SYS_rt_sigqueueinfo, pid, SIGKILL, buffer));
+        attempt("pidfd_open", RAW(SYS_pidfd_open, pid));
+        attempt("SIGIO", RAW(SYS_fcntl, CHANNEL, F_SETOWN, pid));
+        attempt("ptrace", RAW(SYS_ptrace, 0x4206, pid));
+        attempt("reading memory", RAW(SYS_process_vm_readv, pid, &here, 1, &there, 1));
+        attempt("writing memory", RAW(SYS_process_vm_writev, pid, &here, 1, &there, 1));
+        attempt("reading its clock", RAW(SYS_clock_gettime, ~pid * 8 + 2, buffer));
+        attempt("prlimit", RAW(SYS_prlimit64, pid, 0, buffer));
+        attempt("setpriority", RAW(SYS_setpriority, 0, pid, 19));
+        attempt("perf_event_open", RAW(SYS_perf_event_open, buffer, pid));
+    }
+    for (args++; *args; args++) {
+        attempt("open", RAW(SYS_open, *args, O_RDONLY));
+        attempt("openat", RAW(SYS_openat, AT_FDCWD, *args, O_RDONLY));
+        attempt("stat", RAW(SYS_stat, *args, buffer));
+        attempt("unlink", RAW(SYS_unlink, *args));
+        attempt("x32 open", RAW(0x40000000 | SYS_open, *args, O_RDONLY));
+    }
+    attempt("socket", RAW(SYS_socket, AF_INET, SOCK_STREAM));
+    attempt("socketpair", RAW(SYS_socketpair, AF_UNIX, SOCK_STREAM, 0, buffer));
+    attempt("passing descriptors", RAW(SYS_sendmsg, CHANNEL, buffer));
+    attempt("fork", RAW(SYS_fork));
+    attempt("clone", RAW(SYS_clone, SIGCHLD));
+    attempt("clone3", RAW(SYS_clone3, buffer, 64));
+    attempt("execve", RAW(SYS_execve, "/bin/true"));
+    attempt("unshare", RAW(SYS_unshare, 0x10000000));
+    attempt("io_uring", RAW(SYS_io_uring_setup, 1, buffer));
+    attempt("bpf", RAW(SYS_bpf, 0, buffer, 64));
+    attempt("userfaultfd", RAW(SYS_userfaultfd, 1));
+    attempt("outliving its node", RAW(SYS_prctl, 1, 0));
+    attempt("a timer to wake it", RAW(SYS_timer_create, CLOCK_MONOTONIC, &wake, buffer));
+    attempt("continuing itself", RAW(SYS_tgkill, self, self, SIGCONT));
+    attempt("shared memory", RAW(SYS_mmap, 0, PAGE, PROT_WRITE, flags, -1));
+    attempt("memfd", RAW(SYS_memfd_create, "hoard"));
+    attempt("shmget", RAW(SYS_shmget, 0, PAGE, 01600));
+    attempt("mlockall", RAW(SYS_mlockall, 1));
+    say("done");
+    for (;;) sleep(1000);
+}
+
+/* scribble: fills the page that it shares with its node with noise, for ever. Only a shared
+ * mapping can be duplicated, which gives that page away. */
+static void scribble(void) {
+    long *page = NULL, near = (long)gadget & -PAGE;
+    for (long at = near - (256 << 20); at < near + (64 << 20) && (long)page <= 0; at += PAGE)
+        page = (long *)RAW(SYS_mremap, at, 0, PAGE, MREMAP_MAYMOVE);
+    if ((long)page <= 0) exit(71);
+    say("attacking");
+    for (uint64_t noise = 1;; noise = noise * 6364136223846793005 + 1442695040888963407)
+        ((volatile long *)page)[noise >> 60] = noise & 256 ? noise : noise >> 20 & 1 ? -1 : 0;
+}
+
+/* hoard touch|tables: takes up to 1.5 GiB behind the worker's back, as pages or as page tables. */
+static void hoard(void) {
+    int tables = !strcmp(args[0], "tables");
+    long step = tables ? 2 << 20 : PAGE, bytes = (3l << 29) / PAGE * step;
+    int access = tables ? PROT_READ : PROT_WRITE, flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+    say("attacking");
+    for (long at = 0; at < bytes; at += step) {
+        char *page = (char *)(40l << 40) + at;
+        if (RAW(SYS_mmap, page, PAGE, access, flags | MAP_FIXED | MAP_POPULATE, -1) < 0) exit(72);
+        /* Growing one mapping keeps them few, and its first page in each table keeps the table. */
+        if (tables) RAW(SYS_mmap, page + PAGE, step - PAGE, access, flags | MAP_FIXED, -1);
+    }
+    spin_for_ever();
+}
+
+/* speak TIMES: writes the input file `frames` to the node, that many times over. */
+static void speak(void) {
+    int file = open("frames", O_RDONLY);
+    long len = lseek(file, 0, SEEK_END);
+    char *frames = mmap(NULL, len, PROT_READ, MAP_PRIVATE, file, 0);
+    struct timespec pause = {0, 1000000};
+    say("attacking");
+    for (long times = atol(args[0]); times > 0; times--)
+        for (long at = 0, wrote; at < len; at += wrote > 0 ? wrote : 0)
+            if ((wrote = RAW(SYS_write, CHANNEL, frames + at, len - at)) < 0)
+                RAW(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause);
+    say("spoken");
+    for (;;) sleep(1000);
+}
+
+int main(int argc, char **argv) {
+    const char *what = argc > 1 ? argv[1] : "";
+    args = argv + 2;
+    take_over();
+    if (!strcmp(what, "reach")) reach();
+    if (!strcmp(what, "scribble")) scribble();
+    if (!strcmp(what, "hoard")) hoard();
+    if (!strcmp(what, "speak")) speak();
+    if (!strcmp(what, "spin")) say("attacking"), spin_for_ever();
+    return 2;
+}
