@@ -13,7 +13,7 @@ use std::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file, a name from `scenarios/`, `micro`, or one part of that such as `micro-moves`.
+    /// A file, a name from `scenarios/`, `micro`, `peers`, or one part of those such as `micro-moves`.
     /// A `.json` file from `--trace` is not run again, but has its figures worked out anew.
     scenario: String,
     /// Writes the figures here.

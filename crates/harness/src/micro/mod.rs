@@ -7,6 +7,7 @@ mod durability;
 mod messages;
 mod methods;
 mod moves;
+mod peers;
 mod plain;
 mod rig;
 
@@ -60,10 +61,16 @@ fn median(values: &[f64]) -> f64 {
     percentile(values.iter().copied(), 0.5).unwrap_or(f64::NAN)
 }
 
-/// `micro` is every part, and `micro-NAME` is one.
+/// `micro` is every part, and `micro-NAME` is one. The same goes for `peers`.
 pub fn parts_named(name: &str) -> Option<Vec<(&'static str, Measure)>> {
-    let chosen = |part: &(&str, _)| name == "micro" || name.strip_prefix("micro-") == Some(part.0);
-    Some(PARTS.into_iter().filter(chosen).collect::<Vec<_>>()).filter(|parts| !parts.is_empty())
+    let (family, wanted) = name.split_once('-').unzip();
+    let mut parts = match family.unwrap_or(name) {
+        "micro" => PARTS.to_vec(),
+        "peers" => peers::PARTS.to_vec(),
+        _ => return None,
+    };
+    parts.retain(|(part, _)| wanted.is_none_or(|wanted| wanted == *part));
+    Some(parts).filter(|parts| !parts.is_empty())
 }
 
 pub fn run(parts: &[(&str, Measure)], seed: u64, subject: &Subject) -> Result<Results> {
@@ -74,7 +81,7 @@ pub fn run(parts: &[(&str, Measure)], seed: u64, subject: &Subject) -> Result<Re
     let mut results = Results { seed, figures: BTreeMap::new() };
     for (name, measure) in parts {
         println!("{name}");
-        measure(&bench, &mut results).with_context(|| format!("in micro-{name}"))?;
+        measure(&bench, &mut results).with_context(|| format!("in the part `{name}`"))?;
     }
     Ok(results)
 }

@@ -1,0 +1,47 @@
+//! `cargo xtask bench peers`: Tidewater beside what people use today, in turn in one run.
+//!
+//! The programs are in `scenarios/peers`. A peer that is not installed is an error that says how
+//! to install it.
+
+mod open_mpi;
+mod preemption;
+mod ray;
+
+use super::{Bench, Measure};
+use crate::places;
+use anyhow::{Context, Result, ensure};
+use std::{path::PathBuf, process::Command};
+
+pub const PARTS: [(&str, Measure); 4] = [
+    ("halo", open_mpi::halo),
+    ("ping-pong", open_mpi::ping_pong),
+    ("ray", ray::moves),
+    ("slurm", preemption::compare),
+];
+
+fn source(name: &str) -> PathBuf {
+    places::scenarios().join("peers").join(name)
+}
+
+impl Bench<'_> {
+    /// The compiler of the Tidewater that is measured.
+    fn mpicc(&self) -> Result<Command> {
+        let mut command =
+            Command::new(self.subject.binary.clone().map_or_else(places::tidewater, Ok)?);
+        command.arg("mpicc");
+        Ok(command)
+    }
+}
+
+/// Returns the program, which is named `name`.
+fn compile(mut compiler: Command, file: &str, name: &str) -> Result<PathBuf> {
+    let program = places::results()?.join(name);
+    stdout(compiler.arg("-O3").arg(source(file)).arg("-lm").arg("-o").arg(&program))?;
+    Ok(program)
+}
+
+fn stdout(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
