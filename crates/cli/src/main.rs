@@ -106,14 +106,19 @@ For C, C++ or Fortran, see `tidewater help mpicc`.")]
 }
 
 fn main() -> ExitCode {
-    let command = match Command::try_parse() {
-        Ok(command) => command,
-        Err(usage) => {
-            // There is nowhere left to report a failure to print.
-            let _ = usage.print();
-            return ExitCode::from(if usage.use_stderr() { STATUS_TIDEWATER_FAILED } else { 0 });
-        }
-    };
+    let command =
+        match Command::try_parse_from(compile::as_subcommand(std::env::args_os().collect())) {
+            Ok(command) => command,
+            Err(usage) => {
+                // There is nowhere left to report a failure to print.
+                let _ = usage.print();
+                return ExitCode::from(if usage.use_stderr() {
+                    STATUS_TIDEWATER_FAILED
+                } else {
+                    0
+                });
+            }
+        };
     ExitCode::from(command.run().unwrap_or_else(|error| {
         if is_broken_pipe(&error) {
             return STATUS_BROKEN_PIPE;

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tidewater_client::{CONFIG_VARIABLE, Client, Launch};
 use tidewater_local::{Cluster, Layout};
 use tidewater_model::{
-    JobId,
+    JobId, STDIN_VARIABLE,
     api::STATUS_CANCELLED,
     units::{ParseUnitError, parse_duration, parse_size},
 };
@@ -43,6 +43,9 @@ pub struct Args {
     /// A file or folder that the job can read by its base name; may be repeated
     #[arg(long = "input", value_name = "PATH")]
     inputs: Vec<PathBuf>,
+    /// A file for rank 0 to read as its standard input; it is an input too
+    #[arg(long, value_name = "FILE")]
+    stdin: Option<PathBuf>,
     /// Set an environment variable, or with no value pass yours on; may be repeated
     #[arg(long, value_name = "NAME[=VALUE]", value_parser = parse_variable)]
     env: Vec<(String, String)>,
@@ -68,7 +71,14 @@ pub struct Args {
 struct Every(Option<Duration>);
 
 impl Args {
-    pub fn run(self) -> Result<u8> {
+    pub fn run(mut self) -> Result<u8> {
+        if let Some(file) = self.stdin.take() {
+            let name = file.file_name().filter(|_| file.is_file());
+            let name = name.with_context(|| format!("--stdin {} is not a file", file.display()))?;
+            self.env.push((STDIN_VARIABLE.into(), name.to_string_lossy().into()));
+            self.inputs.retain(|input| *input != file);
+            self.inputs.push(file);
+        }
         let private = (!self.detach && env::var_os(CONFIG_VARIABLE).is_none())
             .then(private_cluster)
             .transpose()?;

@@ -4,6 +4,9 @@ use crate::{CpuNeed, Digest, JobId, TenantId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+/// The variable of a job that names the input which is rank 0's standard input.
+pub const STDIN_VARIABLE: &str = "TIDEWATER_STDIN";
+
 /// What a user asked to run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSpec {

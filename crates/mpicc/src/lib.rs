@@ -11,6 +11,12 @@ const NOT_LINKING: [&str; 8] = ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only", 
 /// A Makefile's own choice of linkage, which would make a program that Tidewater cannot run.
 const OVERRULED: [&str; 5] = ["-static", "-no-pie", "-pie", "-fno-pie", "-fno-PIE"];
 
+/// libgfortran refers to these `pthread_` functions weakly, which pulls nothing from a static libc.
+/// Yet it calls them if anything else has pulled in threads, as OpenMP does, and jumps to address 0.
+const WEAK_IN_LIBGFORTRAN: &str = "cond_broadcast cond_destroy cond_init cond_wait create getspecific \
+    join key_create key_delete mutex_destroy mutex_init mutex_lock mutex_trylock mutex_unlock \
+    rwlock_destroy rwlock_init rwlock_rdlock rwlock_unlock rwlock_wrlock self setspecific";
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Language {
     C,
@@ -44,6 +50,10 @@ impl Language {
         let only_asks = arguments.len() <= 1 && arguments.iter().all(|it| among(it, &["-v"]));
         if !only_asks && !arguments.iter().any(|argument| among(argument, &NOT_LINKING)) {
             command.args(["-static-pie", "-Wl,--gc-sections", "-lmpi"]);
+            if self == Self::Fortran || arguments.iter().any(|it| it == "-lgfortran") {
+                let pull = |name| format!("-Wl,-u,pthread_{name}");
+                command.args(WEAK_IN_LIBGFORTRAN.split(' ').map(pull));
+            }
         }
         Ok(command)
     }

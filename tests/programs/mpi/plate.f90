@@ -42,7 +42,10 @@ program plate
   call get_command_argument(1, argument)
   read (argument, *) steps
   heat = 0
-  forall (i=1:n, j=1:n) heat(i, j) = modulo(i*37 + j*j + rank*101, 256)
+  !$omp parallel do num_threads(3)
+  do j = 1, n
+    heat(1:n, j) = [(modulo(i*37 + j*j + rank*101, 256), i=1, n)]
+  end do
 
   do step = 1, steps
     call MPI_Irecv(heat(0, 1), 1, row, up, 1, grid, requests(1), error)

@@ -1,6 +1,9 @@
 //! Input and output files, on a cluster that shares no file system with its user.
 
-use crate::support::{TestCluster, eventually, launch, programs::behave};
+use crate::support::{
+    TestCluster, eventually, launch,
+    programs::{behave, compiled},
+};
 use rand::RngCore;
 use std::fs;
 use tidewater_client::Launch;
@@ -89,5 +92,20 @@ fn the_files_that_a_job_writes_come_back_and_none_overwrites_another() {
     for (name, rank) in [("result", 0), ("result.thread-1", 1), ("again/result", 0)] {
         let text = fs::read_to_string(cluster.path(name)).unwrap();
         assert!(text == format!("rank {rank}\n").repeat(300_000), "{name}");
+    }
+}
+
+#[test]
+fn standard_input_appends_renamed_folders_and_empty_files_work_as_on_linux() {
+    let cluster = TestCluster::start(1);
+    fs::create_dir(cluster.path("case")).unwrap();
+    fs::write(cluster.path("case/result"), "an older and longer result").unwrap();
+    fs::write(cluster.path("lines"), "ebb\nflow\n").unwrap();
+    let options = "--input case --stdin lines --env WORD=tide --output-dir out";
+    cluster.tidewater(&format!("run {options} '{}'", compiled("tidy.c").display())).ok();
+
+    let left = [("case/result", "1 ebb\n2 flow\n"), ("kept/deep/word", "tide"), ("done", "")];
+    for (name, text) in left {
+        assert_eq!(fs::read_to_string(cluster.path("out").join(name)).unwrap(), text);
     }
 }

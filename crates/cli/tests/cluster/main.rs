@@ -9,6 +9,7 @@ mod controllers;
 mod dev;
 mod disks;
 mod examples;
+mod fibres;
 mod files;
 mod hostile;
 mod mail;

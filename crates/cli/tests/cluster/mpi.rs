@@ -58,34 +58,7 @@ impl Case {
 
     fn survives_moves_and_crashes(&self) {
         let cluster = TestCluster::start(4);
-        let job = self.job(&cluster, &[]);
-        let calm = cluster.succeeded(cluster.submit(&job));
-
-        let mut moves = 0;
-        while moves < 100 {
-            let id = cluster.submit(&job);
-            moves += cluster.shuffle(id).moves;
-            assert_eq!(cluster.succeeded(id), calm);
-        }
-
-        // Rank 0 and then rank 1 lose their nodes, once there is something to replay.
-        for rank in [0, 1] {
-            loop {
-                let id = cluster.submit(&job);
-                cluster.lines(id, 12);
-                let threads = cluster.client().threads(id).unwrap();
-                let node =
-                    threads.into_iter().find(|it| it.rank == Some(rank)).and_then(|it| it.node);
-                node.iter().for_each(|node| cluster.kill(node).unwrap());
-                let was_running = cluster.stdout(id).len() < calm.len();
-                node.iter().for_each(|node| cluster.restart(node).unwrap());
-                assert_eq!(cluster.succeeded(id), calm);
-                cluster.wait_until_up().unwrap();
-                if node.is_some() && was_running {
-                    break;
-                }
-            }
-        }
+        cluster.repeats_through_moves_and_crashes(&self.job(&cluster, &[]));
     }
 }
 
@@ -143,6 +116,13 @@ fn a_fortran_solver_survives_moves_and_crashes() {
 }
 
 #[test]
+fn a_fortran_solver_prints_the_same_with_openmp() {
+    let cluster = TestCluster::start(2);
+    let printed = |options| cluster.succeeded(cluster.submit(&PLATE.job(&cluster, options)));
+    assert_eq!(printed(&["-fopenmp"]), printed(&[]));
+}
+
+#[test]
 fn a_send_finishes_once_its_receive_is_posted_whatever_the_receiver_waits_for() {
     let cluster = TestCluster::start(3);
     for options in [&[][..], &["-DSYNCHRONOUS"]] {
@@ -182,6 +162,9 @@ fn objects_compiled_apart_link_into_a_program_that_also_runs_alone() {
     let dir = scratch();
     let source = repository().join("tests/programs/mpi/survey.c");
     stdout(tidewater("mpicc").args(["-c", "-Werror"]).arg(source).current_dir(&dir));
-    stdout(tidewater("mpicc").args(["-static", "survey.o", "-lm"]).current_dir(&dir));
+    std::os::unix::fs::symlink(TIDEWATER, dir.path().join("mpicc")).unwrap();
+    let mut link = Command::new(dir.path().join("mpicc"));
+    link.env("XDG_CACHE_HOME", dir.path());
+    stdout(link.args(["-static", "survey.o", "-lm"]).current_dir(&dir));
     assert_eq!(stdout(Command::new(dir.path().join("a.out")).arg("2")).lines().count(), 12);
 }

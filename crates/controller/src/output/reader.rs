@@ -79,6 +79,8 @@ impl Files {
                     let file = self.files.entry((thread, name)).or_default();
                     file.bytes += chunk.bytes.len() as u64;
                     file.records.push(offset);
+                } else if let Stream::EmptyFile(name) = chunk.stream {
+                    self.files.entry((thread, name)).or_default();
                 }
             }
             self.listed_to = reader.offset;

@@ -146,7 +146,8 @@ fn take_new(Record { thread, chunk }: Record, end: &mut Mark, frames: &mut Vec<u
         end.offset = chunk.offset;
     }
     let Some(known) = end.offset.checked_sub(chunk.offset) else { return };
-    if matches!(&chunk.stream, Stream::File(name) if name.len() > LONGEST_FILE_NAME_BYTES) {
+    if matches!(&chunk.stream, Stream::File(name) | Stream::EmptyFile(name) if name.len() > LONGEST_FILE_NAME_BYTES)
+    {
         return;
     }
     for piece in chunk.bytes.get(known as usize..).unwrap_or_default().chunks(PIECE_BYTES) {

@@ -78,7 +78,9 @@ impl Output {
         if let Some(len) = whole_lines(bytes) {
             (self.whole, self.give_up_on_line_at) = (start + len, None);
         }
-        if matches!(stream, Stream::File(_)) || self.written - self.whole >= LINE_BYTES {
+        if !matches!(stream, Stream::Stdout | Stream::Stderr)
+            || self.written - self.whole >= LINE_BYTES
+        {
             self.finish_line();
         }
         self.watch_line(now);

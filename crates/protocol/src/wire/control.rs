@@ -242,4 +242,6 @@ pub enum Stream {
     Stderr,
     /// The next bytes of a file that the thread leaves behind, by its relative path.
     File(String),
+    /// Output is numbered by byte, so a file with none is told by one byte that means nothing.
+    EmptyFile(String),
 }

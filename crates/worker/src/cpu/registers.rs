@@ -29,7 +29,7 @@ pub(super) const GENERAL_COUNT: usize = 18;
 pub(super) const PLAIN_FLAGS: u64 = 0x202;
 
 #[repr(C)]
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Registers {
     pub(super) general: [u64; GENERAL_COUNT],
     /// Where the thread's thread-locals are.
@@ -93,6 +93,7 @@ pub(super) static FORMAT: LazyLock<Format> = LazyLock::new(|| {
 #[derive(Clone)]
 struct Line([u8; 64]);
 
+#[derive(Clone)]
 pub(super) struct Vectors(Box<[Line]>);
 
 impl Vectors {

@@ -70,6 +70,8 @@ enum Next {
     GrowStack(u64),
     /// It touched a page that had not arrived.
     AwaitPage(u64),
+    /// The fibre that ran has given up its turn.
+    Switch,
     /// Hand over the written files, and end.
     Exit(Exit),
     Nothing,
@@ -250,7 +252,11 @@ impl Thread {
                 self.cover_red_zone(fx)?;
                 let result = self.syscall(fx)?;
                 self.finish_call(result);
+                if self.state.process.fibres.leaving.is_some() {
+                    self.state.next = Next::Switch;
+                }
             }
+            Next::Switch => self.switch_fibres(fx)?,
             Next::GrowStack(address) => {
                 self.grow_stack(address, fx)?;
                 self.state.next = Next::Resume;

@@ -1,6 +1,7 @@
 //! What the tests share: a cluster of their own, the command line, programs, and patience.
 
 pub mod command;
+pub mod ordeal;
 pub mod programs;
 pub mod shuffle;
 pub mod system;

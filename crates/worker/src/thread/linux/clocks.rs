@@ -98,7 +98,7 @@ impl Thread {
         ))
     }
 
-    /// A thread shares its memory with nobody, so a wait can only time out.
+    /// With one fibre a wait can only time out.
     pub(super) fn futex(
         &mut self,
         word: u64,
@@ -150,7 +150,7 @@ impl Thread {
         }
     }
 
-    fn sleep_until(&mut self, at_ns: u64) -> Outcome {
+    pub(super) fn sleep_until(&mut self, at_ns: u64) -> Outcome {
         let clocks = &mut self.state.process.clocks;
         if !self.io.is_replaying() && wall_ns().max(clocks.known_ns) < at_ns {
             clocks.wake_at_ns = Some(at_ns);
@@ -160,7 +160,7 @@ impl Thread {
         Ok(0)
     }
 
-    fn now_ns(&mut self, fx: &mut Effects) -> Outcome {
+    pub(super) fn now_ns(&mut self, fx: &mut Effects) -> Outcome {
         let known_ns = &mut self.state.process.clocks.known_ns;
         *known_ns = ready(self.io.try_clock(wall_ns().max(*known_ns), fx))?;
         Ok(*known_ns)

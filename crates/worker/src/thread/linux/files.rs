@@ -23,10 +23,10 @@ pub struct OpenFile {
 }
 
 impl Descriptors {
-    pub fn standard() -> Self {
+    pub fn standard(stdin: Node) -> Self {
         let mut this = Self { numbers: BTreeMap::new(), open: BTreeMap::new() };
         let streams = [
-            (Node::Stdin, libc::O_RDONLY),
+            (stdin, libc::O_RDONLY),
             (Node::Stdout, libc::O_WRONLY),
             (Node::Stderr, libc::O_WRONLY),
         ];

@@ -27,6 +27,11 @@ impl Thread {
             Ok(Node::Folder(_)) if writes => return fail(libc::EISDIR),
             Ok(folder @ Node::Folder(_)) => folder,
             Ok(_) if has(libc::O_DIRECTORY) => return fail(libc::ENOTDIR),
+            // The thread's own file then hides the input, as when a case's folder has old results.
+            Ok(Node::Input(_)) if writes && has(libc::O_TRUNC) => {
+                self.check_can_make(&path)?;
+                self.state.process.tree.create(path)
+            }
             Ok(Node::Input(_)) if writes => return fail(libc::EACCES),
             Ok(Node::Written(file)) if writes && has(libc::O_TRUNC) => {
                 self.resize(file, 0, fx)?;
@@ -110,18 +115,40 @@ impl Thread {
 
     pub(super) fn rename(&mut self, from: PathArg, to: PathArg, fx: &mut Effects) -> Outcome {
         let (from, to) = (self.resolve(from)?, self.resolve(to)?);
-        let node @ Node::Written(_) = self.find(&from)? else {
-            return self.unsupported("renaming a folder or an input", libc::EACCES);
-        };
-        match self.find(&to) {
-            _ if from == to => return Ok(0),
-            Ok(Node::Written(_)) => drop(self.forget_name(&to, fx)?),
-            Ok(_) => return fail(libc::EACCES),
-            Err(_) => self.check_can_make(&to)?,
+        let is_folder = matches!(self.find(&from)?, Node::Folder(_));
+        if !self.state.process.tree.made.contains_key(&from) {
+            return self.unsupported("renaming an input", libc::EACCES);
         }
-        let made = &mut self.state.process.tree.made;
-        made.remove(&from);
-        made.insert(to, node);
+        match (self.find(&to), is_folder) {
+            _ if from == to => return Ok(0),
+            _ if to.starts_with(&format!("{from}/")) => return fail(libc::EINVAL),
+            (Ok(Node::Folder(_)), false) => return fail(libc::EISDIR),
+            (Ok(Node::Folder(_)), true) if !self.list(&to).is_empty() => {
+                return fail(libc::ENOTEMPTY);
+            }
+            (Ok(Node::Written(_) | Node::Input(_)), true) => return fail(libc::ENOTDIR),
+            (Ok(Node::Written(_)), false) => {}
+            _ => self.check_can_make(&to)?,
+        }
+        let tree = &self.state.process.tree;
+        if (tree.longest_below(&from) + to.len()) as u64 >= LONGEST_PATH_BYTES {
+            return fail(libc::ENAMETOOLONG);
+        }
+        self.forget_name(&to, fx)?;
+        self.state.process.tree.rename(&from, &to);
+        Ok(0)
+    }
+
+    pub(super) fn truncate(&mut self, path: PathArg, len: u64, fx: &mut Effects) -> Outcome {
+        let Node::Written(file) = self.lookup(path)? else { return fail(libc::EACCES) };
+        self.resize(file, len, fx).and(Ok(0))
+    }
+
+    pub(super) fn fchdir(&mut self, descriptor: u64) -> Outcome {
+        let Node::Folder(path) = &self.open_file(descriptor)?.node else {
+            return fail(libc::ENOTDIR);
+        };
+        self.state.process.tree.current_folder = path.clone();
         Ok(0)
     }
 

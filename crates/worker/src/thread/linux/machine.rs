@@ -5,7 +5,7 @@ use super::{fail, files::MOST_DESCRIPTORS};
 use crate::program::STACK_LIMIT_BYTES;
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
-use tidewater_model::{EXTENT_SPACE, ThreadId};
+use tidewater_model::{EXTENT_SPACE, PAGE_BYTES, ThreadId};
 
 /// The memory that a thread without a cap is told the machine has.
 const NOMINAL_MEMORY_BYTES: u64 = 16 << 30;
@@ -60,12 +60,29 @@ impl Thread {
     }
 
     pub(super) fn sysinfo(&mut self, into: u64) -> Outcome {
-        let total = self.program.job.spec.memory_cap_bytes.unwrap_or(NOMINAL_MEMORY_BYTES);
-        let free = total.saturating_sub(self.space.used_bytes());
+        let (total, free) = self.memory_bytes();
         let (processes, unit_bytes) = (1, 1);
         self.space
             .put_words(into, &[0, 0, 0, 0, total, free, 0, 0, 0, 0, processes, 0, 0, unit_bytes])?;
         Ok(0)
+    }
+
+    /// Written files are memory, as on a tmpfs.
+    pub(super) fn statfs(&mut self, into: u64) -> Outcome {
+        const LONGEST_NAME_BYTES: u64 = 255;
+        let (total, free) = self.memory_bytes();
+        let (kind, total, free) = (libc::TMPFS_MAGIC as u64, total / PAGE_BYTES, free / PAGE_BYTES);
+        let known = [kind, PAGE_BYTES, total, free, free, 0, 0, 0, LONGEST_NAME_BYTES, PAGE_BYTES];
+        let mut words = [0; size_of::<libc::statfs>() / 8];
+        words[..known.len()].copy_from_slice(&known);
+        self.space.put_words(into, &words)?;
+        Ok(0)
+    }
+
+    /// In all, and free.
+    fn memory_bytes(&self) -> (u64, u64) {
+        let total = self.program.job.spec.memory_cap_bytes.unwrap_or(NOMINAL_MEMORY_BYTES);
+        (total, total.saturating_sub(self.space.used_bytes()))
     }
 
     pub(super) fn getrlimit(&mut self, resource: u64, into: u64) -> Outcome {

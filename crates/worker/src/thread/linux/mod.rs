@@ -4,6 +4,7 @@
 //! ENOSYS, and says so once on the thread's standard error.
 
 mod clocks;
+mod fibres;
 mod files;
 mod folders;
 mod machine;
@@ -18,7 +19,7 @@ use crate::space::BadAddress;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use syscalls::Sysno;
-use tidewater_model::{Exit, Job, ThreadId};
+use tidewater_model::{Exit, Job, STDIN_VARIABLE, ThreadId};
 use tidewater_protocol::thread_io::Effects;
 use tree::Node;
 
@@ -29,6 +30,7 @@ pub const TICKS_PER_SECOND: u64 = 100;
 #[derive(Serialize, Deserialize)]
 pub struct Process {
     pub clocks: clocks::Clocks,
+    pub fibres: fibres::Fibres,
     pub random: machine::Random,
     /// The last call was `sched_yield`.
     pub yielded: bool,
@@ -41,12 +43,17 @@ pub struct Process {
 
 impl Process {
     pub fn new(job: &Job, me: ThreadId, heap_start: u64) -> Self {
+        let named = job.spec.env.iter().find(|(name, _)| name == STDIN_VARIABLE && me.0 == 0);
+        let input =
+            named.and_then(|(_, file)| job.spec.inputs.iter().position(|it| it.name == *file));
+        let stdin = input.map_or(Node::Stdin, Node::Input);
         Self {
             clocks: Default::default(),
+            fibres: Default::default(),
             random: machine::Random::new(&job.seed, me),
             yielded: false,
             heap: heap_start..heap_start,
-            descriptors: files::Descriptors::standard(),
+            descriptors: files::Descriptors::standard(stdin),
             tree: tree::Tree::new(),
             signals: Default::default(),
         }
@@ -75,6 +82,7 @@ impl Thread {
             self.check_can_start(call, args)?;
         }
         let families = [
+            Self::fibre_call,
             Self::memory_call,
             Self::file_call,
             Self::path_call,
@@ -142,7 +150,10 @@ impl Thread {
             Sysno::fsync | Sysno::fdatasync | Sysno::fadvise64 | Sysno::readahead => {
                 self.open_file(a).and(Ok(0))
             }
-            Sysno::flock | Sysno::fchmod => self.open_file(a).and(Ok(0)),
+            Sysno::flock | Sysno::fchmod | Sysno::fchown => self.open_file(a).and(Ok(0)),
+            Sysno::fallocate if b == 0 => self.fallocate(a, c.saturating_add(d), fx),
+            Sysno::fstatfs => self.open_file(a).map(drop).and_then(|()| self.statfs(b)),
+            Sysno::fchdir => self.fchdir(a),
             Sysno::poll => {
                 let timeout_ms = u64::try_from(c as i32).ok();
                 self.poll(a, b, timeout_ms.map(|ms| ms * 1_000_000))
@@ -165,6 +176,11 @@ impl Thread {
             Sysno::access => self.access((HERE, a), b as i32),
             Sysno::faccessat | Sysno::faccessat2 => self.access((a, b), c as i32),
             Sysno::chmod => self.access((HERE, a), libc::W_OK),
+            Sysno::fchmodat => self.access((a, b), libc::W_OK),
+            Sysno::utimensat if b == 0 => self.open_file(a).and(Ok(0)),
+            Sysno::utimensat => self.access((a, b), libc::W_OK),
+            Sysno::statfs => self.access((HERE, a), libc::F_OK).and_then(|_| self.statfs(b)),
+            Sysno::truncate => self.truncate((HERE, a), b, fx),
             Sysno::readlink => self.readlink((HERE, a), b, c),
             Sysno::readlinkat => self.readlink((a, b), c, d),
             Sysno::mkdir => self.mkdir((HERE, a)),
@@ -210,7 +226,7 @@ impl Thread {
             }
             Sysno::getrandom => self.getrandom(a, b),
             Sysno::arch_prctl => self.arch_prctl(a, b),
-            Sysno::getpid | Sysno::gettid | Sysno::set_tid_address => Ok(self.pid()),
+            Sysno::getpid => Ok(self.pid()),
             Sysno::getppid => Ok(1),
             Sysno::getuid | Sysno::geteuid | Sysno::getgid | Sysno::getegid => Ok(USER_ID),
             Sysno::umask => Ok(0o022),
@@ -223,9 +239,12 @@ impl Thread {
             Sysno::rt_sigaction => self.sigaction(a, b, c),
             Sysno::rt_sigprocmask => self.sigprocmask(a as i32, b, c),
             Sysno::sigaltstack => self.sigaltstack(a, b),
-            Sysno::kill | Sysno::tkill => self.kill(a, b as i32),
-            Sysno::tgkill => self.kill(b, c as i32),
+            Sysno::kill => self.kill(a, b as i32),
+            Sysno::tkill => self.kill(0, b as i32),
+            Sysno::tgkill => self.kill(a, c as i32),
             Sysno::set_robust_list | Sysno::setrlimit | Sysno::sched_setaffinity => Ok(0),
+            Sysno::getpriority => Ok(20),
+            Sysno::setpriority | Sysno::sched_getscheduler => Ok(0),
             Sysno::prctl if a as i32 == libc::PR_SET_NAME => Ok(0),
             // Runtimes try these and do without, so they are not worth a line.
             Sysno::rseq | Sysno::statx | Sysno::clone3 | Sysno::membarrier => fail(libc::ENOSYS),
@@ -239,7 +258,7 @@ impl Thread {
     fn refuse_to_clone(&mut self, call: Sysno) -> Outcome {
         self.notice("clone", || {
             format!(
-                "the system call `{call}` is not supported: a thread cannot start OS threads or \
+                "the system call `{call}` is not supported: a thread cannot start \
                  processes; run more ranks with -n, or use `tidewater::spawn`"
             )
         });

@@ -158,6 +158,11 @@ impl Thread {
         }
     }
 
+    pub(super) fn fallocate(&mut self, descriptor: u64, end: u64, fx: &mut Effects) -> Outcome {
+        let node = self.open_file(descriptor)?.node.clone();
+        self.ftruncate(descriptor, end.max(self.node_len(&node)), fx)
+    }
+
     /// Blocks only when the file grows.
     pub(super) fn resize(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome<()> {
         let (old_len, mut capacity) = (self.contents(file).len, self.contents(file).capacity());
@@ -194,6 +199,9 @@ impl Thread {
         while let Some((path, node)) = tree.made.first_key_value() {
             if let (Some(name), Node::Written(file)) = (path.strip_prefix(JOB_FOLDER), node) {
                 let (stream, contents) = (Stream::File(name.into()), &tree.contents[file]);
+                if contents.len == 0 {
+                    ready(self.io.try_write(&Stream::EmptyFile(name.into()), &[0], fx))?;
+                }
                 while let Some((block, piece)) =
                     contents.pieces(tree.handed_over_bytes..contents.len).next()
                 {

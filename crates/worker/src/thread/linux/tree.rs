@@ -124,12 +124,34 @@ impl Tree {
         starting(&self.made, prefix).chain(given.into_iter().flatten())
     }
 
+    /// How much the longest path that the thread has made inside `folder` adds to it.
+    pub fn longest_below(&self, folder: &str) -> usize {
+        let inside = self.made.range(inside(folder));
+        inside.map(|(path, _)| path.len() - folder.len()).max().unwrap_or(0)
+    }
+
+    /// Renames something that the thread has made, and all that is inside it.
+    pub fn rename(&mut self, from: &str, to: &str) {
+        let mut moving = Vec::from_iter(self.made.extract_if(inside(from), |_, _| true));
+        moving.extend(self.made.remove_entry(from));
+        for (old, node) in moving {
+            let path = format!("{to}{}", &old[from.len()..]);
+            let node = if let Node::Folder(_) = node { Node::Folder(path.clone()) } else { node };
+            self.made.insert(path, node);
+        }
+    }
+
     pub fn create(&mut self, path: String) -> Node {
         self.files_made += 1;
         self.contents.insert(self.files_made, Contents { named: true, ..Contents::default() });
         self.made.insert(path, Node::Written(self.files_made));
         Node::Written(self.files_made)
     }
+}
+
+/// Every path inside a folder, since `0` is the character after `/`.
+fn inside(folder: &str) -> Range<String> {
+    format!("{folder}/")..format!("{folder}0")
 }
 
 /// The absolute path, with no `.`, `..` or empty part, that `path` means in `folder`.

@@ -270,6 +270,7 @@ impl Rig {
                 match chunk.stream {
                     Stream::Stdout => seen.stdout.extend(new),
                     Stream::Stderr => seen.stderr.extend(new),
+                    Stream::EmptyFile(name) => drop(seen.files.insert(name, Vec::new())),
                     Stream::File(name) => seen.files.entry(name).or_default().extend(new),
                 }
                 vec![Command::Stored(Mark::default().after(&seen.output))]
