@@ -1,0 +1,215 @@
+"""Faults in a chosen order, each on a cluster of its own: disasters.py BINARY FOLDER PORT [CASE]..."""
+import random, signal, subprocess, sys, time
+from pathlib import Path
+
+from audit import HERE, build, wait_until_up
+from cluster import Cluster
+from record import Client
+
+BINARY, FOLDER, PORT = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve(), int(sys.argv[3])
+PROBE, failures = build("probe", FOLDER), []
+
+
+def expect(what, holds, detail=""):
+    print("ok  " if holds else "FAIL", what, repr(detail)[:400], flush=True)
+    if not holds:
+        failures.append(what)
+
+
+def detach(*args):
+    return client.call("run", "--detach", *args)[1].strip()
+
+
+def succeeds(what, job, limit=90):
+    status = client.call("wait", job, limit=limit)[0]
+    expect(what, status == 0, (status, status == 0 or [j for j in client.listing("jobs") if j["id"] == job]))
+
+
+def lines(job):
+    return client.call("logs", job, limit=30)[1].split()
+
+
+def lose_every_disk_in_turn(cluster):
+    """Idle threads, exited senders' mail, inputs and finished output must each be copied again."""
+    (FOLDER / "input").write_text("precious")
+    finished = detach("--input", FOLDER / "input", PROBE, "--", "cat", "input")
+    idle, mail = detach("-n", 8, PROBE, "--", "keep", 125), detach("-n", 12, PROBE, "--", "legacy", 125)
+    time.sleep(5)
+    for names in [[f"head{i}", f"etcd{i}"] for i in range(3)] + [[node] for node in cluster.nodes]:
+        cluster.kill(*names)
+        for name in names:
+            cluster.wipe(name)
+        cluster.start(*names)
+        time.sleep(15)
+        # One loss at a time: an etcd member that is still catching up is the last one, not yet over.
+        for _ in range(120):
+            if not names[-1].startswith("etcd") or "votes again" in (cluster.folder / f"{names[-1]}.log").read_text():
+                break
+            time.sleep(1)
+    cluster.kill(*cluster.commands)
+    cluster.start(*cluster.commands)
+    succeeds("idle threads survive", idle)
+    succeeds("exited senders' mail survives", mail)
+    expect("secrets are kept", len(lines(idle)) == 16 and len(set(lines(idle))) == 8, lines(idle))
+    expect("finished output survives", lines(finished) == ["precious"])
+
+
+def lose_nodes_for_good(cluster):
+    idle, mail = detach("-n", 8, PROBE, "--", "keep", 50), detach("-n", 12, PROBE, "--", "legacy", 50)
+    for node in cluster.nodes[:2]:
+        time.sleep(15)
+        cluster.kill(node)
+    time.sleep(15)
+    cluster.kill(*cluster.nodes[2:])
+    cluster.start(*cluster.nodes[2:])
+    succeeds("idle threads survive", idle)
+    succeeds("exited senders' mail survives", mail)
+
+
+def lose_one_for_good_in_a_blackout(cluster):
+    """The two kinds of fault overlap: threads may wait, and carry on once an empty machine stands in."""
+    job = detach("-n", 8, PROBE, "--", "keep", 20)
+    time.sleep(4)
+    cluster.kill(*cluster.commands)
+    cluster.wipe("node0")
+    cluster.start(*(name for name in cluster.commands if name != "node0"))
+    time.sleep(15)
+    state = client.listing("jobs")[0]
+    stuck = [t for t in client.listing("threads", job) if t["state"] not in ("running", "blocked", "sleeping")]
+    expect("a job that waits says why", not stuck or state["waiting"], (state["state"], state["waiting"], stuck[:2]))
+    cluster.start("node0")
+    succeeds("it carries on", job)
+
+
+def no_second_machine(cluster):
+    job = detach(PROBE, "--", "save", 150)
+    time.sleep(3)
+    others = [n for n in cluster.nodes if n != client.listing("threads", job)[0]["node"]]
+    cluster.kill(*others)
+    time.sleep(2)
+    before = len(lines(job))
+    time.sleep(15)
+    expect("checkpoint() does not return with one machine", len(lines(job)) == before, (before, len(lines(job))))
+    expect("the job says why it waits", client.listing("jobs")[0]["waiting"], client.listing("jobs"))
+    cluster.start(*others)
+    succeeds("it carries on", job)
+
+
+def lose_each_head(cluster):
+    job = detach("-n", 4, PROBE, "--", "save", 10**6)
+    for name in [f"{kind}{i}" for kind in ("head", "etcd") for i in range(3)]:
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            before = lapses(cluster)
+            cluster.signal(number, cluster.family(name))
+            time.sleep(5)
+            expect(f"the API answers after {number.name} to {name}", client.call("threads", job, limit=30)[0] == 0)
+            if number == signal.SIGKILL:
+                cluster.kill(name)
+                cluster.start(name)
+            cluster.signal(signal.SIGCONT, cluster.family(name))
+            time.sleep(5)
+            expect(f"no thread stops after {number.name} to {name}", lapses(cluster) == before, lapses(cluster) - before)
+
+
+def long_outage(cluster):
+    """An attached client outlasts the loss of every controller."""
+    run = subprocess.Popen([BINARY, "run", "-n", "2", PROBE, "--", "save", "60"], env=client.env, stdout=subprocess.PIPE)
+    first, heads = run.stdout.readline(), [name for name in cluster.commands if name not in cluster.nodes]
+    cluster.kill(*heads)
+    time.sleep(45)
+    cluster.start(*heads)
+    out = sorted(map(int, (first + run.stdout.read()).split()))
+    expect("run shows each line once", run.wait() == 0 and out == sorted([*range(1, 61)] * 2), (run.wait(), len(out)))
+
+
+def silent_controller(cluster):
+    """The leader takes a request and is never heard again, as when its machine loses power."""
+    def led(name):
+        return [line for line in (cluster.folder / f"{name}.log").read_text().splitlines() if "leading in term" in line][-1:]
+
+    job = detach(PROBE, "--", "spin")
+    time.sleep(3)
+    leader, home = max((f"head{i}" for i in range(3)), key=led), client.listing("threads", job)[0]["node"]
+    etcd = [pid for i in range(3) for pid in cluster.family(f"etcd{i}")]
+    cluster.signal(signal.SIGSTOP, etcd)
+    commands = [["tenant", "add", "late"], ["run", "-d", PROBE, "--", "sleep", "0"],
+                ["move", job, "--to", next(n for n in cluster.nodes if n != home)]]
+    calls = [subprocess.Popen([BINARY, *args], env=client.env) for args in commands]
+    time.sleep(0.6)
+    cluster.signal(signal.SIGSTOP, cluster.family(leader))
+    cluster.signal(signal.SIGCONT, etcd)
+    time.sleep(60)
+    expect("the others answer", client.call("jobs")[0] == 0)
+    for args, call in zip(commands, calls):
+        expect(f"{args[0]} turns to them within a minute", call.poll() == 0, call.poll())
+        call.kill()
+
+
+def lapses(cluster):
+    return sum((cluster.folder / f"{node}.log").read_text().count("lease lapsed") for node in cluster.nodes)
+
+
+def churn(cluster):
+    tree = subprocess.check_output([BINARY, "build"], cwd=HERE / "tree", text=True).strip()
+    client.call("tenant", "add", "churn", "--max-threads", 400)
+    job, end = detach("--tenant", "churn", "-n", 2, tree, "--", 70), time.time() + 65
+    while time.time() < end:
+        client.call("move", job, "--to", random.choice(cluster.nodes), limit=2)
+        names = random.sample(list(cluster.commands), 2)
+        cluster.kill(*names)
+        cluster.start(*names)
+        time.sleep(5)
+    succeeds(f"trees agree ({len(lines(job))} of them)", job)
+    expect("all quota comes back", client.call("run", "--tenant", "churn", "-n", 400, PROBE, "--", "sleep", 0)[0] == 0)
+
+
+def bounded_logs(cluster):
+    job, disk, memory = detach("-n", 5, "--checkpoint-every", "never", PROBE, "--", "flood", 12000), 0, 0
+    for second in range(200):
+        if client.call("wait", job, limit=1)[0] is not None:
+            break
+        if second == 9:
+            name = client.listing("threads", job)[0]["node"]
+            cluster.kill(name)
+            cluster.start(name)
+        disk = max(disk, sum(p.stat().st_blocks * 512 for n in cluster.nodes for p in (cluster.folder / n).glob("*/*") if p.exists()))
+        memory = max(memory, *(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * 4096
+                               for n in cluster.nodes for pid in cluster.family(n)))
+    succeeds("3 GB of mail arrives in order", job)
+    expect("disks and memory stay far under that", max(disk, memory) < 1e9, (disk, memory))
+
+
+def crowd(cluster):
+    job = detach("-n", 3000, PROBE, "--", "keep", 40)
+    for _ in range(60):
+        if len(lines(job)) < 3000:
+            time.sleep(1)
+    client.call("drain", "node0", limit=0.5)
+    cluster.kill("node1")
+    succeeds("3,000 threads survive a crash in a drain", job)
+    expect("secrets are kept", len(lines(job)) == 6000 and len(set(lines(job))) == 3000, len(lines(job)))
+
+
+def full_node(cluster):
+    first = detach(PROBE, "--", "big", 1400)
+    while not lines(first):
+        time.sleep(1)
+    second = detach(PROBE, "--", "big", 1400)
+    while not lines(second) and client.call("wait", second, limit=1)[0] is None:
+        pass
+    home = client.listing("threads", first)[0]["node"]
+    expect("a move to a full node is refused", client.call("move", second, "--to", home, limit=40)[0] == 125)
+    cluster.kill(home)
+    succeeds("the first survives its node", first)
+    succeeds("the second is unharmed", second)
+
+
+for case in (lose_every_disk_in_turn, lose_nodes_for_good, lose_one_for_good_in_a_blackout, no_second_machine,
+             lose_each_head, long_outage, silent_controller, churn, bounded_logs, crowd, full_node):
+    if case.__name__ in sys.argv[4:] or not sys.argv[4:]:
+        print("==", case.__name__, flush=True)
+        with Cluster(BINARY, FOLDER / case.__name__, PORT, cpus=0.5) as cluster:
+            client = Client(BINARY, cluster.config, cluster.folder / "record")
+            wait_until_up(client, 4)
+            case(cluster)
+sys.exit("\n".join(failures) or None)

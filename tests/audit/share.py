@@ -1,0 +1,75 @@
+"""P4, from the kernel's accounting.
+
+share.py sample > FILE                        on each machine, for as long as the load runs
+share.py load BINARY CONFIG PROBE FOLDER few|many
+share.py check FOLDER CPUS FILE...
+"""
+import collections, json, os, sys, time
+from pathlib import Path
+
+from record import Client
+
+# Weight, spinning threads, and the seconds at which they come and go.
+LOADS = {"few": [(1, 200, 0, 130), (1, 2, 0, 130), (3, 3, 0, 130), (2, 1, 0, 130), (6, 40, 30, 95)],
+         "many": [(1 + i % 5, [1, 2, 20][i % 3], 0, 100) for i in range(50)]}
+
+
+def sample():
+    while True:
+        for process in Path("/proc").glob("[0-9]*"):
+            try:
+                words, stat = (process / "cmdline").read_text().split("\0"), (process / "stat").read_text()
+            except OSError:
+                continue
+            if words[1:2] == ["worker"]:
+                ticks = sum(map(int, stat.rsplit(")", 1)[1].split()[11:13]))
+                print(time.time(), process.name, words[2], ticks / os.sysconf("SC_CLK_TCK"), flush=True)
+        time.sleep(0.25)
+
+
+def load(binary, config, probe, folder, kind):
+    client, plan, jobs = Client(binary, config, folder), LOADS[kind], {}
+    for i, (weight, *_) in enumerate(plan):
+        client.call("tenant", "add", f"{kind}{i}", "--weight", weight)
+    start = time.time()
+    for at, i in sorted((at, i) for i, row in enumerate(plan) for at in row[2:]):
+        time.sleep(max(0, start + at - time.time()))
+        if i in jobs:
+            client.note(gone=jobs[i])
+            client.call("cancel", jobs[i])
+        else:
+            jobs[i] = client.call("run", "-d", "--tenant", f"{kind}{i}", "-n", plan[i][1], probe, "--", "spin")[1].strip()
+            client.note(came=jobs[i], weight=plan[i][0], threads=plan[i][1])
+
+
+def max_min(cpus, claims):
+    shares, weights = {}, sum(c["weight"] for c in claims)
+    for claim in sorted(claims, key=lambda c: c["threads"] / c["weight"]):
+        shares[claim["came"]] = min(claim["threads"], cpus * claim["weight"] / weights)
+        cpus, weights = cpus - shares[claim["came"]], weights - claim["weight"]
+    return shares
+
+
+def check(folder, cpus, *files):
+    events = [json.loads(line) for line in open(Path(folder) / "history.jsonl")]
+    claims, gone = [e for e in events if "came" in e], {e["gone"]: e["end"] for e in events if "gone" in e}
+    used, before = collections.defaultdict(collections.Counter), {}
+    for file in files:
+        for at, pid, job, seconds in (row for row in map(str.split, open(file)) if len(row) == 4):
+            used[job][int(float(at))] += float(seconds) - before.get((file, pid, job), 0)
+            before[file, pid, job] = float(seconds)
+    due = {t: max_min(float(cpus), [c for c in claims if c["end"] <= t + 0.5 < gone[c["came"]]])
+           for t in range(int(claims[0]["end"]), int(max(gone.values())) + 1)}
+    worst = 0
+    for claim in claims:
+        job = claim["came"]
+        errors = [sum(used[job][t] for t in range(s, s + 60)) / sum(due[t][job] for t in range(s, s + 60)) - 1
+                  for s in range(int(claim["end"]) + 1, int(gone[job]) - 60)]
+        print(f"weight {claim['weight']}, {claim['threads']} threads: {min(errors):+.1%} to {max(errors):+.1%}")
+        worst = max(worst, *map(abs, errors))
+    print(f"worst error {worst:.1%}")
+    return worst > 0.1
+
+
+if __name__ == "__main__":
+    sys.exit({"sample": sample, "load": load, "check": check}[sys.argv[1]](*sys.argv[2:]))
