@@ -12,7 +12,9 @@
 //! This file has what the worker tells a thread; `calls` and `receive` have what the thread asks.
 
 mod calls;
+mod causal;
 mod children;
+mod design;
 mod exit;
 mod id_set;
 mod inbox;
@@ -24,6 +26,7 @@ mod outgoing;
 mod output;
 mod post;
 mod receive;
+mod replica;
 mod saves;
 mod slack;
 #[cfg(test)]
@@ -35,6 +38,7 @@ use crate::wire::mail::Haste;
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
 use children::Children;
+use design::{Design, design};
 use exit::Life;
 use inbox::Inbox;
 use log::{Entry, Log};
@@ -76,6 +80,8 @@ pub struct ThreadIo {
     /// The output's hash when the thread was last given an answer.
     logged_output_hash: u32,
     captured_at: Duration,
+    causal: causal::Causal,
+    unsafe_mail: replica::Unsafe,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -156,6 +162,8 @@ impl ThreadIo {
             clock_ns: 0,
             logged_output_hash: 0,
             captured_at: fx.now,
+            causal: Default::default(),
+            unsafe_mail: Default::default(),
         };
         if replay.is_some() {
             io.land(epoch, replay, fx);
@@ -212,7 +220,15 @@ impl ThreadIo {
             wait.change_clocks(self.captured_at, fx.now);
         }
         if let Some(replay) = replay {
-            self.log.restore(&replay);
+            let (answers, asides) = self.log.restore(&replay);
+            for aside in asides {
+                match aside {
+                    Entry::Witness(witness) => self.causal.see(&witness),
+                    Entry::Fragment(fragment) => self.inbox.readmit(*fragment),
+                    _ => {}
+                }
+            }
+            self.begin_recall(answers);
             // The log may hold this answer already, or the node that gave it may be gone.
             self.answer = None;
         }
@@ -271,6 +287,13 @@ impl ThreadIo {
     pub fn packet(&mut self, packet: Packet, fx: &mut Effects) {
         self.step(fx, |io, fx| {
             let (from, head, me) = (packet.from, packet.head, io.me());
+            let key = Key { peer: from, port: head.offer.map_or(0, |offer| offer.port) };
+            let replica = design() == Design::Replica && !io.has_exited();
+            let admissible = io.take_rider(&packet, fx)
+                && !(replica && io.log.bytes_since_checkpoint() >= 4 * io.log_bound());
+            if replica && !admissible && !io.saves.is_under_way() {
+                io.saves.ask(true, &mut fx.events);
+            }
             let mut post = fx.post(io.identity);
             if head.departed {
                 io.outbox.forget(from);
@@ -280,9 +303,17 @@ impl ThreadIo {
             {
                 return io.diverged(me, "sent other messages", fx);
             }
-            if let Some(offer) = head.offer {
-                match io.inbox.offer(packet, offer, &mut post) {
+            if let Some(offer) = head.offer.filter(|_| admissible) {
+                let before = replica.then(|| (io.inbox.received(key), packet.body.clone()));
+                let asked = io.inbox.offer(packet, offer, &mut post);
+                if let (Some((number, body)), Some(head)) = (before, offer.fragment)
+                    && io.inbox.received(key) > number
+                {
+                    io.log_fragment(replica::Logged { key, number, head, body }, fx);
+                }
+                match asked {
                     Ok(None) => {}
+                    Ok(Some(_)) if replica && !io.log.is_safe(io.log.end()) => io.log.need_all(),
                     Ok(Some(Haste::Eventually)) => {
                         io.saves.ask_by(fx.now + limits::linger(io.size_bytes));
                     }
@@ -296,6 +327,9 @@ impl ThreadIo {
 
     /// `peer` has retired. This does nothing unless the two share a stream.
     pub fn gone(&mut self, peer: ThreadId, fx: &mut Effects) {
+        if design() == Design::Causal {
+            self.step(fx, |io, fx| io.witness_retired(peer, fx));
+        }
         let known = self.outbox.knows(peer) || self.inbox.knows(peer);
         if known && !self.children.is_unrecorded(peer) {
             self.step(fx, |io, fx| {
@@ -317,6 +351,7 @@ impl ThreadIo {
         [self.outbox.timer(), self.inbox.timer(), self.output.timer(), self.saves.timer(), wait]
             .into_iter()
             .flatten()
+            .chain(self.causal.retry_at)
             .min()
             .filter(|_| self.life != Life::Broken)
     }
@@ -329,6 +364,7 @@ impl ThreadIo {
             io.output.tick(fx.now);
             io.saves.tick(fx.now, &mut fx.events);
             io.tick_wait(fx);
+            io.tick_recall(fx);
         });
     }
 
@@ -362,6 +398,7 @@ impl ThreadIo {
             self.diverged(self.me(), "wrote other output", fx);
         }
         if self.life != Life::Broken {
+            self.release_senders(fx);
             self.release_mail(fx);
             self.children.flush(&self.log, &mut fx.events);
             self.output.flush(&self.log, &mut fx.events);
@@ -379,6 +416,7 @@ impl ThreadIo {
         for packet in &mut fx.packets[first_packet..] {
             packet.head.ack = packet.head.ack.or_else(|| self.inbox.owed_ack(packet.to));
         }
+        self.load_riders(first_packet, fx);
         Some(result)
     }
 
@@ -394,9 +432,11 @@ impl ThreadIo {
     }
 
     fn release_mail(&mut self, fx: &mut Effects) {
-        while let Some(held) = self.held.pop_front_if(|held| {
-            self.log.is_safe(held.log_offset) && self.children.are_recorded(held.children)
-        }) {
+        while let Some(&held) = self.held.front()
+            && (self.log.is_safe(held.log_offset) || self.may_carry_log_to(held.key.peer))
+            && self.children.are_recorded(held.children)
+        {
+            self.held.pop_front();
             self.outbox.release(held.key, held.upto, &mut fx.post(self.identity));
         }
     }

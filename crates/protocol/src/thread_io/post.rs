@@ -62,6 +62,7 @@ impl Post<'_> {
             to,
             head: Head { offer, ack, departed },
             body,
+            rider: Bytes::new(),
         });
     }
 }
