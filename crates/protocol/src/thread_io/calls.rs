@@ -4,8 +4,7 @@
 //! can be made again with the same arguments, here or after a move. It is worth making again when
 //! [`Effects::wake`] is set. Whether a call blocks is never logged, since the thread cannot tell.
 
-use super::design::{Design, design};
-use super::limits::{LARGEST_WRITE_BYTES, kept_bytes, log_bytes};
+use super::limits::{LARGEST_WRITE_BYTES, log_bytes};
 use super::log::Entry;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
@@ -183,7 +182,6 @@ impl ThreadIo {
             self.log.read();
         } else {
             self.log.append(&answer);
-            self.note_answer(&answer);
         }
         answer
     }
@@ -191,15 +189,11 @@ impl ThreadIo {
     /// The answer that a replay has next, left unread. `None`: a new one may be logged. Blocks
     /// while the log is full.
     pub(super) fn replayed(&mut self, fx: &mut Effects) -> Poll<Option<Entry>> {
-        if self.causal.is_recalling() {
-            return Poll::Pending;
-        }
         if self.logged_output_hash != self.output.hash() {
             self.logged_output_hash = self.output.hash();
             let wrote = Entry::Wrote(self.output.hash());
             if !self.log.is_replaying() {
                 self.log.append(&wrote);
-                self.note_answer(&wrote);
             } else if self.log.read() != Some(wrote) {
                 self.diverged(self.me(), "wrote other output", fx);
                 return Poll::Pending;
@@ -209,19 +203,12 @@ impl ThreadIo {
             let Some(entry) = self.log.unread().next() else { return self.asked_otherwise(fx) };
             return Poll::Ready(Some(entry));
         }
-        let (length, bound) = (self.log.bytes_since_checkpoint(), self.log_bound());
+        let (length, bound) = (self.log.bytes_since_checkpoint(), log_bytes(self.size_bytes));
         let full = length >= 4 * bound;
         if length >= bound && !self.saves.is_under_way() {
             self.saves.ask(full, &mut fx.events);
         }
         if full { Poll::Pending } else { Poll::Ready(None) }
-    }
-
-    pub(super) fn log_bound(&self) -> u64 {
-        match design() {
-            Design::Replica => kept_bytes(self.size_bytes),
-            _ => log_bytes(self.size_bytes),
-        }
     }
 
     pub(super) fn asked_otherwise<T>(&mut self, fx: &mut Effects) -> Poll<T> {

@@ -89,7 +89,7 @@ impl ThreadIo {
             self.say_farewell(fx);
         }
         let Life::Ended(exit, told) = &mut self.life else { return };
-        let holds_mail = self.outbox.bytes() > 0 || self.causal.is_a_witness();
+        let holds_mail = self.outbox.bytes() > 0;
         if *told == Told::Nothing {
             *told = Told::Exited;
             fx.events.push(Event::Exited { exit: exit.clone(), holds_mail });

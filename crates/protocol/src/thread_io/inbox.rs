@@ -200,21 +200,6 @@ impl Inbox {
         }
     }
 
-    pub fn received(&self, key: Key) -> u64 {
-        self.streams.get(&key).map_or(0, Incoming::received)
-    }
-
-    pub fn mark_saved(&mut self, key: Key, count: u64, post: &mut Post) {
-        self.change(key, |stream| stream.mark_saved(count));
-        self.send_ack(key, false, post);
-    }
-
-    pub fn readmit(&mut self, fragment: super::replica::Logged) {
-        let (key, arrival) = (fragment.key, self.next_serial());
-        self.streams.entry(key).or_default();
-        self.change(key, |stream| stream.readmit(fragment, arrival));
-    }
-
     pub fn capture(&mut self) {
         self.streams.values_mut().for_each(Incoming::capture);
     }

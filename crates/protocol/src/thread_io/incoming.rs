@@ -201,21 +201,6 @@ impl Incoming {
         self.captured < ask.upto.min(self.received)
     }
 
-    pub fn received(&self) -> u64 {
-        self.received
-    }
-
-    pub fn mark_saved(&mut self, count: u64) {
-        (self.saved, self.captured) = (self.saved.max(count), self.captured.max(count));
-    }
-
-    pub fn readmit(&mut self, fragment: super::replica::Logged, arrival: u64) {
-        if fragment.number == self.received {
-            (self.received, self.hash) = (self.received + 1, fragment.head.hash_after);
-            self.queue(fragment.body, fragment.head.rest, arrival);
-        }
-    }
-
     pub fn capture(&mut self) {
         self.captured = self.received;
     }

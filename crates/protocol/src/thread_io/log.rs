@@ -25,9 +25,6 @@ pub enum Entry {
     Child(Result<ThreadId, String>),
     /// The running hash of the thread's output, before each answer that follows some.
     Wrote(u32),
-    /// These two are not answers, and a replay takes them all at its start.
-    Witness(Box<super::causal::Witness>),
-    Fragment(Box<super::replica::Logged>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,8 +36,6 @@ pub struct Log {
     sent: u64,
     needed: u64,
     end: u64,
-    /// Where the last entry ends that is not a fragment. Nothing need wait for those.
-    decided: u64,
     /// The last bytes before `end`: all that may yet have to be sent.
     tail: Vec<u8>,
     /// The last bytes before `end` that a replay has yet to read.
@@ -92,37 +87,15 @@ impl Log {
 
     pub fn append(&mut self, entry: &Entry) {
         assert!(!self.is_replaying(), "a new answer was given in the middle of a replay");
-        self.append_aside(entry);
-    }
-
-    /// Adds an answer to the end of a replay.
-    pub fn append_unread(&mut self, entry: &Entry) {
-        let before = self.tail.len();
-        self.append_aside(entry);
-        self.unread = [&self.unread, &self.tail[before..]].concat().into();
-    }
-
-    pub fn unsafe_bytes(&self) -> u64 {
-        self.end - self.safe
-    }
-
-    pub fn append_aside(&mut self, entry: &Entry) {
         let before = self.tail.len();
         postcard::to_io(entry, &mut self.tail).expect("writing to memory cannot fail");
         self.end += (self.tail.len() - before) as u64;
-        if !matches!(entry, Entry::Fragment(_)) {
-            self.decided = self.end;
-        }
     }
 
     /// Something is about to wait for all that is logged so far. Returns the offset to wait for.
     pub fn need(&mut self) -> u64 {
-        self.needed = self.needed.max(self.decided);
-        self.decided
-    }
-
-    pub fn need_all(&mut self) {
         self.needed = self.end;
+        self.end
     }
 
     pub fn flush(&mut self, events: &mut Vec<Event>) {
@@ -151,23 +124,9 @@ impl Log {
     }
 
     /// `replay` is what was logged after this record was captured.
-    /// Returns how many answers that has, and all else that it has.
-    pub fn restore(&mut self, replay: &[u8]) -> (u64, Vec<Entry>) {
-        let (mut unread, mut answers, mut asides) = (self.unread.to_vec(), 0, Vec::new());
-        let mut rest = replay;
-        while let Ok((entry, after)) = postcard::take_from_bytes(rest) {
-            if matches!(entry, Entry::Witness(_) | Entry::Fragment(_)) {
-                asides.push(entry);
-            } else {
-                unread.extend(&rest[..rest.len() - after.len()]);
-                answers += 1;
-            }
-            rest = after;
-        }
-        self.unread = unread.into();
+    pub fn restore(&mut self, replay: &[u8]) {
+        self.unread = [&self.unread, replay].concat().into();
         self.end += replay.len() as u64;
-        self.decided = self.end;
         (self.tail, self.restored) = (Vec::new(), true);
-        (answers, asides)
     }
 }

@@ -12,9 +12,7 @@
 //! This file has what the worker tells a thread; `calls` and `receive` have what the thread asks.
 
 mod calls;
-mod causal;
 mod children;
-mod design;
 mod exit;
 mod id_set;
 mod inbox;
@@ -26,7 +24,6 @@ mod outgoing;
 mod output;
 mod post;
 mod receive;
-mod replica;
 mod saves;
 mod slack;
 #[cfg(test)]
@@ -38,7 +35,6 @@ use crate::wire::mail::Haste;
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
 use children::Children;
-use design::{Design, design};
 use exit::Life;
 use inbox::Inbox;
 use log::{Entry, Log};
@@ -80,8 +76,6 @@ pub struct ThreadIo {
     /// The output's hash when the thread was last given an answer.
     logged_output_hash: u32,
     captured_at: Duration,
-    causal: causal::Causal,
-    unsafe_mail: replica::Unsafe,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -162,8 +156,6 @@ impl ThreadIo {
             clock_ns: 0,
             logged_output_hash: 0,
             captured_at: fx.now,
-            causal: Default::default(),
-            unsafe_mail: Default::default(),
         };
         if replay.is_some() {
             io.land(epoch, replay, fx);
@@ -220,15 +212,7 @@ impl ThreadIo {
             wait.change_clocks(self.captured_at, fx.now);
         }
         if let Some(replay) = replay {
-            let (answers, asides) = self.log.restore(&replay);
-            for aside in asides {
-                match aside {
-                    Entry::Witness(witness) => self.causal.see(&witness),
-                    Entry::Fragment(fragment) => self.inbox.readmit(*fragment),
-                    _ => {}
-                }
-            }
-            self.begin_recall(answers);
+            self.log.restore(&replay);
             // The log may hold this answer already, or the node that gave it may be gone.
             self.answer = None;
         }
@@ -287,13 +271,6 @@ impl ThreadIo {
     pub fn packet(&mut self, packet: Packet, fx: &mut Effects) {
         self.step(fx, |io, fx| {
             let (from, head, me) = (packet.from, packet.head, io.me());
-            let key = Key { peer: from, port: head.offer.map_or(0, |offer| offer.port) };
-            let replica = design() == Design::Replica && !io.has_exited();
-            let admissible = io.take_rider(&packet, fx)
-                && !(replica && io.log.bytes_since_checkpoint() >= 4 * io.log_bound());
-            if replica && !admissible && !io.saves.is_under_way() {
-                io.saves.ask(true, &mut fx.events);
-            }
             let mut post = fx.post(io.identity);
             if head.departed {
                 io.outbox.forget(from);
@@ -303,17 +280,9 @@ impl ThreadIo {
             {
                 return io.diverged(me, "sent other messages", fx);
             }
-            if let Some(offer) = head.offer.filter(|_| admissible) {
-                let before = replica.then(|| (io.inbox.received(key), packet.body.clone()));
-                let asked = io.inbox.offer(packet, offer, &mut post);
-                if let (Some((number, body)), Some(head)) = (before, offer.fragment)
-                    && io.inbox.received(key) > number
-                {
-                    io.log_fragment(replica::Logged { key, number, head, body }, fx);
-                }
-                match asked {
+            if let Some(offer) = head.offer {
+                match io.inbox.offer(packet, offer, &mut post) {
                     Ok(None) => {}
-                    Ok(Some(_)) if replica && !io.log.is_safe(io.log.end()) => io.log.need_all(),
                     Ok(Some(Haste::Eventually)) => {
                         io.saves.ask_by(fx.now + limits::linger(io.size_bytes));
                     }
@@ -327,9 +296,6 @@ impl ThreadIo {
 
     /// `peer` has retired. This does nothing unless the two share a stream.
     pub fn gone(&mut self, peer: ThreadId, fx: &mut Effects) {
-        if design() == Design::Causal {
-            self.step(fx, |io, fx| io.witness_retired(peer, fx));
-        }
         let known = self.outbox.knows(peer) || self.inbox.knows(peer);
         if known && !self.children.is_unrecorded(peer) {
             self.step(fx, |io, fx| {
@@ -351,7 +317,6 @@ impl ThreadIo {
         [self.outbox.timer(), self.inbox.timer(), self.output.timer(), self.saves.timer(), wait]
             .into_iter()
             .flatten()
-            .chain(self.causal.retry_at)
             .min()
             .filter(|_| self.life != Life::Broken)
     }
@@ -364,7 +329,6 @@ impl ThreadIo {
             io.output.tick(fx.now);
             io.saves.tick(fx.now, &mut fx.events);
             io.tick_wait(fx);
-            io.tick_recall(fx);
         });
     }
 
@@ -398,7 +362,6 @@ impl ThreadIo {
             self.diverged(self.me(), "wrote other output", fx);
         }
         if self.life != Life::Broken {
-            self.release_senders(fx);
             self.release_mail(fx);
             self.children.flush(&self.log, &mut fx.events);
             self.output.flush(&self.log, &mut fx.events);
@@ -416,7 +379,6 @@ impl ThreadIo {
         for packet in &mut fx.packets[first_packet..] {
             packet.head.ack = packet.head.ack.or_else(|| self.inbox.owed_ack(packet.to));
         }
-        self.load_riders(first_packet, fx);
         Some(result)
     }
 
@@ -432,11 +394,9 @@ impl ThreadIo {
     }
 
     fn release_mail(&mut self, fx: &mut Effects) {
-        while let Some(&held) = self.held.front()
-            && (self.log.is_safe(held.log_offset) || self.may_carry_log_to(held.key.peer))
-            && self.children.are_recorded(held.children)
-        {
-            self.held.pop_front();
+        while let Some(held) = self.held.pop_front_if(|held| {
+            self.log.is_safe(held.log_offset) && self.children.are_recorded(held.children)
+        }) {
             self.outbox.release(held.key, held.upto, &mut fx.post(self.identity));
         }
     }

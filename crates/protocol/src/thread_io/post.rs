@@ -62,7 +62,6 @@ impl Post<'_> {
             to,
             head: Head { offer, ack, departed },
             body,
-            rider: Bytes::new(),
         });
     }
 }

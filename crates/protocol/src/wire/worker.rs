@@ -22,8 +22,6 @@ pub struct Packet {
     pub head: Head,
     /// Part of a message. At most 64 KiB.
     pub body: Bytes,
-    /// With piggybacked logging, the answers that the fragment depends on.
-    pub rider: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

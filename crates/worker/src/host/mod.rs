@@ -85,7 +85,6 @@ impl Worker {
             .args(["worker", &setup.job.id.to_string()])
             .env_clear()
             .envs(tidewater_sabotage::heritage())
-            .envs(std::env::var("TIDEWATER_LOGGING").map(|design| ("TIDEWATER_LOGGING", design)))
             .stdin(OwnedFd::from(their_channel))
             .stdout(OwnedFd::from(their_hatch))
             .stderr(Stdio::piped())

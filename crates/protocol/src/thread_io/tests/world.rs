@@ -3,7 +3,6 @@
 //! It panics as soon as a thread takes back anything that it let out, passes a bound, or hangs.
 
 use super::program::Program;
-use crate::thread_io::design::{Design, design};
 use crate::thread_io::{Effects, ThreadIo};
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
@@ -380,9 +379,7 @@ impl World {
         if let Some(offer) = packet.head.offer.filter(|offer| offer.fragment.is_some()) {
             let key = (packet.from, packet.to, offer.port, offer.number);
             let first = self.fragments.entry(key).or_insert_with(|| packet.body.clone());
-            // With piggybacking, one that was lost on its way may be.
-            let free = self.weather.escapes || design() == Design::Causal;
-            assert!(free || *first == packet.body, "a message was taken back");
+            assert!(self.weather.escapes || *first == packet.body, "a message was taken back");
         }
         self.counts.packets += 1;
         self.counts.payload_bytes += packet.body.len() as u64;
