@@ -13,6 +13,7 @@
 
 #![allow(unsafe_code)]
 
+mod chute;
 mod cpu;
 mod frame;
 pub mod host;

@@ -1,15 +1,15 @@
-//! The page that a node shares with one worker: limits go one way, and load the other.
+//! The page that a node shares with one worker: limits and mail go one way, and load the other.
 //!
 //! A worker can scribble on all of it. The node therefore never reads back what it wrote, never
 //! waits on the page, and takes the load as a claim.
 
+use crate::chute::Chute;
 use crate::kernel::futex_wake;
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
 use std::{io, ops::Deref, ptr, time::Duration};
-use tidewater_model::PAGE_BYTES;
 
 #[repr(C)]
 #[derive(Debug)]
@@ -25,6 +25,7 @@ pub struct Fields {
     runnable_base_ns: AtomicU64,
     pub progress: AtomicU64,
     pub mail_bytes: AtomicU64,
+    pub chute: Chute,
 }
 
 impl Fields {
@@ -44,12 +45,17 @@ impl Fields {
         f64::from_bits(self.rate_bits.load(SeqCst))
     }
 
+    /// For the worker, which needs no more than a hint.
+    pub fn runnable_now(&self) -> u64 {
+        self.runnable_now.load(Relaxed)
+    }
+
     /// Adds to the count of threads that want a CPU. Callers must take turns.
-    pub fn add_runnable(&self, change: i64, now: impl Fn() -> Duration) {
+    pub fn add_runnable(&self, change: i64, now: Duration) {
         let version = self.load_version.load(Relaxed);
         self.load_version.store(version + 1, Relaxed);
         fence(Release);
-        let shift = change.wrapping_mul(now().as_nanos() as i64);
+        let shift = change.wrapping_mul(now.as_nanos() as i64);
         for (field, by) in
             [(&self.runnable_now, change), (&self.runnable_base_ns, shift.wrapping_neg())]
         {
@@ -92,7 +98,7 @@ impl SharedPage {
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = rustix::fs::memfd_create("tidewater-limits", flags)?;
-        rustix::fs::ftruncate(&file, PAGE_BYTES)?;
+        rustix::fs::ftruncate(&file, size_of::<Fields>() as u64)?;
         // Or a worker could truncate it, and the node would fault.
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
         Ok((Self::map(&file)?, file))

@@ -1,15 +1,15 @@
 //! Switches a runner into a thread, and back out of it.
 //!
 //! ```text
-//!            enter: XRSTOR, FS base, registers, IRETQ
+//!            enter: XRSTOR, FS base, registers, IRETQ or a jump
 //!   runner ─────────────────────────────────────────────▶ thread
 //!      ▲        the gate: saves what a call must keep       │ call GATE_ADDRESS
 //!      └─ leave ◀───────────────────────────────────────────┤
 //!               the handler: copies the signal frame        │ a system call, a fault, a tick
 //! ```
 //!
-//! Invariant: registers are only ever captured while the thread's own code, or the gate's one
-//! instruction, is running. An interrupt that lands in the worker's code just raises a flag, which
+//! Invariant: registers are only ever captured while the thread's own code, or one of the gate's
+//! two instructions, is running. An interrupt that lands in the worker's code just raises a flag, which
 //! `enter` looks at last; one that lands after that look abandons the entry. So no thread executes
 //! an instruction between an interrupt and its runner's next look at the lease.
 //!
@@ -33,13 +33,15 @@ use tidewater_model::{EXTENT_SPACE, PAGE_BYTES};
 pub const INTERRUPT_SIGNAL: i32 = libc::SIGALRM;
 /// All of the worker's own code lies above this, and all of a thread's below.
 const WORKER_CODE_FROM: u64 = EXTENT_SPACE.end;
+/// Where a call at the gate resumes. No flag is live there, so it can be reached by a plain jump.
+const GATE_RETURN: u64 = GATE_ADDRESS as u64 + 8;
 const SIGNAL_STACK_BYTES: usize = 128 << 10;
 
 /// Why a thread gave its runner back.
 #[derive(Clone, Copy, Debug)]
 pub enum Trap {
     Interrupt,
-    /// The registers hold the call, and the address to return to.
+    /// The registers hold the call, and where it resumes.
     Gate,
     /// The same, for a `syscall` instruction.
     Syscall,
@@ -57,6 +59,7 @@ pub struct Fault {
 #[repr(C)]
 pub struct Station {
     gate_entry: u64,
+    gate_return: u64,
     runner_fs_base: u64,
     runner_stack: Cell<u64>,
     /// Null unless a thread is entered or being entered.
@@ -77,6 +80,7 @@ impl Station {
         unsafe { asm!("rdfsbase {}", out(reg) runner_fs_base, options(nomem, nostack)) };
         let station = &*Box::leak(Box::new(Self {
             gate_entry: tidewater_gate as *const () as u64,
+            gate_return: GATE_RETURN,
             runner_fs_base,
             runner_stack: Cell::new(0),
             registers: Cell::new(ptr::null_mut()),
@@ -118,11 +122,23 @@ impl Station {
     /// # Safety
     /// No Rust reference into the thread's memory may be alive. A thread can write anywhere in the
     /// process; one that does so harms only its own job, since the sandbox is the boundary.
+    #[inline(always)]
     pub unsafe fn enter(&self, registers: &mut Registers) -> Trap {
         self.vectors.set(registers.vectors.bytes_mut().as_mut_ptr());
         // SAFETY: `occupy` made this thread's GS base `self`, which is neither `Send` nor `Sync`.
         // Every way out of the thread restores what a C function must keep.
-        unsafe { tidewater_enter(ptr::from_mut(registers).cast(), FORMAT.mask) };
+        // It jumps rather than calls, so that the processor's stack of return addresses still
+        // matches the thread's own when the same thread carries on.
+        unsafe {
+            asm!(
+                "lea rax, [rip + 2f]; push rax; jmp {enter}",
+                "2:",
+                enter = sym tidewater_enter,
+                in("rdi") ptr::from_mut(registers),
+                in("rsi") FORMAT.mask,
+                clobber_abi("C"),
+            )
+        };
         match (self.trap.take(), self.came_by_gate.take()) {
             (Some(trap), _) => {
                 registers.vectors.keep_thread_components();
@@ -139,8 +155,8 @@ impl Station {
 
 /// Prepares the process. Call it once, before any runner starts.
 pub fn install_gate_and_handlers() -> io::Result<()> {
-    // `jmp qword ptr gs:[0]`, which holds no address of this process.
-    const GATE_CODE: [u8; 8] = [0x65, 0xff, 0x24, 0x25, 0, 0, 0, 0];
+    // `jmp qword ptr gs:[0]`, which holds no address of this process, and at `GATE_RETURN` a `ret`.
+    const GATE_CODE: [u8; 9] = [0x65, 0xff, 0x24, 0x25, 0, 0, 0, 0, 0xc3];
     const _: () = assert!(offset_of!(Station, gate_entry) == 0);
     let lowest = (tidewater_gate as *const () as u64).min(libc::getpid as *const () as u64);
     if lowest < WORKER_CODE_FROM {
@@ -155,7 +171,7 @@ pub fn install_gate_and_handlers() -> io::Result<()> {
     unsafe {
         let flags = MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE;
         mm::mmap_anonymous(page, len, ProtFlags::READ | ProtFlags::WRITE, flags)?;
-        page.cast::<[u8; 8]>().write(GATE_CODE);
+        page.cast::<[u8; 9]>().write(GATE_CODE);
         mm::mprotect(page, len, MprotectFlags::READ | MprotectFlags::EXEC)?;
 
         let mut action: libc::sigaction = mem::zeroed();
@@ -218,7 +234,7 @@ unsafe extern "C" fn on_signal(
 }
 
 unsafe extern "C" {
-    fn tidewater_enter(registers: *mut u64, components: u64);
+    fn tidewater_enter();
     fn tidewater_entering();
     fn tidewater_gate();
     fn tidewater_signal();
@@ -240,23 +256,28 @@ global_asm!(
     "mov rsi, gs:[{vectors}]",
     "xrstor64 [rsi]",
     "mov rax, [rdi + {fs_base}]; wrfsbase rax",
+    "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; je .Lregisters",
     // IRETQ sets the stack, the flags and the instruction pointer at once, with no scratch.
     "mov eax, ss; push rax; push qword ptr [rdi + 15*8]; push qword ptr [rdi + 17*8]",
     "mov eax, cs; push rax; push qword ptr [rdi + 16*8]",
+    ".Lregisters:",
     "mov r8, [rdi]; mov r9, [rdi + 1*8]; mov r10, [rdi + 2*8]; mov r11, [rdi + 3*8]",
     "mov r12, [rdi + 4*8]; mov r13, [rdi + 5*8]; mov r14, [rdi + 6*8]; mov r15, [rdi + 7*8]",
     "mov rsi, [rdi + 9*8]; mov rbp, [rdi + 10*8]; mov rbx, [rdi + 11*8]; mov rdx, [rdi + 12*8]",
-    "mov rax, [rdi + 13*8]; mov rcx, [rdi + 14*8]; mov rdi, [rdi + 8*8]",
-    "iretq",
+    "mov rax, [rdi + 13*8]; mov rcx, [rdi + 14*8]",
+    "je .Lreturn_from_gate",
+    "mov rdi, [rdi + 8*8]; iretq",
+    ".Lreturn_from_gate:",
+    "mov rsp, [rdi + 15*8]; mov rdi, [rdi + 8*8]; jmp qword ptr gs:[{gate_return}]",
     //
     "tidewater_gate:",
     "mov byte ptr gs:[{came_by_gate}], 1",
     "mov rax, gs:[{registers}]",
-    "pop qword ptr [rax + 16*8]",
     "mov [rax], r8; mov [rax + 1*8], r9; mov [rax + 2*8], r10; mov [rax + 3*8], r11",
     "mov [rax + 4*8], r12; mov [rax + 5*8], r13; mov [rax + 6*8], r14; mov [rax + 7*8], r15",
     "mov [rax + 8*8], rdi; mov [rax + 9*8], rsi; mov [rax + 10*8], rbp; mov [rax + 11*8], rbx",
     "mov [rax + 12*8], rdx; mov [rax + 14*8], rcx; mov [rax + 15*8], rsp",
+    "mov rcx, gs:[{gate_return}]; mov [rax + 16*8], rcx",
     "mov qword ptr [rax + 17*8], {plain_flags}",
     "rdfsbase rcx; mov [rax + {fs_base}], rcx",
     "mov rax, gs:[{vectors}]",
@@ -267,7 +288,7 @@ global_asm!(
     "mov rsp, gs:[{runner_stack}]",
     "mov qword ptr gs:[{registers}], 0",
     "pop r15; pop r14; pop r13; pop r12; pop rbp; pop rbx",
-    "ret",
+    "pop rax; jmp rax",
     //
     "tidewater_signal:",
     "rdgsbase r8",
@@ -282,6 +303,7 @@ global_asm!(
     "ret",
     ".Lnot_a_runner:",
     "add edi, 128; mov eax, {exit_group}; syscall; ret",
+    gate_return = const offset_of!(Station, gate_return),
     runner_stack = const offset_of!(Station, runner_stack),
     runner_fs_base = const offset_of!(Station, runner_fs_base),
     registers = const offset_of!(Station, registers),

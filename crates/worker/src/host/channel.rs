@@ -1,15 +1,18 @@
 //! The node's end of the socket to a worker.
 
+use crate::chute::Putter;
 use crate::frame::{self, Greeting, HEADER_BYTES};
-use bytes::{Buf, BytesMut};
+use crate::shared_page::SharedPage;
+use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::process::Pid;
+use rustix::{buffer::spare_capacity, io::Errno, process::Pid};
+use std::os::{fd::AsFd, fd::AsRawFd, unix::net::UnixStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{io, mem};
-use tidewater_protocol::wire::worker::{FromWorker, ToWorker};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use std::{io, io::Write, mem};
+use tidewater_model::ThreadId;
+use tidewater_protocol::wire::worker::{Capture, Event, FromWorker, ToWorker};
+use tokio::io::{Interest, unix::AsyncFd};
 use tokio::sync::mpsc;
 
 /// A record holds a thread's mail, so it can be this large.
@@ -21,18 +24,28 @@ const READ_BYTES: usize = 16 << 10;
 const KEEP_BYTES: usize = 1 << 20;
 
 pub(super) fn open(
-    socket: std::os::unix::net::UnixStream,
+    socket: UnixStream,
     pid: Pid,
     greeting: &Greeting,
+    page: Arc<SharedPage>,
 ) -> io::Result<(Sender, Receiver)> {
     socket.set_nonblocking(true)?;
     rustix::net::sockopt::set_socket_send_buffer_size(&socket, KEEP_BYTES)?;
-    let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
     let (bell, rung) = mpsc::channel(1);
-    let sender = Sender { queue: Arc::default(), bell };
-    sender.push(greeting);
-    tokio::spawn(write_out(sender.queue.clone(), rung, writer));
-    Ok((sender, Receiver { pid, socket: Some(reader), buffer: BytesMut::new() }))
+    let sender = Sender { queue: Arc::default(), bell, page };
+    let mut frames = Vec::new();
+    frame::append(&mut frames, greeting);
+    sender.announce(frames.len());
+    sender.queue.pending.lock().frames = frames;
+    tokio::spawn(write_out(sender.queue.clone(), rung, socket.try_clone()?));
+    // Watching for room as well would wake the node each time that the worker read.
+    let socket = Some(watch(socket, Interest::READABLE)?);
+    Ok((sender, Receiver { pid, socket, buffer: Vec::new(), used: 0 }))
+}
+
+fn watch<T: AsFd + AsRawFd>(socket: T, interest: Interest) -> io::Result<AsyncFd<T>> {
+    // SAFETY: a value that is `AsFd` keeps its descriptor open, and nobody else has this one.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
 
 /// Queues messages for a worker. The owner bounds the queue, by [`Sender::backlog_bytes`].
@@ -40,18 +53,42 @@ pub(super) fn open(
 pub struct Sender {
     queue: Arc<Queue>,
     bell: mpsc::Sender<()>,
+    page: Arc<SharedPage>,
 }
 
 #[derive(Debug, Default)]
 struct Queue {
-    frames: Mutex<Vec<u8>>,
+    pending: Mutex<Pending>,
     backlog_bytes: AtomicUsize,
+}
+
+#[derive(Debug, Default)]
+struct Pending {
+    frames: Vec<u8>,
+    putter: Putter,
 }
 
 impl Sender {
     /// Never blocks. What is sent to a dead worker is dropped.
     pub fn send(&self, message: ToWorker) {
-        self.push(&message);
+        if self.bell.is_closed() {
+            return;
+        }
+        let (pending, chute) = (&mut *self.queue.pending.lock(), &self.page.chute);
+        let start = pending.frames.len();
+        frame::append(&mut pending.frames, &message);
+        if matches!(message, ToWorker::Mail(_))
+            && chute.put(&mut pending.putter, &pending.frames[start + HEADER_BYTES..])
+        {
+            pending.frames.truncate(start);
+            if chute.knock() {
+                return;
+            }
+            // The door was shut meanwhile. Any frame makes the control thread look.
+            frame::append(&mut pending.frames, &ToWorker::Mail(Vec::new()));
+        }
+        pending.putter.frames_sent += 1;
+        self.announce(pending.frames.len() - start);
     }
 
     /// Whether the worker has been found dead.
@@ -64,41 +101,49 @@ impl Sender {
         self.queue.backlog_bytes.load(Relaxed) as u64
     }
 
-    fn push(&self, message: &impl serde::Serialize) {
-        if self.bell.is_closed() {
-            return;
-        }
-        let mut frames = self.queue.frames.lock();
-        let before = frames.len();
-        frame::append(&mut frames, message);
-        self.queue.backlog_bytes.fetch_add(frames.len() - before, Relaxed);
+    fn announce(&self, bytes: usize) {
+        self.queue.backlog_bytes.fetch_add(bytes, Relaxed);
         // If it is full, it has been rung already.
         let _ = self.bell.try_send(());
     }
 }
 
-async fn write_out(queue: Arc<Queue>, mut rung: mpsc::Receiver<()>, mut socket: OwnedWriteHalf) {
+/// An error means that the worker is dead, which the receiver reports.
+async fn write_out(
+    queue: Arc<Queue>,
+    mut rung: mpsc::Receiver<()>,
+    socket: UnixStream,
+) -> io::Result<()> {
     let mut batch = Vec::new();
     while rung.recv().await.is_some() {
-        mem::swap(&mut batch, &mut queue.frames.lock());
-        for piece in batch.chunks(KEEP_BYTES) {
-            if socket.write_all(piece).await.is_err() {
-                return;
+        mem::swap(&mut batch, &mut queue.pending.lock().frames);
+        let mut rest = &batch[..];
+        while !rest.is_empty() {
+            match (&socket).write(rest) {
+                Ok(written) => {
+                    rest = &rest[written..];
+                    queue.backlog_bytes.fetch_sub(written, Relaxed);
+                    tokio::task::coop::consume_budget().await;
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    drop(watch(socket.as_fd(), Interest::WRITABLE)?.writable().await?)
+                }
+                Err(error) => return Err(error),
             }
-            queue.backlog_bytes.fetch_sub(piece.len(), Relaxed);
         }
         batch.clear();
         batch.shrink_to(KEEP_BYTES);
     }
-    // Closing this half would end the worker, which is for its handle to decide.
-    socket.forget();
+    Ok(())
 }
 
 #[derive(Debug)]
 pub struct Receiver {
     pid: Pid,
-    socket: Option<OwnedReadHalf>,
-    buffer: BytesMut,
+    socket: Option<AsyncFd<UnixStream>>,
+    /// What has been read, and how much of that is done with.
+    buffer: Vec<u8>,
+    used: usize,
 }
 
 impl Receiver {
@@ -106,7 +151,7 @@ impl Receiver {
     pub async fn recv(&mut self) -> Option<FromWorker> {
         let message = self.next().await;
         if message.is_none() {
-            *self = Self { pid: self.pid, socket: None, buffer: BytesMut::new() };
+            *self = Self { pid: self.pid, socket: None, buffer: Vec::new(), used: 0 };
         }
         message
     }
@@ -123,44 +168,55 @@ impl Receiver {
         // A worker that never stops talking must not keep the node's other tasks from running.
         tokio::task::coop::consume_budget().await;
         loop {
-            let len = frame::body_len(&self.buffer).unwrap_or(0);
+            let unread = &self.buffer[self.used..];
+            let len = frame::body_len(unread).unwrap_or(0);
             if len > MAX_FRAME_BYTES || self.is_bluffing(len) {
                 return None;
             }
-            if let Some(body) = self.buffer.get(HEADER_BYTES..HEADER_BYTES + len) {
-                let message = decode(body);
-                self.buffer.advance(HEADER_BYTES + len);
-                if len > KEEP_BYTES {
-                    self.buffer = self.buffer[..].into();
+            if let Some(body) = unread.get(HEADER_BYTES..HEADER_BYTES + len) {
+                let start = self.used + HEADER_BYTES;
+                if len <= KEEP_BYTES {
+                    self.used = start + len;
+                    return postcard::from_bytes(body).ok();
                 }
-                return message;
+                let rest = self.buffer.split_off(start + len);
+                self.used = 0;
+                return decode_large(
+                    Bytes::from(mem::replace(&mut self.buffer, rest)).slice(start..),
+                );
             }
+            self.buffer.drain(..mem::take(&mut self.used));
             // Grows with what has arrived, not with what the header claims.
             self.buffer.reserve(len.clamp(READ_BYTES, KEEP_BYTES / 4));
-            if self.socket.as_mut()?.read_buf(&mut self.buffer).await.ok()? == 0 {
-                return None;
+            let room = self.buffer.capacity() - self.buffer.len();
+            let mut ready = self.socket.as_ref()?.readable().await.ok()?;
+            match rustix::io::read(ready.get_inner(), spare_capacity(&mut self.buffer)) {
+                Ok(read @ 1..) if read == room => {}
+                // A short read has emptied the socket.
+                Ok(1..) | Err(Errno::AGAIN) => ready.clear_ready(),
+                Ok(0) | Err(_) => return None,
             }
         }
     }
 }
 
-fn decode(body: &[u8]) -> Option<FromWorker> {
-    if body.len() > MAX_BESIDE_RECORD_BYTES {
-        // How `FromWorker::Thread(_, Event::Frozen(Capture { record, .. }))` starts.
-        let (head, rest) = postcard::take_from_bytes::<(u32, u64, u32, &[u8])>(body).ok()?;
-        if !matches!(head, (0, _, 2, _)) || rest.len() > MAX_BESIDE_RECORD_BYTES {
-            return None;
-        }
-    }
-    postcard::from_bytes(body).ok()
+/// Leaves a record where it was read to, since copying it would cost as much again.
+fn decode_large(body: Bytes) -> Option<FromWorker> {
+    // How `FromWorker::Thread(_, Event::Frozen(Capture { record, .. }))` starts.
+    let head = postcard::take_from_bytes::<(u32, ThreadId, u32, &[u8])>(&body);
+    let Ok(((0, thread, 2, record), rest)) = head else {
+        return postcard::from_bytes(body.get(..MAX_BESIDE_RECORD_BYTES).unwrap_or(&body)).ok();
+    };
+    let rest = Some(rest).filter(|rest| rest.len() <= MAX_BESIDE_RECORD_BYTES)?;
+    let (log_end, unused, exited) = postcard::from_bytes(rest).ok()?;
+    let capture = Capture { record: body.slice_ref(record), log_end, unused, exited };
+    Some(FromWorker::Thread(thread, Event::Frozen(capture)))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use bytes::Bytes;
-    use tidewater_model::{Extent, ThreadId};
-    use tidewater_protocol::wire::worker::{Capture, Event};
+    use tidewater_model::Extent;
 
     fn accepts(record_bytes: usize, extents: usize) -> bool {
         let capture = Capture {
@@ -170,7 +226,7 @@ mod tests {
             exited: false,
         };
         let message = FromWorker::Thread(ThreadId(7), Event::Frozen(capture));
-        decode(&postcard::to_stdvec(&message).unwrap()).is_some()
+        decode_large(postcard::to_stdvec(&message).unwrap().into()).is_some()
     }
 
     #[test]

@@ -19,7 +19,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, time::Duration};
 use tidewater_model::{Job, JobId, PAGE_BYTES};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
@@ -55,7 +55,7 @@ pub struct Worker {
     /// Never waited for, so `pid` stays this process's even after its death.
     _child: Child,
     pid: Pid,
-    page: SharedPage,
+    page: Arc<SharedPage>,
     memory: Memory,
     /// The last load, and the wrapping integral that it was worked out from.
     seen: Mutex<(Load, u64)>,
@@ -77,6 +77,7 @@ impl Worker {
 
     fn launch(setup: Setup, dirty_tracking: bool) -> io::Result<(Self, Sender, Receiver)> {
         let (page, page_file) = SharedPage::create()?;
+        let page = Arc::new(page);
         page.set_rate(f64::INFINITY);
         let (channel, their_channel) = UnixStream::pair()?;
         let (hatch, their_hatch) = UnixDatagram::pair()?;
@@ -101,7 +102,7 @@ impl Worker {
             runners: setup.runners.max(1),
             dirty_tracking,
         };
-        let (sender, receiver) = channel::open(channel, pid, &greeting)?;
+        let (sender, receiver) = channel::open(channel, pid, &greeting, page.clone())?;
         let memory = Memory::new(pid, hatch);
         Ok((Self { _child: child, pid, page, memory, seen: Mutex::default() }, sender, receiver))
     }

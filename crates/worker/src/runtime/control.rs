@@ -13,7 +13,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use std::mem;
 use std::sync::atomic::Ordering::SeqCst;
-use tidewater_model::ThreadId;
 use tidewater_protocol::wire::worker::ToWorker;
 
 const READ_BYTES: usize = 256 << 10;
@@ -44,7 +43,9 @@ impl Control {
             let flushed = self.world.uplink.flush();
             let readable = self.sleep(flushed);
             for id in self.world.timers.take_due(lease_clock()) {
-                self.post(id, Input::Timer);
+                if let Some(slot) = self.courier.find(id) {
+                    self.courier.post(slot, Input::Timer);
+                }
             }
             self.finish_work();
             if readable {
@@ -84,7 +85,9 @@ impl Control {
         let mut rest = &buffer[..];
         while let Some(body) = frame::body_len(rest).and_then(|len| rest[HEADER_BYTES..].get(..len))
         {
+            self.courier.empty_chute();
             self.hear(postcard::from_bytes(body).expect("the node speaks this version"));
+            self.world.page.chute.frames_heard.fetch_add(1, SeqCst);
             self.finish_work();
             rest = &rest[HEADER_BYTES + body.len()..];
         }
@@ -99,10 +102,7 @@ impl Control {
     fn hear(&mut self, message: ToWorker) {
         match message {
             ToWorker::Thread(id, command) => self.courier.command(id, command),
-            // The node knows which threads it has given this worker, so any other's mail is stale.
-            ToWorker::Mail(packets) => {
-                packets.into_iter().for_each(|packet| self.post(packet.to, Input::Packet(packet)))
-            }
+            ToWorker::Mail(packets) => self.courier.deliver(packets),
             ToWorker::Gone(peer) => {
                 let mut gone = self.world.gone.lock();
                 if gone.len() >= MOST_GONE {
@@ -122,12 +122,6 @@ impl Control {
         }
     }
 
-    fn post(&mut self, id: ThreadId, input: Input) {
-        if let Some(slot) = self.courier.find(id) {
-            self.courier.post(slot, input);
-        }
-    }
-
     fn broadcast(&mut self, input: impl Fn() -> Input) {
         for slot in self.world.slots.read().values() {
             self.courier.post(slot.clone(), input());
@@ -135,6 +129,7 @@ impl Control {
     }
 
     fn finish_work(&mut self) {
+        self.courier.fx.now = lease_clock();
         self.courier.make_rounds();
         self.world.queue.find_runners(mem::take(&mut self.courier.woken));
     }

@@ -6,14 +6,13 @@
 
 use super::World;
 use super::slot::{Input, Occupant, Seat, Slot};
-use crate::kernel::lease_clock;
 use parking_lot::MutexGuard;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use tidewater_model::ThreadId;
 use tidewater_protocol::thread_io::Effects;
-use tidewater_protocol::wire::worker::{Command, FromWorker, Packet};
+use tidewater_protocol::wire::worker::{Command, FromWorker, Packet, ToWorker};
 
 pub struct Courier {
     world: &'static World,
@@ -38,7 +37,8 @@ impl Courier {
         // The input goes in under the table's lock, so that the slot cannot be removed first.
         let mut slots = self.world.slots.write();
         let slot = slots.entry(id).or_insert_with(|| Arc::new(Slot::new(id))).clone();
-        slot.inbox.lock().push_back(Input::Command(command));
+        slot.push(Input::Command(command));
+        self.world.slot_count.store(slots.len() as u64, Relaxed);
         drop(slots);
         let runner = slot.runner.load(SeqCst);
         if urgent && runner != Slot::NO_RUNNER {
@@ -48,8 +48,33 @@ impl Courier {
     }
 
     pub fn post(&mut self, slot: Arc<Slot>, input: Input) {
-        slot.inbox.lock().push_back(input);
+        slot.push(input);
         self.rounds.push(slot);
+    }
+
+    /// The node knows which threads it has given this worker, so any other's mail is stale.
+    pub fn deliver(&mut self, packets: Vec<Packet>) {
+        for packet in packets {
+            if let Some(slot) = self.find(packet.to) {
+                self.post(slot, Input::Packet(packet));
+            }
+        }
+    }
+
+    /// When this returns, all that was in the chute is in inboxes, whoever took it out.
+    pub fn empty_chute(&mut self) {
+        let (world, chute) = (self.world, &self.world.page.chute);
+        if chute.is_empty() {
+            return;
+        }
+        let mut buffer = world.chute_buffer.lock();
+        while let Some(message) = chute.first(&mut buffer) {
+            match postcard::from_bytes(message) {
+                Ok(ToWorker::Mail(packets)) => self.deliver(packets),
+                _ => panic!("something other than mail came down the chute"),
+            }
+            chute.remove();
+        }
     }
 
     pub fn find(&self, id: ThreadId) -> Option<Arc<Slot>> {
@@ -57,10 +82,10 @@ impl Courier {
     }
 
     /// Serves every slot that was given input, but for those that someone else is holding.
+    /// The time in `fx` must be recent.
     pub fn make_rounds(&mut self) {
         while let Some(slot) = self.rounds.pop() {
             if let Some(mut seat) = slot.seat.try_lock() {
-                self.fx.now = lease_clock();
                 self.serve(&slot, &mut seat);
                 if seat.wants_cpu() && !mem::replace(&mut seat.queued, true) {
                     self.world.queue.push_woken(slot.clone(), &mut seat.turn);
@@ -76,19 +101,20 @@ impl Courier {
         if matches!(seat.occupant, Occupant::Nobody) {
             let mut slots = self.world.slots.write();
             let listed = slots.get(&slot.id).is_some_and(|listed| Arc::ptr_eq(listed, slot));
-            if listed && slot.inbox.lock().is_empty() {
+            if listed && !slot.has_input() {
                 slots.remove(&slot.id);
+                self.world.slot_count.store(slots.len() as u64, Relaxed);
             }
         }
         drop(seat);
-        if !slot.inbox.lock().is_empty() {
+        if slot.has_input() {
             self.rounds.push(slot.clone());
         }
     }
 
     /// Empties the slot's inbox.
     pub fn serve(&mut self, slot: &Arc<Slot>, seat: &mut Seat) {
-        while let Some(input) = { slot.inbox.lock().pop_front() } {
+        while let Some(input) = slot.pop() {
             self.for_node.extend(seat.take(slot.id, input, self.world, &mut self.fx));
             self.dispatch(slot, seat);
         }
@@ -101,9 +127,11 @@ impl Courier {
             self.world.uplink.push(&FromWorker::Thread(slot.id, event));
             self.has_news = true;
         }
-        let mut packets = mem::take(&mut self.fx.packets);
-        packets.drain(..).for_each(|packet| self.route(slot, packet));
-        self.fx.packets = packets;
+        if !self.fx.packets.is_empty() {
+            let mut packets = mem::take(&mut self.fx.packets);
+            packets.drain(..).for_each(|packet| self.route(slot, packet));
+            self.fx.packets = packets;
+        }
         if !self.for_node.is_empty() {
             self.world.uplink.push_mail(mem::take(&mut self.for_node));
             self.has_news = true;
@@ -141,7 +169,7 @@ impl Courier {
     fn publish_load(&self, seat: &mut Seat) {
         let (page, runnable) = (self.world.page, seat.wants_cpu());
         if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
-            self.world.queue.count_runnable(page, runnable);
+            self.world.queue.count_runnable(runnable, self.fx.now);
         }
         let (mail_bytes, progress) = match &mut seat.occupant {
             Occupant::Thread(thread) => (thread.io.mail_bytes(), mem::take(&mut thread.progress)),

@@ -10,6 +10,7 @@
 mod control;
 mod courier;
 mod pacer;
+mod porter;
 mod run_queue;
 mod runner;
 mod sandbox;
@@ -34,6 +35,10 @@ struct World {
     tracker: Option<Tracker>,
     page: &'static SharedPage,
     slots: RwLock<BTreeMap<ThreadId, Arc<slot::Slot>>>,
+    /// The length of `slots`, to be read without its lock.
+    slot_count: AtomicU64,
+    /// Held by whoever is taking mail out of the chute.
+    chute_buffer: Mutex<Vec<[u8; 8]>>,
     /// Threads lately said to have retired. Forgetting one only costs a trip to the node.
     gone: Mutex<BTreeSet<ThreadId>>,
     recoveries: AtomicU64,

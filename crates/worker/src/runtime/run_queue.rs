@@ -4,9 +4,10 @@
 //! those that are merely ready, so one that mostly waits is served at once. Its slice is renewed
 //! only once the others have had theirs, so threads that keep waking each other starve nobody.
 
+use super::porter::PORTER;
 use super::slot::Slot;
 use crate::cpu::INTERRUPT_SIGNAL;
-use crate::kernel::{futex_wait, futex_wake, lease_clock};
+use crate::kernel::{futex_wait, futex_wake};
 use crate::shared_page::SharedPage;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ pub struct RunQueue {
     lines: Mutex<Lines>,
     runners: Vec<Handle>,
     pid: i32,
+    page: &'static SharedPage,
 }
 
 /// A thread is in at most one line, once.
@@ -64,9 +66,9 @@ impl Lines {
 }
 
 impl RunQueue {
-    pub fn new(runners: usize) -> Self {
+    pub fn new(runners: usize, page: &'static SharedPage) -> Self {
         let runners = (0..runners).map(|_| Handle::default()).collect();
-        Self { lines: Mutex::default(), runners, pid: std::process::id() as i32 }
+        Self { lines: Mutex::default(), runners, pid: std::process::id() as i32, page }
     }
 
     /// Called on each runner, before any thread arrives.
@@ -111,6 +113,17 @@ impl RunQueue {
         idle.load(SeqCst) == 0
     }
 
+    pub fn is_called_for(&self, runner: usize) -> bool {
+        self.runners[runner].idle.load(SeqCst) == 0
+    }
+
+    /// An idle runner has found work for itself.
+    pub fn stop_resting(&self, runner: usize) {
+        let mut lines = self.lines.lock();
+        lines.idle_runners.retain(|&idle| idle != runner);
+        self.runners[runner].idle.store(0, Relaxed);
+    }
+
     /// Calls idle runners for up to `count` waiting threads. Failing that, displaces long runners.
     pub fn find_runners(&self, count: usize) {
         for nth in 0..count.min(self.runners.len()) {
@@ -119,9 +132,11 @@ impl RunQueue {
                 return;
             }
             let (idle, any_woken) = (lines.idle_runners.pop(), !lines.woken.is_empty());
+            idle.inspect(|&runner| self.runners[runner].idle.store(0, SeqCst));
             drop(lines);
-            if let Some(runner) = idle {
-                self.runners[runner].idle.store(0, SeqCst);
+            if idle == Some(PORTER) {
+                self.page.chute.knock();
+            } else if let Some(runner) = idle {
                 futex_wake(&self.runners[runner].idle);
             } else if any_woken
                 && let Some(runner) =
@@ -139,8 +154,8 @@ impl RunQueue {
     }
 
     /// Adds a thread to those that want a CPU, or takes one away.
-    pub fn count_runnable(&self, page: &SharedPage, more: bool) {
+    pub fn count_runnable(&self, more: bool, now: Duration) {
         let _one_at_a_time = self.lines.lock();
-        page.add_runnable(if more { 1 } else { -1 }, lease_clock);
+        self.page.add_runnable(if more { 1 } else { -1 }, now);
     }
 }

@@ -7,12 +7,14 @@
 use super::World;
 use super::courier::Courier;
 use super::pacer::TICK;
+use super::porter::{PORTER, Porter};
 use super::slot::{Seat, Slot};
+use crate::chute::Door;
 use crate::cpu::{INTERRUPT_SIGNAL, Station};
 use crate::kernel::{check, lease_clock, timespec};
 use crate::probe::can_mask_cpuid;
 use crate::thread::Standing;
-use std::sync::{Arc, atomic::Ordering::SeqCst};
+use std::sync::{Arc, atomic::Ordering::*};
 use std::{io, mem, ptr, time::Duration};
 use tidewater_model::CpuNeed;
 
@@ -21,9 +23,10 @@ use tidewater_model::CpuNeed;
 const HANDOFF: Duration = Duration::from_micros(15);
 /// A wrong guess leaves the woken thread waiting for a tick, so each costs this many right ones.
 const HANDOFFS_TO_TRUST: u8 = 32;
-/// A runner writes to the node itself, which saves a wake-up, at most this often. Busier traffic
-/// is left to the control thread, which gathers it into fewer writes.
-const DIRECT_WRITE_GAP: Duration = Duration::from_micros(50);
+/// A runner writes to the node itself, which saves a wake-up, this often on average and in
+/// bursts this long. Busier traffic is left to the control thread, which gathers it into fewer writes.
+const DIRECT_WRITE_GAP: Duration = Duration::from_micros(20);
+const DIRECT_WRITE_BURST: u32 = 8;
 
 pub struct Runner {
     world: &'static World,
@@ -32,7 +35,9 @@ pub struct Runner {
     courier: Courier,
     timer: libc::timer_t,
     cleared: bool,
-    wrote_at: Duration,
+    /// When its writes so far will have been paid for.
+    writes_paid_at: Duration,
+    porter: Option<Porter>,
 }
 
 /// Why a thread leaves its runner.
@@ -58,7 +63,8 @@ impl Runner {
             check(libc::timer_create(libc::CLOCK_BOOTTIME, &mut event, &mut timer))?;
         }
         let courier = Courier::new(world);
-        Ok(Self { world, index, station, courier, timer, cleared: false, wrote_at: Duration::ZERO })
+        let (writes_paid_at, porter) = (Duration::ZERO, (index == PORTER).then(Porter::default));
+        Ok(Self { world, index, station, courier, timer, cleared: false, writes_paid_at, porter })
     }
 
     pub fn run(mut self) -> ! {
@@ -80,16 +86,45 @@ impl Runner {
             }
             let Some(hold) = self.world.pacer.check() else { return self.cleared = true };
             self.stand_down();
+            if self.porter.is_some() {
+                self.world.page.chute.set_door(Door::Shut);
+                self.fetch_mail();
+            }
+            self.world.queue.find_runners(mem::take(&mut self.courier.woken));
             self.world.pacer.wait(hold);
         }
     }
 
     fn rest(&mut self) {
         // The timer is left on until it fires, since most rests are shorter than a tick.
-        while !self.world.queue.rest(self.index) {
+        while !match &mut self.porter {
+            Some(porter) => porter.rest(self.world),
+            None => self.world.queue.rest(self.index),
+        } {
             if self.station.take_interrupt() {
                 self.stand_down();
             }
+        }
+        if self.porter.is_some() {
+            self.world.queue.stop_resting(self.index);
+            self.fetch_mail();
+        }
+    }
+
+    fn fetch_mail(&mut self) {
+        self.courier.empty_chute();
+        self.courier.fx.now = lease_clock();
+        self.courier.make_rounds();
+        self.tell_node();
+    }
+
+    /// Before a thread runs: mail may lie in the chute meanwhile only if no thread is waiting.
+    fn mind_the_door(&mut self) {
+        let page = self.world.page;
+        let nobody_waits = || page.runnable_now() >= self.world.slot_count.load(Relaxed);
+        if self.porter.is_some() {
+            page.chute.set_door(if nobody_waits() { Door::Ajar } else { Door::Shut });
+            self.courier.empty_chute();
         }
     }
 
@@ -112,7 +147,11 @@ impl Runner {
         let mut seat = slot.seat.lock();
         slot.runner.store(self.index, SeqCst);
         let leaving = self.run_thread(slot, &mut seat);
-        slot.runner.store(Slot::NO_RUNNER, SeqCst);
+        slot.runner.store(Slot::NO_RUNNER, Release);
+        let door = if self.porter.is_some() { Door::Watched } else { Door::Shut };
+        if leaving == Leaving::Stopped && self.world.page.chute.change_door(Door::Ajar, door) {
+            self.courier.empty_chute();
+        }
         seat.queued = leaving != Leaving::Stopped;
         if seat.queued {
             self.world.queue.push_displaced(
@@ -132,6 +171,9 @@ impl Runner {
         let (mut woke_at, mut has_run) = (None, false);
         let leaving = loop {
             self.courier.fx.now = now;
+            if self.porter.is_some() {
+                self.courier.empty_chute();
+            }
             self.courier.serve(slot, seat);
             let (true, Some(thread)) = (seat.wants_cpu(), seat.thread()) else {
                 break Leaving::Stopped;
@@ -148,16 +190,17 @@ impl Runner {
                 Standing::Ready => {}
             }
             let woken_before = self.courier.woken;
+            self.mind_the_door();
             self.courier.make_rounds();
             self.tell_node();
             if self.courier.woken > woken_before {
                 if seat.handoffs < HANDOFFS_TO_TRUST || woke_at.is_some() {
                     self.world.queue.find_runners(mem::take(&mut self.courier.woken));
                 }
-                woke_at = Some(lease_clock());
+                woke_at = Some(if seat.handoffs < HANDOFFS_TO_TRUST { lease_clock() } else { now });
             }
             // Serving others may have brought this thread input, which it must not sit on.
-            if !slot.inbox.lock().is_empty() {
+            if slot.has_input() {
                 continue;
             }
             let thread = seat.thread().expect("it was ready");
@@ -183,7 +226,9 @@ impl Runner {
     fn tell_node(&mut self) {
         if mem::take(&mut self.courier.has_news) {
             let now = self.courier.fx.now;
-            let busy = now.saturating_sub(mem::replace(&mut self.wrote_at, now)) < DIRECT_WRITE_GAP;
+            let limit = now + DIRECT_WRITE_GAP * DIRECT_WRITE_BURST;
+            let busy = self.writes_paid_at > limit;
+            self.writes_paid_at = self.writes_paid_at.clamp(now, limit) + DIRECT_WRITE_GAP;
             if busy || !self.world.uplink.flush() {
                 self.world.uplink.ring_control();
             }

@@ -11,7 +11,7 @@ use crate::space::Backing;
 use crate::thread::{Thread, broken};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::{io, mem, time::Duration};
 use tidewater_model::ThreadId;
 use tidewater_protocol::thread_io::{Effects, ThreadIo};
@@ -20,7 +20,9 @@ use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose};
 pub struct Slot {
     pub id: ThreadId,
     /// Bounded by the senders' windows, and by the node's few commands.
-    pub inbox: Mutex<VecDeque<Input>>,
+    inbox: Mutex<VecDeque<Input>>,
+    /// Whether the inbox has anything, to be read without its lock.
+    has_input: AtomicBool,
     pub seat: Mutex<Seat>,
     /// The runner that holds the seat, or [`Slot::NO_RUNNER`].
     pub runner: AtomicUsize,
@@ -30,7 +32,26 @@ impl Slot {
     pub const NO_RUNNER: usize = usize::MAX;
 
     pub fn new(id: ThreadId) -> Self {
-        Self { id, inbox: Mutex::default(), seat: Mutex::default(), runner: Self::NO_RUNNER.into() }
+        let (inbox, has_input, seat) = Default::default();
+        Self { id, inbox, has_input, seat, runner: Self::NO_RUNNER.into() }
+    }
+
+    /// The caller must then try for the seat. Either that succeeds, or its holder sees the input.
+    pub fn push(&self, input: Input) {
+        let mut inbox = self.inbox.lock();
+        inbox.push_back(input);
+        self.has_input.store(true, SeqCst);
+    }
+
+    pub fn has_input(&self) -> bool {
+        self.has_input.load(SeqCst)
+    }
+
+    pub fn pop(&self) -> Option<Input> {
+        let mut inbox = self.has_input().then(|| self.inbox.lock())?;
+        let input = inbox.pop_front();
+        self.has_input.store(!inbox.is_empty(), Release);
+        input
     }
 }
 

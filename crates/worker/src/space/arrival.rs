@@ -17,7 +17,11 @@ pub struct Missing(Regions);
 
 impl Missing {
     pub fn first_in(&self, range: Range<u64>) -> Option<u64> {
-        self.0.within(range).next().map(|(part, _)| part.start)
+        Some(&self.0)
+            .filter(|missing| !missing.is_empty())?
+            .within(range)
+            .next()
+            .map(|(part, _)| part.start)
     }
 }
 

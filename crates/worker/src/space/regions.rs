@@ -31,6 +31,10 @@ impl Access {
 pub struct Regions(BTreeMap<u64, (u64, Access)>);
 
 impl Regions {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The parts of `range` that are mapped, in order.
     pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = (Range<u64>, Access)> + '_ {
         let first =

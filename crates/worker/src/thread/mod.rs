@@ -196,6 +196,7 @@ impl Thread {
     }
 
     /// Runs the thread's own code until it asks for something or is interrupted. It must be ready.
+    #[inline(always)]
     pub fn run(&mut self, station: &Station) {
         assert!(matches!(self.state.next, Next::Resume), "a thread ran in the middle of a call");
         // SAFETY: `self` is borrowed mutably, so its space has no bytes on loan.

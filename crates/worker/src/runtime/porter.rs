@@ -1,0 +1,66 @@
+//! How the first runner waits: at the chute, so that mail from the node need wake nobody else.
+//!
+//! While mail goes quickly back and forth, it spins for a moment before it sleeps. That is the
+//! tenant's own CPU time, like all of the worker's. Each spin that finds nothing doubles the number
+//! of waits before the next, so a slow partner or a crowded machine costs next to nothing.
+
+use super::World;
+use crate::chute::Door;
+use crate::kernel::lease_clock;
+use std::time::Duration;
+
+/// A little more than a round trip between two nodes that are close.
+const SPIN: Duration = Duration::from_micros(120);
+/// After working longer than this between two waits, a wake-up is small beside the work.
+const SHORT_WORK: Duration = Duration::from_micros(40);
+const MOST_MISSES: u32 = 10;
+
+/// The runner that has the part.
+pub const PORTER: usize = 0;
+
+#[derive(Default)]
+pub struct Porter {
+    woke_at: Duration,
+    misses: u32,
+    waits_to_skip: u32,
+}
+
+impl Porter {
+    /// Waits for mail or to be called for, and says so, or until a signal.
+    pub fn rest(&mut self, world: &World) -> bool {
+        let chute = &world.page.chute;
+        let is_wanted = || !chute.is_empty() || world.queue.is_called_for(PORTER);
+        chute.set_door(Door::Watched);
+        if !self.spin(is_wanted) {
+            chute.set_door(Door::Asleep);
+            if !is_wanted() {
+                chute.sleep();
+            }
+            chute.set_door(Door::Watched);
+        }
+        let wanted = is_wanted();
+        self.woke_at = if wanted { lease_clock() } else { Duration::ZERO };
+        wanted
+    }
+
+    fn spin(&mut self, is_wanted: impl Fn() -> bool) -> bool {
+        let began = lease_clock();
+        if began.saturating_sub(self.woke_at) > SHORT_WORK {
+            return false;
+        }
+        if let Some(left) = self.waits_to_skip.checked_sub(1) {
+            self.waits_to_skip = left;
+            return false;
+        }
+        while !is_wanted() {
+            if lease_clock() > began + SPIN {
+                self.misses = (self.misses + 1).min(MOST_MISSES);
+                self.waits_to_skip = (1 << self.misses) - 2;
+                return false;
+            }
+            std::hint::spin_loop();
+        }
+        self.misses = self.misses.saturating_sub(1);
+        true
+    }
+}
