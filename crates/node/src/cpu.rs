@@ -62,6 +62,7 @@ impl Session {
         if now < self.cpu.next_step {
             return;
         }
+        self.trim_mail_rooms(now);
         let workers: Vec<_> = self
             .jobs
             .values()

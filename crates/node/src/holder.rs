@@ -73,7 +73,7 @@ impl Intake {
                     *state = Err(refusal);
                 }
             }
-            Deposit::Finish { record, present, log_from } => match self.open.take() {
+            Deposit::Finish { record, present, log_from, .. } => match self.open.take() {
                 Some((key, Ok(saving))) => self
                     .finished
                     .push((key, saving.finish(record.clone(), present.clone(), *log_from))),
@@ -103,7 +103,12 @@ pub fn take_saves(
     stamps.map_err(io::Error::other)?;
     let (mut intake, mut buffer) = (Intake::new(node.chains.clone()), chunk_buffer());
     loop {
-        let deposit = reader.recv()?;
+        let mut deposit = reader.recv()?;
+        if let Deposit::Finish { record, record_bytes, .. } = &mut deposit {
+            let mut bytes = vec![0; *record_bytes as usize];
+            reader.read_exact(&mut bytes)?;
+            *record = bytes.into();
+        }
         match &deposit {
             Deposit::Commit => break,
             Deposit::Pages(pages) => {

@@ -4,6 +4,7 @@
 //! new thread while a stale copy of its last user still lies here, so that copy goes first.
 
 use crate::blobs::Files;
+use crate::mail_room;
 use crate::session::Session;
 use crate::warden::{Dropping, Scales};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -47,6 +48,7 @@ pub struct Running {
     pub sender: Sender,
     pub serial: u64,
     threads: usize,
+    pub mail_room: mail_room::Room,
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
     pub dropping: HashMap<ThreadId, Dropping>,
     pub scales: Scales,
@@ -163,9 +165,18 @@ impl Session {
             runners,
         })?;
         process.set_lease(deadline);
+        process.set_mail_room(mail_room::FREE_BYTES);
         sender.send(ToWorker::Recoveries(hosted.recoveries));
         let (answers, (dropping, scales)) = (sender.clone(), Default::default());
-        hosted.worker = Some(Running { process, sender, serial, threads: 0, dropping, scales });
+        hosted.worker = Some(Running {
+            process,
+            sender,
+            serial,
+            threads: 0,
+            mail_room: Default::default(),
+            dropping,
+            scales,
+        });
         tokio::spawn(async move {
             while let Some(message) = receiver.recv().await {
                 handle.post(move |session| session.on_worker_message(job, serial, message));
@@ -204,6 +215,7 @@ impl Session {
     }
 
     fn end_worker(&mut self, job: JobId) {
+        self.shrink_mail_room(job, 0);
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         if let Some(worker) = hosted.worker.take() {
             self.cpu.on_worker_ended(hosted.job.tenant, &worker.process);

@@ -18,6 +18,7 @@ mod holder;
 mod jobs;
 mod lease;
 mod mail;
+mod mail_room;
 mod moves;
 mod output;
 mod quota;

@@ -21,6 +21,8 @@ const PARKED_PACKETS: usize = 64;
 /// For each job, so that mail to threads that do not exist holds up nobody else's.
 const UNROUTED_BYTES: usize = 8 << 20;
 const CACHED_PER_JOB: usize = 1 << 17;
+/// With less mail than this in its whole worker, a thread carries its own.
+const LUGGAGE_BYTES: u64 = 1 << 20;
 const ENDED_JOBS: usize = 1024;
 
 #[derive(Default)]
@@ -126,6 +128,14 @@ impl Session {
                 self.notify(node, &Notice::Mail { job, origin, hops, packets: batch.collect() });
             }
         }
+    }
+
+    /// Whether a thread that is leaving should send its mail ahead.
+    pub fn needs_luggage(&mut self, key: ThreadKey) -> bool {
+        let mail_bytes = self.worker(key.job).map_or(0, |worker| worker.process.load().mail_bytes);
+        let copy = &mut self.thread(key).copy;
+        copy.has_luggage |= mail_bytes >= LUGGAGE_BYTES;
+        copy.has_luggage
     }
 
     pub fn unpark(&mut self, key: ThreadKey) {

@@ -8,7 +8,7 @@ use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
-use tidewater_model::{Amount, TenantId, ThreadId, ThreadKey};
+use tidewater_model::{Amount, JobId, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::purse::Purse;
 use tidewater_protocol::wire::control::{Grant, Want};
 use tidewater_protocol::wire::worker::{Command, Need};
@@ -25,6 +25,7 @@ pub struct State {
     purses: BTreeMap<TenantId, Purse>,
     /// Threads whose request the purse cannot meet.
     short: BTreeSet<ThreadKey>,
+    pub short_of_mail_room: BTreeSet<JobId>,
     /// Threads that the node lacks room for, and how much each wants.
     cramped: BTreeMap<ThreadKey, u64>,
     pub charged_bytes: u64,
@@ -45,13 +46,17 @@ impl State {
     }
 
     pub fn is_short(&self) -> bool {
-        !self.short.is_empty()
+        !self.short.is_empty() || !self.short_of_mail_room.is_empty()
     }
 }
 
 impl Session {
     fn purse(&mut self, key: ThreadKey) -> &mut Purse {
         let tenant = self.hosted(key.job).job.tenant;
+        self.tenant_purse(tenant)
+    }
+
+    pub fn tenant_purse(&mut self, tenant: TenantId) -> &mut Purse {
         self.quota.purses.entry(tenant).or_default()
     }
 
@@ -230,11 +235,14 @@ impl Session {
             } else {
                 Amount::bytes(AHEAD_BYTES)
             };
-            let asker = Asker { key, need: self.thread(key).copy.wishes.need };
+            let asker = Asker::Thread(key, self.thread(key).copy.wishes.need);
             wants.push((
                 asker,
                 Want { tenant, need, extra: if first { ahead } else { Amount::ZERO } },
             ));
+        }
+        for job in std::mem::take(&mut self.quota.short_of_mail_room) {
+            wants.extend(self.mail_want(job).map(|want| (Asker::Mail(job), want)));
         }
         wants
     }
@@ -244,9 +252,12 @@ impl Session {
         if let Some(Grant::Granted(amount)) = grant {
             self.quota.purses.entry(tenant).or_default().deposit(amount);
         }
-        let key = asker.key;
+        let (key, need) = match asker {
+            Asker::Thread(key, need) => (key, need),
+            Asker::Mail(job) => return self.on_mail_grant(job, grant),
+        };
         let still_asking =
-            self.threads.get_mut(&key).filter(|thread| thread.copy.wishes.need == asker.need);
+            self.threads.get_mut(&key).filter(|thread| thread.copy.wishes.need == need);
         let Some(thread) = still_asking.filter(|thread| !thread.copy.is_packed()) else { return };
         match grant {
             Some(Grant::Granted(_)) => self.serve_from_quota(key, Instant::now()),
@@ -260,8 +271,8 @@ impl Session {
     }
 }
 
-/// One request of one thread.
-pub struct Asker {
-    key: ThreadKey,
-    need: Option<(Need, Instant)>,
+pub enum Asker {
+    /// One request of one thread.
+    Thread(ThreadKey, Option<(Need, Instant)>),
+    Mail(JobId),
 }

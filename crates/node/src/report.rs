@@ -19,11 +19,16 @@ impl Session {
         also_jobs.retain(|job| !self.jobs.contains_key(job));
         let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
         let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
+        let workers = self.jobs.values().filter_map(|hosted| hosted.worker.as_ref());
+        let mail_bytes: u64 = workers.map(|worker| worker.mail_room.lacking_bytes()).sum();
         let report = Report {
             jobs: self.jobs.values().map(|hosted| self.load_of(hosted)).chain(left).collect(),
             cpu_used: self.cpu_used(),
             memory_bytes: self.quota.charged_bytes,
-            memory_wanted_bytes: self.quota.wanted_bytes(),
+            memory_wanted_bytes: self
+                .quota
+                .wanted_bytes()
+                .saturating_add(mail_bytes.saturating_sub(self.free_bytes())),
             exposed_threads: self.threads.values().filter(|it| it.is_exposed()).count() as u64,
             orders_done: self.moves.orders_done(),
             counters: self.counters,

@@ -49,6 +49,8 @@ pub struct Copy {
     pub wishes: Wishes,
     /// Mail that came while the thread could not take it.
     pub parked: Vec<Packet>,
+    /// Its mail has been packed here before, so its records for moves may leave some out.
+    pub has_luggage: bool,
     pub saving: crate::saves::Schedule,
     /// The convoy that is to take it.
     pub convoy: Option<u64>,
@@ -76,6 +78,7 @@ impl Copy {
             freezes: VecDeque::new(),
             wishes: Wishes::default(),
             parked: Vec::new(),
+            has_luggage: false,
             saving: Default::default(),
             convoy: None,
             lending: false,

@@ -27,6 +27,8 @@ pub enum Opening {
 pub enum Shipment {
     Offer(Offer),
     Pages(ThreadId, PageSet),
+    /// Mail that the record will leave out.
+    Luggage(ThreadId, Bytes),
     /// Gives the thread away for good.
     Release(ThreadId, Box<Release>),
     /// There will be no release, or no more pages after it.
@@ -88,8 +90,11 @@ pub enum Deposit {
     /// Abandons any checkpoint that was begun and not finished.
     Begin(ThreadKey, Save),
     Pages(PageSet),
+    /// The record follows the frame, like pages, since encoding it would copy all the thread's mail.
     Finish {
+        #[serde(skip)]
         record: Bytes,
+        record_bytes: u32,
         present: PageSet,
         log_from: u64,
     },

@@ -16,6 +16,7 @@ use std::{io, ops::Deref, ptr, time::Duration};
 pub struct Fields {
     lease_ns: AtomicU64,
     rate_bits: AtomicU64,
+    mail_room_bytes: AtomicU64,
     /// Counts changes of the limits. Runners that are held back sleep on it.
     pub changes: AtomicU32,
     /// Odd while the next two fields are being changed.
@@ -35,6 +36,14 @@ impl Fields {
 
     pub fn set_rate(&self, cpus: f64) {
         self.set_limit(&self.rate_bits, cpus.max(0.0).to_bits());
+    }
+
+    pub fn set_mail_room(&self, bytes: u64) {
+        self.mail_room_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn mail_room(&self) -> u64 {
+        self.mail_room_bytes.load(Relaxed)
     }
 
     pub fn lease(&self) -> Duration {

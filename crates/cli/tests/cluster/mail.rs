@@ -78,3 +78,33 @@ fn a_program_that_needs_the_cluster_says_so_when_started_directly() {
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("start it with `tidewater run`"));
 }
+
+#[test]
+fn mail_stays_within_its_tenants_quota_and_gives_it_back() {
+    const QUOTA_BYTES: u64 = 64 << 20;
+    let cluster = TestCluster::start(2);
+    cluster.tidewater("tenant set default --max-memory 64MiB").ok();
+    let charged =
+        || cluster.client().nodes().unwrap().iter().map(|node| node.memory_bytes).sum::<u64>();
+    // Left alone, 4 MiB would wait in each of 39 inboxes, and as much again with their sender.
+    let job = cluster.submit(&launch(&rust("spray"), 40, &["6"]));
+    let (mut peak_kib, mut peak_charge) = (0, 0);
+    until("the job ends", || {
+        let workers = ["node-0", "node-1"].into_iter().flat_map(|node| cluster.workers(node));
+        let resident = workers.filter_map(|worker| system::status_number(worker, "RssAnon"));
+        (peak_kib, peak_charge) = (peak_kib.max(resident.sum()), peak_charge.max(charged()));
+        cluster.client().job(job).unwrap().state.has_ended()
+    });
+    assert_eq!(cluster.succeeded(job).lines().count(), 39);
+    assert!(peak_charge > QUOTA_BYTES / 2, "the nodes counted only {peak_charge} bytes");
+    assert!(peak_kib << 10 < 3 * QUOTA_BYTES, "the workers held {peak_kib} KiB");
+    until("nothing is charged", || charged() == 0);
+}
+
+#[test]
+fn a_message_that_the_quota_could_never_hold_fails_the_job_and_says_so() {
+    let cluster = TestCluster::start(1);
+    cluster.tidewater("tenant set default --max-memory 256MiB").ok();
+    let run = format!("run -n 2 '{}' 100 1", rust("swap").display());
+    cluster.tidewater(&run).refused(&["no room for a message of 100"]);
+}

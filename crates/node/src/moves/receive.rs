@@ -137,6 +137,12 @@ impl Lane {
                     let bytes = read_pages(reader, &pages, &mut buffer)?;
                     (thread, self.on_pages(thread, pages, bytes))
                 }
+                Shipment::Luggage(thread, bytes) => {
+                    let pass_on =
+                        |session: &mut Session, key| session.command(key, Command::Luggage(bytes));
+                    let arriving = self.arriving.get(&thread).ok_or(CalledOff);
+                    (thread, arriving.map(|(errand, _)| errand.post(pass_on)))
+                }
                 Shipment::Release(thread, release) => (thread, self.on_release(thread, *release)),
                 Shipment::Withdraw(thread) => (thread, Err(CalledOff)),
                 Shipment::End => return Ok(()),

@@ -238,7 +238,8 @@ impl Lane<'_> {
     }
 
     fn ship(&mut self, errand: &Errand, held: PageSet, post_copy: bool) -> Result<(), Halt> {
-        let (mut precopy, mut sent_bytes) = (Precopy::new(held, self.method.enough_bytes()), 0);
+        let mut sent_bytes = self.send_luggage(errand)?;
+        let mut precopy = Precopy::new(held, self.method.enough_bytes());
         let mut scan = errand.scan()?;
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {
             sent_bytes += self.copy(errand, &slice)?;
@@ -278,6 +279,18 @@ impl Lane<'_> {
             errand.post(Session::stop_lending);
         }
         lent.map(|()| drop(self.offered.remove(&thread)))
+    }
+
+    /// Sends the thread's mail while it still runs, if it may have much.
+    fn send_luggage(&mut self, errand: &Errand) -> Result<u64, Halt> {
+        if !errand.query(Session::needs_luggage)? {
+            return Ok(0);
+        }
+        let luggage = errand.freeze(Purpose::Luggage)?.record;
+        errand.post(Session::thaw);
+        let bytes = luggage.len() as u64;
+        self.writer.send(&Shipment::Luggage(errand.key.thread, luggage))?;
+        Ok(bytes)
     }
 
     /// Sends what follows a release, if anything does.

@@ -187,11 +187,12 @@ impl Crew {
         }
         self.deposit(
             &Deposit::Finish {
-                record: capture.record,
+                record: capture.record.clone(),
+                record_bytes: capture.record.len().try_into().expect("a frame is under 4 GiB"),
                 present: scan.present,
                 log_from: capture.log_end,
             },
-            &[],
+            &capture.record,
         )
     }
 
@@ -208,9 +209,7 @@ impl Crew {
             match sink {
                 Sink::Here(intake) => intake.take(deposit, bytes),
                 Sink::There(writer, _) => {
-                    let record_bytes =
-                        if let Deposit::Finish { record, .. } = deposit { record.len() } else { 0 };
-                    self.sent_bytes += (bytes.len() + record_bytes) as u64;
+                    self.sent_bytes += bytes.len() as u64;
                     let sent = writer.send(deposit).and_then(|()| writer.write_all(bytes));
                     let flushed = sent.and_then(|()| {
                         if matches!(deposit, Deposit::Commit) { writer.flush() } else { Ok(()) }

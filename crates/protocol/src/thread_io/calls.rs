@@ -4,7 +4,7 @@
 //! can be made again with the same arguments, here or after a move. It is worth making again when
 //! [`Effects::wake`] is set. Whether a call blocks is never logged, since the thread cannot tell.
 
-use super::limits::{LARGEST_WRITE_BYTES, log_bytes};
+use super::limits::{CRAMPED_DELAY, LARGEST_WRITE_BYTES, log_bytes};
 use super::log::Entry;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
@@ -15,7 +15,8 @@ use tidewater_abi::MAX_MESSAGE_BYTES;
 use tidewater_model::{Extent, ThreadId};
 
 impl ThreadIo {
-    /// Blocks while the receiver is far behind, or while too much awaits receivers' checkpoints.
+    /// Blocks while the receiver is far behind, while too much awaits receivers' checkpoints, or
+    /// while the worker has no room.
     pub fn try_send(
         &mut self,
         to: ThreadId,
@@ -30,7 +31,14 @@ impl ThreadIo {
             return Poll::Ready(Err(MailError::TooLarge));
         }
         self.call(fx, |io, fx| {
+            if fx.free_bytes.is_some_and(|free_bytes| len >= free_bytes) {
+                io.sending = true;
+                io.resend_at.get_or_insert(fx.now + CRAMPED_DELAY);
+                fx.lacking_bytes = len + 1;
+                return Poll::Pending;
+            }
             if to == io.me() {
+                io.sending = false;
                 // It rolls back with its receiver, so it needs no numbering, keeping or log.
                 io.inbox.push_own(key, bytes);
                 return Poll::Ready(Ok(()));

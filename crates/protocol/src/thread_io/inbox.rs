@@ -6,6 +6,7 @@
 use super::id_set::IdSet;
 use super::incoming::{Answer, Incoming};
 use super::limits::{ACK_DELAY, INBOX_BYTES};
+use super::luggage::Body;
 use super::post::{Diverged, Key, Post};
 use crate::wire::mail::{Ack, Haste, Offer};
 use crate::wire::worker::Packet;
@@ -22,16 +23,17 @@ pub struct Inbox {
     spent: BTreeMap<u64, IdSet>,
     /// The sum over `streams`.
     bytes: u64,
-    /// The streams that have a whole message, by port and then by its arrival.
-    ready: BTreeSet<(u64, u64, ThreadId)>,
+    /// The streams that have a whole message, by port and then by its arrival. It is kept
+    /// only once the thread has asked for anyone's.
+    ready: Option<BTreeSet<(u64, u64, ThreadId)>>,
     /// The streams, by port, whose senders have more but were told to stop.
     starved: BTreeSet<(u64, ThreadId)>,
     /// Starved senders get room in turn. This one had it last.
     last_fed: ThreadId,
     /// For each port on which the thread waited for anyone, whose message may pass the bound.
     claims: BTreeMap<u64, Option<ThreadId>>,
-    /// The streams that are owed an ack by `ack_at`.
-    owed: BTreeSet<Key>,
+    /// The streams that may be owed an ack by `ack_at`.
+    owed: Vec<Key>,
     #[serde(skip)]
     ack_at: Option<Duration>,
     /// Counts arrivals and acks.
@@ -53,10 +55,20 @@ impl Inbox {
         self.streams.range(Key::all_with(peer)).next().is_some()
     }
 
-    /// The sender whose whole message has been on this port the longest.
+    /// The sender whose whole message has been on this port the longest. The inbox must have been
+    /// indexed.
     pub fn first_ready(&self, port: u64) -> Option<ThreadId> {
-        let &(found, _, peer) = self.ready.range((port, 0, ThreadId(0))..).next()?;
+        let &(found, _, peer) = self.ready.as_ref()?.range((port, 0, ThreadId(0))..).next()?;
         (found == port).then_some(peer)
+    }
+
+    pub fn index(&mut self) {
+        let entry = |(key, stream): (&Key, &Incoming)| Some((key.port, stream.next()?.0, key.peer));
+        self.ready.get_or_insert_with(|| self.streams.iter().filter_map(entry).collect());
+    }
+
+    pub fn bodies(&mut self) -> impl Iterator<Item = &mut Body> {
+        self.streams.values_mut().flat_map(Incoming::bodies)
     }
 
     pub fn next_len(&self, key: Key) -> Option<usize> {
@@ -156,7 +168,11 @@ impl Inbox {
             _ if self.is_spent(key) => post.ack(key.peer, all_saved(&offer, serial)),
             Answer::Not => {}
             Answer::Later => {
-                self.owed.insert(key);
+                let stream = self.streams.get_mut(&key).expect("it is not spent");
+                stream.owed = true;
+                if !std::mem::replace(&mut stream.listed, true) {
+                    self.owed.push(key);
+                }
                 self.ack_at.get_or_insert(post.now + ACK_DELAY);
             }
             Answer::Now => self.send_ack(key, false, post),
@@ -167,7 +183,9 @@ impl Inbox {
 
     /// An ack that can ride on a packet to `peer`.
     pub fn owed_ack(&mut self, peer: ThreadId) -> Option<Ack> {
-        self.ack(*self.owed.range(Key::all_with(peer)).next()?)
+        // The first few streams of a peer are enough. The others' acks go when the timer is due.
+        let mut streams = self.streams.range(Key::all_with(peer)).take(8);
+        self.ack(*streams.find(|(_, stream)| stream.owed)?.0)
     }
 
     pub fn sender_retired(&mut self, peer: ThreadId) {
@@ -182,7 +200,7 @@ impl Inbox {
         let few = self.streams.len() <= 64;
         for key in self.keys() {
             let stream = &self.streams[&key];
-            if few || stream.awaited || stream.is_behind() || self.owed.contains(&key) {
+            if few || stream.awaited || stream.is_behind() || stream.owed {
                 self.send_ack(key, true, post);
             }
         }
@@ -226,7 +244,11 @@ impl Inbox {
     pub fn tick(&mut self, post: &mut Post) {
         if self.ack_at.take_if(|at| *at <= post.now).is_some() {
             for key in std::mem::take(&mut self.owed) {
-                self.send_ack(key, false, post);
+                let Some(stream) = self.streams.get_mut(&key) else { continue };
+                stream.listed = false;
+                if stream.owed {
+                    self.send_ack(key, false, post);
+                }
             }
         }
     }
@@ -259,7 +281,6 @@ impl Inbox {
     }
 
     fn ack(&mut self, key: Key) -> Option<Ack> {
-        self.owed.remove(&key);
         let (serial, free_bytes) = (self.next_serial(), self.free_bytes());
         self.change(key, |stream| stream.ack(key.port, serial, free_bytes))
     }
@@ -272,20 +293,21 @@ impl Inbox {
         let result = change(stream);
 
         self.bytes = self.bytes - bytes + stream.bytes;
-        if next != stream.next() {
+        if let Some(ready) = &mut self.ready
+            && next != stream.next()
+        {
             if let Some((arrival, _)) = next {
-                self.ready.remove(&(port, arrival, peer));
+                ready.remove(&(port, arrival, peer));
             }
-            self.ready.extend(stream.next().map(|(arrival, _)| (port, arrival, peer)));
+            ready.extend(stream.next().map(|(arrival, _)| (port, arrival, peer)));
         }
         if stream.is_shut() && stream.is_behind() {
             self.starved.insert((port, peer));
-        } else {
+        } else if !self.starved.is_empty() {
             self.starved.remove(&(port, peer));
         }
         if stream.is_spent() {
             self.streams.remove(&key);
-            self.owed.remove(&key);
             self.spent.entry(port).or_default().insert(peer);
         }
         Some(result)

@@ -7,6 +7,7 @@ use super::limits::{
     ACK_EVERY_BYTES, FIRST_WINDOW_BYTES, FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES,
     INBOX_STREAM_BYTES, WINDOW_BYTES,
 };
+use super::luggage::Body;
 use super::post::{Diverged, cost};
 use crate::wire::mail::{Ack, Ask, Offer};
 use bytes::Bytes;
@@ -38,11 +39,15 @@ pub struct Incoming {
     told_room: Option<u64>,
     used_room: u64,
     gap_told: bool,
+    /// Something has been admitted since the last ack.
+    pub owed: bool,
+    /// The inbox will look at `owed` when its timer is due.
+    pub listed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Piece {
-    bytes: Bytes,
+    bytes: Body,
     rest: u32,
     arrival: u64,
 }
@@ -84,11 +89,15 @@ impl Incoming {
     /// Queues a fragment. A thread's messages to itself come straight here, each in one piece.
     pub fn queue(&mut self, bytes: Bytes, rest: u32, arrival: u64) {
         self.bytes += cost(&bytes);
-        self.unread.push_back(Piece { bytes, rest, arrival });
+        self.unread.push_back(Piece { bytes: bytes.into(), rest, arrival });
         if rest == 0 {
             self.messages += 1;
             self.awaited = false;
         }
+    }
+
+    pub fn bodies(&mut self) -> impl Iterator<Item = &mut Body> {
+        self.unread.iter_mut().map(|piece| &mut piece.bytes)
     }
 
     pub fn discard(&mut self) {
@@ -145,7 +154,7 @@ impl Incoming {
     /// Describes the stream to its sender. `free_bytes` is what the whole inbox has left.
     pub fn ack(&mut self, port: u64, serial: u64, free_bytes: u64) -> Ack {
         let room = self.room(free_bytes);
-        (self.told_room, self.used_room) = (Some(room), 0);
+        (self.told_room, self.used_room, self.owed) = (Some(room), 0, false);
         Ack {
             port,
             serial,

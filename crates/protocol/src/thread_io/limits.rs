@@ -39,6 +39,12 @@ pub fn most_kept_bytes(thread_bytes: u64) -> u64 {
     2 * kept_bytes(thread_bytes) + 32 * MIB
 }
 
+/// The longest that a thread puts off a checkpoint so that its neighbours' come first.
+pub const TURN: Duration = Duration::from_millis(200);
+
+/// How soon a send is tried again when its worker has no room for it.
+pub const CRAMPED_DELAY: Duration = Duration::from_millis(10);
+
 /// A log this long asks for a checkpoint, and blocks its thread at four times it.
 pub fn log_bytes(thread_bytes: u64) -> u64 {
     (thread_bytes / 8).clamp(4 * MIB, 32 * MIB)

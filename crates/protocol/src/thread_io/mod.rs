@@ -19,6 +19,7 @@ mod inbox;
 mod incoming;
 mod limits;
 mod log;
+mod luggage;
 mod outbox;
 mod outgoing;
 mod output;
@@ -29,6 +30,7 @@ mod slack;
 #[cfg(test)]
 mod tests;
 
+pub use luggage::{LostLuggage, Luggage};
 pub use receive::Envelope;
 
 use crate::wire::mail::Haste;
@@ -76,6 +78,12 @@ pub struct ThreadIo {
     /// The output's hash when the thread was last given an answer.
     logged_output_hash: u32,
     captured_at: Duration,
+    /// How often it has been packed, and whether any of its mail has a ticket.
+    packings: u64,
+    packed: bool,
+    /// When to try again a send that the worker had no room for.
+    #[serde(skip)]
+    resend_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -92,6 +100,10 @@ struct Held {
 pub struct Effects {
     /// Any clock that is monotonic for as long as the thread stays in this worker.
     pub now: Duration,
+    /// How much more mail the worker has room for, if there is a limit.
+    pub free_bytes: Option<u64>,
+    /// The length of a message that was held up by that.
+    pub lacking_bytes: u64,
     pub packets: Vec<Packet>,
     pub events: Vec<Event>,
     /// A call that was blocked should be made again, though it may block again.
@@ -156,6 +168,9 @@ impl ThreadIo {
             clock_ns: 0,
             logged_output_hash: 0,
             captured_at: fx.now,
+            packings: 0,
+            packed: false,
+            resend_at: None,
         };
         if replay.is_some() {
             io.land(epoch, replay, fx);
@@ -286,6 +301,9 @@ impl ThreadIo {
                     Ok(Some(Haste::Eventually)) => {
                         io.saves.ask_by(fx.now + limits::linger(io.size_bytes));
                     }
+                    Ok(Some(Haste::Soon)) if io.outbox.yields_turn(io.size_bytes, &mut post) => {
+                        io.saves.ask_by(fx.now + limits::TURN);
+                    }
                     Ok(Some(haste)) => io.saves.ask(haste == Haste::Now, &mut fx.events),
                     Err(_) => return io.diverged(from, "sent other messages", fx),
                 }
@@ -311,10 +329,16 @@ impl ThreadIo {
         self.step(fx, |io, fx| io.outbox.recoveries(count, &mut fx.post(io.identity)));
     }
 
+    /// The worker has no room for more mail, so receivers should let this thread drop what it keeps.
+    pub fn cramped(&mut self, fx: &mut Effects) {
+        self.step(fx, |io, fx| io.outbox.urge(&mut fx.post(io.identity)));
+    }
+
     /// When [`Self::tick`] is next due. An early tick is harmless.
     pub fn timer(&self) -> Option<Duration> {
         let wait = self.wait.as_ref().and_then(Wait::timer);
-        [self.outbox.timer(), self.inbox.timer(), self.output.timer(), self.saves.timer(), wait]
+        let (outbox, inbox) = (self.outbox.timer(), self.inbox.timer());
+        [outbox, inbox, self.output.timer(), self.saves.timer(), wait, self.resend_at]
             .into_iter()
             .flatten()
             .min()
@@ -329,6 +353,7 @@ impl ThreadIo {
             io.output.tick(fx.now);
             io.saves.tick(fx.now, &mut fx.events);
             io.tick_wait(fx);
+            fx.wake |= io.resend_at.take_if(|at| *at <= fx.now).is_some();
         });
     }
 
@@ -384,11 +409,13 @@ impl ThreadIo {
 
     /// Keeps a message, to leave once all that it may depend on is safe.
     fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
-        match self.outbox.push(key, message, &mut fx.post(self.identity)) {
-            Ok(upto) => {
-                let (log_offset, children) = (self.log.need(), self.children.spawned());
-                self.held.push_back(Held { log_offset, children, key, upto });
-            }
+        let (log_offset, children) = (self.log.need(), self.children.spawned());
+        let free = self.held.is_empty()
+            && self.log.is_safe(log_offset)
+            && self.children.are_recorded(children);
+        match self.outbox.push(key, message, free, &mut fx.post(self.identity)) {
+            Ok(_) if free => {}
+            Ok(upto) => self.held.push_back(Held { log_offset, children, key, upto }),
             Err(_) => self.diverged(self.me(), "sent other messages", fx),
         }
     }

@@ -5,6 +5,7 @@
 
 use super::id_set::IdSet;
 use super::limits::{BACKLOG_BYTES, kept_bytes, most_kept_bytes};
+use super::luggage::Body;
 use super::outgoing::{Outgoing, Standing};
 use super::post::{Diverged, Key, Post};
 use super::slack::Slack;
@@ -51,10 +52,7 @@ impl Outbox {
     /// Whether a message may be sent now. Asks for the checkpoints that keep the answer yes.
     pub fn admits(&mut self, key: Key, len: u64, thread_bytes: u64, post: &mut Post) -> bool {
         if self.unsaved_bytes >= most_kept_bytes(thread_bytes) {
-            if !self.urged {
-                self.ask_the_fullest(Haste::Now, post);
-                self.urged = true;
-            }
+            self.urge(post);
             return false;
         }
         self.trim(thread_bytes, post);
@@ -65,13 +63,61 @@ impl Outbox {
         has_room && self.backlog_bytes < BACKLOG_BYTES
     }
 
-    /// Keeps a message, which stays here until [`Outbox::release`] is given the count returned.
-    pub fn push(&mut self, key: Key, message: &[u8], post: &mut Post) -> Result<u64, Diverged> {
+    /// A thread is blocked until there is less kept here.
+    pub fn urge(&mut self, post: &mut Post) {
+        if !self.urged && self.unsaved_bytes > 0 {
+            self.ask_the_fullest(Haste::Now, post);
+            self.urged = true;
+        }
+    }
+
+    /// Whether this thread's checkpoint should wait for some of its receivers', which it asks for.
+    ///
+    /// When two neighbours are checkpointed at once, each record holds all that is kept for the
+    /// other. When one goes second, its record holds none. Odd threads go after even ones.
+    pub fn yields_turn(&mut self, thread_bytes: u64, post: &mut Post) -> bool {
+        const MOST_NEIGHBOURS: usize = 32;
+        let is_even = |thread: ThreadId| thread.0.is_multiple_of(2);
+        if is_even(post.from.me) || self.streams.len() > MOST_NEIGHBOURS {
+            return false;
+        }
+        let (enough, standing, mut yields) = (kept_bytes(thread_bytes) / 4, self.standing, false);
+        for key in Vec::from_iter(self.streams.keys().copied().filter(|key| is_even(key.peer))) {
+            self.change(key, post, |stream, post| {
+                yields |= stream.unsaved_bytes() >= enough;
+                if stream.unsaved_bytes() >= enough && stream.ask(Haste::Soon) {
+                    stream.probe(key, standing, post);
+                }
+            });
+        }
+        yields
+    }
+
+    pub fn bodies(&mut self) -> impl Iterator<Item = &mut Body> {
+        self.streams.values_mut().flat_map(Outgoing::bodies)
+    }
+
+    /// Keeps a message. Unless it is `free`, it stays here until [`Outbox::release`] is given the
+    /// count returned.
+    pub fn push(
+        &mut self,
+        key: Key,
+        message: &[u8],
+        free: bool,
+        post: &mut Post,
+    ) -> Result<u64, Diverged> {
         if self.departed.contains(key.peer) {
             return Ok(0);
         }
         self.streams.entry(key).or_default();
-        self.change(key, post, |stream, _| stream.push(message)).expect("the stream was just made")
+        let pushed = self.change(key, post, |stream, _| {
+            let upto = stream.push(message)?;
+            if free {
+                stream.release(upto);
+            }
+            Ok(upto)
+        });
+        pushed.expect("the stream was just made")
     }
 
     pub fn release(&mut self, key: Key, upto: u64, post: &mut Post) {

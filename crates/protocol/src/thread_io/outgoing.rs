@@ -9,6 +9,7 @@
 //! back. While the sender replays, `saved`, `acked` and `sent` may all lie beyond `end`.
 
 use super::limits::{BACKLOG_STREAM_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES};
+use super::luggage::Body;
 use super::post::{Diverged, Key, Post, cost};
 use crate::wire::mail::{Ack, Ask, FragmentHead, Haste, Offer};
 use bytes::Bytes;
@@ -50,7 +51,7 @@ struct Fragment {
     head: FragmentHead,
     /// The cost of all the fragments before it.
     position: u64,
-    bytes: Bytes,
+    bytes: Body,
 }
 
 /// What an offer says that is the same for all a sender's streams.
@@ -95,7 +96,7 @@ impl Outgoing {
                 hash_after: xxh3_64_with_seed(bytes, seed) as u32,
             };
             if self.end >= self.saved {
-                let bytes = Bytes::copy_from_slice(bytes);
+                let bytes = Bytes::copy_from_slice(bytes).into();
                 self.kept.push_back(Fragment { head, position: self.total_bytes, bytes });
             }
             self.end += 1;
@@ -112,6 +113,10 @@ impl Outgoing {
             self.oversize = (self.end, self.total_bytes - start);
         }
         Ok(self.end)
+    }
+
+    pub fn bodies(&mut self) -> impl Iterator<Item = &mut Body> {
+        self.kept.iter_mut().map(|fragment| &mut fragment.bytes)
     }
 
     pub fn release(&mut self, upto: u64) {
@@ -168,7 +173,7 @@ impl Outgoing {
         while self.sent < self.released && self.position(self.sent) < window_end {
             let fragment = &self.kept[(self.sent - self.first()) as usize];
             let offer = Offer { fragment: Some(fragment.head), ..self.offer(key, standing) };
-            post.offer(key.peer, offer, fragment.bytes.clone());
+            post.offer(key.peer, offer, Bytes::clone(&fragment.bytes));
             self.sent += 1;
         }
         if self.room() == 0 && self.acked < self.released && !self.stall_told {

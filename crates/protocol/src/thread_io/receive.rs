@@ -101,6 +101,9 @@ impl ThreadIo {
         earlier: Option<Wait>,
         fx: &mut Effects,
     ) -> Poll<Entry> {
+        if from.is_none() {
+            self.inbox.index();
+        }
         if let Some(outcome) = self.outcome(from, port) {
             return Poll::Ready(outcome);
         }

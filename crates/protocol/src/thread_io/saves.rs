@@ -42,7 +42,7 @@ impl Saves {
     }
 
     pub fn ask_by(&mut self, at: Duration) {
-        self.ask_at.get_or_insert(at);
+        self.ask_at = Some(self.ask_at.map_or(at, |earlier| earlier.min(at)));
     }
 
     pub fn is_under_way(&self) -> bool {

@@ -32,6 +32,8 @@ pub enum ToWorker {
     Gone(ThreadId),
     /// The job's count of recoveries. When it changes, some receiver may have rolled back.
     Recoveries(u64),
+    /// No more room for mail can be had for now, so every thread should keep less.
+    Cramped,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub enum Command {
     Extents(Vec<Extent>),
     /// These missing pages are now in place.
     Delivered(PageSet),
+    /// For a prepared thread: the mail that the record in `Land` leaves out.
+    Luggage(Bytes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,12 +97,24 @@ pub enum Purpose {
     /// Nothing about the thread changes until `Thaw`, and commands that answer its requests are
     /// ignored. Packets for it go to the node, as for a thread that is not here.
     Move,
+    /// The thread does not stop, and the capture's record is its mail alone. Its next captures for
+    /// a move leave that mail out, so each such move must be given the latest.
+    Luggage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FromWorker {
     Thread(ThreadId, Event),
     Mail(Vec<Packet>),
+    /// The room for mail is nearly full. It is repeated for as long as anything is held up.
+    MailWant(MailWant),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MailWant {
+    pub total_bytes: u64,
+    /// Of that, a message that is held up, if there is one.
+    pub message_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -160,7 +160,7 @@ impl Receiver {
     /// larger than the worker could only be meant to fill the node.
     fn is_bluffing(&self, len: usize) -> bool {
         len > 8 * MAX_BESIDE_RECORD_BYTES
-            && self.buffer.len() < MAX_BESIDE_RECORD_BYTES
+            && self.buffer.len() - self.used < MAX_BESIDE_RECORD_BYTES
             && len as u64 > super::footprint_bytes(self.pid)
     }
 

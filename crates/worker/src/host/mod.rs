@@ -79,6 +79,7 @@ impl Worker {
         let (page, page_file) = SharedPage::create()?;
         let page = Arc::new(page);
         page.set_rate(f64::INFINITY);
+        page.set_mail_room(u64::MAX);
         let (channel, their_channel) = UnixStream::pair()?;
         let (hatch, their_hatch) = UnixDatagram::pair()?;
         descriptors::send(&hatch, &[page_file.as_fd()])?;
@@ -116,6 +117,11 @@ impl Worker {
     /// Has the worker pace itself to this many CPUs.
     pub fn set_rate(&self, cpus: f64) {
         self.page.set_rate(cpus);
+    }
+
+    /// Has the worker keep its threads' mail to about this much. At first there is no limit.
+    pub fn set_mail_room(&self, bytes: u64) {
+        self.page.set_mail_room(bytes);
     }
 
     /// The CPU time that the kernel has charged to the process.

@@ -114,6 +114,7 @@ impl Control {
                     self.broadcast(|| Input::Gone(peer));
                 }
             }
+            ToWorker::Cramped => self.broadcast(|| Input::Cramped),
             ToWorker::Recoveries(count) => {
                 if self.world.recoveries.swap(count, SeqCst) != count {
                     self.broadcast(|| Input::Recoveries);

@@ -6,6 +6,7 @@
 
 use super::World;
 use super::slot::{Input, Occupant, Seat, Slot};
+use crate::kernel::lease_clock;
 use parking_lot::MutexGuard;
 use std::mem;
 use std::sync::Arc;
@@ -55,7 +56,9 @@ impl Courier {
     /// The node knows which threads it has given this worker, so any other's mail is stale.
     pub fn deliver(&mut self, packets: Vec<Packet>) {
         for packet in packets {
-            if let Some(slot) = self.find(packet.to) {
+            if let Some(bytes) = self.world.mail_lacks(&packet) {
+                self.has_news |= self.world.ask_for_mail_room(bytes, lease_clock());
+            } else if let Some(slot) = self.find(packet.to) {
                 self.post(slot, Input::Packet(packet));
             }
         }
@@ -166,7 +169,7 @@ impl Courier {
         }
     }
 
-    fn publish_load(&self, seat: &mut Seat) {
+    fn publish_load(&mut self, seat: &mut Seat) {
         let (page, runnable) = (self.world.page, seat.wants_cpu());
         if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
             self.world.queue.count_runnable(runnable, self.fx.now);
@@ -183,6 +186,10 @@ impl Courier {
             if change != 0 {
                 field.fetch_add(change, Relaxed);
             }
+        }
+        let lacking_bytes = mem::take(&mut self.fx.lacking_bytes);
+        if grown as i64 > 0 || lacking_bytes > 0 {
+            self.has_news |= self.world.ask_for_mail_room(lacking_bytes, self.fx.now);
         }
     }
 }

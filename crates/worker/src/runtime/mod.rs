@@ -9,6 +9,7 @@
 
 mod control;
 mod courier;
+mod mail_room;
 mod pacer;
 mod porter;
 mod run_queue;
@@ -43,6 +44,7 @@ struct World {
     gone: Mutex<BTreeSet<ThreadId>>,
     recoveries: AtomicU64,
     queue: run_queue::RunQueue,
+    mail_room: mail_room::MailRoom,
     pacer: pacer::Pacer,
     timers: timers::Timers,
     uplink: uplink::Uplink,

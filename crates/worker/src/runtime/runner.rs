@@ -178,6 +178,7 @@ impl Runner {
             let (true, Some(thread)) = (seat.wants_cpu(), seat.thread()) else {
                 break Leaving::Stopped;
             };
+            self.courier.fx.free_bytes = Some(self.world.free_mail_bytes());
             let standing = thread.advance(&mut self.courier.fx);
             seat.blocked = standing == Standing::Blocked;
             self.courier.dispatch(slot, seat);

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::{io, mem, time::Duration};
 use tidewater_model::ThreadId;
-use tidewater_protocol::thread_io::{Effects, ThreadIo};
+use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo};
 use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose};
 
 pub struct Slot {
@@ -60,6 +60,7 @@ pub enum Input {
     Packet(Packet),
     Gone(ThreadId),
     Recoveries,
+    Cramped,
     Timer,
 }
 
@@ -67,6 +68,8 @@ pub enum Input {
 pub struct Seat {
     pub occupant: Occupant,
     frozen: Option<Purpose>,
+    /// What was sent ahead of the thread that is expected.
+    luggage: Luggage,
     /// Nothing has happened that could let its call go ahead.
     pub blocked: bool,
     /// It is in the run queue, though it may no longer want to run.
@@ -123,6 +126,7 @@ impl Seat {
             (Input::Recoveries, Some(thread)) => {
                 thread.io.recoveries(world.recoveries.load(SeqCst), fx)
             }
+            (Input::Cramped, Some(thread)) => thread.io.cramped(fx),
             (Input::Timer, Some(thread)) => {
                 thread.io.tick(fx);
                 fx.wake |= thread.alarm() == Some(Duration::ZERO);
@@ -152,20 +156,31 @@ impl Seat {
                 self.start(Thread::birth(program, backing, extents, io), world, fx);
             }
             Command::Land { epoch, extents, record, present, missing, replay } => {
-                let mut landed =
+                let luggage = mem::take(&mut self.luggage);
+                let landed =
                     Thread::land(program, self.vacate(world), extents, &record, &present, &missing);
-                if let Ok(thread) = &mut landed {
+                let landed = landed.and_then(|mut thread| {
+                    thread.io.unpack(&luggage).map_err(io::Error::other)?;
                     thread.io.land(epoch, replay, fx);
-                }
+                    Ok(thread)
+                });
                 self.start(landed, world, fx);
             }
+            // If it is garbled, the landing fails for want of it.
+            Command::Luggage(bytes) => {
+                self.luggage = postcard::from_bytes(&bytes).unwrap_or_default()
+            }
             Command::Drop => {
+                self.luggage = Luggage::default();
                 drop(self.vacate(world));
                 fx.events.push(Event::Dropped);
             }
             Command::Freeze(purpose) => {
                 if let Occupant::Thread(thread) = &mut self.occupant {
-                    self.frozen = self.frozen.filter(|&was| was == Purpose::Move).or(Some(purpose));
+                    self.frozen = match (self.frozen, purpose) {
+                        (was @ Some(Purpose::Move), _) | (was, Purpose::Luggage) => was,
+                        _ => Some(purpose),
+                    };
                     fx.events.push(Event::Frozen(thread.capture(purpose, fx.now)));
                 }
             }

@@ -57,6 +57,7 @@ fn start() -> Result<Infallible> {
         slots: Default::default(),
         slot_count: Default::default(),
         chute_buffer: Default::default(),
+        mail_room: Default::default(),
         gone: Default::default(),
         recoveries: Default::default(),
         queue: RunQueue::new(greeting.runners, page),

@@ -140,7 +140,7 @@ pub fn broken(doing: &str, error: &io::Error) -> Event {
 }
 
 impl Thread {
-    /// Rebuilds a thread around its pages. The caller must then call [`ThreadIo::land`].
+    /// Rebuilds a thread around its pages. The caller must then unpack and land its `io`.
     pub fn land(
         program: &'static Program,
         backing: Backing,
@@ -174,7 +174,14 @@ impl Thread {
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> Capture {
         assert!(self.space.is_whole(), "a thread was frozen while pages of it were missing");
         let log_end = self.io.capture(purpose, now);
-        let record = postcard::to_io(&(&self.state, self.space.layout(), &self.io), Vec::new());
+        // Growing by doubling would copy the mail again and again.
+        let buffer = Vec::with_capacity(self.io.mail_bytes() as usize + 4096);
+        let (state, layout) = (&self.state, self.space.layout());
+        let record = match purpose {
+            Purpose::Checkpoint => postcard::to_io(&(state, layout, &self.io), buffer),
+            Purpose::Move => postcard::to_io(&(state, layout, self.io.without_luggage()), buffer),
+            Purpose::Luggage => postcard::to_io(&self.io.pack(), buffer),
+        };
         let record = record.expect("a vector takes every write").into();
         let unused =
             if purpose == Purpose::Checkpoint { self.give_up_extents() } else { Vec::new() };

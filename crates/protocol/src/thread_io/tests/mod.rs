@@ -3,8 +3,8 @@
 mod program;
 mod world;
 
-use super::MailError;
 use super::limits::*;
+use super::{MailError, ThreadIo};
 use program::{Call, Program, receive, send};
 use std::iter::{repeat_n, repeat_with};
 use std::panic::catch_unwind;
@@ -138,6 +138,21 @@ fn a_stream_on_a_good_network_sends_each_byte_about_once() {
     for len in [1_000, 10_000, HUGE] {
         let counts = finished(0, CALM, &ping_pong(10, len)).counts;
         assert!(counts.payload_bytes < (20 * len as u64) * 115 / 100, "{len}: {counts:?}");
+    }
+}
+
+#[test]
+fn packed_mail_is_left_out_of_the_record_and_only_its_own_luggage_completes_it() {
+    let programs = [Program::of([send(1, 3_000), ANYONE]), Program::of([receive(2)])];
+    let mut world = World::new(0, CALM, programs.into_iter().chain([Program::of([ANYONE])]));
+    world.run_for(Duration::from_secs(1));
+    for rank in 0..2 {
+        let io = world.threads.get_mut(&ThreadId(rank)).unwrap().io.as_mut().unwrap();
+        let (stale, luggage) = (io.pack(), io.pack());
+        let record = postcard::to_stdvec(&io.without_luggage()).unwrap();
+        assert!(record.len() < 1_000 && postcard::to_stdvec(io).unwrap().len() > 3_000);
+        let unpack = |luggage| postcard::from_bytes::<ThreadIo>(&record).unwrap().unpack(luggage);
+        assert!(unpack(&stale).is_err() && unpack(&luggage).is_ok());
     }
 }
 

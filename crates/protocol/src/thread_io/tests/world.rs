@@ -3,7 +3,7 @@
 //! It panics as soon as a thread takes back anything that it let out, passes a bound, or hangs.
 
 use super::program::Program;
-use crate::thread_io::{Effects, ThreadIo};
+use crate::thread_io::{Effects, Luggage, ThreadIo};
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -71,6 +71,7 @@ pub struct Thread {
     log: Vec<u8>,
     saving: bool,
     wants_save: bool,
+    luggage: Luggage,
 }
 
 #[derive(Clone)]
@@ -221,7 +222,10 @@ impl World {
             io.capture(Purpose::Move, now);
             thread.epoch = thread.epoch.moved();
             self.counts.moves += 1;
-            self.start(id, Some(postcard::to_stdvec(&io).unwrap()), None);
+            self.start(id, Some(postcard::to_stdvec(&io.without_luggage()).unwrap()), None);
+        } else if self.rng.random_bool(self.weather.moves) {
+            let thread = self.thread(id);
+            thread.luggage = thread.io.as_mut().unwrap().pack();
         } else if self.rng.random_bool(self.weather.captures) {
             self.thread(id).wants_save = true;
             self.save_if_wanted(id);
@@ -315,6 +319,7 @@ impl World {
             log: Vec::new(),
             saving: false,
             wants_save: false,
+            luggage: Luggage::default(),
         };
         assert!(self.threads.insert(id, thread).is_none(), "thread {id} was born twice");
         self.start(id, None, None);
@@ -329,6 +334,8 @@ impl World {
             None => ThreadIo::new(id, ranks, thread.parent, thread.epoch, replay, &mut fx),
             Some(record) => {
                 let mut io: ThreadIo = postcard::from_bytes(&record).unwrap();
+                let luggage = std::mem::take(&mut thread.luggage);
+                io.unpack(&if replay.is_some() { Luggage::default() } else { luggage }).unwrap();
                 io.land(thread.epoch, replay, &mut fx);
                 io
             }

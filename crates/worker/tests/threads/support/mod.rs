@@ -215,6 +215,7 @@ impl Rig {
         };
         match heard.flatten().expect("a worker died") {
             (place, FromWorker::Thread(id, event)) => self.answer(place, id, event),
+            (_, FromWorker::MailWant(_)) => panic!("the room for mail has no limit"),
             (_, FromWorker::Mail(packets)) => {
                 for packet in packets {
                     if let Some(seen) = self.threads.get(&packet.to).filter(|seen| !seen.moving) {

@@ -1,0 +1,168 @@
+//! Charges the mail in each worker to this node's memory and to its tenant's quota.
+//!
+//! How much mail a thread holds depends on timing, so no thread may be told that there is no room:
+//! it could not be told the same in a replay. A worker is granted room instead, and when that is
+//! full its senders wait. Only a message that could not fit even alone fails the job.
+
+use crate::session::Session;
+use std::time::{Duration, Instant};
+use tidewater_model::units::Size;
+use tidewater_model::{Amount, JobId};
+use tidewater_protocol::wire::control::{Grant, Want};
+use tidewater_protocol::wire::worker::{MailWant, ToWorker};
+
+/// Every worker has this much for nothing, so that mail keeps moving on a full node.
+pub const FREE_BYTES: u64 = 8 << 20;
+/// The least that is asked of the controller.
+const STEP_BYTES: u64 = 1 << 20;
+/// Room goes back once it has been mostly empty for this long.
+const IDLE: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_millis(50);
+/// How long a message that is larger than all the room may wait: for quota, and for the node.
+const QUOTA_PATIENCE: Duration = Duration::from_secs(5);
+const NODE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// One worker's.
+#[derive(Default)]
+pub struct Room {
+    /// Beyond `FREE_BYTES`.
+    charged_bytes: u64,
+    /// The worker's latest request, and when it came. It repeats one that is not met.
+    want: Option<(MailWant, Instant)>,
+    /// Since when a message has been larger than all the room.
+    hopeless_since: Option<Instant>,
+    empty_since: Option<Instant>,
+    /// When next to tell the worker to keep less, if it is still short then.
+    urge_at: Option<Instant>,
+    not_before: Option<Instant>,
+    /// Why the controller last refused, unless it has granted since.
+    refusal: Option<String>,
+}
+
+impl Room {
+    fn bytes(&self) -> u64 {
+        FREE_BYTES + self.charged_bytes
+    }
+
+    /// What the worker cannot do without.
+    pub fn lacking_bytes(&self) -> u64 {
+        self.want.map_or(0, |(want, _)| want.total_bytes.saturating_sub(self.bytes()))
+    }
+}
+
+impl Session {
+    fn room(&mut self, job: JobId) -> Option<&mut Room> {
+        Some(&mut self.jobs.get_mut(&job)?.worker.as_mut()?.mail_room)
+    }
+
+    pub fn on_mail_want(&mut self, job: JobId, mut want: MailWant) {
+        let now = Instant::now();
+        want.total_bytes = want.total_bytes.min(2 * self.node.spec.memory_bytes);
+        let Some(room) = self.room(job) else { return };
+        room.want = Some((want, now));
+        if self.grow_mail_room(job) && self.room(job).is_some_and(|it| it.not_before < Some(now)) {
+            self.quota.short_of_mail_room.insert(job);
+        }
+        self.urge_if_short(job, now);
+        self.fail_if_hopeless(job, want.message_bytes, now);
+    }
+
+    /// Grants what is at hand, up to half as much again as is wanted. Returns whether more quota
+    /// would have helped.
+    fn grow_mail_room(&mut self, job: JobId) -> bool {
+        let Some(wanted_bytes) = self.wanted_mail_bytes(job) else { return false };
+        let (tenant, bytes) = (self.hosted(job).job.tenant, wanted_bytes.min(self.free_bytes()));
+        let purse = self.tenant_purse(tenant);
+        let granted = bytes.min((purse.leased() - purse.used()).bytes);
+        purse.spend(Amount::bytes(granted)).expect("that much is spare");
+        self.quota.charged_bytes += granted;
+        self.set_mail_charge(job, |charged| charged + granted);
+        granted < bytes
+    }
+
+    fn wanted_mail_bytes(&mut self, job: JobId) -> Option<u64> {
+        let room = self.room(job)?;
+        (room.want?.0.total_bytes / 2 * 3).checked_sub(room.bytes())
+    }
+
+    fn set_mail_charge(&mut self, job: JobId, change: impl FnOnce(u64) -> u64) {
+        let worker = self.hosted(job).worker.as_mut().expect("only a worker has room");
+        worker.mail_room.charged_bytes = change(worker.mail_room.charged_bytes);
+        worker.process.set_mail_room(worker.mail_room.bytes());
+    }
+
+    /// What to ask the controller for.
+    pub fn mail_want(&mut self, job: JobId) -> Option<Want> {
+        let extra = Amount::bytes(self.wanted_mail_bytes(job)?.min(self.free_bytes()));
+        let need = Amount::bytes(self.room(job)?.lacking_bytes().max(STEP_BYTES).min(extra.bytes));
+        Some(Want { tenant: self.hosted(job).job.tenant, need, extra: extra - need })
+    }
+
+    /// What was granted is in the purse.
+    pub fn on_mail_grant(&mut self, job: JobId, grant: Option<Grant>) {
+        self.grow_mail_room(job);
+        let Some(room) = self.room(job) else { return };
+        match grant {
+            Some(Grant::Granted(_)) => return room.refusal = None,
+            Some(Grant::Refused(why)) => room.refusal = Some(why),
+            Some(Grant::Later) | None => {}
+        }
+        room.not_before = Some(Instant::now() + RETRY);
+    }
+
+    fn urge_if_short(&mut self, job: JobId, now: Instant) {
+        let Some(room) = self.room(job) else { return };
+        if room.lacking_bytes() == 0 {
+            room.urge_at = None;
+        } else if now >= *room.urge_at.get_or_insert(now + RETRY) {
+            room.urge_at = Some(now + RETRY);
+            self.tell_worker(job, ToWorker::Cramped);
+        }
+    }
+
+    fn fail_if_hopeless(&mut self, job: JobId, message_bytes: u64, now: Instant) {
+        let (name, free_bytes) = (self.node.spec.name.clone(), self.free_bytes());
+        let Some(room) = self.room(job).filter(|room| message_bytes > room.bytes()) else { return };
+        let waited = now - *room.hopeless_since.get_or_insert(now);
+        let why = match &room.refusal {
+            Some(why) if waited > QUOTA_PATIENCE => why.clone(),
+            None if waited > NODE_PATIENCE && free_bytes == 0 => {
+                format!("{name} has {} for mail, and no more could be made", Size(room.bytes()))
+            }
+            _ => return,
+        };
+        let reason = format!("there is no room for a message of {}: {why}", Size(message_bytes));
+        let mut keys = self.keys_of(job).into_iter();
+        if let Some(key) = keys.find(|key| self.threads[key].custody.is_settled()) {
+            self.thread(key).copy.wishes.broken.get_or_insert(reason);
+            self.stir(key);
+        }
+    }
+
+    /// Takes back the room that workers have stopped using.
+    pub fn trim_mail_rooms(&mut self, now: Instant) {
+        for job in Vec::from_iter(self.jobs.keys().copied()) {
+            let Some(worker) = &mut self.hosted(job).worker else { continue };
+            let room = &mut worker.mail_room;
+            let used_bytes = worker.process.load().mail_bytes;
+            room.want.take_if(|(_, at)| now > *at + IDLE);
+            if room.lacking_bytes() == 0 {
+                room.hopeless_since = None;
+            }
+            if room.want.is_some() || used_bytes > room.bytes() / 3 {
+                room.empty_since = None;
+            } else if now > *room.empty_since.get_or_insert(now) + IDLE {
+                self.shrink_mail_room(job, used_bytes * 2);
+            }
+        }
+    }
+
+    pub fn shrink_mail_room(&mut self, job: JobId, bytes: u64) {
+        let Some(room) = self.room(job).filter(|room| room.charged_bytes > 0) else { return };
+        let freed = room.bytes().saturating_sub(bytes.max(FREE_BYTES));
+        self.set_mail_charge(job, |charged| charged - freed);
+        self.quota.charged_bytes -= freed;
+        let tenant = self.hosted(job).job.tenant;
+        self.tenant_purse(tenant).refund(Amount::bytes(freed));
+    }
+}
