@@ -9,10 +9,10 @@ use crate::chute::Door;
 use crate::kernel::lease_clock;
 use std::time::Duration;
 
-/// A little more than a round trip between two nodes that are close.
-const SPIN: Duration = Duration::from_micros(120);
+/// More than a round trip to a close node whose runner sleeps, or neither end would ever start.
+const SPIN: Duration = Duration::from_micros(300);
 /// After working longer than this between two waits, a wake-up is small beside the work.
-const SHORT_WORK: Duration = Duration::from_micros(40);
+const SHORT_WORK: Duration = Duration::from_micros(80);
 const MOST_MISSES: u32 = 10;
 
 /// The runner that has the part.
@@ -53,12 +53,13 @@ impl Porter {
             return false;
         }
         while !is_wanted() {
+            // The node may have been woken on this very processor.
+            std::thread::yield_now();
             if lease_clock() > began + SPIN {
                 self.misses = (self.misses + 1).min(MOST_MISSES);
                 self.waits_to_skip = (1 << self.misses) - 2;
                 return false;
             }
-            std::hint::spin_loop();
         }
         self.misses = self.misses.saturating_sub(1);
         true
