@@ -27,7 +27,7 @@ pub enum Opening {
 pub enum Shipment {
     Offer(Offer),
     Pages(ThreadId, PageSet),
-    /// Mail that the record will leave out.
+    /// A piece of the mail that the record will leave out. An empty one ends it.
     Luggage(ThreadId, Bytes),
     /// Gives the thread away for good.
     Release(ThreadId, Box<Release>),

@@ -286,11 +286,16 @@ impl Lane<'_> {
         if !errand.query(Session::needs_luggage)? {
             return Ok(0);
         }
-        let luggage = errand.freeze(Purpose::Luggage)?.record;
+        let mut luggage = errand.freeze(Purpose::Luggage)?.record;
         errand.post(Session::thaw);
         let bytes = luggage.len() as u64;
-        self.writer.send(&Shipment::Luggage(errand.key.thread, luggage))?;
-        Ok(bytes)
+        loop {
+            let piece = luggage.split_to(luggage.len().min(CHUNK_BYTES as usize));
+            self.writer.send(&Shipment::Luggage(errand.key.thread, piece.clone()))?;
+            if piece.is_empty() {
+                return Ok(bytes);
+            }
+        }
     }
 
     /// Sends what follows a release, if anything does.

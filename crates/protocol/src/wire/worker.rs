@@ -86,7 +86,8 @@ pub enum Command {
     Extents(Vec<Extent>),
     /// These missing pages are now in place.
     Delivered(PageSet),
-    /// For a prepared thread: the mail that the record in `Land` leaves out.
+    /// For a prepared thread: the next piece of the mail that the record in `Land` leaves out. An
+    /// empty one ends it.
     Luggage(Bytes),
 }
 

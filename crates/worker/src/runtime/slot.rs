@@ -68,8 +68,9 @@ pub enum Input {
 pub struct Seat {
     pub occupant: Occupant,
     frozen: Option<Purpose>,
-    /// What was sent ahead of the thread that is expected.
+    /// What was sent ahead of the thread that is expected, and the pieces of it until it is whole.
     luggage: Luggage,
+    pieces: Vec<u8>,
     /// Nothing has happened that could let its call go ahead.
     pub blocked: bool,
     /// It is in the run queue, though it may no longer want to run.
@@ -166,12 +167,14 @@ impl Seat {
                 });
                 self.start(landed, world, fx);
             }
+            Command::Luggage(piece) if !piece.is_empty() => self.pieces.extend_from_slice(&piece),
             // If it is garbled, the landing fails for want of it.
-            Command::Luggage(bytes) => {
-                self.luggage = postcard::from_bytes(&bytes).unwrap_or_default()
+            Command::Luggage(_) => {
+                self.luggage =
+                    postcard::from_bytes(&mem::take(&mut self.pieces)).unwrap_or_default()
             }
             Command::Drop => {
-                self.luggage = Luggage::default();
+                (self.luggage, self.pieces) = Default::default();
                 drop(self.vacate(world));
                 fx.events.push(Event::Dropped);
             }
