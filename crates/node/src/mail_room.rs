@@ -3,6 +3,9 @@
 //! How much mail a thread holds depends on timing, so no thread may be told that there is no room:
 //! it could not be told the same in a replay. A worker is granted room instead, and when that is
 //! full its senders wait. Only a message that could not fit even alone fails the job.
+//!
+//! A sender could wait, but an allocation that is refused is lost. So a worker's room grows only
+//! while as much again stays free, in the quota and on the node, unless its threads are stuck.
 
 use crate::session::Session;
 use std::time::{Duration, Instant};
@@ -15,8 +18,12 @@ use tidewater_protocol::wire::worker::{MailWant, ToWorker};
 pub const FREE_BYTES: u64 = 8 << 20;
 /// The least that is asked of the controller.
 const STEP_BYTES: u64 = 1 << 20;
+/// More than any machine has. It keeps a worker's lies from overflowing sums.
+const LARGEST_CLAIM_BYTES: u64 = 1 << 46;
 /// Room goes back once it has been mostly empty for this long.
 const IDLE: Duration = Duration::from_secs(3);
+/// Mail that has not moved for this long may be a deadlock that only more room can break.
+const STUCK: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(50);
 /// How long a message that is larger than all the room may wait: for quota, and for the node.
 const QUOTA_PATIENCE: Duration = Duration::from_secs(5);
@@ -31,6 +38,8 @@ pub struct Room {
     want: Option<(MailWant, Instant)>,
     /// Since when a message has been larger than all the room.
     hopeless_since: Option<Instant>,
+    /// Since when neither the room nor the mail in it has changed.
+    still_since: Option<Instant>,
     empty_since: Option<Instant>,
     /// When next to tell the worker to keep less, if it is still short then.
     urge_at: Option<Instant>,
@@ -39,7 +48,45 @@ pub struct Room {
     refusal: Option<String>,
 }
 
+/// How much more a room could use.
+#[derive(Clone, Copy)]
+struct Growth {
+    least_bytes: u64,
+    most_bytes: u64,
+    /// What the room has now, if as much as it ends up with must stay free.
+    matched_bytes: Option<u64>,
+}
+
+impl Growth {
+    /// What must be free for the room to grow by `bytes`.
+    fn takes(self, bytes: u64) -> u64 {
+        self.matched_bytes.map_or(bytes, |matched| matched + 2 * bytes)
+    }
+
+    fn within(self, free_bytes: u64) -> u64 {
+        let spared = |matched| free_bytes.saturating_sub(matched) / 2;
+        self.matched_bytes.map_or(free_bytes, spared).min(self.most_bytes)
+    }
+}
+
 impl Room {
+    fn growth(&self) -> Option<Growth> {
+        let (want, at) = self.want?;
+        let lacking_bytes = self.lacking_bytes();
+        let is_stuck =
+            lacking_bytes > 0 && self.still_since.is_some_and(|since| at > since + STUCK);
+        let (least_bytes, most_bytes, matched_bytes) = if is_stuck {
+            (lacking_bytes, lacking_bytes.max(self.bytes() / 4), None)
+        } else if want.message_bytes > self.bytes() {
+            let bytes = want.message_bytes - self.bytes();
+            (bytes, bytes + STEP_BYTES, None)
+        } else {
+            let most_bytes = (want.total_bytes / 2 * 3).checked_sub(self.bytes())?;
+            (lacking_bytes.max(STEP_BYTES), most_bytes, Some(self.charged_bytes))
+        };
+        Some(Growth { least_bytes, most_bytes, matched_bytes })
+    }
+
     fn bytes(&self) -> u64 {
         FREE_BYTES + self.charged_bytes
     }
@@ -57,9 +104,14 @@ impl Session {
 
     pub fn on_mail_want(&mut self, job: JobId, mut want: MailWant) {
         let now = Instant::now();
-        want.total_bytes = want.total_bytes.min(2 * self.node.spec.memory_bytes);
+        want.total_bytes = want.total_bytes.min(LARGEST_CLAIM_BYTES);
+        want.message_bytes = want.message_bytes.min(want.total_bytes);
         let Some(room) = self.room(job) else { return };
-        room.want = Some((want, now));
+        let held_bytes = |want: MailWant| want.total_bytes - want.message_bytes;
+        if room.want.replace((want, now)).is_none_or(|(old, _)| held_bytes(old) != held_bytes(want))
+        {
+            room.still_since = Some(now);
+        }
         if self.grow_mail_room(job) && self.room(job).is_some_and(|it| it.not_before < Some(now)) {
             self.quota.short_of_mail_room.insert(job);
         }
@@ -67,35 +119,36 @@ impl Session {
         self.fail_if_hopeless(job, want.message_bytes, now);
     }
 
-    /// Grants what is at hand, up to half as much again as is wanted. Returns whether more quota
-    /// would have helped.
+    /// Grants what is at hand. Returns whether more quota would have helped.
     fn grow_mail_room(&mut self, job: JobId) -> bool {
-        let Some(wanted_bytes) = self.wanted_mail_bytes(job) else { return false };
-        let (tenant, bytes) = (self.hosted(job).job.tenant, wanted_bytes.min(self.free_bytes()));
+        let (tenant, free_bytes) = (self.hosted(job).job.tenant, self.free_bytes());
+        let Some(growth) = self.room(job).and_then(|room| room.growth()) else { return false };
         let purse = self.tenant_purse(tenant);
-        let granted = bytes.min((purse.leased() - purse.used()).bytes);
+        let granted = growth.within(free_bytes.min((purse.leased() - purse.used()).bytes));
         purse.spend(Amount::bytes(granted)).expect("that much is spare");
         self.quota.charged_bytes += granted;
         self.set_mail_charge(job, |charged| charged + granted);
-        granted < bytes
-    }
-
-    fn wanted_mail_bytes(&mut self, job: JobId) -> Option<u64> {
-        let room = self.room(job)?;
-        (room.want?.0.total_bytes / 2 * 3).checked_sub(room.bytes())
+        granted < growth.within(free_bytes)
     }
 
     fn set_mail_charge(&mut self, job: JobId, change: impl FnOnce(u64) -> u64) {
         let worker = self.hosted(job).worker.as_mut().expect("only a worker has room");
-        worker.mail_room.charged_bytes = change(worker.mail_room.charged_bytes);
-        worker.process.set_mail_room(worker.mail_room.bytes());
+        let room = &mut worker.mail_room;
+        let charged_bytes = change(room.charged_bytes);
+        if std::mem::replace(&mut room.charged_bytes, charged_bytes) != charged_bytes {
+            room.still_since = Some(Instant::now());
+            worker.process.set_mail_room(room.bytes());
+        }
     }
 
     /// What to ask the controller for.
     pub fn mail_want(&mut self, job: JobId) -> Option<Want> {
-        let extra = Amount::bytes(self.wanted_mail_bytes(job)?.min(self.free_bytes()));
-        let need = Amount::bytes(self.room(job)?.lacking_bytes().max(STEP_BYTES).min(extra.bytes));
-        Some(Want { tenant: self.hosted(job).job.tenant, need, extra: extra - need })
+        let (tenant, growth) = (self.jobs.get(&job)?.job.tenant, self.room(job)?.growth()?);
+        let (most_bytes, purse) = (growth.within(self.free_bytes()), self.tenant_purse(tenant));
+        let spare = Amount::bytes((purse.leased() - purse.used()).bytes);
+        let short = |bytes| Amount::bytes(growth.takes(bytes)) - spare;
+        let need = short(growth.least_bytes.min(most_bytes));
+        Some(Want { tenant, need, extra: short(most_bytes) - need })
     }
 
     /// What was granted is in the purse.

@@ -20,7 +20,8 @@ impl Session {
         let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
         let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
         let workers = self.jobs.values().filter_map(|hosted| hosted.worker.as_ref());
-        let mail_bytes: u64 = workers.map(|worker| worker.mail_room.lacking_bytes()).sum();
+        let mail_bytes = workers.map(|worker| worker.mail_room.lacking_bytes());
+        let mail_bytes = mail_bytes.fold(0, u64::saturating_add).min(self.node.spec.memory_bytes);
         let report = Report {
             jobs: self.jobs.values().map(|hosted| self.load_of(hosted)).chain(left).collect(),
             cpu_used: self.cpu_used(),

@@ -87,7 +87,7 @@ fn mail_stays_within_its_tenants_quota_and_gives_it_back() {
     let charged =
         || cluster.client().nodes().unwrap().iter().map(|node| node.memory_bytes).sum::<u64>();
     // Left alone, 4 MiB would wait in each of 39 inboxes, and as much again with their sender.
-    let job = cluster.submit(&launch(&rust("spray"), 40, &["6"]));
+    let job = cluster.submit(&launch(&rust("spray"), 40, &["96", "64"]));
     let (mut peak_kib, mut peak_charge) = (0, 0);
     until("the job ends", || {
         let workers = ["node-0", "node-1"].into_iter().flat_map(|node| cluster.workers(node));
@@ -99,6 +99,14 @@ fn mail_stays_within_its_tenants_quota_and_gives_it_back() {
     assert!(peak_charge > QUOTA_BYTES / 2, "the nodes counted only {peak_charge} bytes");
     assert!(peak_kib << 10 < 3 * QUOTA_BYTES, "the workers held {peak_kib} KiB");
     until("nothing is charged", || charged() == 0);
+}
+
+#[test]
+fn a_broadcast_far_beyond_the_quota_leaves_its_receivers_memory_to_receive_it_in() {
+    let cluster = TestCluster::start(3);
+    cluster.tidewater("tenant set default --max-memory 512MiB").ok();
+    let job = cluster.submit(&launch(&rust("spray"), 5, &["20", "20000"]));
+    assert_eq!(cluster.succeeded(job).lines().count(), 4);
 }
 
 #[test]

@@ -1,24 +1,21 @@
-//! `spray MIB`: rank 0 sends each other rank that much, while they sleep for two seconds.
+//! `spray PIECES KIB`: rank 0 sends each other rank that, while they sleep for two seconds.
 //!
-//! Each then checks what it was sent, and prints `rank R received MIB`.
+//! Each then checks what it was sent, and prints `rank R received PIECES`.
 
 use test_programs::{arg, mix, pattern};
 use tidewater::{peer, rank, size};
 
-const PIECE_BYTES: usize = 64 << 10;
-
 fn main() {
-    let (pieces, me) = (arg(1) * 16, rank());
+    let (pieces, len, me) = (arg(1), (arg(2) as usize) << 10, rank());
     if me == 0 {
         for piece in 0..pieces {
-            (1..size())
-                .for_each(|to| tidewater::send(peer(to), &pattern(mix(to, piece), PIECE_BYTES)));
+            (1..size()).for_each(|to| tidewater::send(peer(to), &pattern(mix(to, piece), len)));
         }
         return;
     }
     std::thread::sleep(std::time::Duration::from_secs(2));
     for piece in 0..pieces {
-        assert!(tidewater::recv_from(peer(0)) == pattern(mix(me, piece), PIECE_BYTES));
+        assert!(tidewater::recv_from(peer(0)) == pattern(mix(me, piece), len));
     }
-    println!("rank {me} received {}", arg(1));
+    println!("rank {me} received {pieces}");
 }
