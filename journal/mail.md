@@ -11,7 +11,8 @@ message that a thread is waiting for. With 200,000 threads, a quiet stream must 
 
 ## What was chosen, and against what
 
-Only the chosen designs were built. The others were rejected by argument, not by measurement.
+Two rival ways of logging were built later, and lost: see [logging.md](logging.md). The other
+alternatives were rejected by argument. [message-path.md](message-path.md) has newer figures for speed.
 
 **Reliability is end to end, in the thread's record.** The alternative, reliable links between nodes
 with forwarding, needs a second protocol for the mail that is inside a node when it dies, and a third
@@ -101,7 +102,6 @@ under forced moves and killed nodes in `crates/cli/tests/cluster/{mail,spawning,
 
 ## Not done
 
-- Kept mail is not copied ahead of a move's pause, and is not charged to the tenant's quota.
 - A record is one buffer, copied several times on its way. One over 3 GiB cannot be captured, which
   takes several messages of nearly the largest size at once.
 - Output that strays in a replay is noticed at the next logged answer, or if it ends short. A thread
