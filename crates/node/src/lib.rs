@@ -30,6 +30,7 @@ mod session;
 mod streams;
 mod sync;
 mod tending;
+mod vigil;
 mod warden;
 mod wishes;
 

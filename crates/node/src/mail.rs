@@ -6,8 +6,9 @@
 
 use crate::controllers::RETRY;
 use crate::session::Session;
+use crate::vigil::Vigil;
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::wire::control::{Location, Reply, Request};
@@ -32,6 +33,7 @@ pub struct State {
     unrouted: BTreeMap<ThreadKey, Vec<Packet>>,
     unrouted_bytes: HashMap<JobId, usize>,
     looking_up: bool,
+    pub vigil: Vigil,
     /// The latest jobs to end, since entries and offers of theirs may still be on their way.
     ended: VecDeque<JobId>,
 }
@@ -61,6 +63,9 @@ impl Session {
     }
 
     pub fn route(&mut self, job: JobId, packets: Vec<Packet>, via: Option<Via>) {
+        if !packets.is_empty() {
+            self.mail.vigil.note_mail(Instant::now());
+        }
         let mut local = Vec::new();
         let mut remote: BTreeMap<(NodeId, u8), Vec<Packet>> = BTreeMap::new();
         let mut corrected = None;

@@ -136,6 +136,13 @@ impl Session {
         let mut batch = Vec::new();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         while !self.expired {
+            if let Some(until) = self.mail.vigil.until() {
+                let began = Instant::now();
+                while tasks.is_empty() && Instant::now() < until {
+                    tokio::task::yield_now().await;
+                }
+                self.mail.vigil.spend(began.elapsed());
+            }
             tokio::select! {
                 biased;
                 _ = tasks.recv_many(&mut batch, usize::MAX) => batch.drain(..).for_each(|task| task(&mut self)),
