@@ -18,7 +18,7 @@ now grows only while as much again stays free, unless its mail has stood still f
 **Not covered.** Each worker has 8 MiB for nothing, and the margin is not charged. A thread that arrives
 brings its mail whether or not there is room. A capture copies the mail twice in the worker and once or more in
 the node, uncharged, for as long as it is being sent. A program that needs more buffering than its quota
-allows, in messages that each fit, waits for ever and is not told. The worker keeps to its room by itself.
+allows, in messages that each fit, waits for ever and is not told.
 
 ## Mail ahead of a move
 

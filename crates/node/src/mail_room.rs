@@ -33,7 +33,7 @@ const NODE_PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Room {
     /// Beyond `FREE_BYTES`.
-    charged_bytes: u64,
+    pub charged_bytes: u64,
     /// The worker's latest request, and when it came. It repeats one that is not met.
     want: Option<(MailWant, Instant)>,
     /// Since when a message has been larger than all the room.

@@ -3,9 +3,9 @@
 //! Invariant: nothing here rests on a worker's word. One that is caught is killed, and its threads
 //! are restored, so a mistake costs an honest job time and never its answer.
 //!
-//! A worker needs memory beyond its threads' charges, for mail and for records on their way. That
-//! *excess* may come to its tenant's quota, and all workers' together to the node's free memory
-//! and a quarter more. Past that, the worker with the most goes.
+//! A worker needs memory beyond its threads' charges and its room for mail, for records on their
+//! way. That *excess* may come to its tenant's quota, and all workers' together to the node's free
+//! memory and a quarter more. Past that, the worker with the most goes.
 
 use crate::jobs::Hosted;
 use crate::session::Session;
@@ -108,7 +108,7 @@ impl Session {
         }
         let leaving_bytes: u64 = worker.dropping.values().map(|it| it.charge_bytes).sum();
         let threads = (hosted.threads.len() + worker.dropping.len()) as u64;
-        let due_bytes = hosted.charged_bytes + leaving_bytes;
+        let due_bytes = hosted.charged_bytes + leaving_bytes + worker.mail_room.charged_bytes;
         // Page tables and stacks' rounding grow with the threads.
         let allowed_bytes = due_bytes + due_bytes / 16 + WORKER_BYTES + threads * THREAD_BYTES;
         let held_bytes = worker.process.footprint_bytes() + scales.backlog_bytes;
