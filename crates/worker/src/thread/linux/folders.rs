@@ -30,6 +30,11 @@ impl Thread {
             // The thread's own file then hides the input, as when a case's folder has old results.
             Ok(Node::Input(_)) if writes && has(libc::O_TRUNC) => {
                 self.check_can_make(&path)?;
+                if self.io.ranks() > 1 {
+                    let text =
+                        || format!("it has replaced {path}, but other ranks still read the input");
+                    self.notice("replace", text);
+                }
                 self.state.process.tree.create(path)
             }
             Ok(Node::Input(_)) if writes => return fail(libc::EACCES),
