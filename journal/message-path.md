@@ -1,9 +1,73 @@
 # The path of a message, and the memory that mail takes
 
+All figures are from one 32-core virtual machine at load averages of 80 to 350. Unless it says otherwise
+the measured processes had priority over the rest, and builds alternated within a run. There are no hardware
+counters there, so no instruction counts. `pingpong` and `seismic` ran on `tidewater dev`, one CPU a node.
+
+## An 8-byte round trip across nodes: met
+
+The aim was three times a plain TCP ping-pong, which took 31 to 58 µs in the same runs (once 18). Over half
+of the profile was in waking and being woken. A trip had eight wake-ups, and TCP has two.
+
+| | µs |
+|---|---|
+| at first | 289 to 326 |
+| the node writes to a shared ring, and wakes a runner instead of the control thread | 191 to 193 |
+| and that runner spins for up to 300 µs | 128 to 138 |
+| and the node polls without limit (not kept) | 31 to 34 |
+| and the node polls on a ration of 30 µs for each batch of mail | **32 to 39** |
+
+The runner's spinning is the tenant's CPU time. The node's is nobody's, hence the ration. The last figure
+needs four free cores. Without priority, the final build took 47 and 62 µs at a load of 80.
+
+- **Spinning for 120 µs did nothing.** A trip to a sleeping partner took longer, so neither end ever started.
+- **On a saturated machine spinning lost:** 280 µs against 160 to 205, and 340 to 400 with the node polling too,
+  while TCP, on one core, took 7 to 15. So a runner yields as it spins, and backs off when it misses. With no
+  idle core the aim is not met by any build.
+- The node was also woken whenever a worker *read*, because it watched the socket for room it did not need.
+
+## Within a worker: not met
+
+The aim was 2 µs. The profile was flat, with nothing over 8%.
+
+| | µs |
+|---|---|
+| at first | 4.0 to 4.1 |
+| return from the gate by a jump instead of `iretq`; fewer locks and clock reads | 3.4 |
+| no index of arrivals until a thread asks for anyone's; no tree of owed acks; one pass for a send | **2.9 to 3.0** |
+| small fragments share a buffer (without priority: the best of six runs, against 3.2) | 2.7 |
+| link-time optimisation (not kept; the best of three) | 2.6 |
+
+Allocation had become a quarter of the profile before the fourth step. What is left is spread over four
+passes through the gate and six through a mailbox. Handing a message straight to a waiting thread, past the
+run queue, is the next thing to try.
+
+## What robustness costs `seismic` and the aligner: met for the aligner only
+
+The aligner's nodes took 0.22 CPU-seconds beside its workers' 8.5, or 2.6%, with one checkpoint of each rank.
+For `seismic`, four ranks of 8 MB on four nodes, these are shares of one profile of each build:
+
+| | before | after |
+|---|---|---|
+| the solver | 74% | 76% |
+| the workers' control threads | 4.9% | 0.5% |
+| the runners, outside the solver | 6.3% | 6.3% |
+| the nodes' main threads: routing, and taking records | 11.9% | 11.5% |
+| the threads that write checkpoints | 2.4% | 4.9% |
+
+The last row follows how many checkpoints fell inside the six seconds, and is 3 to 6% of the solver. Over whole
+runs the nodes' CPU fell from 3.7 to 3.3 and from 5.2 to 4.1 seconds, and the time taken did not change.
+
+- Halos that arrive while no thread waits now lie in the ring and wake nobody. That emptied the control threads.
+- Records are copied three times fewer on their way to a holder.
+- Odd threads put off a checkpoint until their even neighbours' are done, so that their records hold no mail for
+  them. I expected 30% fewer bytes on disk, and got **7%** (313 MB to 291).
+- Each halo still wakes two nodes. Neighbours in one worker would avoid that, and so would little else.
+
 ## Room for mail
 
 **The problem.** Each stream was bounded, but not their sum. A tenant with a quota of 128 MiB broadcast
-12 MiB to 99 sleeping ranks and its workers held 1.4 GiB.
+12 MiB to 99 sleeping ranks and its workers held 1.4 GiB. They now hold 170 MiB.
 
 Charging mail to its thread, as heap is, cannot work: how much a thread holds depends on timing, so a refusal
 could not be replayed. Blocking can, since a thread cannot tell. So each *worker* has a room, which the node
@@ -27,3 +91,6 @@ of them while the thread runs and sends that first; the record holds only ticket
 the mail in the thread's pages would have made checkpoints incremental too, but a thread's addresses must
 follow from its own history, and mail does not. It is packed once, before pre-copy, so a thread whose pages
 take seconds to copy still carries what it sends meanwhile.
+
+Ten moves of inner `seismic` ranks, with links paced to 1 Gbit/s by `--link`, sent 12 to 31 MB each. They
+paused for 91 to 363 ms before, and for **61 to 79 ms** after. Checkpoints still hold all kept mail.

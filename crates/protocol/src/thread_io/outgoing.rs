@@ -12,7 +12,7 @@ use super::limits::{BACKLOG_STREAM_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_
 use super::luggage::Body;
 use super::post::{Diverged, Key, Post, cost};
 use crate::wire::mail::{Ack, Ask, FragmentHead, Haste, Offer};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,6 +37,9 @@ pub struct Outgoing {
     ask: Option<Ask>,
     /// The receiver knows that there is more for it than it has room for.
     stall_told: bool,
+    /// Where the next small fragments go.
+    #[serde(skip)]
+    sheet: BytesMut,
     #[serde(skip)]
     tries: u32,
     #[serde(skip)]
@@ -86,7 +89,6 @@ impl Outgoing {
         let start = self.total_bytes;
         let mut rest = message;
         loop {
-            // Each fragment is a copy of its own, so that memory comes back as each is let go.
             let (bytes, after) = rest.split_at(rest.len().min(FRAGMENT_BYTES as usize));
             rest = after;
             let seed = u64::from(self.hash) << 32 | rest.len() as u64;
@@ -96,7 +98,7 @@ impl Outgoing {
                 hash_after: xxh3_64_with_seed(bytes, seed) as u32,
             };
             if self.end >= self.saved {
-                let bytes = Bytes::copy_from_slice(bytes).into();
+                let bytes = self.copy(bytes).into();
                 self.kept.push_back(Fragment { head, position: self.total_bytes, bytes });
             }
             self.end += 1;
@@ -113,6 +115,21 @@ impl Outgoing {
             self.oversize = (self.end, self.total_bytes - start);
         }
         Ok(self.end)
+    }
+
+    /// A large fragment is a copy of its own, so that memory comes back as each is let go. Small ones
+    /// share sheets, which are never larger than what the stream keeps already.
+    fn copy(&mut self, bytes: &[u8]) -> Bytes {
+        const SHEET_BYTES: usize = 4096;
+        if bytes.len() > SHEET_BYTES / 16 {
+            return Bytes::copy_from_slice(bytes);
+        }
+        if self.sheet.capacity() < bytes.len() {
+            self.sheet =
+                BytesMut::with_capacity(SHEET_BYTES.min(bytes.len() * (self.kept.len() + 1)));
+        }
+        self.sheet.extend_from_slice(bytes);
+        self.sheet.split().freeze()
     }
 
     pub fn bodies(&mut self) -> impl Iterator<Item = &mut Body> {
