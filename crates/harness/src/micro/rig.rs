@@ -33,7 +33,7 @@ impl Bench<'_> {
             per_machine: 1,
             rack: None,
         };
-        Ok(Rig { testbed: Testbed::start(&[nodes], self.subject)? })
+        Ok(Rig { testbed: Testbed::start(&[nodes], 1, self.subject)? })
     }
 
     /// Two nodes behind shaped links, with these flags besides the subject's.
@@ -50,7 +50,7 @@ impl Bench<'_> {
             binary: self.subject.binary.clone(),
             node_arg: [&self.subject.node_arg, flags].concat(),
         };
-        let testbed = Testbed::start(&[nodes], &subject)?;
+        let testbed = Testbed::start(&[nodes], 1, &subject)?;
         testbed.unshaped_because.iter().for_each(|why| println!("  unshaped: {why}"));
         Ok(Rig { testbed })
     }

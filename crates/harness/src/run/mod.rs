@@ -82,7 +82,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
         }
         None => {
             eprintln!("starting the cluster");
-            let testbed = Testbed::start(&scenario.nodes, &plan.subject)?;
+            let testbed = Testbed::start(&scenario.nodes, scenario.controllers, &plan.subject)?;
             notes.extend(
                 testbed.unshaped_because.iter().map(|why| format!("links are UNSHAPED: {why}")),
             );

@@ -31,6 +31,9 @@ pub struct Scenario {
     /// Commands that write input files into the run's folder.
     #[serde(default)]
     pub prepare: Vec<String>,
+    /// More than one share an etcd cluster.
+    #[serde(default = "one")]
+    pub controllers: usize,
     pub nodes: Vec<NodeGroup>,
     pub tenants: Vec<TenantGroup>,
     pub timeline: Vec<Entry>,

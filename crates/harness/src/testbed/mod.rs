@@ -35,11 +35,11 @@ pub struct Subject {
 }
 
 impl Testbed {
-    pub fn start(groups: &[NodeGroup], subject: &Subject) -> Result<Self> {
+    pub fn start(groups: &[NodeGroup], controllers: usize, subject: &Subject) -> Result<Self> {
         let folder = places::scratch()?;
         let exe = subject.binary.clone().map_or_else(places::tidewater, Ok)?;
         let mut layout = Layout::new(exe, folder.path(), 0);
-        layout.nodes = nodes(groups);
+        (layout.nodes, layout.controllers) = (nodes(groups), controllers);
         let links: Vec<_> = layout.nodes.iter().map(|node| node.link_bits_per_s).collect();
         let (network, unshaped_because) =
             match links.iter().any(Option::is_some).then(|| Network::create(&links)).transpose() {
@@ -92,9 +92,9 @@ impl Testbed {
             fs::remove_dir_all(&kept)?;
         }
         fs::create_dir_all(&kept)?;
-        let nodes = self.cluster.layout().nodes.iter().map(|node| node.name.as_str());
-        for name in nodes.chain(["controller-0"]) {
-            fs::copy(self.cluster.log_of(name), kept.join(format!("{name}.log")))?;
+        for log in fs::read_dir(self.cluster.layout().dir.join("logs"))? {
+            let log = log?;
+            fs::copy(log.path(), kept.join(log.file_name()))?;
         }
         Ok(kept)
     }
