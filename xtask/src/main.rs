@@ -34,7 +34,11 @@ fn dispatch(args: &[String]) -> Result<()> {
         ["faults", ref options @ ..] => {
             tools::ensure_etcd().and_then(|()| Err(faults(options)?.exec().into()))
         }
-        ["demo" | "bench", ..] => harness(args),
+        ["demo" | "bench", ..] => {
+            // Only scenarios with several controllers need it, and they say so if it is missing.
+            tools::ensure_etcd().unwrap_or_else(|error| eprintln!("xtask: {error:#}"));
+            harness(args)
+        }
         [] | ["help" | "--help" | "-h"] => {
             println!("{USAGE}");
             Ok(())

@@ -45,12 +45,6 @@ impl Controller {
         self.leader.read().clone().filter(|leader| leader.is_valid()).ok_or(Error::NotLeader)
     }
 
-    /// The other controller that leads, if the catalog can say so quickly.
-    pub async fn who_leads(&self) -> Option<String> {
-        let leader = tokio::time::timeout(Duration::from_millis(100), self.catalog.leader()).await;
-        leader.ok()?.filter(|leader| *leader != self.address)
-    }
-
     /// Leads whenever it can. Returns only if the catalog holds a record that it cannot read.
     pub async fn take_turns(&self) -> anyhow::Result<()> {
         loop {

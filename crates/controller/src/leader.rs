@@ -7,12 +7,14 @@
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::output::Outputs;
+use crate::sources::Sources;
 use crate::state::State;
 use crate::store::Store;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Term;
+use tidewater_model::api::Effort;
 use tidewater_protocol::wire::peer;
 use tidewater_sabotage::{Step, reach};
 use tidewater_transport::Endpoint;
@@ -25,6 +27,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 pub struct Leader {
     pub store: Arc<Store>,
     pub outputs: Outputs,
+    pub sources: Mutex<Sources>,
+    pub effort: Mutex<Effort>,
     /// Emptied when it is over, since the term lasts for as long as anyone holds it.
     term: Mutex<Option<Term>>,
     state: Mutex<State>,
@@ -43,8 +47,18 @@ pub struct Held<T> {
 impl Leader {
     pub fn new(term: Term, state: State, endpoint: Endpoint, store: Arc<Store>) -> Self {
         let (state, saved) = (Mutex::new(state), watch::Sender::new(Some(0)));
-        let (outputs, unsaved) = Default::default();
-        Self { store, outputs, term: Mutex::new(Some(term)), state, endpoint, unsaved, saved }
+        let (outputs, sources, effort, unsaved) = Default::default();
+        Self {
+            store,
+            outputs,
+            sources,
+            effort,
+            term: Mutex::new(Some(term)),
+            state,
+            endpoint,
+            unsaved,
+            saved,
+        }
     }
 
     pub fn is_valid(&self) -> bool {
@@ -59,18 +73,28 @@ impl Leader {
     /// The first half of [`Leader::decide`], for a caller whose decisions must be made in order.
     pub fn hold<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Held<T> {
         let mut state = self.state.lock();
-        state.set_time(clock::now());
+        let (began, plans) = (clock::now(), state.plans());
+        state.set_time(began);
         let value = decision(&mut state);
         state.settle();
         let (batch, pokes) = (state.newest_batch(), state.take_pokes());
         if state.has_unsaved() {
             self.unsaved.notify_one();
         }
+        self.note_decision(clock::now() - began, state.plans() - plans);
         drop(state);
         for (address, poke) in pokes {
             self.endpoint.send(&address, &poke);
         }
         Held { value, batch }
+    }
+
+    fn note_decision(&self, took: Duration, plans: u64) {
+        let (mut effort, took_s) = (self.effort.lock(), took.as_secs_f64());
+        effort.deciding_s += took_s;
+        effort.longest_decision_s = effort.longest_decision_s.max(took_s);
+        effort.plans += plans;
+        effort.planning_s += if plans > 0 { took_s } else { 0.0 };
     }
 
     pub async fn release<T>(&self, held: Held<T>) -> Result<T> {
@@ -131,6 +155,11 @@ impl Leader {
                 self.unsaved.notified().await;
                 continue;
             };
+            {
+                let mut effort = self.effort.lock();
+                effort.commits += 1;
+                effort.records += writes.len() as u64;
+            }
             if let Err(error) = term.commit(writes).await {
                 return format!("cannot write to the catalog: {error}");
             }

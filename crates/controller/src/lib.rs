@@ -18,6 +18,7 @@ mod leader;
 mod output;
 mod port;
 mod records;
+mod sources;
 mod state;
 mod store;
 #[cfg(test)]

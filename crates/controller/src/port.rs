@@ -64,6 +64,10 @@ impl Call {
                 });
             }
             (_, Err(error)) => self.later(async { Err(error) }),
+            (Request::FindBlob(digest, asker), Ok(leader)) => {
+                let source = leader.sources.lock().choose(crate::clock::now(), digest, asker);
+                self.responder.reply(&Reply::Source(source));
+            }
             (Request::Join(spec), Ok(leader)) => self.decide(leader, |state| state.join(spec)),
             (Request::Sync(sync), Ok(leader)) => self.decide(leader, |state| state.sync(&sync)),
             (Request::Leave(seat), Ok(leader)) => self.decide(leader, |state| state.leave(seat)),
@@ -83,7 +87,7 @@ impl Call {
         tokio::spawn(async move {
             let reply = match reply.await {
                 Ok(reply) => reply,
-                Err(Error::NotLeader) => Reply::NotLeader(self.controller.who_leads().await),
+                Err(Error::NotLeader) => Reply::NotLeader,
                 Err(error) => Reply::Busy(error.to_string()),
             };
             self.responder.reply(&reply);

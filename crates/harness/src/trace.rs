@@ -28,6 +28,29 @@ pub struct Trace {
     pub before: Vec<PlacedThread>,
     pub moves: Vec<Move>,
     pub trips: Vec<Trip>,
+    /// How long the cluster took to start, if the harness started it.
+    pub up_s: Option<f64>,
+    #[serde(default)]
+    pub costs: Vec<Cost>,
+    /// On nodes that no fault struck: leases renewed too late, and sessions that ended.
+    #[serde(default)]
+    pub leases_lapsed: usize,
+    #[serde(default)]
+    pub leases_lost: usize,
+}
+
+/// What a local cluster's own processes had used at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cost {
+    pub at: f64,
+    pub nodes_cpu_s: f64,
+    pub controllers_cpu_s: f64,
+    pub nodes_bytes: u64,
+    /// Of the largest.
+    pub controller_bytes: u64,
+    /// For a sample of the nodes.
+    pub node_sockets: Vec<usize>,
+    pub effort: Option<tidewater_model::api::Effort>,
 }
 
 /// What a reader must know in order to judge the figures.
@@ -85,6 +108,8 @@ pub struct Job {
     pub kind: String,
     pub lived: Span,
     pub outcome: Outcome,
+    /// When all its threads had been seen to run, if its kind says how to tell.
+    pub running_at: Option<f64>,
     /// Each new high in the sum of its `progress` calls.
     pub progress: Vec<(f64, u64)>,
     /// The native CPU time of all the work that it did, had it run to its end.

@@ -149,6 +149,13 @@ impl Cluster {
         self.process(name).ok()?.pid()
     }
 
+    /// The name of the controller that nodes reach at this address.
+    pub fn controller_at(&self, address: &str) -> Option<String> {
+        let port = address.rsplit_once(':')?.1.parse::<u16>().ok()?;
+        let index = self.ports.controllers.iter().position(|ports| ports.nodes == port)?;
+        Some(format!("controller-{index}"))
+    }
+
     /// The pids of a node's workers.
     pub fn workers(&self, name: &str) -> Vec<u32> {
         self.process(name).map(|process| process.children()).unwrap_or_default()

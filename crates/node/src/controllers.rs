@@ -35,7 +35,7 @@ impl Controllers {
                 .collect();
         while let Some((address, reply)) = calls.next().await {
             match reply {
-                Ok(Reply::NotLeader(_)) => {}
+                Ok(Reply::NotLeader) => {}
                 Ok(Reply::Busy(why)) => {
                     tracing::debug!("controller {address} is busy: {why}");
                     return None;

@@ -96,6 +96,9 @@ fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
         Request::Append(whom, appends) => {
             drop(spawn_blocking(move || responder.reply(&holder::append(&holder, whom, appends))))
         }
+        Request::ReadBlob { digest, offset, len } => drop(tokio::spawn(async move {
+            responder.reply(&Reply::Blob(holder.library.lend(digest, offset, len).await))
+        })),
         Request::Seal(keys) => {
             drop(spawn_blocking(move || responder.reply(&holder::seal(&holder, keys))))
         }

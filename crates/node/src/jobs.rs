@@ -82,7 +82,7 @@ impl Session {
                 (Arc::new(job.clone()), self.node.clone(), self.handle.clone());
             let wanted = job.clone();
             let fetch = tokio::spawn(async move {
-                let files = node.library.fetch(&node.controllers, &wanted.spec).await;
+                let files = node.library.fetch(&node, &wanted.spec).await;
                 handle.post(move |session| session.on_files(wanted.id, files));
             });
             Hosted {

@@ -45,6 +45,9 @@ use tidewater_storage::{Blobs, Chains};
 use tidewater_transport::{Credentials, Endpoint, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// Briefly, because many nodes on one machine share its process ids.
+const SPARE_THREADS_KEPT: std::time::Duration = std::time::Duration::from_millis(500);
+
 /// What outlives sessions.
 struct Node {
     spec: NodeSpec,
@@ -64,7 +67,10 @@ pub fn main(args: Args) -> anyhow::Result<()> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     tidewater_worker::keep_heap_lean();
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .thread_keep_alive(SPARE_THREADS_KEPT)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(serve(args));
     runtime.shutdown_background();
     result

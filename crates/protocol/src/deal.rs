@@ -28,7 +28,9 @@ pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadI
     candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.bytes));
 
     let mut hands: Vec<(u64, Vec<(u64, ThreadId)>)> = vec![Default::default(); orders.len()];
+    let mut warm_counts = Vec::new();
     for only_warm in [true, false] {
+        warm_counts = hands.iter().map(|(_, hand)| hand.len()).collect();
         candidates.retain(|candidate| {
             let takes = |&at: &usize| {
                 let (order, (bytes, hand)) = (&orders[at], &hands[at]);
@@ -49,11 +51,24 @@ pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadI
             false
         });
     }
+    keep_neighbours_together(
+        hands.iter_mut().zip(warm_counts).map(|((_, hand), warm)| &mut hand[warm..]).collect(),
+    );
     let largest_first = |(_, mut hand): (u64, Vec<(u64, ThreadId)>)| {
         hand.sort_by_key(|(bytes, _)| std::cmp::Reverse(*bytes));
         hand.into_iter().map(|(_, thread)| thread).collect()
     };
     hands.into_iter().map(largest_first).collect()
+}
+
+/// Exchanges threads of equal size among the hands, so that each gets a run of consecutive ranks.
+/// Dealt one by one, neighbours would all be parted, and their mail would cross the network.
+fn keep_neighbours_together(hands: Vec<&mut [(u64, ThreadId)]>) {
+    let mut places: Vec<_> = hands.into_iter().flatten().collect();
+    places.sort_by_key(|place| place.0);
+    let mut threads: Vec<_> = places.iter().map(|place| **place).collect();
+    threads.sort();
+    places.into_iter().zip(threads).for_each(|(place, thread)| *place = thread);
 }
 
 /// Up to `count` of the threads, with sizes in the same mix as the whole, so that memory stays as

@@ -26,6 +26,8 @@ const SMALL_NODE_CPUS: f64 = 0.25;
 const MEMORY_S: f64 = 0.1;
 /// A worker with nothing to run for this long is asleep, not between two messages.
 const ASLEEP_S: f64 = 0.04;
+/// A worker that has wanted more than its rate at every step for this long waits for no other.
+const SATURATED_S: f64 = 1.0;
 /// The node's balance is settled over this time: slowly, so that paying back goes unnoticed.
 const SETTLE_S: f64 = 1.0;
 /// Bounds on the node's balance, in seconds of the whole node.
@@ -90,6 +92,8 @@ struct Worker {
     /// It had threads to run at this step and at the one before.
     backlogged: bool,
     idle_s: f64,
+    /// For how long it has had more threads to run than CPUs to run them on.
+    saturated_s: f64,
     overrun_s: f64,
     stopped_at: Option<Duration>,
 }
@@ -114,6 +118,11 @@ impl Governor {
     /// How many of the job's threads have wanted a CPU lately.
     pub fn runnable(&self, job: JobId) -> f64 {
         self.workers.get(&job).map_or(0.0, |worker| worker.runnable)
+    }
+
+    /// Whether the job has lately never lacked threads to spend its rate on.
+    pub fn is_saturated(&self, job: JobId) -> bool {
+        self.workers.get(&job).is_some_and(|worker| worker.saturated_s >= SATURATED_S)
     }
 
     /// Takes one sample for each worker, and forgets workers that have none.
@@ -201,6 +210,7 @@ impl Worker {
             runnable: sample.runnable_now as f64,
             backlogged: sample.runnable_now > 0,
             idle_s: 0.0,
+            saturated_s: SATURATED_S,
             overrun_s: 0.0,
             stopped_at: None,
         }
@@ -226,6 +236,8 @@ impl Worker {
         self.runnable += blend * (runnable_s / elapsed_s - self.runnable);
         let throughout = sample.runnable_now.min(self.last.runnable_now);
         self.backlogged = throughout > 0;
+        self.saturated_s =
+            if sample.runnable_now as f64 > self.rate { self.saturated_s + elapsed_s } else { 0.0 };
         // A lasting backlog is believed at once, so that an owner who returns is not kept waiting.
         self.runnable = self.runnable.max((throughout as f64).min(runnable_s / elapsed_s));
         // So is a sleep, or a thousand threads would take most of a second to fade.

@@ -34,6 +34,7 @@ pub async fn cluster(
         leader: controller.address.clone(),
         tenant: tenant.await?,
         now_at: clock::unix_s(),
+        effort: (caller.scope == Scope::Admin).then(|| *caller.leader.effort.lock()),
     }))
 }
 

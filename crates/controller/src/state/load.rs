@@ -107,6 +107,7 @@ impl State {
             uploads: Default::default(),
             gather_until: now,
             next_plan: now,
+            plans: 0,
             next_capacity_check: now,
             next_housekeeping: now + HOUSEKEEPING_EVERY,
             decisions: Default::default(),

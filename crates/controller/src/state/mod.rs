@@ -57,6 +57,7 @@ pub struct State {
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
     next_plan: Duration,
+    plans: u64,
     next_capacity_check: Duration,
     next_housekeeping: Duration,
     /// The planner's newest orders.

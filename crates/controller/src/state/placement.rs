@@ -16,7 +16,7 @@ impl State {
             return;
         }
         let plan = self.planner.plan(self.now);
-        self.next_plan = plan.next;
+        (self.next_plan, self.plans) = (plan.next, self.plans + 1);
         self.poke_to_heartbeat.extend(plan.poke);
         plan.issued.into_iter().for_each(|issued| self.remember(issued));
         // The plan may have made room.
@@ -26,6 +26,11 @@ impl State {
             job = Some(next);
         }
         self.place_waiting_jobs();
+    }
+
+    /// How many plans have been made in this term.
+    pub fn plans(&self) -> u64 {
+        self.plans
     }
 
     /// A job that cannot be placed is left alone until the next plan.

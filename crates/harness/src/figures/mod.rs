@@ -3,6 +3,7 @@
 //! Invariant: what was never reached, or could not be observed, is `None` and never a number.
 
 mod borrower;
+mod costs;
 mod delays;
 mod floor;
 mod ledger;
@@ -28,6 +29,8 @@ pub struct Figures {
     pub conditions: Conditions,
     #[serde(flatten)]
     pub spike: SpikeFigures,
+    #[serde(flatten)]
+    pub costs: costs::Costs,
     pub useful_work: Option<f64>,
     /// Tenants for which the native yardstick was too slow to be believed.
     pub faster_than_native: Vec<String>,
@@ -102,6 +105,7 @@ impl Figures {
                 .spike
                 .map(|it| SpikeFigures::of(trace, &fault_free, it))
                 .unwrap_or_default(),
+            costs: costs::Costs::of(trace),
             useful_work: work.as_ref().map(|work| work.useful),
             faster_than_native: work.map(|work| work.faster_than_native).unwrap_or_default(),
             pause_p99_ms: pauses.as_ref().map(|pauses| pauses.p99_ms),

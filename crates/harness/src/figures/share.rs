@@ -74,9 +74,12 @@ pub fn worst_errors(trace: &Trace, ledger: &Ledger) -> (Option<Worst>, Option<Wo
 
 /// For each fault, the time until the threads that it struck were all on usable nodes again.
 pub fn recoveries(trace: &Trace) -> Vec<Span> {
-    let spans = trace.outages.iter().map(|outage| {
-        let from = outage.during.from;
-        let mut waiting: Vec<_> = trace.view_at(from).nodes[outage.node].loads.keys().collect();
+    let faults = trace.outages.chunk_by(|a, b| a.during.from == b.during.from);
+    let spans = faults.map(|outages| {
+        let from = outages[0].during.from;
+        let struck = outages.iter().map(|outage| &trace.view_at(from).nodes[outage.node]);
+        let mut waiting: std::collections::BTreeSet<_> =
+            struck.flat_map(|node| node.loads.keys()).collect();
         let later = trace.views_during(Span { from, until: f64::INFINITY });
         let restored = later.iter().find(|view| {
             waiting.retain(|&&tenant| !trace.is_whole(view, tenant));

@@ -95,10 +95,45 @@ impl Figures {
                 ),
             ),
         ];
+        rows.extend(self.cost_rows().into_iter().filter(|_| self.costs.up_s.is_some()));
         for &seconds in &self.recovery_s {
             rows.push(("recovery_s", shown(Some(seconds), 2), "left out of the shares".into()));
         }
         rows
+    }
+
+    fn cost_rows(&self) -> [(&'static str, String, String); 5] {
+        let it = &self.costs;
+        let size = |bytes: Option<u64>| bytes.map_or("-".into(), |bytes| Size(bytes).to_string());
+        let idle = format!("idle {} and {}", shown(it.idle_node_cpus, 4), size(it.idle_node_bytes));
+        let plans = format!(
+            "{} ms a plan, {} ms at most",
+            shown(it.plan_ms, 1),
+            shown(it.longest_decision_ms, 0)
+        );
+        [
+            (
+                "up_s",
+                shown(it.up_s, 1),
+                format!("threads running after {} s", shown(it.running_s, 1)),
+            ),
+            ("leases_lost", it.leases_lost.to_string(), format!("{} lapsed", it.leases_lapsed)),
+            (
+                "node_cpus",
+                shown(it.node_cpus, 4),
+                format!("{}, {} sockets; {idle}", size(it.node_bytes), shown(it.node_sockets, 0)),
+            ),
+            (
+                "controller_cpus",
+                shown(it.controller_cpus, 2),
+                format!(
+                    "{}, {} commits a second",
+                    size(it.controller_bytes),
+                    shown(it.commits_per_s, 0)
+                ),
+            ),
+            ("leader_busy", shown(it.leader_busy, 3), plans),
+        ]
     }
 }
 

@@ -14,6 +14,8 @@ use tidewater_model::JobId;
 
 const PERIOD_S: f64 = 0.05;
 const FILES_PERIOD_S: f64 = 0.1;
+/// In a large cluster a node is looked at again less often, so that first looks are not held up.
+const FILES_S_PER_NODE: f64 = 0.003;
 
 #[derive(Default)]
 struct Worker {
@@ -31,9 +33,15 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
     thread::scope(|scope| {
         // Walking folders is slow, and must not hold up the CPU samples.
         scope.spawn(|| {
+            let mut looked_at = vec![f64::NEG_INFINITY; nodes];
             recorder.every(FILES_PERIOD_S, || {
                 let wanted = vacated_nodes(&recorder.trace());
                 for (node, wanted) in wanted.into_iter().enumerate() {
+                    if wanted && recorder.now() < looked_at[node] + nodes as f64 * FILES_S_PER_NODE
+                    {
+                        continue;
+                    }
+                    looked_at[node] = if wanted { recorder.now() } else { f64::NEG_INFINITY };
                     let bytes = wanted.then(|| file_memory_bytes(recorder, testbed, node));
                     files_bytes.lock()[node] = bytes;
                 }

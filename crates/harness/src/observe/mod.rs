@@ -1,5 +1,6 @@
 //! Watches a cluster and writes a [`Trace`].
 
+pub mod costs;
 mod files;
 pub mod host;
 pub mod kernel;

@@ -25,6 +25,9 @@ pub fn watch(recorder: &Recorder, client: &Client, began_at: f64) {
                 cursors[to] = (info.pid, None);
             }
             let next = &mut cursors[to].1;
+            if info.counters.threads_moved == next.unwrap_or(0) {
+                continue;
+            }
             for arrival in client.arrivals(&info.name, next.unwrap_or(0)).unwrap_or_default() {
                 if next.is_some_and(|next| next < arrival.serial) {
                     recorder

@@ -44,6 +44,12 @@ pub fn status_bytes(pid: u32, keys: &[&str]) -> Option<u64> {
     Some(keys.iter().map(kib).sum::<Option<u64>>()? << 10)
 }
 
+pub fn sockets(pid: u32) -> usize {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let targets = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok());
+    targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count()
+}
+
 /// Memory that it keeps alive through open descriptors, whether or not it has it mapped.
 pub fn anonymous_file_bytes(pid: u32) -> u64 {
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();

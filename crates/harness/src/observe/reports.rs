@@ -27,7 +27,7 @@ pub fn watch(recorder: &Recorder, client: &Client) -> Vec<History> {
         )
     };
     let mut histories: Vec<_> = nodes.iter().map(|_| History::default()).collect();
-    recorder.every(PERIOD_S.max(nodes.len() as f64 * 1e-3), || {
+    recorder.every(PERIOD_S.max(nodes.len() as f64 * 4e-4), || {
         let (jobs, infos) = match client.jobs().and_then(|jobs| Ok((jobs, client.nodes()?))) {
             Ok(answers) => answers,
             Err(error) => return recorder.note(format!("some samples are missing: {error}")),

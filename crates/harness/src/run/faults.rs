@@ -3,41 +3,70 @@
 use super::Stage;
 use crate::{
     scenario::{Fault, Label},
+    testbed::Testbed,
     trace::{NodeView, Outage, Span, Trace},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tidewater_model::api::NodeInfo;
 
 /// How far back "busiest" looks.
 const LATELY_S: f64 = 2.0;
 const POLL_S: f64 = 0.05;
 
-pub fn inflict(stage: &Stage, wanted: Fault, node: &Label, lasts_s: Option<f64>) -> Result<()> {
+/// Strikes `count` nodes together: the one that is named, and those that follow it.
+pub fn inflict(
+    stage: &Stage,
+    wanted: Fault,
+    node: &Label,
+    count: usize,
+    lasts_s: Option<f64>,
+) -> Result<()> {
     let recorder = stage.recorder;
     let testbed = stage.testbed.context("faults need a cluster that the harness started")?;
-    let node = choose(&recorder.trace(), node)?;
+    if *node == Label::Name("leader".into()) {
+        ensure!(wanted == Fault::Crash, "the only fault that the leader can be given is `crash`");
+        return crash_leader(stage, testbed, lasts_s);
+    }
+    let (first, all) = (choose(&recorder.trace(), node)?, stage.nodes.len());
+    let nodes = Vec::from_iter((first..first + count.min(all)).map(|node| node % all));
     let fault = testbed.nearest_fault(wanted);
     if fault != wanted {
         recorder.note("without namespaces no node can be isolated, so it was paused".into());
     }
     let from = recorder.now();
-    let outage = {
-        let outages = &mut recorder.trace().outages;
-        outages.push(Outage { node, fault, during: Span { from, until: stage.limit_s } });
-        outages.len() - 1
-    };
-    testbed.strike(node, fault)?;
-    recorder.note(format!("{fault:?} of {} at {from:.1} s", testbed.node_name(node)));
+    let during = Span { from, until: stage.limit_s };
+    recorder.trace().outages.extend(nodes.iter().map(|&node| Outage { node, fault, during }));
+    nodes.iter().try_for_each(|&node| testbed.strike(node, fault))?;
+    let others = if count > 1 { format!(" and {} more", count - 1) } else { String::new() };
+    recorder.note(format!("{fault:?} of {}{others} at {from:.1} s", testbed.node_name(first)));
     if lasts_s.is_some_and(|lasts_s| recorder.sleep_until(from + lasts_s)) {
-        testbed.heal(node, fault)?;
+        nodes.iter().try_for_each(|&node| testbed.heal(node, fault))?;
         // Until a restarted node has joined, the cluster still shows the threads that died with it.
-        let name = testbed.node_name(node);
-        let is_back = |it: &NodeInfo| it.name == name && Some(it.pid) == testbed.cluster.pid(name);
-        while !stage.client.nodes()?.iter().any(is_back)
+        let are_back = |infos: Vec<NodeInfo>| {
+            nodes.iter().map(|&node| testbed.node_name(node)).all(|name| {
+                infos.iter().any(|it| it.name == name && Some(it.pid) == testbed.cluster.pid(name))
+            })
+        };
+        while !are_back(stage.client.nodes()?)
             && recorder.now() < stage.limit_s
             && recorder.sleep_until(recorder.now() + POLL_S)
         {}
-        recorder.trace().outages[outage].during.until = recorder.now();
+        for outage in recorder.trace().outages.iter_mut().filter(|it| it.during == during) {
+            outage.during.until = recorder.now();
+        }
+    }
+    Ok(())
+}
+
+fn crash_leader(stage: &Stage, testbed: &Testbed, lasts_s: Option<f64>) -> Result<()> {
+    let (recorder, cluster) = (stage.recorder, &testbed.cluster);
+    let address = stage.client.cluster()?.leader;
+    let name = cluster.controller_at(&address).context("the leader is not of this cluster")?;
+    let from = recorder.now();
+    cluster.kill(&name)?;
+    recorder.note(format!("Crash of {name}, the leader, at {from:.1} s"));
+    if lasts_s.is_some_and(|lasts_s| recorder.sleep_until(from + lasts_s)) {
+        cluster.restart(&name)?;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Submits one line's job, sees it to its end, and judges it.
 
-use super::{Stage, bystander::Placements, kind::Kind};
+use super::{Stage, bystander::Placements, kind::Kind, native::fields};
 use crate::trace::{Demand, Job, Outcome, Span};
 use anyhow::{Result, bail};
 use std::time::Duration;
@@ -89,7 +89,7 @@ impl Submitter<'_> {
         let id = self.submit()?;
         recorder.name_job(id, index, self.tenant);
         let mut placements = Placements::default();
-        let info = self.wait(id, &mut placements)?;
+        let info = self.wait(id, index, &mut placements)?;
         {
             let (job, now) = (&mut recorder.trace().jobs[index], recorder.now());
             job.lived.until = now;
@@ -97,6 +97,7 @@ impl Submitter<'_> {
         }
         match info.state {
             JobState::Succeeded => {}
+            JobState::Cancelled if self.has_answered(id) => {}
             JobState::Cancelled if self.is_over() => return Ok(Outcome::Cancelled),
             JobState::Cancelled => bail!("it had not ended when the run did"),
             _ => bail!("it failed: {}", info.reason.as_deref().unwrap_or("no reason was given")),
@@ -143,22 +144,33 @@ impl Submitter<'_> {
         })
     }
 
+    /// Whether a job that lingers has said all that it will.
+    fn has_answered(&self, id: JobId) -> bool {
+        let answered =
+            |stdout: &[u8]| fields(&String::from_utf8_lossy(stdout), "answer").next().is_some();
+        self.kind().spec.lingers
+            && self.stage.client.output(id).is_ok_and(|it| answered(&it.stdout))
+    }
+
     fn is_over(&self) -> bool {
         self.keep_until.is_some_and(|until| self.stage.recorder.now() >= until)
     }
 
-    fn wait(&self, id: JobId, placements: &mut Placements) -> Result<JobInfo> {
+    fn wait(&self, id: JobId, index: usize, placements: &mut Placements) -> Result<JobInfo> {
         let (stage, spec) = (self.stage, &self.kind().spec);
         let give_up_at = self.keep_until.map_or(stage.limit_s, |until| until.min(stage.limit_s));
         let mut to_spread = spec.spread;
         loop {
             let left_s = give_up_at - stage.recorder.now();
-            if left_s <= 0.0 || stage.recorder.is_stopped() {
+            if left_s <= 0.0 || stage.recorder.is_stopped() || self.has_answered(id) {
                 return Ok(stage.client.cancel(id)?);
             }
             let info = stage.client.wait_for(id, Duration::from_secs_f64(left_s.min(POLL_S)))?;
             if info.state.has_ended() {
                 return Ok(info);
+            }
+            if spec.reports_start && info.progress >= info.ranks {
+                stage.recorder.trace().jobs[index].running_at.get_or_insert(stage.recorder.now());
             }
             if to_spread && info.state == JobState::Running {
                 to_spread = false;

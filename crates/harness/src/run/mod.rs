@@ -70,7 +70,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
         .map(|(name, spec)| Ok((name.clone(), Kind::prepare(name, spec, &workshop, native_cpus)?)));
     let kinds = kinds.collect::<Result<Vec<_>>>()?;
 
-    let mut notes = plan.notes.clone();
+    let (mut notes, began) = (plan.notes.clone(), std::time::Instant::now());
     let (testbed, client) = match &plan.cluster {
         Some(config) => {
             ensure!(
@@ -103,6 +103,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
     };
     let trace = Trace {
         conditions,
+        up_s: testbed.as_ref().map(|_| began.elapsed().as_secs_f64()),
         nodes: nodes(&client, testbed.as_ref())?,
         tenants: add_tenants(&client, scenario)?,
         share_window_s: scenario.share_window_s,
@@ -161,6 +162,7 @@ fn record(
         if let Some(testbed) = testbed {
             scope.spawn(|| observe::kernel::watch(&recorder, testbed));
             scope.spawn(|| observe::host::watch(&recorder, testbed));
+            scope.spawn(|| observe::costs::watch(&recorder, testbed));
         }
         timeline::play(&stage, &schedule);
         let ended_s = recorder.now();

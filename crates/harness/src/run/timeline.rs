@@ -11,7 +11,9 @@ use std::thread;
 
 /// Dropping many files takes seconds, so it is done early, and again for what came since.
 const DROP_CACHES_AHEAD_S: [f64; 2] = [8.0, 1.5];
+/// Listing every thread is work for the cluster, which must be over before the spike.
 const CENSUS_AHEAD_S: f64 = 0.5;
+const CENSUS_S_PER_NODE: f64 = 0.005;
 
 /// Returns when every job has ended.
 pub fn play(stage: &Stage, schedule: &Schedule) {
@@ -25,7 +27,8 @@ pub fn play(stage: &Stage, schedule: &Schedule) {
     thread::scope(|scope| {
         if let Some((spike_at, _)) = schedule.spike {
             scope.spawn(move || {
-                if recorder.sleep_until(spike_at - CENSUS_AHEAD_S) {
+                let ahead_s = CENSUS_AHEAD_S.max(stage.nodes.len() as f64 * CENSUS_S_PER_NODE);
+                if recorder.sleep_until(spike_at - ahead_s) {
                     complain(take_census(stage));
                 }
             });
@@ -52,8 +55,8 @@ pub fn play(stage: &Stage, schedule: &Schedule) {
                 &Action::Submit { tenant, ref kind, spike, keep_until } => {
                     Submitter { stage, tenant, kind, spike, keep_until }.run(*at);
                 }
-                Action::Fault { fault, node, lasts_s } => {
-                    complain(faults::inflict(stage, *fault, node, *lasts_s));
+                Action::Fault { fault, node, count, lasts_s } => {
+                    complain(faults::inflict(stage, *fault, node, *count, *lasts_s));
                 }
             });
         }

@@ -117,6 +117,12 @@ pub struct JobKind {
     /// Start the job on the nodes with these numbers, by draining the rest meanwhile. Unlike a move,
     /// that leaves the planner free to move it later.
     pub start_on: Option<Vec<usize>>,
+    /// Each thread reports one unit of progress when it starts, and no more.
+    #[serde(default)]
+    pub reports_start: bool,
+    /// The job prints its answer and then sleeps, and is cancelled once the answer has been seen.
+    #[serde(default)]
+    pub lingers: bool,
     /// The job prints `trips` lines, which feed the bystander figures.
     pub bystander: Option<Bystander>,
 }

@@ -25,6 +25,7 @@ pub enum Action {
     Fault {
         fault: Fault,
         node: Label,
+        count: usize,
         lasts_s: Option<f64>,
     },
 }
@@ -57,7 +58,15 @@ impl Schedule {
 
 fn unroll(scenario: &Scenario, entry: &Entry, random: &mut StdRng, into: &mut Vec<(f64, Action)>) {
     if let (Some(fault), Some(node)) = (entry.fault, &entry.node) {
-        into.push((entry.at, Action::Fault { fault, node: node.clone(), lasts_s: entry.lasts }));
+        into.push((
+            entry.at,
+            Action::Fault {
+                fault,
+                node: node.clone(),
+                count: entry.copies.unwrap_or(1),
+                lasts_s: entry.lasts,
+            },
+        ));
     }
     let (Some(kind), Some(group)) = (&entry.submit, &entry.tenant) else { return };
     let tenants = scenario.tenants_named(group);

@@ -13,6 +13,24 @@ pub struct ClusterInfo {
     pub tenant: Option<String>,
     /// The leader's clock.
     pub now_at: f64,
+    /// Shown only to the administrator.
+    #[serde(default)]
+    pub effort: Option<Effort>,
+}
+
+/// The leader's work since its term began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effort {
+    /// It decides one thing at a time, so this can grow no faster than the clock.
+    pub deciding_s: f64,
+    /// Every heartbeat waited for this one.
+    pub longest_decision_s: f64,
+    pub plans: u64,
+    /// The time of the decisions that included a plan.
+    pub planning_s: f64,
+    /// Writes to the catalog, and the records in them.
+    pub commits: u64,
+    pub records: u64,
 }
 
 /// A node, as of its last heartbeat.

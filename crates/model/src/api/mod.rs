@@ -12,8 +12,8 @@ mod log;
 mod tenant;
 
 pub use cluster::{
-    ArrivalInfo, ClusterInfo, Decision, Drained, NodeCounters, NodeInfo, NodeJob, NodeState,
-    ShareInfo,
+    ArrivalInfo, ClusterInfo, Decision, Drained, Effort, NodeCounters, NodeInfo, NodeJob,
+    NodeState, ShareInfo,
 };
 pub use job::{
     InputRef, JobInfo, JobState, Move, Moved, OutputFile, Submit, ThreadInfo, ThreadPhase,

@@ -22,6 +22,8 @@ pub enum Request {
     Leave(Seat),
     Locate(Vec<ThreadKey>),
     Output(Vec<(ThreadKey, Epoch, OutputChunk)>),
+    /// Where the node at this address should fetch a program or input.
+    FindBlob(Digest, String),
     /// Up to `len` bytes of a program or input. Any controller that has them answers.
     ReadBlob {
         digest: Digest,
@@ -45,13 +47,15 @@ pub enum Reply {
     /// For each chunk, how far that thread's output is now safely stored. It falls short of the
     /// chunk's end if the chunk left a gap or came from a stale copy.
     Stored(Vec<Mark>),
+    /// The address of a node that has the blob or soon will. `None`: ask the controllers.
+    Source(Option<String>),
     /// The bytes asked for, and the size of the whole.
     Blob {
         bytes: Bytes,
         total: u64,
     },
-    /// Try another controller: the one named, if any.
-    NotLeader(Option<String>),
+    /// Try the other controllers.
+    NotLeader,
     /// The session is over, and its threads belong to others. The node must end them and join anew.
     Expired,
     /// Not now: ask again.
@@ -92,6 +96,8 @@ pub struct JobLoad {
     pub threads: u64,
     /// How many of them wanted a CPU, on average, lately.
     pub runnable: f64,
+    /// There were always enough of them to use all that the node gave.
+    pub saturated: bool,
     /// Their charge.
     pub memory_bytes: u64,
     pub largest_thread_bytes: u64,

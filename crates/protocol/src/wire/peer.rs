@@ -5,7 +5,7 @@ use crate::chain::{Append, Chain, Refusal, Stamp};
 use crate::entry::Holder;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_model::{Digest, Epoch, JobId, NodeId, ThreadId, ThreadKey};
 
 /// One-way, and may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub enum Request {
     Append(Holder, Vec<(ThreadKey, Append)>),
     /// Seal these chains durably, then show them.
     Seal(Vec<(ThreadKey, Epoch)>),
+    /// Up to `len` bytes of a program or input. If you are still fetching it, answer when you have it.
+    ReadBlob { digest: Digest, offset: u64, len: u32 },
 }
 
 impl Notice {
@@ -57,6 +59,8 @@ pub enum Reply {
     Appended(Vec<Result<(), Refusal>>),
     /// Who the holder is now, and each chain.
     Sealed(Holder, Vec<Result<Chain, Refusal>>),
+    /// The bytes asked for and the size of the whole, if the node has it.
+    Blob(Option<(bytes::Bytes, u64)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

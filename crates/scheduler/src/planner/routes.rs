@@ -20,6 +20,9 @@ const UPLINK_COST: f64 = 3.0;
 /// many times its part of them, if that makes the move quicker.
 const LEEWAY: u64 = 2;
 
+/// Each lot costs two handshakes and five kernel threads, so a smaller one gains no time.
+const LEAST_LOT_BYTES: u64 = 64 << 20;
+
 /// The moves of one tenant, made for one reason.
 pub struct Convoy<'a> {
     pub tenant: usize,
@@ -107,7 +110,10 @@ impl Sinks<'_> {
         // Sources take turns, so that none is left with only the sinks that are already busiest.
         for lots_left in (1..=FAN_OUT as u64).rev() {
             for source in &mut sources {
-                let then_left = source.left - source.left.div_ceil(lots_left);
+                let lots = lots_left
+                    .min((source.left * source.thread_bytes).div_ceil(LEAST_LOT_BYTES))
+                    .max(1);
+                let then_left = source.left - source.left.div_ceil(lots);
                 while source.left > then_left
                     && let Some(to) = self.soonest(source, source.left - then_left)
                 {

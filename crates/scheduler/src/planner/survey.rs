@@ -253,7 +253,9 @@ impl Survey {
     /// the factor by which a load is understated: at most two, as the job may just have idle threads.
     pub fn stretch(&self, job: JobId, load: &Load) -> f64 {
         match self.held_back.get(&job) {
-            Some(busiest) if load.busy() > 0.0 => (busiest / load.busy()).clamp(1.0, 2.0),
+            Some(busiest) if load.busy() > 0.0 && !load.reported.saturated => {
+                (busiest / load.busy()).clamp(1.0, 2.0)
+            }
             _ => 1.0,
         }
     }

@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// The dialler lets go of a tether that has had no stream for this long.
-const IDLE: Duration = Duration::from_secs(60);
+/// Each costs both ends eight packets a second, and a new one only two handshakes.
+const IDLE: Duration = Duration::from_secs(3);
 /// What the kernel holds unsent for a stream that has no rate.
 const UNPACED_BACKLOG_BYTES: u32 = 512 << 10;
 const MAX_SPARE_CONNECTIONS: usize = 8;

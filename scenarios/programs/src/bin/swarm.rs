@@ -8,6 +8,8 @@
 //! The sixteenth rank is a *grinder*, which takes all the CPU that is left until the last round. A
 //! talker could not do that too: it would have to read the clock, and every send would then wait
 //! for a disk.
+//!
+//! With `--linger`, the threads sleep at the end instead of exiting.
 
 use anyhow::{Result, ensure};
 use std::collections::VecDeque;
@@ -27,6 +29,8 @@ const FAN_IN: u64 = 32;
 const GRIND_WORDS: usize = 1024;
 /// About 4 ms of work between two looks at the clock.
 const GRINDS: usize = 3_000;
+
+const LINGER_S: f64 = 86_400.0;
 
 /// Talkers are numbered from 0, without the grinders between them.
 struct Swarm {
@@ -48,15 +52,18 @@ fn main() -> Result<()> {
     let period_s = args.opt_value_from_str("--period")?.unwrap_or(5.0);
     ensure!(swarm.talkers >= 8, "run at least 8 threads, not {ranks}");
 
-    let at = |round: f64| from + round * period_s;
+    let lingers = args.contains("--linger") && native.is_none();
+
+progress(1);
+let at = |round: f64| from + round * period_s;
     if native.is_some() {
         println!("answer {:016x}", swarm.natively());
     } else if rank() % RANKS_PER_GRINDER == RANKS_PER_GRINDER - 1 {
         grind(fold(swarm.seed, rank()), at(swarm.rounds as f64))?;
     } else {
-        swarm.talk(rank() - rank() / RANKS_PER_GRINDER, at)?;
-    }
-    Ok(())
+        swarm.talk(rank() - rank() / RANKS_PER_GRINDER, at)?; }
+if lingers { clock::sleep_until(from + LINGER_S); }
+Ok(())
 }
 
 fn grind(key: u64, until: f64) -> Result<()> {
@@ -65,7 +72,7 @@ fn grind(key: u64, until: f64) -> Result<()> {
     while clock::now() < until {
         let intact = (0..GRINDS).all(|_| digest(std::hint::black_box(&data)) == right);
         ensure!(intact, "rank {} found its memory changed", rank());
-        progress(1);
+        
     }
     Ok(())
 }
