@@ -52,6 +52,10 @@ impl Session {
             hosted.threads.iter().map(|&thread| &self.threads[&ThreadKey { job, thread }]);
         for thread in threads.filter(|thread| thread.is_living()) {
             load.threads += 1;
+            // Otherwise a job that is slow to start would seem to have come and gone.
+            let unborn = !thread.copy.started
+                && thread.entry.as_ref().is_some_and(|it| it.holders.is_empty());
+            load.runnable += f64::from(unborn);
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
             load.memory_bytes += thread.copy.charge_bytes;
             load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);

@@ -138,12 +138,8 @@ pub fn review(
         }
         let goal =
             if acute && !after_jump { lasting } else { survey.outlook(at, standing.demand)[at] };
-        book.patience.note_growth(lasting);
-        if volatile {
-            book.patience.expect_bursts(now);
-        }
-        let tolerance = tolerance(survey, goal);
-        unsettled.insert(standing.id);
+        let (id, tolerance, issued) = (standing.id, tolerance(survey, goal), orders.all().count());
+        unsettled.insert(id);
         spread(
             now,
             survey,
@@ -152,6 +148,13 @@ pub fn review(
             at,
             Aim { goal, tolerance, volatile, most_machines, also: None },
         );
+        // A tenant that is everywhere already has not grown, and may still have to shrink.
+        if let Some(book) = books.tenants.get_mut(&id).filter(|_| orders.all().count() > issued) {
+            book.patience.note_growth(lasting);
+            if volatile {
+                book.patience.expect_bursts(now);
+            }
+        }
     }
     relieve_glut(now, survey, books, orders, &unsettled);
 }
