@@ -54,6 +54,11 @@ impl Controllers {
         None
     }
 
+    /// Has the next request go to every controller.
+    pub fn doubt_leader(&self) {
+        *self.leader.lock() = None;
+    }
+
     /// Like [`Controllers::ask`], but gives up as soon as another request has found a new leader.
     pub async fn ask_patiently(&self, request: &Request) -> Option<Reply> {
         let asked = self.leader.lock().clone();

@@ -7,6 +7,7 @@
 use crate::Node;
 use crate::controllers::RETRY;
 use crate::session::{Handle, Session};
+use futures::stream::{FuturesUnordered, StreamExt};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,9 +71,13 @@ async fn join(node: &Node) -> (Seat, Duration) {
 }
 
 /// Returns when the session has expired.
+///
+/// A heartbeat that is overdue is joined by another, to every controller, but is still listened
+/// for. Were it given up, a leader that is merely slow would renew nobody's lease at all.
 async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
     let mut deadline = None;
     let mut trimmed = (Duration::ZERO, Counters::default(), 0);
+    let mut unanswered = FuturesUnordered::new();
     while let Some(heartbeat) = session.query(Session::heartbeat).await {
         let idle = heartbeat.report.jobs.iter().all(|job| job.threads == 0);
         let sent = lease_clock();
@@ -83,16 +88,27 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
             trimmed = (sent, counters, memory_bytes);
             tokio::task::spawn_blocking(trim_heap);
         }
-        let pause = match node.controllers.ask(&Request::Heartbeat(heartbeat), lease / 6).await {
-            Some(Reply::Heartbeat(advice)) => {
+        unanswered.push(async move {
+            (sent, node.controllers.ask(&Request::Heartbeat(heartbeat), lease).await)
+        });
+        let pause = match tokio::time::timeout(lease / 6, unanswered.next()).await {
+            Ok(Some((sent, Some(Reply::Heartbeat(advice))))) => {
+                // The others are dropped, so that advice is never followed out of order.
+                unanswered.clear();
                 session.post(move |session| session.on_advice(sent + lease, advice));
                 if let Some(last) = deadline.replace(sent + lease) {
                     note_renewal(last, lease);
                 }
-                if idle { lease / 6 } else { BUSY_INTERVAL.min(lease / 6) }
+                let interval = if idle { lease / 6 } else { BUSY_INTERVAL.min(lease / 6) };
+                // A late answer has brought little lease, but a slow leader must not be hurried.
+                interval.saturating_sub(lease_clock() - sent).max(interval / 2)
             }
-            Some(Reply::Expired) => return,
-            _ => RETRY,
+            Ok(Some((_, Some(Reply::Expired)))) => return,
+            Ok(_) => RETRY,
+            Err(_overdue) => {
+                node.controllers.doubt_leader();
+                continue;
+            }
         };
         let _ = tokio::time::timeout(pause, urge.notified()).await;
     }

@@ -67,7 +67,7 @@ fn keep_neighbours_together(hands: Vec<&mut [(u64, ThreadId)]>) {
     let mut places: Vec<_> = hands.into_iter().flatten().collect();
     places.sort_by_key(|place| place.0);
     let mut threads: Vec<_> = places.iter().map(|place| **place).collect();
-    threads.sort();
+    threads.sort_by_key(|&(bytes, thread)| (bytes, std::cmp::Reverse(thread)));
     places.into_iter().zip(threads).for_each(|(place, thread)| *place = thread);
 }
 

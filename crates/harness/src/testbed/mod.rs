@@ -5,6 +5,7 @@
 mod network;
 
 use crate::{
+    observe::host,
     places,
     scenario::{Fault, Label, NodeGroup},
 };
@@ -51,6 +52,10 @@ impl Testbed {
             if let Some(network) = &network {
                 layout.controller_ip = network.host_ip();
                 (node.ip, node.prefix) = (network.node_ip(index), network.prefix(index));
+            }
+            // Or a controller would get no more of this machine than any one of a thousand nodes.
+            if links.len() > host::cores() {
+                node.prefix.extend(["nice", "-n", "15"].map(String::from));
             }
         }
         Ok(Self { cluster: Cluster::start(layout)?, network, _folder: folder, unshaped_because })
