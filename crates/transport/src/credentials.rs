@@ -36,7 +36,7 @@ pub struct Authority {
 impl Authority {
     /// Makes an authority that lives only in memory.
     pub fn generate() -> io::Result<Self> {
-        let key = KeyPair::generate().map_err(invalid_data)?;
+        let key = new_key()?;
         let certificate_pem = Self::params().self_signed(&key).map_err(invalid_data)?.pem();
         Ok(Self { certificate_pem, issuer: Issuer::new(Self::params(), key) })
     }
@@ -91,7 +91,7 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate().map_err(invalid_data)?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(invalid_data)?;
         Credentials::new(self.certificate_pem.clone(), certificate.pem(), key.serialize_pem())
     }
@@ -103,6 +103,11 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         params
     }
+}
+
+/// The library's default is P-384, which has no fast code in `ring` and slows every handshake.
+fn new_key() -> io::Result<KeyPair> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid_data)
 }
 
 /// One member's certificate and key, and the authority that it trusts.

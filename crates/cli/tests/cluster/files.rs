@@ -109,3 +109,42 @@ fn standard_input_appends_renamed_folders_and_empty_files_work_as_on_linux() {
         assert_eq!(fs::read_to_string(cluster.path("out").join(name)).unwrap(), text);
     }
 }
+
+/// Takes a job's input to four of five nodes, lets `spoil` at each process's copy, and then takes
+/// it to the fifth, which is the first to be told to fetch it from another node.
+fn an_input_reaches_a_fifth_node(spoil: impl Fn(&str, &std::path::Path)) {
+    let (cluster, bytes) = (TestCluster::start(5), random_bytes(3 << 20));
+    fs::write(cluster.path("input"), &bytes).unwrap();
+    let idle = Launch { inputs: vec![cluster.path("input")], ..launch(&behave(), 1, &["idle"]) };
+    let digest = cluster.client().prepare(&idle, &mut |_| ()).unwrap().inputs[0].digest;
+    let copy_on = |name: &str| cluster.dir_of(name).join("blobs").join(digest.to_string());
+    cluster.tidewater("drain node-4").ok();
+    let job = cluster.submit(&idle);
+    cluster.running(job);
+    let first = ["node-0", "node-1", "node-2", "node-3"];
+    first.iter().for_each(|node| _ = cluster.client().move_threads(job, node, None).unwrap());
+
+    first.into_iter().chain(["controller-0"]).for_each(|name| spoil(name, &copy_on(name)));
+    cluster.client().undrain("node-4").unwrap();
+    cluster.client().move_threads(job, "node-4", None).unwrap();
+    assert!(fs::read(copy_on("node-4")).unwrap() == bytes);
+}
+
+#[test]
+fn nodes_pass_an_input_on_without_the_controller() {
+    an_input_reaches_a_fifth_node(|name, copy| {
+        if name.starts_with("controller") {
+            fs::remove_file(copy).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_rotten_input_on_one_node_is_not_passed_on() {
+    an_input_reaches_a_fifth_node(|name, copy| {
+        if name.starts_with("node") {
+            fs::remove_file(copy).unwrap();
+            fs::write(copy, vec![0; 3 << 20]).unwrap();
+        }
+    });
+}

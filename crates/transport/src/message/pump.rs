@@ -76,6 +76,14 @@ impl Pulse {
     }
 }
 
+/// The tick nearest to `wait` from now. All of a process's connections tick together, so that one
+/// wake-up serves them all.
+fn tick_after(wait: Duration) -> Instant {
+    static FIRST_TICK: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+    let ticks = (FIRST_TICK.elapsed() + wait).div_duration_f64(TICK).round();
+    *FIRST_TICK + TICK.mul_f64(ticks)
+}
+
 /// Returns `Ok` when the connection is closed for being idle.
 pub(crate) async fn pump(
     mut channel: Channel,
@@ -140,13 +148,13 @@ async fn exchange(
                     Verdict::Speak | Verdict::Listen => {}
                     Verdict::Rest(idle) => (resting, wait) = (true, idle),
                 }
-                timer.as_mut().reset(Instant::now() + wait);
+                timer.as_mut().reset(tick_after(wait));
                 continue;
             }
         }
         if resting {
             resting = false;
-            timer.as_mut().reset(Instant::now() + TICK);
+            timer.as_mut().reset(tick_after(TICK));
         }
     }
 }

@@ -183,7 +183,7 @@ impl<'a> Moves<'a> {
             per_machine: 1,
             rack: None,
         };
-        let rig = Rig { testbed: Testbed::start(&[nodes], bench.subject)? };
+        let rig = Rig { testbed: Testbed::start(&[nodes], 1, bench.subject)? };
         rig.testbed.unshaped_because.iter().for_each(|why| println!("  unshaped: {why}"));
         for (name, weight, _) in TENANTS {
             let settings = TenantChange { weight: Some(weight as _), ..Default::default() };
