@@ -23,6 +23,8 @@ pub struct Turn {
     pub used: Duration,
     /// The value of `Lines::slices` from which it has a new one.
     renewed_at: u64,
+    /// It has woken during this slice.
+    woke: bool,
 }
 
 pub struct RunQueue {
@@ -36,6 +38,8 @@ pub struct RunQueue {
 #[derive(Default)]
 struct Lines {
     woken: VecDeque<Arc<Slot>>,
+    /// Woken threads that a tick has cut short. Among the ready, each would wait a whole round.
+    cut_short: VecDeque<Arc<Slot>>,
     ready: VecDeque<Arc<Slot>>,
     /// Counts the slices that were used up.
     slices: u64,
@@ -53,6 +57,10 @@ struct Handle {
 }
 
 impl Lines {
+    fn len(&self) -> usize {
+        self.woken.len() + self.cut_short.len() + self.ready.len()
+    }
+
     fn send_to_back(&mut self, slot: Arc<Slot>, turn: &mut Turn) {
         self.slices += 1;
         self.renew(turn);
@@ -60,8 +68,11 @@ impl Lines {
     }
 
     fn renew(&self, turn: &mut Turn) {
-        *turn =
-            Turn { used: Duration::ZERO, renewed_at: self.slices + self.ready.len() as u64 + 1 };
+        *turn = Turn {
+            used: Duration::ZERO,
+            renewed_at: self.slices + self.ready.len() as u64 + 1,
+            woke: false,
+        };
     }
 }
 
@@ -81,24 +92,28 @@ impl RunQueue {
         if lines.slices >= turn.renewed_at {
             lines.renew(turn);
         }
+        turn.woke = true;
         if turn.used < SLICE { lines.woken.push_back(slot) } else { lines.send_to_back(slot, turn) }
     }
 
     /// Puts back a thread that could have gone on. It keeps its place if it has slice left.
     pub fn push_displaced(&self, slot: Arc<Slot>, turn: &mut Turn, yielded: bool) {
         let mut lines = self.lines.lock();
-        if turn.used < SLICE && !yielded {
-            lines.ready.push_front(slot)
-        } else {
+        if turn.used >= SLICE || yielded {
             lines.send_to_back(slot, turn)
+        } else if turn.woke {
+            lines.cut_short.push_back(slot)
+        } else {
+            lines.ready.push_front(slot)
         }
     }
 
     /// The next thread, or else the runner is listed as idle and should [`RunQueue::rest`].
     pub fn pop(&self, runner: usize) -> Option<Arc<Slot>> {
         let (mut lines, handle) = (self.lines.lock(), &self.runners[runner]);
-        handle.displaceable.store(lines.woken.is_empty() && !lines.ready.is_empty(), Relaxed);
-        let next = lines.woken.pop_front().or_else(|| lines.ready.pop_front());
+        handle.displaceable.store(lines.woken.is_empty() && lines.len() > 0, Relaxed);
+        let next = lines.woken.pop_front().or_else(|| lines.cut_short.pop_front());
+        let next = next.or_else(|| lines.ready.pop_front());
         if next.is_none() {
             lines.idle_runners.push(runner);
             handle.idle.store(1, SeqCst);
@@ -128,7 +143,7 @@ impl RunQueue {
     pub fn find_runners(&self, count: usize) {
         for nth in 0..count.min(self.runners.len()) {
             let mut lines = self.lines.lock();
-            if nth >= lines.woken.len() + lines.ready.len() {
+            if nth >= lines.len() {
                 return;
             }
             let (idle, any_woken) = (lines.idle_runners.pop(), !lines.woken.is_empty());
