@@ -59,7 +59,7 @@ The last row follows how many checkpoints fell inside the six seconds, and is 3 
 runs the nodes' CPU fell from 3.7 to 3.3 and from 5.2 to 4.1 seconds, and the time taken did not change.
 
 - Halos that arrive while no thread waits now lie in the ring and wake nobody. That emptied the control threads.
-- Records are copied three times fewer on their way to a holder.
+- A record makes three fewer copies on its way to a holder.
 - Odd threads put off a checkpoint until their even neighbours' are done, so that their records hold no mail for
   them. I expected 30% fewer bytes on disk, and got **7%** (313 MB to 291).
 - Each halo still wakes two nodes. Neighbours in one worker would avoid that, and so would little else.
