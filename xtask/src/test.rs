@@ -11,7 +11,8 @@ use std::{fs, path::PathBuf, time::Instant};
 const PROGRAM_FOLDERS: [&str; 3] = ["examples", "tests/programs", "scenarios/programs"];
 
 /// Each tool, the word in the names of the tests that need it, and how to get it.
-const TOOLS: [(&str, &str, &str); 4] = [
+const TOOLS: [(&str, &str, &str); 5] = [
+    ("chromium", "chromium", "apt install chromium"),
     ("etcd", "etcd", "apt install etcd-server"),
     ("g++", "cpp", "apt install g++"),
     ("gfortran", "fortran", "apt install gfortran"),

@@ -6,6 +6,7 @@ use crate::{
 };
 use anyhow::{Result, bail};
 use std::time::Duration;
+use tidewater_client::{Client, Config};
 use tidewater_model::units::Size;
 
 const DRAIN_GLANCE: Duration = Duration::from_millis(500);
@@ -66,6 +67,14 @@ pub fn decisions(format: Format) -> Result<()> {
             decision.reason.clone(),
         ]
     })
+}
+
+pub fn dashboard() -> Result<()> {
+    let config = Config::from_env()?;
+    let client = Client::new(&config)?;
+    // Only the leader answers.
+    client.cluster()?;
+    show::line(format_args!("{}/#token={}", client.url().trim_end_matches('/'), config.token))
 }
 
 pub fn drain(node: &str) -> Result<()> {

@@ -13,6 +13,7 @@ mod jobs;
 mod run;
 mod show;
 mod tenant;
+mod top;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
@@ -71,6 +72,9 @@ For C, C++ or Fortran, see `tidewater help mpicc`.")]
     Nodes(show::Format),
     /// Show each tenant's CPU against its entitlement, over the last 60 s
     Share(show::Format),
+    Top(top::Args),
+    /// Print a link to the dashboard, with your token in it
+    Dashboard,
     /// List the moves that the planner ordered lately, and why
     Decisions(show::Format),
     /// Move every thread off a node and keep it empty; returns when it is
@@ -149,6 +153,8 @@ impl Command {
             Self::Move(args) => args.run(),
             Self::Nodes(format) => cluster::nodes(format),
             Self::Share(format) => cluster::share(format),
+            Self::Top(args) => args.run(),
+            Self::Dashboard => cluster::dashboard(),
             Self::Decisions(format) => cluster::decisions(format),
             Self::Drain { node } => cluster::drain(&node),
             Self::Undrain { node } => Ok(connect()?.undrain(&node)?),
@@ -179,16 +185,20 @@ impl Command {
     }
 }
 
-/// `TIDEWATER_LOG` sets how much, as in `debug` or `info,tidewater_node=debug`.
+/// `TIDEWATER_LOG` sets how much, as in `debug` or `info,tidewater_node=debug`, and
+/// `TIDEWATER_LOG_FORMAT=json` makes each line an object.
 fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or_else(|_| "info".into());
-    tracing_subscriber::fmt()
+    let log = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
         .with_writer(io::stderr)
         // Or it would panic on being unable to say that the log's disk is full.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match std::env::var("TIDEWATER_LOG_FORMAT").as_deref() {
+        Ok("json") => log.json().flatten_event(true).init(),
+        _ => log.init(),
+    }
 }
 
 fn connect() -> Result<Client> {

@@ -92,6 +92,11 @@ impl Client {
         Self { patience, ..self.clone() }
     }
 
+    /// The address of the controller that answered last.
+    pub fn url(&self) -> &str {
+        &self.controllers[self.leader.load(Ordering::Relaxed)].url
+    }
+
     pub(crate) fn retry<T>(
         &self,
         mut attempt: impl FnMut(&Controller) -> Result<T, Failure>,

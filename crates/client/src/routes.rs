@@ -15,7 +15,8 @@ use std::{
 };
 use tidewater_model::api::{
     ArrivalInfo, ClusterInfo, Decision, Drained, JobInfo, LogPage, LogRecord, LogStream, Move,
-    Moved, NodeInfo, OutputFile, ShareInfo, Submit, TenantChange, TenantInfo, ThreadInfo, Token,
+    Moved, NodeInfo, OutputFile, Overview, ShareInfo, Submit, TenantChange, TenantInfo, ThreadInfo,
+    Token,
 };
 use ureq::http::Method;
 
@@ -144,6 +145,11 @@ impl Client {
 
     pub fn cluster(&self) -> Result<ClusterInfo, Error> {
         self.get("cluster")
+    }
+
+    /// With the samples of shares that were taken after that time, by the leader's clock.
+    pub fn overview(&self, shares_after_at: f64) -> Result<Overview, Error> {
+        self.get(&format!("overview?shares_after_at={shares_after_at}"))
     }
 
     pub fn nodes(&self) -> Result<Vec<NodeInfo>, Error> {

@@ -205,7 +205,7 @@ impl Session {
 
     /// Ends a worker that has failed. Its threads are recovered like a dead node's.
     pub fn kill_worker(&mut self, job: JobId, what: &str) {
-        tracing::warn!("the worker of job {job} {what}; its threads will be restored");
+        tracing::warn!(%job, "the worker of job {job} {what}; its threads will be restored");
         self.end_worker(job);
         for key in self.keys_of(job) {
             if self.thread(key).copy.in_worker {

@@ -56,6 +56,7 @@ impl Session {
             let unborn = !thread.copy.started
                 && thread.entry.as_ref().is_some_and(|it| it.holders.is_empty());
             load.runnable += f64::from(unborn);
+            load.unsaved_for = load.unsaved_for.max(thread.copy.saving.age().unwrap_or_default());
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
             load.memory_bytes += thread.copy.charge_bytes;
             load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);

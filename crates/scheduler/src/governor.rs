@@ -222,7 +222,8 @@ impl Worker {
         if self.backlogged { self.runnable.max(self.used) } else { self.used }
     }
 
-    /// Returns the CPU seconds used since the last sample.
+    /// Returns the CPU seconds that count against the node since the last sample. An overrun counts
+    /// only as the worker pays it back, or the other workers would be made to pay as well.
     fn observe(&mut self, now: Duration, elapsed_s: f64, sample: Sample) -> f64 {
         if elapsed_s == 0.0 {
             return 0.0;
@@ -248,6 +249,7 @@ impl Worker {
         self.last = sample;
 
         let allowed_s = RATE_TOLERANCE * self.rate * elapsed_s;
+        let owed_s = self.overrun_s;
         self.overrun_s = (self.overrun_s + used_s - allowed_s).max(0.0);
         let stop_s = (2.0 * self.overrun_s).clamp(*STOP_S.start(), *STOP_S.end());
         self.stopped_at = match self.stopped_at {
@@ -257,7 +259,8 @@ impl Worker {
             None if self.overrun_s > OVERRUN_S && used_s > allowed_s => Some(now),
             _ => None,
         };
-        used_s
+        let beyond_doubt = |overrun_s: f64| (overrun_s - OVERRUN_S / 4.0).max(0.0);
+        used_s + beyond_doubt(owed_s) - beyond_doubt(self.overrun_s)
     }
 }
 

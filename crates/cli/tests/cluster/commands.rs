@@ -169,3 +169,27 @@ fn build_prints_the_path_of_a_program_that_runs() {
     let ran = TestCluster::start(1).tidewater(&format!("run '{program}' caught"));
     assert_eq!(ran.ok(), "unwound\ncarried on\n");
 }
+
+/// As `docs/OPERATIONS.md` says to upgrade a cluster.
+#[test]
+fn every_node_can_be_restarted_in_turn_with_no_thread_restarted() {
+    let cluster = TestCluster::start(3);
+    let checkpoint_every = Some(std::time::Duration::from_secs(1));
+    let counting = launch(&behave(), 6, &["count", "1000000", "50"]);
+    let job = cluster.submit(&tidewater_client::Launch { checkpoint_every, ..counting });
+    cluster.running(job);
+
+    for node in ["node-0", "node-1", "node-2"] {
+        cluster.tidewater(&format!("drain {node}")).ok();
+        cluster.signal(node, Signal::TERM).unwrap();
+        until("it has stopped", || !cluster.take_exits().is_empty());
+        cluster.restart(node).unwrap();
+        until("it is back", || {
+            let nodes = cluster.client().nodes().unwrap();
+            nodes.iter().any(|it| it.session.is_some() && Some(it.pid) == cluster.pid(node))
+        });
+        cluster.tidewater(&format!("undrain {node}")).ok();
+        cluster.next_lines(job, 12);
+        assert_eq!(cluster.threads_restored(), 0);
+    }
+}

@@ -1,7 +1,8 @@
 //! Tests of whole clusters: real processes of the real binary, with real sockets and folders.
 //!
-//! They wait for conditions and never for a time. A test that needs etcd, g++, gfortran or Open MPI
-//! has `etcd`, `cpp`, `fortran` or `openmpi` in its name, which is how `cargo xtask test` can leave it out.
+//! They wait for conditions and never for a time. A test that needs etcd, g++, gfortran, Open MPI
+//! or a browser has `etcd`, `cpp`, `fortran`, `openmpi` or `chromium` in its name,
+//! which is how `cargo xtask test` can leave it out.
 
 mod bad_input;
 mod commands;
@@ -11,6 +12,7 @@ mod disks;
 mod examples;
 mod fibres;
 mod files;
+mod fuzz;
 mod hostile;
 mod mail;
 mod methods;
@@ -22,3 +24,5 @@ mod sharing;
 mod spawning;
 mod support;
 mod tenants;
+mod tutorial;
+mod watching;

@@ -1,14 +1,18 @@
 //! The HTTPS API. `docs/API.md` describes the routes.
 //!
-//! Invariant: every handler takes a [`Caller`], so none runs without a token, and every answer
-//! comes through [`Leader::decide`](crate::leader::Leader::decide), so none shows what is not durable.
+//! Invariant: every handler outside [`public`] takes a [`Caller`], so none runs without a token, and
+//! every answer comes through
+//! [`Leader::decide`](crate::leader::Leader::decide), so none shows what is not durable.
 
 mod blobs;
 mod caller;
 mod jobs;
+mod metrics;
 mod moves;
 mod nodes;
+mod openapi;
 mod output;
+mod public;
 mod server;
 mod submit;
 mod tenants;
@@ -44,6 +48,7 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/jobs/{job}/file", get(output::file))
         .route("/jobs/{job}/move", post(moves::move_threads))
         .route("/cluster", get(nodes::cluster))
+        .route("/overview", get(nodes::overview))
         .route("/nodes", get(nodes::list))
         .route("/nodes/{name}/drain", post(moves::drain))
         .route("/nodes/{name}/undrain", post(moves::undrain))
@@ -53,7 +58,8 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/tenants", get(tenants::list))
         .route("/tenants/{name}", tenant)
         .route("/tenants/{name}/tokens", post(tenants::new_token).delete(tenants::revoke_tokens));
-    Router::new()
+    public::routes()
+        .route("/metrics", get(metrics::metrics))
         .nest("/v1", routes)
         .layer(DefaultBodyLimit::max(MOST_JSON_BYTES))
         .layer(middleware::map_response(as_problem))

@@ -23,6 +23,7 @@ pub async fn move_threads(
     let begun = caller.with_job(&job, |state, job| {
         let (to, mut pending) = state.begin_move(job, &asked.to, asked.threads.as_deref())?;
         let sources = state.continue_move(job, to, &mut pending)?;
+        state.remember_move_by_hand(job, to, &pending);
         Ok((job, to, pending, sources))
     });
     let (job, to, mut pending, mut sources) = begun.await??;

@@ -10,7 +10,7 @@ use axum::extract::{Path, Query, State};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::api::{ArrivalInfo, ClusterInfo, Decision, NodeInfo, ShareInfo};
+use tidewater_model::api::{ArrivalInfo, ClusterInfo, Decision, NodeInfo, Overview, ShareInfo};
 use tidewater_protocol::wire::peer::{Arrival, Reply, Request};
 
 const ARRIVALS_PATIENCE: Duration = Duration::from_secs(5);
@@ -36,6 +36,20 @@ pub async fn cluster(
         now_at: clock::unix_s(),
         effort: (caller.scope == Scope::Admin).then(|| *caller.leader.effort.lock()),
     }))
+}
+
+#[derive(Deserialize)]
+pub struct Known {
+    #[serde(default)]
+    shares_after_at: f64,
+}
+
+pub async fn overview(caller: Caller, Query(known): Query<Known>) -> Result<Json<Overview>> {
+    caller
+        .leader
+        .decide(|state| state.overview(caller.scope, known.shares_after_at))
+        .await
+        .map(Json)
 }
 
 pub async fn list(caller: Caller) -> Result<Json<Vec<NodeInfo>>> {

@@ -80,7 +80,8 @@ impl State {
         let job = Job { id, tenant, spec: spec.clone(), seed, cpu, birth_bytes, home_bytes };
         self.planner.add_job(&job);
         let (key, tenant_name) = (key.clone(), self.tenant_name(tenant));
-        tracing::info!("job {id}: {} ranks of {} for {tenant_name}", spec.ranks, spec.name);
+        let (ranks, program) = (spec.ranks, &spec.name);
+        tracing::info!(job = %id, tenant = tenant_name, ranks, program, "job admitted");
         let submission = Submission { job, key, tenant_name, submitted_at: clock::unix_s() };
         self.writes.put(Key::Submission(id), &submission);
         self.jobs.insert(id, JobState::new(submission));
@@ -254,7 +255,7 @@ impl State {
     }
 
     pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
-        tracing::info!("job {id} ended: {outcome:?}");
+        tracing::info!(job = %id, ?outcome, "job ended");
         self.ledger.remove_job(id);
         self.planner.remove_job(id);
         self.plan_soon();

@@ -105,6 +105,7 @@ impl State {
             sessions: Default::default(),
             jobs: Default::default(),
             uploads: Default::default(),
+            gauges: Default::default(),
             gather_until: now,
             next_plan: now,
             plans: 0,

@@ -6,6 +6,7 @@
 //!
 //! A heartbeat's reply does not wait for the catalog, so it reads only from `published`.
 
+mod gauges;
 mod jobs;
 mod load;
 mod members;
@@ -62,6 +63,7 @@ pub struct State {
     next_housekeeping: Duration,
     /// The planner's newest orders.
     decisions: VecDeque<Decision>,
+    gauges: gauges::Gauges,
 
     writes: Writes,
     /// The batch that `writes` will be saved in.
@@ -81,6 +83,7 @@ impl State {
         for seat in self.leases.expire(self.now) {
             self.end_session(seat, "its lease ran out");
         }
+        self.sample_gauges();
         if self.now >= self.next_capacity_check {
             self.check_capacity();
         }

@@ -31,9 +31,22 @@ impl State {
 
     /// Oldest first.
     pub fn jobs(&self, scope: Scope) -> Vec<JobInfo> {
+        self.recent_jobs(scope, usize::MAX)
+    }
+
+    /// Those that have not ended, and the last `most_ended` that have.
+    pub(super) fn recent_jobs(&self, scope: Scope, most_ended: usize) -> Vec<JobInfo> {
         let loads = self.loads(None);
         let visible = self.jobs.values().filter(|job| scope.covers(job.submission.job.tenant));
-        let mut jobs = Vec::from_iter(visible.map(|job| self.job_info(job, &loads)));
+        let (mut ended, running): (Vec<_>, Vec<_>) =
+            visible.partition(|job| job.history.end.is_some());
+        if ended.len() > most_ended {
+            let ended_at = |job: &JobState| job.history.end.as_ref().map_or(0.0, |end| end.1);
+            ended.select_nth_unstable_by(most_ended, |a, b| ended_at(b).total_cmp(&ended_at(a)));
+            ended.truncate(most_ended);
+        }
+        let mut jobs =
+            Vec::from_iter(running.into_iter().chain(ended).map(|job| self.job_info(job, &loads)));
         jobs.sort_by(|a, b| a.submitted_at.total_cmp(&b.submitted_at));
         jobs
     }
@@ -132,7 +145,7 @@ impl State {
         loads
     }
 
-    fn can_see(&self, scope: Scope, job: JobId) -> bool {
+    pub(super) fn can_see(&self, scope: Scope, job: JobId) -> bool {
         self.jobs.get(&job).is_some_and(|job| scope.covers(job.submission.job.tenant))
     }
 
@@ -170,8 +183,8 @@ impl State {
         named.filter_map(|key| self.directory.entry(key)).filter(|e| !e.exited).count() as u64
     }
 
-    fn node_info(&self, node: &Node, scope: Scope) -> NodeInfo {
-        let (spec, report) = (&node.member.spec, &node.report);
+    /// Its state, and how many living threads it owns.
+    pub(super) fn standing(&self, node: &Node) -> (NodeState, u64) {
         let threads = node.seat().map_or(0, |seat| self.directory.living_owned_by(seat));
         let state = match (node.member.session, node.member.draining) {
             (None, _) => NodeState::Down,
@@ -179,6 +192,12 @@ impl State {
             (_, true) if threads > 0 => NodeState::Draining,
             (_, true) => NodeState::Drained,
         };
+        (state, threads)
+    }
+
+    fn node_info(&self, node: &Node, scope: Scope) -> NodeInfo {
+        let (spec, report) = (&node.member.spec, &node.report);
+        let (state, threads) = self.standing(node);
         let jobs = report.jobs.iter().filter(|load| self.can_see(scope, load.job));
         let cpu_used = report.cpu_used.iter().filter(|(tenant, _)| scope.covers(*tenant));
         NodeInfo {

@@ -3,8 +3,9 @@
 use crate::JobId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use utoipa::ToSchema;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterInfo {
     pub version: String,
     /// The address at which nodes reach the leading controller.
@@ -19,7 +20,7 @@ pub struct ClusterInfo {
 }
 
 /// The leader's work since its term began.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Effort {
     /// It decides one thing at a time, so this can grow no faster than the clock.
     pub deciding_s: f64,
@@ -34,7 +35,7 @@ pub struct Effort {
 }
 
 /// A node, as of its last heartbeat.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeInfo {
     pub name: String,
     pub state: NodeState,
@@ -62,7 +63,7 @@ pub struct NodeInfo {
     pub counters: NodeCounters,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
     Up,
@@ -74,9 +75,10 @@ pub enum NodeState {
 }
 
 /// One job's load on one node.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeJob {
     #[serde(with = "super::hex")]
+    #[schema(value_type = String)]
     pub job: JobId,
     pub tenant: String,
     pub threads: u64,
@@ -87,7 +89,7 @@ pub struct NodeJob {
     pub progress: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeCounters {
     pub threads_moved: u64,
     pub bytes_moved: u64,
@@ -97,7 +99,7 @@ pub struct NodeCounters {
 }
 
 /// How far a drain has got.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Drained {
     pub threads_left: u64,
     /// Set if the rest cannot leave, for want of room, say. The node stays draining.
@@ -105,7 +107,7 @@ pub struct Drained {
 }
 
 /// A tenant's CPU over the last 60 s.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ShareInfo {
     pub tenant: String,
     pub weight: f64,
@@ -114,11 +116,12 @@ pub struct ShareInfo {
 }
 
 /// A move that landed on a node.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ArrivalInfo {
     /// Counts up for as long as the node's process lives.
     pub serial: u64,
     #[serde(with = "super::hex")]
+    #[schema(value_type = String)]
     pub job: JobId,
     pub thread: u64,
     pub from: String,
@@ -133,12 +136,13 @@ pub struct ArrivalInfo {
 }
 
 /// An order to move threads, and why it was given.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Decision {
     /// Counts up for as long as one controller leads.
     pub serial: u64,
     pub decided_at: f64,
     #[serde(with = "super::hex")]
+    #[schema(value_type = String)]
     pub job: JobId,
     pub tenant: String,
     pub from: String,

@@ -2,9 +2,10 @@
 
 use crate::{Digest, JobId};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// Asks for a job. Its program and inputs have been uploaded.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Submit {
     /// Drawn by the client. A repeat with the same key returns the job that the first one made.
     pub key: String,
@@ -13,6 +14,7 @@ pub struct Submit {
     /// The program's file name, and its `argv[0]`.
     pub name: String,
     #[serde(with = "super::hex")]
+    #[schema(value_type = String)]
     pub program: Digest,
     #[serde(default)]
     pub args: Vec<String>,
@@ -28,16 +30,18 @@ pub struct Submit {
 }
 
 /// An uploaded file that the job reads at the relative path `name`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct InputRef {
     pub name: String,
     #[serde(with = "super::hex")]
+    #[schema(value_type = String)]
     pub digest: Digest,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct JobInfo {
     #[serde(with = "super::hex")]
+    #[schema(value_type = String)]
     pub id: JobId,
     pub tenant: String,
     pub name: String,
@@ -61,7 +65,7 @@ pub struct JobInfo {
     pub ended_at: Option<f64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum JobState {
     /// Admitted, with no thread on a node.
@@ -78,7 +82,7 @@ impl JobState {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ThreadInfo {
     pub id: u64,
     /// `None` for a spawned thread.
@@ -94,7 +98,7 @@ pub struct ThreadInfo {
     pub checkpoint_age_s: Option<f64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum ThreadPhase {
     /// It has no node.
@@ -110,21 +114,21 @@ pub enum ThreadPhase {
 }
 
 /// Moves a job's threads. Those already there stay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Move {
     pub to: String,
     /// Thread ids; a rank's id is its rank. `None` means all.
     pub threads: Option<Vec<u64>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Moved {
     /// How many of the threads had to move.
     pub threads: u64,
 }
 
 /// A file that a thread wrote.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OutputFile {
     pub thread: u64,
     /// A relative path, as the thread gave it. It comes from a tenant, so do not trust it.

@@ -9,6 +9,7 @@ mod cluster;
 mod hex;
 mod job;
 mod log;
+mod overview;
 mod tenant;
 
 pub use cluster::{
@@ -19,9 +20,11 @@ pub use job::{
     InputRef, JobInfo, JobState, Move, Moved, OutputFile, Submit, ThreadInfo, ThreadPhase,
 };
 pub use log::{BadLogPage, LogPage, LogRecord, LogStream};
+pub use overview::{Moving, NodeGlance, Overview, Presence, ShareNow, ShareSample};
 pub use tenant::{TenantChange, TenantInfo, Token};
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// The exit status that stands for Tidewater's own refusal or failure.
 pub const STATUS_TIDEWATER_FAILED: u8 = 125;
@@ -36,7 +39,7 @@ pub const CONTROLLER_NAME: &str = "controller.tidewater";
 pub const DEFAULT_TENANT: &str = "default";
 
 /// The body of every response whose status is not 2xx.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// A sentence for the user, with the numbers and the next step.
     pub error: String,

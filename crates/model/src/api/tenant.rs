@@ -1,8 +1,9 @@
 //! Tenants and their tokens.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TenantInfo {
     pub name: String,
     pub weight: f64,
@@ -19,7 +20,7 @@ pub struct TenantInfo {
 
 /// Adds or changes a tenant. What is left out stays as it is, or for a new tenant is the
 /// default: weight 1 and no limits.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TenantChange {
     pub weight: Option<f64>,
     pub max_threads: Option<u64>,
@@ -33,7 +34,7 @@ impl TenantChange {
 }
 
 /// Shown once. The cluster keeps only its hash.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Token {
     pub token: String,
 }

@@ -131,6 +131,7 @@ impl Session {
         arrival.at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         arrival.serial = self.counters.threads_moved;
         self.counters.threads_moved += 1;
+        self.counters.count_pause(arrival.pause);
         if self.moves.arrivals.len() == ARRIVALS_KEPT {
             self.moves.arrivals.pop_front();
         }

@@ -107,6 +107,8 @@ pub struct JobLoad {
     pub unsaved_threads: u64,
     /// For each other node, how many of them have a checkpoint there.
     pub warm: Vec<(NodeId, u64)>,
+    /// The longest that any of them has gone without a checkpoint.
+    pub unsaved_for: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,6 +118,35 @@ pub struct Counters {
     pub bytes_replicated: u64,
     pub checkpoints: u64,
     pub threads_restored: u64,
+    /// How many moves' pauses came under each of [`PAUSE_BOUNDS`] and no lower one, and over all.
+    pub pauses: [u64; PAUSE_BOUNDS.len() + 1],
+    pub paused_us: u64,
+}
+
+pub const PAUSE_BOUNDS: [Duration; 9] = {
+    let ms = Duration::from_millis;
+    [ms(1), ms(3), ms(10), ms(30), ms(100), ms(300), ms(1000), ms(3000), ms(10_000)]
+};
+
+impl Counters {
+    pub fn count_pause(&mut self, pause: Duration) {
+        self.pauses[PAUSE_BOUNDS.partition_point(|bound| *bound < pause)] += 1;
+        self.paused_us += pause.as_micros() as u64;
+    }
+
+    /// Adds what other counters grew by.
+    pub fn add_growth(&mut self, before: &Self, after: &Self) {
+        let grown = |count: &dyn Fn(&Self) -> u64| count(after).saturating_sub(count(before));
+        self.threads_moved += grown(&|it| it.threads_moved);
+        self.bytes_moved += grown(&|it| it.bytes_moved);
+        self.bytes_replicated += grown(&|it| it.bytes_replicated);
+        self.checkpoints += grown(&|it| it.checkpoints);
+        self.threads_restored += grown(&|it| it.threads_restored);
+        self.paused_us += grown(&|it| it.paused_us);
+        for (bucket, count) in self.pauses.iter_mut().enumerate() {
+            *count += grown(&|it| it.pauses[bucket]);
+        }
+    }
 }
 
 /// Renews the lease, and says all that the planner now wants of this node.

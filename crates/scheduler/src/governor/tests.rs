@@ -106,6 +106,13 @@ fn a_worker_that_ignores_its_rate_is_held_near_it() {
 }
 
 #[test]
+fn its_bursts_are_not_taken_out_of_its_neighbours_share() {
+    let mut node = Node::new(0.2, &[1.0, 1.0], &[(0, 1), (1, 1)]);
+    node.cheat = Some(0);
+    assert_near(&node.run(60_000), &[0.1, 0.1], 0.1);
+}
+
+#[test]
 fn a_quiet_node_seldom_wakes() {
     let mut node = Node::new(2.0, &[], &[(0, 0), (1, 0)]);
     node.run(10_000);

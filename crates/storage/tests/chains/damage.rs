@@ -1,7 +1,8 @@
 //! Damage to confirmed data is owned up to, and never passes for an older state.
 
 use crate::kit::*;
-use std::{fs, path::Path};
+use proptest::{prelude::any, sample::Index};
+use std::{fs, path::Path, sync::LazyLock};
 use tempfile::tempdir;
 use tidewater_protocol::chain::Refusal;
 use tidewater_storage::Chains;
@@ -137,4 +138,24 @@ fn the_format_is_still_version_1() {
     let payloads = journal[512..6 * 512].chunks(512).flat_map(|sector| &sector[..504]);
     let bytes: Vec<u8> = payloads.chain(&heap).copied().collect();
     assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (1, 16882450874279083550));
+}
+
+proptest::proptest! {
+    /// Overwrites, or copies from elsewhere in the same file, as a misdirected write would.
+    #[test]
+    fn fuzz_no_damage_passes_for_a_checkpoint(
+        wounds in proptest::collection::vec(any::<(bool, Index, Option<Index>, u8, Index)>(), 1..4),
+    ) {
+        static SAMPLE: LazyLock<Sample> = LazyLock::new(Sample::new);
+        let (mut heap, mut journal) = (SAMPLE.heap.clone(), SAMPLE.journal.clone());
+        for (in_heap, at, source, byte, offset) in wounds {
+            let (file, block) = if in_heap { (&mut heap[..], 4096) } else { (&mut journal[..8 * 512], 512) };
+            let start = |index: Index| index.index(file.len() / block) * block;
+            match (start(at), source.map(start)) {
+                (at, Some(source)) => file.copy_within(source..source + block, at),
+                (at, None) => file[at + offset.index(block)..at + block].fill(byte),
+            }
+        }
+        SAMPLE.judge(&heap, &journal);
+    }
 }

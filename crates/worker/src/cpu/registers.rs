@@ -15,6 +15,7 @@ pub enum Reg {
     R10 = 2,
     Rdi = 8,
     Rsi = 9,
+    Rbp = 10,
     Rbx = 11,
     Rdx = 12,
     Rax = 13,

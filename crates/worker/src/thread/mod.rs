@@ -8,6 +8,7 @@
 //! Nothing here knows about runners, queues or the node's socket.
 
 mod arrival;
+mod backtrace;
 mod birth;
 mod budget;
 mod faults;
@@ -271,6 +272,10 @@ impl Thread {
             }
             Next::Exit(exit) => {
                 self.require_all_pages()?;
+                if let Some(frames) = exit.reason.as_ref().and_then(|_| self.backtrace()) {
+                    self.notice("backtrace", || format!("backtrace:{frames}"));
+                    self.write_notices(fx)?;
+                }
                 self.hand_over_files(fx)?;
                 self.space.clear();
                 self.spare_extents.clear();

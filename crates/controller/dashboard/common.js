@@ -1,0 +1,51 @@
+// What every panel shares. Tenants choose many of the words shown, so text never passes through HTML.
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  if (className) made.className = className;
+  made.append(...children);
+  return made;
+}
+
+export class Refusal extends Error {}
+
+export async function ask(path) {
+  const headers = { Authorization: `Bearer ${sessionStorage.token}` };
+  const reply = await fetch(`v1/${path}`, { headers, signal: AbortSignal.timeout(20000) });
+  if (reply.ok) return reply;
+  throw Object.assign(new Refusal((await reply.json()).error), { status: reply.status });
+}
+
+export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+// The first tenants to appear, which are the largest, get the colours that differ most.
+const DISTINCT = ["#4ea8f2", "#f5a142", "#5fd08b", "#e86fa5", "#b392f0", "#e6d75a", "#4fd6d2", "#f0705a"];
+const colours = new Map();
+
+export function colour(tenant) {
+  const nth = colours.size;
+  if (!colours.has(tenant)) colours.set(tenant, DISTINCT[nth] ?? `hsl(${(nth * 137.5) % 360} 32% ${48 + (nth % 3) * 10}%)`);
+  return colours.get(tenant);
+}
+
+export function badge(tenant) {
+  const swatch = element("span", "swatch");
+  swatch.style.background = colour(tenant);
+  return element("span", "", swatch, tenant);
+}
+
+export const count = (number) => Math.round(number).toLocaleString("en");
+export const cpus = (number) => (number < 100 ? number.toFixed(number < 10 ? 2 : 1) : count(number));
+
+export function size(bytes) {
+  const power = Math.max(0, Math.min(5, Math.floor(Math.log2(bytes) / 10)));
+  const scaled = bytes / 1024 ** power;
+  return `${scaled.toFixed(power && scaled < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+}
+
+export function span(seconds) {
+  if (seconds < 90) return `${Math.round(Math.max(0, seconds))} s`;
+  return seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}

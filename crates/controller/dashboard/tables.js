@@ -1,0 +1,70 @@
+// The jobs, and the reasons for moves.
+
+import { badge, byId, count, element, size, span } from "./common.js";
+import { followLog, followed } from "./log.js";
+
+const MOST_JOBS = 300;
+const RATE_OVER_S = 10;
+const cell = (className, ...children) => element("td", className, ...children);
+
+// Each running job's recent progress. Programs report no total, so a rate is all that can be shown.
+let trails = new Map();
+
+function progress(job) {
+  const trail = trails.get(job.id) ?? [];
+  const [first, last] = [trail[0], trail.at(-1)];
+  if (!job.progress) return [];
+  if (trail.length < 2 || last.at === first.at) return [count(job.progress)];
+  const rate = Math.max(0, last.progress - first.progress) / (last.at - first.at);
+  return [count(job.progress), element("span", "faint", ` +${count(rate)}/s`)];
+}
+
+function jobRow(job) {
+  const why = job.waiting ?? job.reason;
+  const row = element(
+    "tr",
+    job.id === followed ? "chosen" : "",
+    cell("", element("code", "", job.id)),
+    cell("", badge(job.tenant)),
+    cell("words", job.name.slice(0, 60)),
+    cell(`words ${job.state}`, job.state, why ? element("div", "faint", why.slice(0, 300)) : ""),
+    ...[count(job.threads), count(job.nodes), size(job.memory_bytes)].map((text) => cell("n", text)),
+    cell("n", ...progress(job)),
+    cell("n", count(job.moves)),
+  );
+  row.onclick = () => followLog(job);
+  return row;
+}
+
+export function showJobs(jobs, now) {
+  const running = jobs.filter((job) => job.ended_at === null).sort((a, b) => b.threads - a.threads);
+  const ended = jobs.filter((job) => job.ended_at !== null).sort((a, b) => b.ended_at - a.ended_at);
+  const recent = (job) => (trails.get(job.id) ?? []).filter((point) => point.at > now - RATE_OVER_S);
+  trails = new Map(running.map((job) => [job.id, [...recent(job), { at: now, progress: job.progress }]]));
+  byId("jobs").replaceChildren(...running.slice(0, MOST_JOBS).concat(ended).map(jobRow));
+}
+
+// One plan gives many orders for one reason, which are shown as one row.
+function gather(decisions) {
+  const groups = new Map();
+  for (const decision of decisions.toReversed()) {
+    const key = `${Math.floor(decision.decided_at)} ${decision.tenant} ${decision.reason}`;
+    if (!groups.has(key)) groups.set(key, { ...decision, threads: 0, from: new Set(), to: new Set() });
+    const group = groups.get(key);
+    group.threads += decision.threads;
+    group.from.add(decision.from);
+    group.to.add(decision.to);
+  }
+  return [...groups.values()];
+}
+
+export function showDecisions(decisions, now) {
+  const names = (nodes) => (nodes.size === 1 ? [...nodes][0] : `${nodes.size} nodes`);
+  const row = (group) => {
+    const route = cell("", `${names(group.from)} → ${names(group.to)}`);
+    route.title = `${[...group.from].join(", ")} → ${[...group.to].join(", ")}`;
+    const when = cell("faint", `${span(now - group.decided_at)} ago`);
+    return element("tr", "", when, cell("", badge(group.tenant)), cell("n", count(group.threads)), route, cell("words", group.reason));
+  };
+  byId("decisions").replaceChildren(...gather(decisions).map(row));
+}

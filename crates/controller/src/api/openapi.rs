@@ -1,0 +1,115 @@
+//! The API in OpenAPI 3.1. The schemas are derived from the types that are really sent.
+
+use serde_json::{Value, json};
+use tidewater_model::api::*;
+use utoipa::OpenApi;
+
+#[derive(OpenApi)]
+#[openapi(components(schemas(
+    ArrivalInfo,
+    ClusterInfo,
+    Decision,
+    Drained,
+    JobInfo,
+    Move,
+    Moved,
+    NodeInfo,
+    OutputFile,
+    Overview,
+    Problem,
+    ShareInfo,
+    Submit,
+    TenantChange,
+    TenantInfo,
+    ThreadInfo,
+    Token
+)))]
+struct Schemas;
+
+/// A request, its body, its reply, and what it does. `[T]` is a list, and `-` is nothing.
+const ROUTES: [(&str, &str, &str, &str); 27] = [
+    ("head /v1/blobs/{digest}", "-", "-", "Whether a file with this BLAKE3 digest is stored"),
+    ("put /v1/blobs/{digest}", "bytes", "-", "Upload a program or an input"),
+    ("post /v1/jobs", "Submit", "JobInfo", "Start a job; a repeat of its key returns the same job"),
+    ("get /v1/jobs", "-", "[JobInfo]", "List jobs, oldest first"),
+    ("get /v1/jobs/{job}?wait_s", "-", "JobInfo", "Show a job, or wait for it to end"),
+    ("post /v1/jobs/{job}/cancel", "-", "JobInfo", "Cancel a job"),
+    ("get /v1/jobs/{job}/log?offset&wait_s", "-", "bytes", "A page of output, in binary"),
+    ("get /v1/jobs/{job}/files", "-", "[OutputFile]", "List the files that a job wrote"),
+    ("get /v1/jobs/{job}/file?thread&name", "-", "bytes", "One of a job's files"),
+    ("get /v1/jobs/{job}/threads", "-", "[ThreadInfo]", "List a job's threads"),
+    ("post /v1/jobs/{job}/move", "Move", "Moved", "Move threads, and reply when they are there"),
+    ("get /v1/cluster", "-", "ClusterInfo", "The version, the leader and the token's tenant"),
+    ("get /v1/overview?shares_after_at", "-", "Overview", "All that the dashboard shows"),
+    ("get /v1/nodes", "-", "[NodeInfo]", "List nodes"),
+    ("post /v1/nodes/{name}/drain?wait_s", "-", "Drained", "Empty a node (administrator)"),
+    ("post /v1/nodes/{name}/undrain", "-", "-", "Let a node take threads (administrator)"),
+    ("get /v1/nodes/{name}/arrivals?from_serial", "-", "[ArrivalInfo]", "Moves in (administrator)"),
+    ("get /v1/share", "-", "[ShareInfo]", "CPU against entitlement, over the last 60 s"),
+    ("get /v1/decisions?from_serial", "-", "[Decision]", "Orders to move threads, and why"),
+    ("get /v1/tenants", "-", "[TenantInfo]", "List tenants"),
+    ("post /v1/tenants/{name}", "TenantChange", "TenantInfo", "Add a tenant (administrator)"),
+    ("patch /v1/tenants/{name}", "TenantChange", "TenantInfo", "Change a tenant (administrator)"),
+    ("delete /v1/tenants/{name}", "-", "-", "Remove a tenant (administrator)"),
+    ("post /v1/tenants/{name}/tokens", "-", "Token", "Make a token (administrator)"),
+    ("delete /v1/tenants/{name}/tokens", "-", "-", "Revoke a tenant's tokens (administrator)"),
+    ("get /metrics", "-", "text", "Prometheus metrics"),
+    ("get /readyz", "-", "text", "Whether this controller leads; needs no token"),
+];
+
+pub fn describe() -> Value {
+    let mut api = json!({
+        "openapi": "3.1.0",
+        "info": { "title": "Tidewater", "version": env!("CARGO_PKG_VERSION") },
+        "security": [{ "token": [] }],
+        "components": Schemas::openapi().components,
+    });
+    api["components"]["securitySchemes"] =
+        json!({ "token": { "type": "http", "scheme": "bearer" } });
+    for (request, body, reply, summary) in ROUTES {
+        let (method, target) = request.split_once(' ').expect("a method comes first");
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let in_path = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
+        let in_query = query.split_terminator('&').map(|name| parameter(name, "query"));
+        let parameters =
+            Vec::from_iter(in_path.map(|name| parameter(name, "path")).chain(in_query));
+        let status = if reply == "-" && method != "head" { "204" } else { "200" };
+        let operation = &mut api["paths"][path][method];
+        *operation = json!({
+            "summary": summary,
+            "parameters": parameters,
+            "responses": {
+                status: { "description": "Done", "content": content(reply) },
+                "default": { "description": "Refused; on 503, try the next controller", "content": content("Problem") },
+            },
+        });
+        if body != "-" {
+            operation["requestBody"] = json!({ "required": true, "content": content(body) });
+        }
+    }
+    api["paths"]["/readyz"]["get"]["security"] = json!([]);
+    api
+}
+
+fn parameter(name: &str, place: &str) -> Value {
+    let kind = match name {
+        "wait_s" | "shares_after_at" => "number",
+        "offset" | "from_serial" | "thread" => "integer",
+        _ => "string",
+    };
+    let required = kind == "string" || name == "thread";
+    json!({ "name": name, "in": place, "required": required, "schema": { "type": kind } })
+}
+
+fn content(kind: &str) -> Value {
+    let named = |name: &str| json!({ "$ref": format!("#/components/schemas/{name}") });
+    match (kind, kind.strip_prefix('[').and_then(|list| list.strip_suffix(']'))) {
+        ("-", _) => json!({}),
+        ("bytes", _) => json!({ "application/octet-stream": {} }),
+        ("text", _) => json!({ "text/plain": {} }),
+        (_, Some(item)) => {
+            json!({ "application/json": { "schema": { "type": "array", "items": named(item) } } })
+        }
+        (name, None) => json!({ "application/json": { "schema": named(name) } }),
+    }
+}
