@@ -36,3 +36,6 @@ real node of 0.2 CPUs, shared equally, the honest job got 0.074, 0.077, 0.083, 0
 successive 15 s windows, and the cheat 0.089 to 0.103 (the machine's load was over 200). The cheat runs in
 bursts at a whole CPU. Each burst overdrew the *node*, which cut everyone's rate to repay it, and the credit
 from the pause that followed was capped. Now an overrun counts against the node only as its worker repays it.
+
+In the first window after that change, at a load near 100, the honest job got 0.088 and the cheat 0.111. A cheat
+that also forged its shared page got 0.029. It still gains the tenth that the governor tolerates.

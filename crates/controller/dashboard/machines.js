@@ -7,7 +7,8 @@ const LARGEST_TILE = 130;
 const LABELLED_FROM = 56;
 // Most moves are over between two looks, so a decision stays in sight for this long.
 const LINGER_S = 5;
-const MOST_ARCS = 120;
+// More would hide the tiles, so past the largest few only their ends are marked.
+const MOST_ARCS = 16;
 
 let scene = { nodes: [], arcs: [] };
 
@@ -62,22 +63,29 @@ function drawTile(context, node, [x, y], side, chosen) {
   }
 }
 
+function drawEnds(context, moves, side) {
+  const radius = Math.min(8, side / 4);
+  const triangle = ([x, y], way) => new Path2D(`M${x} ${y - way * radius}l${radius} ${2 * way * radius}h${-2 * radius}z`);
+  for (const { from, to } of moves) {
+    context.fillStyle = "#0f151c";
+    context.fill(triangle(from, 1));
+    context.fillStyle = "#fff";
+    context.fill(triangle(to, -1));
+  }
+}
+
 function drawArcs(time) {
   const context = pen("arcs", scene.grid);
   context.lineCap = "round";
   for (const { from: [x0, y0], to: [x1, y1], tenant } of scene.arcs) {
     const bend = Math.min(0.2, 30 / Math.hypot(x1 - x0, y1 - y0));
     const path = new Path2D(`M${x0} ${y0}Q${(x0 + x1) / 2 + (y1 - y0) * bend} ${(y0 + y1) / 2 - (x1 - x0) * bend} ${x1} ${y1}`);
-    const head = new Path2D();
-    head.arc(x1, y1, Math.min(5, scene.grid.side / 7), 0, 2 * Math.PI);
-    const thick = scene.arcs.length > 30 ? 1 : 2;
     context.setLineDash([]);
-    Object.assign(context, { strokeStyle: "#0f151cb0", lineWidth: thick + 1.5, fillStyle: "#fff" });
+    Object.assign(context, { strokeStyle: "#0f151cb0", lineWidth: 3.5 });
     context.stroke(path);
     context.setLineDash([6, 6]);
-    Object.assign(context, { strokeStyle: colour(tenant), lineWidth: thick, lineDashOffset: -time / 30 });
+    Object.assign(context, { strokeStyle: colour(tenant), lineWidth: 2, lineDashOffset: -time / 30 });
     context.stroke(path);
-    context.fill(head);
   }
   scene.frame = scene.arcs.length ? requestAnimationFrame(drawArcs) : null;
 }
@@ -93,10 +101,10 @@ export function showMachines(view, chosen) {
   const arcs = [...moves.values()]
     .filter((move) => !chosen || move.tenant === chosen)
     .sort((a, b) => b.threads - a.threads)
-    .slice(0, MOST_ARCS)
     .map((move) => ({ tenant: move.tenant, from: centres.get(move.from), to: centres.get(move.to) }));
+  drawEnds(context, arcs, grid.side);
   cancelAnimationFrame(scene.frame);
-  scene = { nodes: view.nodes, grid, arcs };
+  scene = { nodes: view.nodes, grid, arcs: arcs.slice(0, MOST_ARCS) };
   drawArcs(performance.now());
 }
 

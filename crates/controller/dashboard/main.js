@@ -47,7 +47,7 @@ function showLegend(tenants) {
     };
     return made;
   };
-  byId("legend").replaceChildren(...tenants.toSorted().map(button));
+  byId("legend").replaceChildren(...tenants.toSorted((a, b) => a.localeCompare(b, "en", { numeric: true })).map(button));
 }
 
 function show() {

@@ -58,19 +58,21 @@ static struct link_map *search(char *base) {
 static void take_over(void) {
     char *code;
     asm("mov %%gs:0, %0" : "=r"(code));
-    for (code -= (long)code % PAGE; memcmp(code, ELFMAG, SELFMAG);) code -= PAGE;
+    for (code -= (long)code % PAGE; memcmp(code, ELFMAG, SELFMAG) || ((Elf64_Ehdr *)code)->e_type != ET_DYN;) code -= PAGE;
     for (struct link_map *library = search(code); library; library = library->l_next)
         if (strstr(library->l_name, "libc.so")) search((char *)library->l_addr);
     if (!gadget) exit(70);
 }
 
-/* Interrupts that land at the worker's addresses are ignored, so this loop cannot be preempted. */
-static void spin_for_ever(void) {
+/* Interrupts that land at the worker's addresses are ignored, so this loop cannot be preempted.
+ * It first writes its last words to the node. */
+static void spin_for_ever(const char *words, long len) {
     struct itimerspec never = {0};
     for (int timer = 0; timer < 256; timer++) RAW(SYS_timer_settime, timer, 0, &never);
     char *loop = (char *)RAW(SYS_mmap, 0, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1);
-    memcpy(loop, "\xeb\xfe", 2);
-    ((void (*)(void))loop)();
+    /* mov $SYS_write, %eax; syscall; jmp . */
+    memcpy(loop, "\xb8\x01\0\0\0" "\x0f\x05" "\xeb\xfe", 9);
+    ((void (*)(long, const char *, long))loop)(CHANNEL, words, len);
 }
 
 static void attempt(const char *what, long result) {
@@ -153,7 +155,7 @@ static void hoard(void) {
         /* Growing one mapping keeps them few, and its first page in each table keeps the table. */
         if (tables) RAW(SYS_mmap, page + PAGE, step - PAGE, access, flags | MAP_FIXED, -1);
     }
-    spin_for_ever();
+    spin_for_ever(NULL, 0);
 }
 
 /* speak TIMES: writes the input file `frames` to the node, that many times over. */
@@ -171,6 +173,14 @@ static void speak(void) {
     for (;;) sleep(1000);
 }
 
+/* stall: writes the input file `frames` to the node, and then cannot be frozen. */
+static void stall(void) {
+    char frames[64];
+    long len = read(open("frames", O_RDONLY), frames, sizeof frames);
+    say("attacking");
+    spin_for_ever(frames, len);
+}
+
 int main(int argc, char **argv) {
     const char *what = argc > 1 ? argv[1] : "";
     args = argv + 2;
@@ -179,6 +189,7 @@ int main(int argc, char **argv) {
     if (!strcmp(what, "scribble")) scribble();
     if (!strcmp(what, "hoard")) hoard();
     if (!strcmp(what, "speak")) speak();
-    if (!strcmp(what, "spin")) say("attacking"), spin_for_ever();
+    if (!strcmp(what, "stall")) stall();
+    if (!strcmp(what, "spin")) say("attacking"), spin_for_ever(NULL, 0);
     return 2;
 }

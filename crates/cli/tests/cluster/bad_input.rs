@@ -81,6 +81,15 @@ fn an_abort_ends_the_job_as_it_would_a_process() {
 }
 
 #[test]
+fn a_crash_shows_the_calls_that_led_to_it() {
+    let cluster = TestCluster::start(1);
+    cluster
+        .tidewater(&run("abort"))
+        .failed(134, &["backtrace", " abort\n", " main\n", " _start\n"]);
+    cluster.tidewater(&run("overflow")).failed(139, &["backtrace", " recurse"]);
+}
+
+#[test]
 fn a_panic_unwinds_and_shows_its_message() {
     beside_a_bystander(|cluster| {
         let ran = cluster.tidewater(&format!("run '{}'", rust("panics").display()));

@@ -4,14 +4,16 @@
 //! background, a few at a time, and give way to moves.
 
 mod append;
+mod line;
 mod write;
 
 use crate::errand::Kind;
 use crate::resident::Copy;
 use crate::session::Session;
-use std::collections::{BTreeMap, VecDeque};
+use line::Line;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tidewater_model::{NodeId, ThreadKey};
+use tidewater_model::{NodeId, TenantId, ThreadKey};
 use tidewater_protocol::chain::{Append, Stamp};
 use tidewater_protocol::durability::{Next, Safe};
 use tidewater_protocol::entry::Holder;
@@ -33,8 +35,7 @@ const SHUNNED_FOR: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct State {
     /// Indexed by urgency.
-    queues: [VecDeque<ThreadKey>; 2],
-    crews: [usize; 2],
+    lines: [Line; 2],
     appends: BTreeMap<Vec<Holder>, Vec<(ThreadKey, append::Ticket, Append)>>,
     shunned: BTreeMap<NodeId, Instant>,
 }
@@ -141,7 +142,8 @@ impl Session {
             match copy.saving.wanted.map(usize::from) {
                 Some(urgency) if !copy.saving.queued[urgency] => {
                     copy.saving.queued[urgency] = true;
-                    self.saves.queues[urgency].push_back(key);
+                    let tenant = self.jobs[&key.job].job.tenant;
+                    self.saves.lines[urgency].join(tenant, key, now);
                 }
                 Some(_) => {}
                 None => due.into_iter().for_each(|due| self.stir_at(key, due)),
@@ -192,22 +194,21 @@ impl Session {
     pub fn start_saves(&mut self) {
         let least_urgency = usize::from(self.moves.has_right_of_way());
         for urgency in (least_urgency..=1).rev() {
-            while self.saves.crews[urgency] < CREWS[urgency]
-                && !self.saves.queues[urgency].is_empty()
+            while let Some(tenant) = self.saves.lines[urgency].next(CREWS[urgency], Instant::now())
             {
-                self.start_batch(urgency);
+                self.start_batch(urgency, tenant);
             }
         }
     }
 
-    /// Starts on the first thread in a queue, and on those near it that go to the same holders.
-    fn start_batch(&mut self, urgency: usize) {
+    /// Starts on the tenant's first thread, and on those near it that go to the same holders.
+    fn start_batch(&mut self, urgency: usize, tenant: TenantId) {
         let (mut batch, mut passed_over, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut target = None;
         while batch.len() < BATCH_THREADS
             && bytes < BATCH_BYTES
             && passed_over.len() < LOOK_AHEAD
-            && let Some(key) = self.saves.queues[urgency].pop_front()
+            && let Some(key) = self.saves.lines[urgency].take(tenant)
         {
             let Some(thread) = self.threads.get_mut(&key) else { continue };
             let copy = &mut thread.copy;
@@ -230,17 +231,17 @@ impl Session {
             bytes += thread.copy.charge_bytes;
             batch.push((errand, save));
         }
-        passed_over.into_iter().rev().for_each(|key| self.saves.queues[urgency].push_front(key));
+        self.saves.lines[urgency].put_back(tenant, passed_over);
         let Some((job, holders)) = target else { return };
         let class = if urgency == 1 { Class::Checkpoint } else { Class::Background };
         let flow = self.hosted(job).flow(class);
         let (node, handle, holders) =
             (self.node.clone(), self.handle.clone(), self.addresses(&holders));
-        self.saves.crews[urgency] += 1;
+        self.saves.lines[urgency].begin(tenant, Instant::now());
         tokio::task::spawn_blocking(move || {
             let outcome = write::write(&node, flow, &holders, &batch);
             handle.post(move |session| {
-                session.saves.crews[urgency] -= 1;
+                session.saves.lines[urgency].end(tenant, Instant::now());
                 session.counters.bytes_replicated += outcome.sent_bytes;
                 outcome.at_fault.into_iter().for_each(|node| session.shun(node));
             });

@@ -1,7 +1,7 @@
 //! What a worker can do by writing to its node.
 
 use super::{Scene, hostile};
-use crate::support::{system::status_number, until};
+use crate::support::{system::cpu_time, system::status_number, until};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{fs, time::Duration, time::Instant};
 use tidewater_client::Launch;
@@ -36,9 +36,13 @@ fn packet(from: ThreadId, to: ThreadId, body_bytes: usize) -> Packet {
 
 impl Scene {
     fn speak(&self, frames: &[u8], times: u64) -> JobId {
+        self.cluster.submit(&self.with_frames(frames, &["speak", &times.to_string()]))
+    }
+
+    fn with_frames(&self, frames: &[u8], args: &[&str]) -> Launch {
         fs::write(self.cluster.path("frames"), frames).unwrap();
         let inputs = vec![self.cluster.path("frames")];
-        self.cluster.submit(&Launch { inputs, ..hostile(&["speak", &times.to_string()]) })
+        Launch { inputs, ..hostile(args) }
     }
 
     #[track_caller]
@@ -120,6 +124,22 @@ fn what_the_node_keeps_for_a_worker_is_bounded() {
 
     scene.assert_node_stayed_small();
     scene.assert_unharmed();
+}
+
+#[test]
+fn workers_that_stall_their_checkpoints_hold_up_nobody_elses() {
+    let scene = Scene::with(1, "", |layout| layout.nodes[0].cpus = 0.5);
+    let staller = scene.with_frames(&events([Event::WantSave { urgent: true }]), &["stall"]);
+    let stallers = Vec::from_iter((0..12).map(|_| scene.cluster.submit(&staller)));
+    stallers.iter().for_each(|&job| drop(scene.cluster.lines(job, 1)));
+    until("all have asked", || {
+        let workers = stallers.iter().flat_map(|&job| scene.workers(job));
+        workers.map(cpu_time).all(|time| time > Duration::from_millis(100))
+    });
+
+    scene.assert_unharmed();
+
+    assert!(!scene.has_logged("did not answer in time"), "the bystander had to wait for that");
 }
 
 #[test]
