@@ -9,7 +9,7 @@ use tidewater_model::{Epoch, Exit, Extent, JobId, SessionId, ThreadId, api::JobS
 use tidewater_protocol::wire::{
     control::{OutputChunk, Stream},
     mail::Head,
-    worker::{Capture, Event, FromWorker, Need, Packet},
+    worker::{Capture, Event, FromWorker, MailWant, Need, Packet},
 };
 
 fn frames(messages: impl IntoIterator<Item = FromWorker>) -> Vec<u8> {
@@ -207,6 +207,8 @@ fn fuzz_no_conversation_with_a_worker_harms_its_node_or_the_controller() {
     let scene = Scene::with(2, "--max-threads 40 --max-memory 256MiB", |_| ());
     for _ in 0..setting("FUZZ_ROUNDS").unwrap_or(30) {
         let mut frames = events(Vec::from_iter((0..12).map(|_| random_event(&mut rng))));
+        let want = MailWant { total_bytes: number(&mut rng), message_bytes: number(&mut rng) };
+        frames.splice(..0, self::frames([FromWorker::MailWant(want)]));
         if rng.random_ratio(1, 5) {
             let at = rng.random_range(0..frames.len());
             frames[at] = rng.random();
