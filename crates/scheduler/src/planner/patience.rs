@@ -147,12 +147,13 @@ impl Patience {
         }
     }
 
-    /// Others' bursts have left the tenant short, although it has yet to be shrunk for one.
-    pub fn expect_bursts(&mut self, now: Duration) {
+    /// Others' bursts have left the tenant short, although it has yet to be shrunk for one. They
+    /// take `depth_cpus` from it, and say nothing of a squeeze that takes much more.
+    pub fn expect_bursts(&mut self, now: Duration, depth_cpus: f64) {
         self.burst.get_or_insert(Burst {
             ended_at: now,
             lasted: PAYBACK / 4,
-            fall_cpus: f64::INFINITY,
+            fall_cpus: depth_cpus,
         });
     }
 
