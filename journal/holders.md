@@ -35,3 +35,11 @@ Two things that looked right and were not, both caught while writing the rule do
 
 The simulator plants "believe a restarted holder" and "skip the second copy" as bugs, and catches both as
 rollbacks (`crates/sim/tests/seeds.rs`).
+
+## One copy needs the operator's word
+
+The number of copies was first inferred: two, unless only one machine had ever joined. The first run of a million
+seeds found seven jobs that failed with both copies "lost". In each, a thread had started while its node was the
+only one to have joined, was given one holder, and lost that disk before a second copy was made. A cluster that is
+starting cannot be told from a cluster of one. So now nodes wait for a second machine unless they were started with
+`--single-machine`, which `dev` passes when it applies. The simulator was not changed.

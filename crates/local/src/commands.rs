@@ -53,6 +53,9 @@ impl Commands<'_> {
             format!("--memory={}", node.memory_bytes),
             format!("--machine={}", node.machine),
         ]);
+        if self.layout.nodes.iter().all(|other| other.machine == node.machine) {
+            argv.push("--single-machine".into());
+        }
         argv.extend(node.rack.iter().map(|rack| format!("--rack={rack}")));
         argv.extend(node.link_bits_per_s.map(|rate| format!("--link={rate}bit")));
         argv.extend(node.args.iter().cloned());

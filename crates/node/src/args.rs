@@ -35,6 +35,9 @@ pub struct Args {
     /// Nodes that fail together must name the same machine [default: the host's name]
     #[arg(long)]
     pub machine: Option<String>,
+    /// Keep one copy of each checkpoint for as long as no other machine has joined
+    #[arg(long)]
+    pub single_machine: bool,
     /// Nodes that share an uplink name the same rack
     #[arg(long, default_value = "")]
     pub rack: String,

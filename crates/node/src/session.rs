@@ -103,6 +103,7 @@ impl Session {
     ) -> (Self, mpsc::UnboundedReceiver<Task>) {
         let (sender, tasks) = mpsc::unbounded_channel();
         let session = Self {
+            roster: Roster::new(node.single_machine),
             cpu: cpu::State::new(node.spec.cpus),
             node,
             seat,
@@ -110,7 +111,6 @@ impl Session {
             deadline: Duration::ZERO,
             urge_heartbeat,
             expired: false,
-            roster: Default::default(),
             members_version: 0,
             counters: Default::default(),
             past_progress: Default::default(),

@@ -1,7 +1,7 @@
 //! Chooses the nodes that keep a thread's chain.
 //!
-//! Invariant: two holders are never on one machine, and there is only one if the cluster has only
-//! ever had one machine. One copy stays with the owner and the other goes where the thread would
+//! Invariant: two holders are never on one machine, and there is only one if the operator has said
+//! that the cluster is one machine, and no other has ever joined. One copy stays with the owner and the other goes where the thread would
 //! retreat to, so that a move there, and the move back, need send only what has changed.
 
 use crate::entry::Holder;
@@ -13,9 +13,16 @@ use tidewater_model::{Member, NodeId, ThreadKey};
 pub struct Roster {
     members: BTreeMap<NodeId, Member>,
     several_machines: bool,
+    may_be_alone: bool,
 }
 
 impl Roster {
+    /// A cluster that is just starting looks like one of a single machine, so it takes the
+    /// operator's word, `may_be_alone`, for one copy to be enough.
+    pub fn new(may_be_alone: bool) -> Self {
+        Self { may_be_alone, ..Self::default() }
+    }
+
     pub fn update(&mut self, changed: impl IntoIterator<Item = Member>) {
         self.members.extend(changed.into_iter().map(|member| (member.id, member)));
         let mut machines = self.members.values().map(|member| &member.spec.machine);
@@ -38,7 +45,7 @@ impl Roster {
     }
 
     fn copies(&self) -> usize {
-        if self.several_machines { 2 } else { 1 }
+        if self.may_be_alone && !self.several_machines { 1 } else { 2 }
     }
 
     /// Whether there are enough of these holders, all up and none restarted. A holder that this
@@ -120,7 +127,7 @@ mod tests {
     use tidewater_model::{Cpu, JobId, NodeSpec, SessionId, ThreadId};
 
     fn roster(nodes: &[(&str, bool)]) -> Roster {
-        let mut roster = Roster::default();
+        let mut roster = Roster::new(true);
         roster.update(nodes.iter().zip(0..).map(|(&(machine, up), id)| Member {
             id: NodeId(id),
             session: up.then_some(SessionId(id + 1)),
@@ -157,6 +164,12 @@ mod tests {
         );
         assert_eq!(choose(&roster(&[("a", true), ("a", true), ("b", false)]), 0, &neighbour), None);
         assert_eq!(choose(&roster(&[("a", true), ("a", true)]), 0, &neighbour), Some(vec![0]));
+    }
+
+    #[test]
+    fn the_first_node_to_join_does_not_make_do_with_one_copy() {
+        let first = Roster { may_be_alone: false, ..roster(&[("a", true)]) };
+        assert_eq!(choose(&first, 0, &[]), None);
     }
 
     #[test]

@@ -15,6 +15,13 @@ fn every_promise_holds_through_loss_delay_crashes_and_drift() {
 }
 
 #[test]
+fn a_thread_born_before_a_second_node_had_joined_survives_the_loss_of_the_first() {
+    for seed in [59_959, 189_871, 237_152, 310_545, 313_905, 542_704, 913_761] {
+        assert_eq!(run(seed, None).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_always_gives_the_same_run() {
     assert_eq!(format!("{:?}", run(7, None)), format!("{:?}", run(7, None)));
 }

@@ -257,7 +257,7 @@ fn why_waiting(
     } else if unsaved > 0 {
         Some(format!(
             "{unsaved} threads cannot be checkpointed: that needs two machines that are up and have \
-             room on their disks; see `tidewater nodes`"
+             room on their disks, or nodes started with --single-machine; see `tidewater nodes`"
         ))
     } else {
         job.output_trouble.clone()
