@@ -106,3 +106,10 @@ presumably because any hiccup ended the streak, and a trip took 6.4 µs on a clu
 - I masked CPUID only for jobs on mixed machines. But `std::random_device` takes RDSEED wherever it sees
   it, which would fail an ordinary C++ program at its first crash. Every job now has it hidden, which
   added about 0.15 ms to a start.
+
+## Fewer runners for a throttled worker: no gain
+
+A throttled worker runs all its runners by fits. The guess was that this crowds out a neighbour with one thread, which
+an audit had seen 14% short. "Keep only as many runners going as a worker's rate pays for" tried the alternative. On
+four cores the lone thread got 1.01 CPUs either way, and `share-threads` on an idle VM had errors of 0.00 and 0.00
+without it, 0.00 and 0.01 with. It was retired in "Let a throttled worker use all its runners again".
