@@ -39,3 +39,9 @@ from the pause that followed was capped. Now an overrun counts against the node 
 
 In the first window after that change, at a load near 100, the honest job got 0.088 and the cheat 0.111. A cheat
 that also forged its shared page got 0.029. It still gains the tenth that the governor tolerates.
+
+## What fuzzing found
+
+200,000 mutants each found nothing in the loader or the decoders. Random talk with a real node was the
+target that paid. Within 30 conversations of learning to ask for room for mail, it crashed both nodes of its
+cluster: a grant came back for a job that had left meanwhile. An honest job could have done the same.

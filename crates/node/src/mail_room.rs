@@ -121,8 +121,9 @@ impl Session {
 
     /// Grants what is at hand. Returns whether more quota would have helped.
     fn grow_mail_room(&mut self, job: JobId) -> bool {
-        let (tenant, free_bytes) = (self.hosted(job).job.tenant, self.free_bytes());
+        // The job may have left while its grant was on the way.
         let Some(growth) = self.room(job).and_then(|room| room.growth()) else { return false };
+        let (tenant, free_bytes) = (self.hosted(job).job.tenant, self.free_bytes());
         let purse = self.tenant_purse(tenant);
         let granted = growth.within(free_bytes.min((purse.leased() - purse.used()).bytes));
         purse.spend(Amount::bytes(granted)).expect("that much is spare");

@@ -164,6 +164,18 @@ fn spawning_without_a_grant_fails_the_job() {
     scene.assert_unharmed();
 }
 
+/// Found by the fuzzer below: a node crashed when room for mail was granted to a job that had left.
+#[test]
+fn a_worker_that_dies_while_it_asks_for_room_harms_nobody() {
+    let scene = Scene::start();
+    let want = FromWorker::MailWant(MailWant { total_bytes: 1 << 30, message_bytes: 1 << 29 });
+    for wants in [100, 1000, 10_000] {
+        let last_words = [frames(vec![want.clone(); wants]), events([Event::Dropped])].concat();
+        assert_eq!(scene.cluster.ended(scene.speak(&last_words, 1)).state, JobState::Failed);
+    }
+    scene.assert_unharmed();
+}
+
 /// Numbers that are small, on some boundary, or anything.
 fn number(rng: &mut StdRng) -> u64 {
     match rng.random_range(0..4) {
