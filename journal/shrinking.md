@@ -73,3 +73,15 @@ things are still. That costs bytes in quiet times, and buys links that finish to
 
 When memory binds, threads that wait for it take their wants along. Counting only what they had sent 59 of 60
 threads to one other node, and back again (*model*).
+
+## A neighbour's gaps taught the wrong lesson
+
+Two real runs waited 9 and 11.5 s to shrink, and one on 16 VMs about as long, which was most of the miss. The reasons
+that the orders give showed why. The rival's lone job ends and is resubmitted every few seconds. Each return looked
+like a small spike: the borrower was shrunk from 16 machines to 12, grown back in the next gap, and learned that "a
+fall of 7.7 CPUs is soon over". The real spike, a fall of 9.4 from a lower start, resembled that. A growth among bursty
+neighbours also taught patience for falls of *any* depth. The model had none of this, since its rival's job never ended.
+
+Now a fall is sudden only if it goes below the tenant's recent *low*, and a burst is remembered by how little it left,
+not by how much it took. With the gaps added to the model, the old rule moves 763 of the borrower's threads in 33 quiet
+seconds, and the new one under 100.

@@ -139,7 +139,6 @@ pub fn review(
         let goal =
             if acute && !after_jump { lasting } else { survey.outlook(at, standing.demand)[at] };
         let (id, tolerance, issued) = (standing.id, tolerance(survey, goal), orders.all().count());
-        let depth_cpus = (standing.peak - lasting).max(lack);
         unsettled.insert(id);
         spread(
             now,
@@ -153,7 +152,7 @@ pub fn review(
         if let Some(book) = books.tenants.get_mut(&id).filter(|_| orders.all().count() > issued) {
             book.patience.note_growth(lasting);
             if volatile {
-                book.patience.expect_bursts(now, depth_cpus);
+                book.patience.expect_bursts(now);
             }
         }
     }

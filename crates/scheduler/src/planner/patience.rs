@@ -21,21 +21,25 @@ const OVER: Duration = Duration::from_millis(300);
 /// A tenant goes short for over a second before it grows back, which must be a small part of that.
 const PAYBACK: Duration = Duration::from_secs(25);
 /// A tenant may be on many machines for good reason: the CPUs left to it are scattered. So a squeeze
-/// begins only if its entitlement falls at once to this part of what it was,
+/// begins only if its entitlement falls at once to this part of its recent low,
 const SUDDEN_FALL: f64 = 0.88;
 /// or is less than this part of the nodes that it is on.
 const SPARSE: f64 = 0.65;
 const SMOOTH_S: f64 = 1.0;
 const RECENT_S: f64 = 3.0;
+const LOW_S: f64 = 10.0;
+/// A squeeze that goes below this part of a burst's low has another cause.
+const DEEPER: f64 = 0.8;
 /// A short squeeze is remembered for this long.
 const MEMORY: Duration = Duration::from_secs(180);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub struct Patience {
-    /// The entitlement of the last second or so, and the most that this has been lately.
+    /// The entitlement of the last second or so, and the most and least that this has been lately.
     smooth_cpus: f64,
     recent_cpus: f64,
+    low_cpus: f64,
     observed_at: Duration,
     /// The entitlement for which it was last spread out.
     grown_for_cpus: Option<f64>,
@@ -93,7 +97,8 @@ struct Squeeze {
 struct Burst {
     ended_at: Duration,
     lasted: Duration,
-    fall_cpus: f64,
+    /// What it left the tenant.
+    cpus: f64,
 }
 
 impl Patience {
@@ -103,12 +108,17 @@ impl Patience {
         let fade = |from: f64, to: f64, over_s: f64| to + (from - to) * (-elapsed_s / over_s).exp();
         self.smooth_cpus = fade(self.smooth_cpus, seen.cpus, SMOOTH_S);
         self.recent_cpus = fade(self.recent_cpus, self.smooth_cpus, RECENT_S).max(self.smooth_cpus);
+        self.low_cpus = match seen.woke {
+            true => seen.cpus,
+            false => fade(self.low_cpus, self.smooth_cpus, LOW_S).min(self.smooth_cpus),
+        };
         self.observed_at = now;
 
         self.shrunk_for_cpus.take_if(|cpus| seen.cpus > 1.25 * *cpus);
         self.grown_for_cpus.take_if(|cpus| seen.cpus < SPARSE * *cpus);
         let sparse = seen.cpus < SPARSE * seen.node_cpus && self.grown_for_cpus.is_none();
-        let fell = seen.after_jump && seen.cpus < SUDDEN_FALL * self.recent_cpus;
+        // A neighbour whose next job follows its last only takes back what it had a moment ago.
+        let fell = seen.after_jump && seen.cpus < SUDDEN_FALL * self.low_cpus;
         let sudden = fell || (sparse && seen.woke);
         self.squeeze.take_if(|old| {
             let paid_for = now > old.deepened_at + old.payback() + old.move_time;
@@ -147,14 +157,9 @@ impl Patience {
         }
     }
 
-    /// Others' bursts have left the tenant short, although it has yet to be shrunk for one. They
-    /// take `depth_cpus` from it, and say nothing of a squeeze that takes much more.
-    pub fn expect_bursts(&mut self, now: Duration, depth_cpus: f64) {
-        self.burst.get_or_insert(Burst {
-            ended_at: now,
-            lasted: PAYBACK / 4,
-            fall_cpus: depth_cpus,
-        });
+    /// Others' bursts have left the tenant short, although it has yet to be shrunk for one.
+    pub fn expect_bursts(&mut self, now: Duration) {
+        self.burst.get_or_insert(Burst { ended_at: now, lasted: PAYBACK / 4, cpus: self.low_cpus });
     }
 
     /// How long the squeeze has been borne, and why, for the log.
@@ -163,8 +168,8 @@ impl Patience {
         let waited_s = (now - squeeze.since).as_secs_f64();
         match self.burst.filter(|burst| burst.resembles(squeeze)) {
             Some(burst) => format!(
-                "after {waited_s:.1} s, since a fall of {:.1} CPUs was once over in {:.1} s",
-                burst.fall_cpus,
+                "after {waited_s:.1} s, since a fall to {:.1} CPUs was once over in {:.1} s",
+                burst.cpus,
                 burst.lasted.as_secs_f64()
             ),
             None => format!("after {waited_s:.1} s"),
@@ -200,7 +205,7 @@ impl Patience {
             self.burst = Some(Burst {
                 ended_at,
                 lasted: before.map_or(lasted, |burst| burst.lasted.max(lasted)),
-                fall_cpus: before.map_or(0.0, |burst| burst.fall_cpus).max(squeeze.fall_cpus()),
+                cpus: before.map_or(squeeze.cpus, |burst| burst.cpus.min(squeeze.cpus)),
             });
         }
         if squeeze.attempts > 0 { Verdict::CallOff } else { Verdict::Wait }
@@ -263,6 +268,6 @@ impl Squeeze {
 impl Burst {
     /// A much deeper squeeze has another cause, and should not wait on this one's account.
     fn resembles(&self, squeeze: &Squeeze) -> bool {
-        squeeze.fall_cpus() <= 1.5 * self.fall_cpus
+        squeeze.cpus >= DEEPER * self.cpus
     }
 }

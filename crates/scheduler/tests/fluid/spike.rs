@@ -275,3 +275,27 @@ fn a_large_cluster_shrinks_in_one_wave_within_racks_and_machines() {
     world.cancel(spike);
     world.run_until(8.0, |world| is_even(world, borrower, 200));
 }
+
+#[test]
+fn gaps_between_a_neighbours_jobs_neither_shrink_the_borrower_nor_slow_the_spike() {
+    let mut story = Story::new(false);
+    let mut shot = *story
+        .world
+        .jobs
+        .iter()
+        .find(|(id, _)| {
+            **id != story.borrower && story.world.counts(**id).iter().sum::<usize>() == 4
+        })
+        .unwrap()
+        .0;
+    let moved = story.world.threads_moved[BORROWER];
+    for gap_s in [0.3, 0.8, 0.4, 1.2, 0.6, 0.3, 1.0, 0.5] {
+        story.world.cancel(shot);
+        story.run(gap_s);
+        shot = story.world.submit(SPIKER, 4, 8 * MB, Habit::Lockstep);
+        story.run(3.5);
+    }
+    assert!(story.world.threads_moved[BORROWER] - moved < 100, "{:?}", story.world.threads_moved);
+    story.spike();
+    assert!(story.run_until(|story| story.machines() <= 7) < 17.0);
+}
