@@ -9,6 +9,8 @@ import sys
 import time
 
 os.environ["RAY_USAGE_STATS_ENABLED"] = "0"
+# Whatever its name, this is what keeps Ray from swapping loopback for the machine's own address.
+os.environ["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"
 import numpy
 import ray
 from ray.cluster_utils import Cluster
