@@ -7,6 +7,9 @@ use std::{fs, thread};
 const PERIOD_S: f64 = 0.5;
 const FULL_BYTES: u64 = 1 << 30;
 
+/// The part of the machine's process ids that a run may let be used.
+const TASKS_USED: f64 = 0.85;
+
 /// Runnable tasks for each core, beyond which nodes cannot have had the CPUs that they declare.
 const CROWDED: f64 = 1.25;
 
@@ -19,6 +22,8 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
     if declared > cores() as f64 {
         recorder.note(format!("the nodes declare {declared} CPUs, but there are only {}", cores()));
     }
+    let most_tasks = fs::read_to_string("/proc/sys/kernel/pid_max").unwrap_or_default();
+    let most_tasks = most_tasks.trim().parse::<f64>().ok();
     let mut runnable = Vec::new();
     recorder.every(PERIOD_S, || {
         for (name, status) in testbed.cluster.take_exits() {
@@ -30,7 +35,14 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
             recorder.note("the disk was FULL, or within 1 GiB of it".into());
         }
         let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-        runnable.extend(load.split([' ', '/']).nth(3).and_then(|tasks| tasks.parse::<f64>().ok()));
+        let tasks = |nth| load.split([' ', '/']).nth(nth).and_then(|it| it.parse::<f64>().ok());
+        runnable.extend(tasks(3));
+        if tasks(4).zip(most_tasks).is_some_and(|(all, most)| all > TASKS_USED * most) {
+            recorder.note(
+                "GAVE UP: the machine is running out of process ids; raise kernel.pid_max".into(),
+            );
+            recorder.stop();
+        }
     });
     let usual = percentile(runnable, 0.5).unwrap_or(0.0);
     // The count is of the whole machine's tasks, even if this process may use only part of it.

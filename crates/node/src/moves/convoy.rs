@@ -218,7 +218,9 @@ impl Session {
             .spec
             .link_bits_per_s
             .map_or(MAX_LANES / 2, |bits| bits.div_ceil(LANE_BITS_PER_S) as usize);
-        let lanes = lanes.min(MAX_LANES).div_ceil(self.moves.convoys.len().max(1));
+        // A lane is six kernel threads, which a node with a sliver of a CPU has no use for.
+        let most = MAX_LANES.min((self.node.spec.cpus * MAX_LANES as f64).ceil() as usize);
+        let lanes = lanes.min(most).div_ceil(self.moves.convoys.len().max(1));
         let Some(convoy) = self.moves.convoys.get_mut(&id) else { return false };
         let emptiest = convoy
             .lanes
