@@ -94,6 +94,8 @@ impl Submitter<'_> {
             let (job, now) = (&mut recorder.trace().jobs[index], recorder.now());
             job.lived.until = now;
             job.add_progress(now, info.progress);
+            // Threads that never ran have waited at least this long.
+            job.running_at = job.running_at.or(self.kind().spec.reports_start.then_some(now));
         }
         match info.state {
             JobState::Succeeded => {}
