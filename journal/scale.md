@@ -59,7 +59,9 @@ the nodes that ask into a tree of four children each. It stores and forwards, so
 | after 5 | 20% | 10.6 | never | 0.118 | 0, 0 |
 | after 6 | 15% | 8.6 | 8.6 | 0.083 | 0, 1 |
 
-The last run is not like for like. Its spike is smaller, and ends by the clock; before, the job's ten seconds of
+An earlier run of `spike-10`, starved beside a run of 1,000 nodes, had a `share_error` of 0.26 and 33 late renewals.
+
+The last run in the table is not like for like. Its spike is smaller, and ends by the clock; before, the job's ten seconds of
 winding down counted as a lapse of its share.
 
 ## What did not work, and what is left
