@@ -14,11 +14,15 @@ pub struct Address {
 impl Address {
     /// What a controller is given to reach this member.
     pub fn client_url(&self) -> String {
-        format!("https://{}:{}", self.host, self.client_port)
+        self.url(self.client_port)
+    }
+
+    pub(super) fn url(&self, port: u16) -> String {
+        format!("https://{}:{port}", self.host)
     }
 
     pub(super) fn peer_url(&self) -> String {
-        format!("https://{}:{}", self.host, self.peer_port)
+        self.url(self.peer_port)
     }
 
     pub(super) fn supervisor(&self) -> String {

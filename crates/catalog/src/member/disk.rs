@@ -2,8 +2,10 @@
 //!
 //! ```text
 //! data/        etcd's own
-//! joining      there from before the member is removed until its successor has a vote
-//! replaced/    the former data, kept until then in case an operator needs it
+//! joining      there while the member may not resume: until it, or its successor, votes with others
+//! replaced/    the best of its former data, kept until then
+//! damaged/     data that etcd could not start from, kept for an operator
+//! probe/       for a moment, an empty etcd's data
 //! voting       the supervisor's pid, once its member has caught up and votes
 //! etcd.pid     the process that was last started
 //! ```
@@ -11,11 +13,13 @@
 use super::admission::Holding;
 use super::wal;
 use anyhow::Context;
+use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{fs, io, sync::Arc};
 
+/// The lock keeps a report from missing a log that is being moved.
 #[derive(Clone)]
-pub(super) struct Disk(PathBuf);
+pub(super) struct Disk(PathBuf, Arc<Mutex<()>>);
 
 impl Disk {
     /// The folder is this process's alone for as long as it keeps the file.
@@ -23,18 +27,26 @@ impl Disk {
         fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
         let lock = fs::File::open(dir)?;
         lock.try_lock().with_context(|| format!("another member is using {}", dir.display()))?;
-        Ok((Self(dir.into()), lock))
+        Ok((Self(dir.into(), Arc::default()), lock))
     }
 
     pub fn data_dir(&self) -> PathBuf {
         self.0.join("data")
     }
 
+    /// Removes what the last probe left.
+    pub fn empty_probe_dir(&self) -> io::Result<PathBuf> {
+        unless_absent(fs::remove_dir_all(self.0.join("probe")))?;
+        Ok(self.0.join("probe"))
+    }
+
     pub fn holding(&self) -> io::Result<Holding> {
+        let _still = self.1.lock();
+        let last = wal::last_position(&self.data_dir())?;
         if self.0.join("joining").try_exists()? {
-            return Ok(Holding::Joining);
+            return Ok(Holding::Joining(last.max(wal::last_position(&self.0.join("replaced"))?)));
         }
-        Ok(wal::last_position(&self.data_dir())?.map_or(Holding::Nothing, Holding::Log))
+        Ok(last.map_or(Holding::Nothing, Holding::Log))
     }
 
     pub fn note_pid(&self, pid: u32) -> io::Result<()> {
@@ -46,20 +58,43 @@ impl Disk {
         fs::write(self.0.join("voting"), note)
     }
 
-    /// Call it only once the other members hold everything in this one's log.
+    pub fn forbid_resuming(&self) -> io::Result<()> {
+        fs::File::create(self.0.join("joining"))?.sync_all()?;
+        self.sync()
+    }
+
+    /// Leaves no `data/`. Call it only once the others hold everything in this member's log.
     pub fn begin_joining(&self) -> io::Result<()> {
-        if self.0.join("joining").try_exists()? && self.0.join("replaced").try_exists()? {
-            unless_absent(fs::remove_dir_all(self.data_dir()))?;
+        self.keep_the_better_log(&self.data_dir(), &self.0.join("replaced"))
+    }
+
+    /// Leaves this member's best log in `data/`.
+    pub fn begin_rebuilding(&self) -> io::Result<()> {
+        self.keep_the_better_log(&self.0.join("replaced"), &self.data_dir())
+    }
+
+    fn keep_the_better_log(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let _moving = self.1.lock();
+        self.forbid_resuming()?;
+        if wal::last_position(from)? > wal::last_position(to)? {
+            unless_absent(fs::remove_dir_all(to))?;
+            fs::rename(from, to)?;
         } else {
-            fs::File::create(self.0.join("joining"))?.sync_all()?;
-            self.sync()?;
-            unless_absent(fs::remove_dir_all(self.0.join("replaced")))?;
-            unless_absent(fs::rename(self.data_dir(), self.0.join("replaced")))?;
+            unless_absent(fs::remove_dir_all(from))?;
         }
         self.sync()
     }
 
+    /// Its log no longer counts. Returns where it went.
+    pub fn set_aside_as_damaged(&self) -> io::Result<PathBuf> {
+        let (_moving, damaged) = (self.1.lock(), self.0.join("damaged"));
+        unless_absent(fs::remove_dir_all(&damaged))?;
+        fs::rename(self.data_dir(), &damaged)?;
+        self.sync().map(|()| damaged)
+    }
+
     pub fn end_joining(&self) -> io::Result<()> {
+        let _moving = self.1.lock();
         fs::remove_file(self.0.join("joining"))?;
         self.sync()?;
         unless_absent(fs::remove_dir_all(self.0.join("replaced")))

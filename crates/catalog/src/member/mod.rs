@@ -9,6 +9,7 @@ mod address;
 mod admission;
 mod disk;
 mod process;
+mod rebuild;
 mod supervisor;
 mod wal;
 

@@ -58,11 +58,21 @@ pub(super) enum Cluster {
     New,
     /// With the members that have these peer URLs.
     Existing(Vec<String>),
+    /// Drops every other member, and serves on a port that no controller knows.
+    Alone {
+        data_dir: PathBuf,
+        client_port: u16,
+    },
 }
 
 pub(super) fn start(args: &Args, disk: &Disk, cluster: Cluster) -> Result<Child> {
     let me = &args.members[args.index];
+    let (data_dir, client_port, alone) = match &cluster {
+        Cluster::Alone { data_dir, client_port } => (data_dir.clone(), *client_port, true),
+        _ => (disk.data_dir(), me.client_port, false),
+    };
     let (state, peer_urls) = match cluster {
+        Cluster::Alone { .. } => ("new", vec![me.peer_url()]),
         Cluster::New => ("new", args.members.iter().map(|member| member.peer_url()).collect()),
         Cluster::Existing(peer_urls) => ("existing", peer_urls),
     };
@@ -71,14 +81,15 @@ pub(super) fn start(args: &Args, disk: &Disk, cluster: Cluster) -> Result<Child>
 
     let program = find_etcd()?;
     let mut command = Command::new(&program);
-    command.args(TUNING).arg("--data-dir").arg(disk.data_dir()).args([
+    command.args(TUNING).arg("--data-dir").arg(data_dir).args([
+        format!("--force-new-cluster={alone}"),
         format!("--name={}", name(&me.peer_url())),
         format!("--initial-cluster={}", members.join(",")),
         format!("--initial-cluster-state={state}"),
         format!("--initial-advertise-peer-urls={}", me.peer_url()),
         format!("--advertise-client-urls={}", me.client_url()),
         format!("--listen-peer-urls=https://{}:{}", me.listen_ip(), me.peer_port),
-        format!("--listen-client-urls=https://{}:{}", me.listen_ip(), me.client_port),
+        format!("--listen-client-urls=https://{}:{client_port}", me.listen_ip()),
         // A node's certificate is from the same authority, and must not open these ports.
         format!("--client-cert-allowed-hostname={CONTROLLER_NAME}"),
         format!("--peer-cert-allowed-hostname={CONTROLLER_NAME}"),

@@ -1,6 +1,6 @@
 //! Carries out [`decide`]'s verdicts, and answers the other supervisors' questions.
 
-use super::admission::{Admission, Holding, Report, decide};
+use super::admission::{Admission, Holding, Report, decide, needs_rebuilding};
 use super::process::{self, Cluster};
 use super::{Args, disk::Disk};
 use crate::etcd::Client;
@@ -9,21 +9,27 @@ use crate::etcd::api::{
 };
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tidewater_transport::{Credentials, Endpoint, Inbound, Incoming, Options, Role};
 use tokio::process::Child;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const QUORUM: &str = "tidewater/quorum";
-const POLL: Duration = Duration::from_millis(100);
+pub(super) const POLL: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_millis(400);
 const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// With every machine there and no quorum for this long, resuming has failed.
+const STUCK_AFTER: Duration = Duration::from_secs(15);
 
-struct Supervisor {
-    args: Args,
-    disk: Disk,
+pub(super) struct Supervisor {
+    pub args: Args,
+    pub disk: Disk,
+    pub rebuilding_port: Mutex<Option<u16>>,
+    credentials: Credentials,
     endpoint: Endpoint,
     /// Every member. This one does not answer while it is stopped or learning.
     etcd: Client,
@@ -44,10 +50,12 @@ pub async fn supervise(args: Args) -> Result<()> {
     let etcd = Client::new(&urls, credentials.controller_client_config())?;
     let own_etcd = Client::new(&[me.client_url()], credentials.controller_client_config())?;
     let listen = format!("{}:{}", me.listen_ip(), me.supervisor_port).parse()?;
-    let (endpoint, incoming) = Endpoint::bind(listen, credentials, Options::default()).await?;
+    let (endpoint, incoming) =
+        Endpoint::bind(listen, credentials.clone(), Options::default()).await?;
 
+    let (running, rebuilding_port) = Default::default();
     let supervisor =
-        Supervisor { args, disk, endpoint, etcd, own_etcd, running: AtomicBool::new(false) };
+        Supervisor { args, disk, rebuilding_port, credentials, endpoint, etcd, own_etcd, running };
     tokio::join!(supervisor.answer(incoming), supervisor.keep_running());
     Ok(())
 }
@@ -67,7 +75,20 @@ impl Supervisor {
     async fn report(&self) -> Result<Report> {
         let disk = self.disk.clone();
         let holding = tokio::task::spawn_blocking(move || disk.holding()).await??;
-        Ok(Report { holding, running: self.running.load(SeqCst) })
+        let rebuilding_port = *self.rebuilding_port.lock();
+        Ok(Report { holding, running: self.running.load(SeqCst), rebuilding_port })
+    }
+
+    /// One for each member: `None` if it could not be heard.
+    pub async fn reports(&self) -> Vec<Option<Report>> {
+        let ask = async |member: &super::Address| {
+            self.endpoint.call(&member.supervisor(), &(), REQUEST_DEADLINE).await.ok()
+        };
+        join_all(self.args.members.iter().map(ask)).await
+    }
+
+    pub fn client(&self, urls: &[String]) -> Result<Client> {
+        Ok(Client::new(urls, self.credentials.controller_client_config())?)
     }
 
     async fn keep_running(&self) {
@@ -88,14 +109,11 @@ impl Supervisor {
     async fn await_admission(&self, trusted: bool) -> Admission {
         let mut last = None;
         loop {
-            let ask = async |member: &super::Address| {
-                self.endpoint.call(&member.supervisor(), &(), REQUEST_DEADLINE).await.ok()
-            };
             // A read that is not served locally needs a quorum, which cannot include us.
             let quorum = timeout(QUORUM_DEADLINE, self.etcd.call(&Range::key(QUORUM))).await;
             let reports: Vec<Option<Report>> = match quorum {
                 Ok(_) => Vec::new(),
-                Err(_) => join_all(self.args.members.iter().map(ask)).await,
+                Err(_) => self.reports().await,
             };
             let has_log = |report: Report| matches!(report.holding, Holding::Log(_));
             match decide(self.args.index, quorum.is_ok(), &reports) {
@@ -113,9 +131,23 @@ impl Supervisor {
 
     /// Returns when etcd has ended, or could not be started.
     async fn run(&self, admission: Admission) -> Result<()> {
+        let with_rebuilder;
+        let others = match admission {
+            Admission::Rebuild => {
+                self.running.store(true, SeqCst);
+                return self.rebuild().await;
+            }
+            Admission::Join { member, port } => {
+                let mut urls = vec![self.args.members[member].url(port)];
+                urls.extend(self.args.members.iter().map(|member| member.client_url()));
+                with_rebuilder = self.client(&urls)?;
+                &with_rebuilder
+            }
+            _ => &self.etcd,
+        };
         let (cluster, learner) = match admission {
-            Admission::Replace => {
-                let enrolled = timeout(2 * REQUEST_DEADLINE, self.enrol_as_learner()).await;
+            Admission::Replace | Admission::Join { .. } => {
+                let enrolled = timeout(2 * REQUEST_DEADLINE, self.enrol_as_learner(others)).await;
                 let (peer_urls, id) = enrolled.context("the others lost their quorum")??;
                 (Cluster::Existing(peer_urls), Some(id))
             }
@@ -125,51 +157,96 @@ impl Supervisor {
         let mut child: Child = process::start(&self.args, &self.disk, cluster)?;
         let come_to_vote = async {
             if let Some(id) = learner {
-                self.promote(id).await?;
+                self.promote(others, id).await?;
             }
             self.own_etcd.call(&Range::key(QUORUM)).await;
-            anyhow::Ok(self.disk.note_voting(true)?)
+            self.disk.note_voting(true)?;
+            std::future::pending().await
         };
-        tokio::select! {
-            voting = come_to_vote => voting?,
-            _ = child.wait() => {}
+        let outcome: Result<()> = tokio::select! {
+            failure = come_to_vote => failure,
+            failure = self.watch_for_a_dead_end() => failure,
+            status = child.wait() => {
+                let status = status?;
+                // It was not killed, so its data may be corrupt, or a former member's.
+                if admission == Admission::Resume && status.code().is_some() {
+                    self.disk.forbid_resuming()?;
+                }
+                anyhow::bail!("etcd ended ({status})")
+            }
+        };
+        child.kill().await?;
+        outcome
+    }
+
+    /// Fails when etcd must stop so that the cluster can be rebuilt. To stop is always safe.
+    pub async fn watch_for_a_dead_end(&self) -> Result<()> {
+        let (mut previous, mut last_excuse) = (None, Instant::now());
+        loop {
+            sleep(WATCH_EVERY).await;
+            let quorum = timeout(WATCH_EVERY, self.etcd.call(&Range::key(QUORUM))).await;
+            let reports: Option<Vec<Report>> = match quorum {
+                Ok(_) => None,
+                Err(_) => self.reports().await.into_iter().collect(),
+            };
+            let reports = reports.filter(|all| all.iter().all(|one| one.rebuilding_port.is_none()));
+            // Logs that still grow were read at different times, and cannot be compared.
+            let holdings: Vec<_> = reports.iter().flatten().map(|report| report.holding).collect();
+            let unchanged = previous.replace(holdings) == previous;
+            match reports.filter(|_| unchanged) {
+                None => last_excuse = Instant::now(),
+                Some(reports) if needs_rebuilding(&reports) => {
+                    anyhow::bail!("stopping etcd: the cluster must be rebuilt from its best log")
+                }
+                Some(_) if last_excuse.elapsed() > STUCK_AFTER => {
+                    self.disk.forbid_resuming()?;
+                    anyhow::bail!("stopping etcd: all are here, but no quorum in {STUCK_AFTER:?}")
+                }
+                Some(_) => {}
+            }
         }
-        anyhow::bail!("etcd ended ({})", child.wait().await?)
     }
 
     /// Returns the peer URLs of the new membership, and our new id. It can be repeated after a
     /// crash at any step.
-    async fn enrol_as_learner(&self) -> Result<(Vec<String>, u64)> {
+    async fn enrol_as_learner(&self, others: &Client) -> Result<(Vec<String>, u64)> {
         let url = self.args.members[self.args.index].peer_url();
         // Once a write has committed without us, the others hold all that our log does. Only then
         // may we give it up, and we must before the removal: a former self would block a cold start.
-        let write = Txn::always(vec![Op::put(QUORUM, "")]);
-        self.etcd.call(&write).await;
+        write(others).await;
         self.disk.begin_joining().context("cannot put the former data aside")?;
-        for former in self.members().await.iter().filter(|member| member.peer_urls.contains(&url)) {
-            self.etcd.call_once(&RemoveMember { id: former.id }).await?;
+        for former in members(others).await.iter().filter(|member| member.peer_urls.contains(&url))
+        {
+            others.call_once(&RemoveMember { id: former.id }).await?;
         }
         let request = AddMember { peer_urls: vec![url], is_learner: true };
-        let added = self.etcd.call_once(&request).await?;
+        let added = others.call_once(&request).await?;
         let peer_urls = added.members.into_iter().flat_map(|member| member.peer_urls);
         Ok((peer_urls.collect(), added.member.id))
     }
 
     /// etcd refuses for as long as the learner is behind.
-    async fn promote(&self, id: u64) -> Result<()> {
+    async fn promote(&self, others: &Client, id: u64) -> Result<()> {
         loop {
             let request = PromoteMember { id };
-            let promoted = timeout(REQUEST_DEADLINE, self.etcd.call_once(&request)).await;
+            let promoted = timeout(REQUEST_DEADLINE, others.call_once(&request)).await;
             let votes = |member: &Member| member.id == id && !member.is_learner;
-            if matches!(promoted, Ok(Ok(()))) || self.members().await.iter().any(votes) {
+            if matches!(promoted, Ok(Ok(()))) || members(others).await.iter().any(votes) {
+                // etcd saves that an entry is committed only along with a later one. Without this,
+                // a member that resumed could take us for a learner still.
+                write(&self.own_etcd).await;
                 tracing::info!("etcd has caught up, and votes again");
                 return Ok(self.disk.end_joining()?);
             }
             sleep(POLL).await;
         }
     }
+}
 
-    async fn members(&self) -> Vec<Member> {
-        self.etcd.call(&ListMembers { linearizable: true }).await.members
-    }
+pub(super) async fn write(etcd: &Client) {
+    etcd.call(&Txn::always(vec![Op::put(QUORUM, "")])).await;
+}
+
+pub(super) async fn members(etcd: &Client) -> Vec<Member> {
+    etcd.call(&ListMembers { linearizable: true }).await.members
 }

@@ -1,5 +1,5 @@
 //! Finds where a member's Raft log ends, by reading etcd's write-ahead log. etcd cannot be asked:
-//! it would have to run, and then it would vote.
+//! it would have to run, and then it would vote. For a rebuild, also marks that log committed.
 //!
 //! ```text
 //! frame:  | length:7, flag and padding:1, little-endian | Record, in protobuf | padding |
@@ -10,9 +10,12 @@
 use super::admission::Position;
 use bytes::{Buf, Bytes};
 use prost::Message;
-use std::{fs, io, path::Path};
+use std::path::{Path, PathBuf};
+use std::{fs, io, io::Write};
 
+const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
+const STATE: i64 = 3;
 /// Starts each file, with the checksum so far.
 const CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
@@ -28,11 +31,40 @@ struct Record {
 }
 
 #[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = "1")]
+    member: u64,
+}
+
+#[derive(Message)]
+struct State {
+    #[prost(uint64, tag = "1")]
+    term: u64,
+    #[prost(uint64, tag = "2")]
+    vote: u64,
+    #[prost(uint64, tag = "3")]
+    commit: u64,
+}
+
+/// With no kind given, it adds or promotes a voter.
+#[derive(Message)]
+struct MembershipChange {
+    #[prost(uint64, tag = "3")]
+    member: u64,
+    #[prost(string, tag = "4")]
+    json: String,
+}
+
+#[derive(Message)]
 struct Entry {
+    #[prost(bool, tag = "1")]
+    changes_membership: bool,
     #[prost(uint64, tag = "2")]
     term: u64,
     #[prost(uint64, tag = "3")]
     index: u64,
+    #[prost(bytes = "bytes", tag = "4")]
+    data: Bytes,
 }
 
 #[derive(Message)]
@@ -43,48 +75,102 @@ struct Snapshot {
     term: u64,
 }
 
+/// What one file says, up to its first bad record.
+#[derive(Default)]
+struct Scan {
+    /// The last entry, which replaces any at or after its index.
+    entry: Option<Position>,
+    snapshot: Option<Position>,
+    metadata: Option<Metadata>,
+    state: State,
+    checksum: u32,
+    good_bytes: usize,
+}
+
 /// `None` if etcd has written no log in `data_dir`.
 pub(super) fn last_position(data_dir: &Path) -> io::Result<Option<Position>> {
-    let mut files = match fs::read_dir(data_dir.join("member/wal")) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        listing => listing?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?,
-    };
-    files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
-    files.sort();
     let mut snapshot = None;
-    for file in files.iter().rev() {
-        let (last_entry, last_snapshot) = scan(fs::read(file)?.into());
+    for file in files(data_dir)?.iter().rev() {
+        let found = scan(fs::read(file)?.into());
         // A snapshot from the leader stands for entries that this member never saw.
-        snapshot = snapshot.max(last_snapshot);
-        if last_entry.is_some() {
-            return Ok(last_entry.max(snapshot));
+        snapshot = snapshot.max(found.snapshot);
+        if found.entry.is_some() {
+            return Ok(found.entry.max(snapshot));
         }
     }
     Ok(snapshot)
 }
 
-/// The last entry, which replaces any at or after its index, and the newest snapshot.
-fn scan(mut file: Bytes) -> (Option<Position>, Option<Position>) {
-    let (mut entry, mut snapshot, mut checksum) = (None, None, 0);
-    while let Some(record) = next_record(&mut file) {
-        checksum = match record.kind {
-            CHECKSUM => record.checksum,
-            _ => crc32c::crc32c_append(checksum, &record.data),
-        };
-        if checksum != record.checksum {
+/// Prepares for `--force-new-cluster`, which drops the entries that a member does not know to be
+/// committed, though they may have been confirmed. It also needs the member to be a voter, so the
+/// log gains a promotion, which etcd ignores if it is one already. etcd must not be running.
+pub(super) fn commit_everything(data_dir: &Path) -> io::Result<()> {
+    let unreadable = || io::Error::new(io::ErrorKind::InvalidData, "etcd's log is unreadable");
+    let last = last_position(data_dir)?.ok_or_else(unreadable)?;
+    let path = files(data_dir)?.pop().ok_or_else(unreadable)?;
+    let Scan { metadata, state, mut checksum, good_bytes, .. } = scan(fs::read(&path)?.into());
+    let member = metadata.ok_or_else(unreadable)?.member;
+    let (term, index) = (state.term.max(last.term), last.index + 1);
+    let json = format!(r#"{{"id":{member},"isPromote":true}}"#);
+    let data = MembershipChange { member, json }.encode_to_vec().into();
+    let promotion = Entry { changes_membership: true, term, index, data };
+    let state = State { term, commit: index, ..state };
+
+    let mut tail = Vec::new();
+    for (kind, data) in [(ENTRY, promotion.encode_to_vec()), (STATE, state.encode_to_vec())] {
+        checksum = crc32c::crc32c_append(checksum, &data);
+        put_record(&mut tail, &Record { kind, checksum, data: data.into() });
+    }
+    let mut file = fs::File::options().append(true).open(path)?;
+    file.set_len(good_bytes as u64)?;
+    file.write_all(&tail)?;
+    file.sync_all()
+}
+
+/// Oldest first.
+fn files(data_dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = match fs::read_dir(data_dir.join("member/wal")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        listing => listing?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?,
+    };
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
+    files.sort();
+    Ok(files)
+}
+
+fn scan(mut file: Bytes) -> Scan {
+    let (mut found, file_bytes) = (Scan::default(), file.len());
+    while let Some(Record { kind, checksum, data }) = next_record(&mut file) {
+        if kind != CHECKSUM && checksum != crc32c::crc32c_append(found.checksum, &data) {
             break;
         }
-        if record.kind == ENTRY
-            && let Ok(Entry { term, index }) = Entry::decode(record.data.clone())
-        {
-            entry = Some(Position { term, index });
-        } else if record.kind == SNAPSHOT
-            && let Ok(Snapshot { term, index }) = Snapshot::decode(record.data)
-        {
-            snapshot = snapshot.max(Some(Position { term, index }));
+        (found.checksum, found.good_bytes) = (checksum, file_bytes - file.len());
+        match kind {
+            METADATA => found.metadata = Metadata::decode(data).ok(),
+            STATE => found.state = State::decode(data).unwrap_or(found.state),
+            ENTRY => {
+                let entry = Entry::decode(data).ok();
+                let position = entry.map(|Entry { term, index, .. }| Position { term, index });
+                found.entry = position.or(found.entry);
+            }
+            SNAPSHOT => {
+                let snapshot = Snapshot::decode(data).ok();
+                let position = snapshot.map(|Snapshot { term, index }| Position { term, index });
+                found.snapshot = found.snapshot.max(position);
+            }
+            _ => {}
         }
     }
-    (entry, snapshot)
+    found
+}
+
+fn put_record(file: &mut Vec<u8>, record: &Record) {
+    let length = record.encoded_len();
+    let padding = length.next_multiple_of(8) - length;
+    let flag = if padding == 0 { 0 } else { 0x80 | padding as u64 };
+    file.extend((flag << 56 | length as u64).to_le_bytes());
+    file.extend(record.encode_to_vec());
+    file.resize(file.len() + padding, 0);
 }
 
 fn next_record(file: &mut Bytes) -> Option<Record> {

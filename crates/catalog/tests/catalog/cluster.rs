@@ -4,7 +4,7 @@ use crate::until;
 use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::{fs, process::Command, thread};
+use std::{fs, future::poll_fn, pin::pin, process::Command, task::Poll, thread};
 use tempfile::TempDir;
 use tidewater_catalog::Catalog;
 use tidewater_catalog::member::{Address, Args, find_etcd, supervise};
@@ -73,17 +73,35 @@ impl Cluster {
         self.revive_with(member, false);
     }
 
-    pub fn revive_with(&mut self, index: usize, trust_disk: bool) {
+    pub fn revive_with(&mut self, member: usize, trust_disk: bool) {
+        self.launch(member, trust_disk, false);
+    }
+
+    /// Its supervisor freezes as soon as it has started etcd, so it stays a learner until killed.
+    pub async fn revive_as_learner(&mut self, member: usize) {
+        self.launch(member, false, true);
+        until(|| self.has_started_etcd(member)).await;
+        assert!(self.is_joining(member));
+    }
+
+    fn launch(&mut self, index: usize, trust_disk: bool, freeze: bool) {
+        let pid_file = self.disk(index).join("etcd.pid");
         let (dir, credentials) = (self.disk(index), self.dir.path().join("keys"));
         let args = Args { dir, credentials, members: self.addresses.clone(), index, trust_disk };
-        let (stop, stopped) = oneshot::channel();
+        let (stop, mut stopped) = oneshot::channel();
         let thread = thread::spawn(move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.unwrap().block_on(async {
+                let mut supervising = pin!(supervise(args));
+                let until_frozen = poll_fn(|context| match supervising.as_mut().poll(context) {
+                    Poll::Pending if freeze && pid_file.exists() => Poll::Ready(Ok(())),
+                    polled => polled,
+                });
                 tokio::select! {
-                    outcome = supervise(args) => outcome.unwrap(),
-                    _ = stopped => {}
+                    outcome = until_frozen => outcome.unwrap(),
+                    _ = &mut stopped => return,
                 }
+                let _ = futures::executor::block_on(stopped);
             });
         });
         self.supervisors[index] = Some(Supervisor { stop: Some(stop), thread: Some(thread) });
@@ -133,6 +151,15 @@ impl Cluster {
         if let Some(image) = image {
             fs::rename(image, self.disk(member)).unwrap();
         }
+    }
+
+    /// Ruins a dead member's database, and leaves its log as it was.
+    pub fn corrupt(&self, member: usize) {
+        fs::write(self.disk(member).join("data/member/snap/db"), [0x55; 1 << 16]).unwrap();
+    }
+
+    pub fn was_found_damaged(&self, member: usize) -> bool {
+        self.disk(member).join("damaged").exists()
     }
 
     fn disk(&self, member: usize) -> PathBuf {

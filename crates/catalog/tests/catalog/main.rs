@@ -3,6 +3,7 @@
 mod cluster;
 mod conformance;
 mod etcd_faults;
+mod etcd_overlaps;
 
 use std::time::Duration;
 use tidewater_catalog::{Catalog, Change, Contents, Term};

@@ -9,6 +9,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::Write,
+    net::TcpListener,
     process::Command,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
@@ -124,19 +125,46 @@ fn lose_each_in_turn(cluster: &TestCluster) {
 
 #[test]
 fn losing_an_etcd_member_while_another_is_still_catching_up_only_delays_work() {
+    lose_a_member_while_another_has_no_vote(false);
+}
+
+#[test]
+fn losing_an_etcd_members_disk_while_another_is_still_catching_up_only_delays_work() {
+    lose_a_member_while_another_has_no_vote(true);
+}
+
+fn lose_a_member_while_another_has_no_vote(wipe: bool) {
     let cluster = with_three_controllers();
     let job = cluster.submit(&counting());
     still_counting(&cluster, job);
+    let (before, epoch) = (sessions(&cluster), cluster.running(job)[0].epoch);
+    cluster.kill("etcd-0").unwrap();
+    // With its port taken it can give up its vote, but cannot run to get it back.
+    let ports = fs::read_to_string(cluster.dir_of("ports.toml")).unwrap();
+    let ports: toml::Table = ports.parse().unwrap();
+    let peer = format!("127.0.0.1:{}", ports["etcd"][0]["peer"]);
+    let blocker = eventually("its port is free", || TcpListener::bind(&peer).ok());
+    let log = || fs::read_to_string(cluster.log_of("etcd-0")).unwrap();
+    let earlier = log().len();
+    let has_logged = |words| log()[earlier..].contains(words);
     cluster.restart("etcd-0").unwrap();
-    until("it has given up its vote", || {
-        cluster.dir_of("etcd-0").join("joining").exists()
-            || has_logged(&cluster, "etcd-0", "votes again")
-    });
-    cluster.kill("etcd-1").unwrap();
-    thread::sleep(Duration::from_secs(2));
-    cluster.restart("etcd-1").unwrap();
-    until("it has its vote back", || has_logged(&cluster, "etcd-0", "votes again"));
+    until("it has been added as a learner", || has_logged("etcd ended"));
     still_counting(&cluster, job);
+
+    cluster.kill("etcd-1").unwrap();
+    drop(blocker);
+    if wipe {
+        fs::remove_dir_all(cluster.dir_of("etcd-1")).unwrap();
+    }
+    let client = cluster.client().with_patience(Duration::ZERO);
+    until("no controller can lead", || client.cluster().is_err());
+    assert!(!has_logged("votes again"), "the faults did not overlap");
+    cluster.restart("etcd-1").unwrap();
+
+    until("it has its vote back", || has_logged("votes again"));
+    cluster.wait_until_up().unwrap();
+    still_counting(&cluster, job);
+    assert_eq!((sessions(&cluster), cluster.running(job)[0].epoch), (before, epoch));
 }
 
 #[test]

@@ -1,0 +1,139 @@
+//! Makes a new cluster out of the best log, when no majority can resume.
+//!
+//! The member marks its whole log committed, and starts as the only voter. The others join it as
+//! learners. A write that it took alone would be on one disk, so it serves on a port that no
+//! controller knows, and it may not resume until a majority has stored a write with it. A crash at
+//! any step leaves it with the best log, and it begins again.
+
+use super::admission::{Holding, Report};
+use super::process::{self, Cluster};
+use super::supervisor::{POLL, Supervisor, members, write};
+use super::wal;
+use crate::etcd::Client;
+use anyhow::{Context, Result, bail, ensure};
+use std::{io, net::TcpListener, time::Duration};
+use tokio::time::{sleep, timeout};
+
+/// Fixed, for firewalls. If it is taken, any free port is used.
+const USUAL_PORT: u16 = 2382;
+const ANY_PORT: u16 = 0;
+const TRIES: usize = 3;
+const WRITE_DEADLINE: Duration = Duration::from_secs(10);
+
+enum Attempt {
+    Rebuilt,
+    /// etcd gave up by itself, which is the fault of the data or of the machine.
+    Refused,
+}
+
+impl Supervisor {
+    /// Returns with etcd stopped. After a success it is replaced, like any member that has stopped.
+    pub(super) async fn rebuild(&self) -> Result<()> {
+        self.disk.begin_rebuilding()?;
+        for _ in 0..TRIES {
+            let attempt = self.attempt().await;
+            *self.rebuilding_port.lock() = None;
+            match attempt? {
+                Attempt::Rebuilt => return Ok(()),
+                Attempt::Refused => self.probe().await?,
+            }
+        }
+        // So this is the one bad disk, and the best of the other logs has every confirmed write.
+        let kept = self.disk.set_aside_as_damaged()?;
+        bail!("etcd runs here, but not from this data, which is now in {}", kept.display())
+    }
+
+    async fn attempt(&self) -> Result<Attempt> {
+        match wal::commit_everything(&self.disk.data_dir()) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return Ok(Attempt::Refused);
+            }
+            outcome => outcome.context("cannot write to etcd's log")?,
+        }
+        let (client_port, etcd) = self.private_port(USUAL_PORT)?;
+        let alone = Cluster::Alone { data_dir: self.disk.data_dir(), client_port };
+        let mut child = process::start(&self.args, &self.disk, alone)?;
+        let rebuild = async {
+            self.gather_a_majority(&etcd, client_port).await?;
+            tokio::select! {
+                () = self.until_all_vote(&etcd) => Ok(()),
+                failure = self.watch_for_a_dead_end() => failure,
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = rebuild => outcome,
+            status = child.wait() => {
+                let status = status?;
+                let rebuilt = matches!(self.disk.holding()?, Holding::Log(_));
+                ensure!(status.code().is_some() && !rebuilt, "etcd ended ({status})");
+                return Ok(Attempt::Refused);
+            }
+        };
+        child.kill().await?;
+        outcome.map(|()| Attempt::Rebuilt)
+    }
+
+    async fn gather_a_majority(&self, etcd: &Client, port: u16) -> Result<()> {
+        let half = self.args.members.len() / 2;
+        write(etcd).await;
+        tracing::warn!("rebuilding the cluster from this log; the others must reach port {port}");
+        *self.rebuilding_port.lock() = Some(port);
+        loop {
+            let voters = members(etcd).await.iter().filter(|member| !member.is_learner).count();
+            timeout(WRITE_DEADLINE, write(etcd)).await.context("a new voter has gone")?;
+            if voters > half {
+                break;
+            }
+            sleep(POLL).await;
+        }
+        self.disk.end_joining()?;
+        *self.rebuilding_port.lock() = None;
+        tracing::info!("the cluster is rebuilt");
+        Ok(())
+    }
+
+    /// Until then this member cannot be spared, and controllers are served by the others.
+    async fn until_all_vote(&self, etcd: &Client) {
+        let votes = |report: Report| report.running && matches!(report.holding, Holding::Log(_));
+        loop {
+            let voters = members(etcd).await.iter().filter(|member| !member.is_learner).count();
+            if voters == self.args.members.len()
+                && self.reports().await.into_iter().all(|report| report.is_some_and(votes))
+            {
+                return;
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Fails unless etcd works here with no data, so that a full disk is not taken for damage.
+    async fn probe(&self) -> Result<()> {
+        // Never the usual port, where a member that was paused might yet come to join.
+        let (client_port, etcd) = self.private_port(ANY_PORT)?;
+        let alone = Cluster::Alone { data_dir: self.disk.empty_probe_dir()?, client_port };
+        let mut child = process::start(&self.args, &self.disk, alone)?;
+        let works = tokio::select! {
+            () = write(&etcd) => true,
+            _ = child.wait() => false,
+        };
+        if works {
+            child.kill().await?;
+        }
+        self.disk.empty_probe_dir()?;
+        ensure!(works, "etcd cannot run on this machine, even with no data; see its messages");
+        Ok(())
+    }
+
+    /// A free port that is no member's, and a client of it.
+    fn private_port(&self, wanted: u16) -> Result<(u16, Client)> {
+        let (all, me) = (&self.args.members, &self.args.members[self.args.index]);
+        let bind = |port| TcpListener::bind(format!("{}:{port}", me.listen_ip()))?.local_addr();
+        let is_private = |port: &u16| {
+            all.iter().all(|m| ![m.client_port, m.peer_port, m.supervisor_port].contains(port))
+        };
+        let mut free =
+            [wanted, ANY_PORT].into_iter().filter_map(|port| Some(bind(port).ok()?.port()));
+        let port = free.find(is_private).context("there is no free port for etcd")?;
+        Ok((port, self.client(&[me.url(port)])?))
+    }
+}

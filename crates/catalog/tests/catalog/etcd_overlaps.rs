@@ -1,0 +1,168 @@
+//! One member loses its disk while another, which merely restarted, is a learner. That leaves two
+//! voters, of which one is gone.
+
+use crate::cluster::Cluster;
+use crate::{contents, lead, pairs, save, set, soon};
+use rustix::process::Signal;
+use std::time::Duration;
+use tokio::{sync::watch, time::sleep};
+
+const LEARNER: usize = 2;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Empty,
+    Old,
+    /// So old that it belongs to a member that has since been removed.
+    Former,
+    Corrupt,
+}
+
+/// The faults strike amid a stream of commits, so that the last that were confirmed lie beyond what
+/// the survivor's disk knows to be committed. The learner is dead by then, and has none of them.
+async fn overlap(disk: Disk, survivor_crashes: bool) {
+    let (victim, survivor) = (0, 1);
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog().await;
+    let (confirm, mut confirmed) = watch::channel(0_u32);
+    let writer = tokio::spawn(async move {
+        let mut next = 0_u32;
+        loop {
+            let term = lead(&catalog, "writer").await;
+            while term.commit(vec![(next.to_be_bytes().into(), Some(vec![]))]).await.is_ok() {
+                next += 1;
+                confirm.send_replace(next);
+            }
+        }
+    });
+    let mut progress = async || {
+        let from = *confirmed.borrow();
+        *soon(confirmed.wait_for(|&count| count > from + 20)).await.unwrap()
+    };
+    cluster.signal(victim, Signal::STOP);
+    let image = cluster.take_image(victim);
+    cluster.signal(victim, Signal::CONT);
+    if disk == Disk::Former {
+        cluster.kill(victim).await;
+        cluster.revive(victim);
+        cluster.await_vote(victim).await;
+    }
+    cluster.kill(LEARNER).await;
+    cluster.revive_as_learner(LEARNER).await;
+    progress().await;
+    cluster.kill(LEARNER).await;
+    progress().await;
+
+    if survivor_crashes {
+        cluster.signal(survivor, Signal::STOP);
+    }
+    cluster.kill(victim).await;
+    if survivor_crashes {
+        cluster.kill(survivor).await;
+    }
+    // It must not repair a loss by trying again.
+    writer.abort();
+    let _ = writer.await;
+    let count = *confirmed.borrow();
+    match disk {
+        Disk::Empty => cluster.swap_disk(victim, None),
+        Disk::Old | Disk::Former => cluster.swap_disk(victim, Some(image)),
+        Disk::Corrupt => cluster.corrupt(victim),
+    }
+    cluster.revive(victim);
+    cluster.revive(LEARNER);
+    if survivor_crashes {
+        // The only good log is away, so the two must wait.
+        sleep(Duration::from_secs(3)).await;
+        assert!(!cluster.has_started_etcd(victim) && !cluster.has_started_etcd(LEARNER));
+        cluster.revive(survivor);
+    }
+
+    for member in 0..3 {
+        cluster.await_vote(member).await;
+        let found = contents(&cluster.catalog_through(&[member]).await).await;
+        let keys = found.into_iter().map(|(key, _)| key).take(count as usize);
+        assert!(keys.eq((0..count).map(|key| key.to_be_bytes().to_vec())), "{count} confirmed");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_disk_loses_no_commit() {
+    overlap(Disk::Empty, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_disk_loses_no_commit_though_the_survivor_crashes_too() {
+    overlap(Disk::Empty, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_disk_loses_no_commit() {
+    overlap(Disk::Old, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_former_members_disk_loses_no_commit() {
+    overlap(Disk::Former, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_corrupt_disk_loses_no_commit() {
+    overlap(Disk::Corrupt, true).await;
+}
+
+/// Nothing is being written, so all three logs end alike, and member 0's is chosen.
+async fn all_dead_with_equal_logs(learner: usize) -> Cluster {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(learner).await;
+    cluster.revive_as_learner(learner).await;
+    save(&cluster.catalog().await, vec![set("key", "value")]).await;
+    sleep(Duration::from_secs(5)).await;
+    (0..3).for_each(|member| cluster.signal(member, Signal::STOP));
+    for member in 0..3 {
+        cluster.kill(member).await;
+    }
+    cluster
+}
+
+async fn heals(cluster: &mut Cluster) {
+    (0..3).for_each(|member| cluster.revive(member));
+    for member in 0..3 {
+        cluster.await_vote(member).await;
+    }
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+}
+
+#[tokio::test]
+async fn the_best_log_is_passed_over_if_its_database_is_corrupt() {
+    let mut cluster = all_dead_with_equal_logs(2).await;
+    cluster.corrupt(0);
+    heals(&mut cluster).await;
+    assert!(!cluster.was_found_damaged(1) && !cluster.was_found_damaged(2));
+}
+
+#[tokio::test]
+async fn the_best_log_may_be_the_learners() {
+    let mut cluster = all_dead_with_equal_logs(0).await;
+    cluster.swap_disk(1, None);
+    heals(&mut cluster).await;
+    assert!((0..3).all(|member| !cluster.was_found_damaged(member)));
+}
+
+/// Each round strikes the rebuilding member at a later step.
+#[tokio::test]
+async fn a_crash_during_the_rebuild_loses_nothing() {
+    let mut cluster = all_dead_with_equal_logs(2).await;
+    cluster.swap_disk(1, None);
+    cluster.revive(1);
+    cluster.revive(2);
+    for delay_ms in [0, 50, 400, 900, 1500] {
+        cluster.revive(0);
+        crate::until(|| cluster.has_started_etcd(0)).await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.kill(0).await;
+    }
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    heals(&mut cluster).await;
+}
