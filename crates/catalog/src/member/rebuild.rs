@@ -79,8 +79,13 @@ impl Supervisor {
         tracing::warn!("rebuilding the cluster from this log; the others must reach port {port}");
         *self.rebuilding_port.lock() = Some(port);
         loop {
-            let voters = members(etcd).await.iter().filter(|member| !member.is_learner).count();
-            timeout(WRITE_DEADLINE, write(etcd)).await.context("a new voter has gone")?;
+            let count_then_write = async {
+                let voters = count_voters(etcd).await;
+                write(etcd).await;
+                voters
+            };
+            let voters =
+                timeout(WRITE_DEADLINE, count_then_write).await.context("a new voter has gone")?;
             if voters > half {
                 break;
             }
@@ -96,8 +101,7 @@ impl Supervisor {
     async fn until_all_vote(&self, etcd: &Client) {
         let votes = |report: Report| report.running && matches!(report.holding, Holding::Log(_));
         loop {
-            let voters = members(etcd).await.iter().filter(|member| !member.is_learner).count();
-            if voters == self.args.members.len()
+            if count_voters(etcd).await == self.args.members.len()
                 && self.reports().await.into_iter().all(|report| report.is_some_and(votes))
             {
                 return;
@@ -136,4 +140,8 @@ impl Supervisor {
         let port = free.find(is_private).context("there is no free port for etcd")?;
         Ok((port, self.client(&[me.url(port)])?))
     }
+}
+
+async fn count_voters(etcd: &Client) -> usize {
+    members(etcd).await.iter().filter(|member| !member.is_learner).count()
 }
