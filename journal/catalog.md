@@ -60,7 +60,8 @@ The last two are what ships. Their costs:
 - With no quorum, a member waits until *every* supervisor answers. With one machine gone for good, a
   restart of another stops the controllers until the first is replaced, or `--trust-disk` is given.
 - While a member is being replaced there are two voters. If one of those crashes in that second, the
-  controllers wait until it is back. If it loses its disk, etcd needs an operator. Nothing confirmed is lost.
+  controllers wait until it is back. If it lost its disk, etcd needed an operator, until
+  [rebuilding](etcd-rebuild.md) was added. Since then only members that have the best log resume.
 
 An end-to-end test that kills the members in turn found the first half of that. On a loaded machine it
 killed one 1.6 s into another's replacement, and waited for progress before restarting it, for ever. Some

@@ -5,7 +5,8 @@
 
 **Where it stands.** In 2,979 faults there was no wrong answer and no breach of P1, P2, P3 or a once-only
 promise. That is *not* a clean run: two campaigns ended with the catalog stopped for good, and P4 was
-broken in ten of the eleven that could judge it. Both are [open](#open).
+broken in ten of the eleven that could judge it. The first is [fixed](etcd-rebuild.md), and the second is
+[open](#open).
 
 ## Method
 
@@ -106,16 +107,12 @@ is that they drive all steady contenders to the limit of their debt together, wh
 apart. Those now keep a second account among themselves. Opened after 1 s of contention, it put napping tenants
 21% out, so it takes 4 s. Test: `neighbours_that_flicker_do_not_upset_the_shares_of_tenants_that_never_sleep`.
 
+**The catalog could stop for good** (seeds 13 and 16), when one etcd member lost its disk while another was being
+replaced after a restart. The best log now [rebuilds the cluster](etcd-rebuild.md).
+
 One job failed by the test program's own fault: rank 0's last message could overtake another rank's.
 
 ## Open
-
-**The catalog can stop for good** (seeds 13 and 16). A member that restarts is replaced, so for a moment only two
-vote. One of those then lost its disk. That is one disk fault and one restart, which the promises cover. All the
-data is on the last member, but it can never have a quorum. etcd's `--force-new-cluster` is the obvious cure, and
-from what we know of it not safe as it stands: it drops entries that the member does not know to be committed,
-which may have been confirmed. The supervisor would first have to mark its whole log committed, and be sure
-that the bad disk is not its own. The campaign still deals this fault.
 
 **P4 does not hold through a storm.** With the fixes, the worst window was out by 4% and 15% on cores of their
 own, and by 13, 30 and 31% on the busy machine. Before them it was 23 to 68%. At a fault a second, nearly all
