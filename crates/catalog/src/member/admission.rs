@@ -31,7 +31,7 @@ impl Holding {
         if let Self::Log(last) = self { Some(last) } else { None }
     }
 
-    fn last(self) -> Option<Position> {
+    pub fn last(self) -> Option<Position> {
         if let Self::Joining(last) = self { last } else { self.resumable() }
     }
 }
@@ -42,6 +42,8 @@ pub(super) struct Report {
     pub running: bool,
     /// Where it takes in the others, while it rebuilds the cluster.
     pub rebuilding_port: Option<u16>,
+    /// What it has added to its log in a rebuild does not count yet, so nobody may vote with it.
+    pub alone: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,7 +129,7 @@ mod tests {
     use super::*;
 
     fn holding(holding: Holding) -> Option<Report> {
-        Some(Report { holding, running: false, rebuilding_port: None })
+        Some(Report { holding, running: false, rebuilding_port: None, alone: false })
     }
 
     fn stopped(index: u64) -> Option<Report> {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! data/        etcd's own
+//! data/alone   where the log ended before a rebuild, until another member has what came after
 //! joining      there while the member may not resume: until it, or its successor, votes with others
 //! replaced/    the best of its former data, kept until then
 //! damaged/     data that etcd could not start from, kept for an operator
@@ -10,12 +11,14 @@
 //! etcd.pid     the process that was last started
 //! ```
 
-use super::admission::Holding;
+use super::admission::{Holding, Position};
 use super::wal;
 use anyhow::Context;
 use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
-use std::{fs, io, sync::Arc};
+use std::{fs, io, io::Write, sync::Arc};
+
+const ALONE: &str = "alone";
 
 /// The lock keeps a report from missing a log that is being moved.
 #[derive(Clone)]
@@ -42,9 +45,9 @@ impl Disk {
 
     pub fn holding(&self) -> io::Result<Holding> {
         let _still = self.1.lock();
-        let last = wal::last_position(&self.data_dir())?;
+        let last = position(&self.data_dir())?;
         if self.0.join("joining").try_exists()? {
-            return Ok(Holding::Joining(last.max(wal::last_position(&self.0.join("replaced"))?)));
+            return Ok(Holding::Joining(last.max(position(&self.0.join("replaced"))?)));
         }
         Ok(last.map_or(Holding::Nothing, Holding::Log))
     }
@@ -68,15 +71,35 @@ impl Disk {
         self.keep_the_better_log(&self.data_dir(), &self.0.join("replaced"))
     }
 
-    /// Leaves this member's best log in `data/`.
+    /// Leaves this member's best log in `data/`. What is added to it does not count for now.
     pub fn begin_rebuilding(&self) -> io::Result<()> {
-        self.keep_the_better_log(&self.0.join("replaced"), &self.data_dir())
+        self.keep_the_better_log(&self.0.join("replaced"), &self.data_dir())?;
+        let last = position(&self.data_dir())?.ok_or(io::ErrorKind::NotFound)?;
+        let draft = self.0.join("alone.new");
+        let mut file = fs::File::create(&draft)?;
+        file.write_all(&postcard::to_stdvec(&last).map_err(io::Error::other)?)?;
+        file.sync_all()?;
+        fs::rename(draft, self.data_dir().join(ALONE))?;
+        fs::File::open(self.data_dir())?.sync_all()
+    }
+
+    pub fn is_alone(&self) -> io::Result<bool> {
+        self.data_dir().join(ALONE).try_exists()
+    }
+
+    /// Lets the whole log count again, if `witness`, another member's log, has reached its term.
+    pub fn end_solitude(&self, witness: Position) -> io::Result<()> {
+        if wal::last_position(&self.data_dir())?.is_some_and(|last| witness.term >= last.term) {
+            fs::remove_file(self.data_dir().join(ALONE))?;
+            fs::File::open(self.data_dir())?.sync_all()?;
+        }
+        Ok(())
     }
 
     fn keep_the_better_log(&self, from: &Path, to: &Path) -> io::Result<()> {
         let _moving = self.1.lock();
         self.forbid_resuming()?;
-        if wal::last_position(from)? > wal::last_position(to)? {
+        if position(from)? > position(to)? {
             unless_absent(fs::remove_dir_all(to))?;
             fs::rename(from, to)?;
         } else {
@@ -109,6 +132,16 @@ impl Disk {
 /// it does, the cluster cannot spare another.
 pub fn is_voting(dir: &Path, supervisor_pid: u32) -> bool {
     fs::read_to_string(dir.join("voting")).is_ok_and(|pid| pid == supervisor_pid.to_string())
+}
+
+/// How much of a log counts. A member that is alone elects itself, in terms that nobody else knows.
+/// If an image of it came back after the others had gone on, those could outrank confirmed writes.
+fn position(data_dir: &Path) -> io::Result<Option<Position>> {
+    let last = wal::last_position(data_dir)?;
+    match fs::read(data_dir.join(ALONE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(last),
+        before => Ok(last.min(postcard::from_bytes(&before?).ok())),
+    }
 }
 
 fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {

@@ -78,6 +78,13 @@ impl Supervisor {
         write(etcd).await;
         tracing::warn!("rebuilding the cluster from this log; the others must reach port {port}");
         *self.rebuilding_port.lock() = Some(port);
+        while self.disk.is_alone()? {
+            sleep(POLL).await;
+            let mut others = self.reports().await;
+            others.remove(self.args.index);
+            let best = others.into_iter().filter_map(|report| report?.holding.last()).max();
+            self.disk.end_solitude(best.unwrap_or_default())?;
+        }
         loop {
             let count_then_write = async {
                 let voters = count_voters(etcd).await;

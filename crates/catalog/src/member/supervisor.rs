@@ -76,15 +76,17 @@ impl Supervisor {
         let disk = self.disk.clone();
         let holding = tokio::task::spawn_blocking(move || disk.holding()).await??;
         let rebuilding_port = *self.rebuilding_port.lock();
-        Ok(Report { holding, running: self.running.load(SeqCst), rebuilding_port })
+        let (running, alone) = (self.running.load(SeqCst), self.disk.is_alone()?);
+        Ok(Report { holding, running, rebuilding_port, alone })
     }
 
     /// One for each member: `None` if it could not be heard.
     pub async fn reports(&self) -> Vec<Option<Report>> {
-        let ask = async |member: &super::Address| {
-            self.endpoint.call(&member.supervisor(), &(), REQUEST_DEADLINE).await.ok()
-        };
-        join_all(self.args.members.iter().map(ask)).await
+        join_all(self.args.members.iter().map(|member| self.report_of(member))).await
+    }
+
+    async fn report_of(&self, member: &super::Address) -> Option<Report> {
+        self.endpoint.call(&member.supervisor(), &(), REQUEST_DEADLINE).await.ok()
     }
 
     pub fn client(&self, urls: &[String]) -> Result<Client> {
@@ -156,6 +158,9 @@ impl Supervisor {
         self.running.store(true, SeqCst);
         let mut child: Child = process::start(&self.args, &self.disk, cluster)?;
         let come_to_vote = async {
+            if let Admission::Join { member, .. } = admission {
+                self.until_its_log_counts(member).await;
+            }
             if let Some(id) = learner {
                 self.promote(others, id).await?;
             }
@@ -170,13 +175,18 @@ impl Supervisor {
                 let status = status?;
                 // It was not killed, so its data may be corrupt, or a former member's.
                 if admission == Admission::Resume && status.code().is_some() {
-                    self.disk.forbid_resuming()?;
+                    self.give_up_resuming()?;
                 }
                 anyhow::bail!("etcd ended ({status})")
             }
         };
         child.kill().await?;
         outcome
+    }
+
+    /// A sole member has nothing else to try.
+    fn give_up_resuming(&self) -> std::io::Result<()> {
+        if self.args.members.len() > 1 { self.disk.forbid_resuming() } else { Ok(()) }
     }
 
     /// Fails when etcd must stop so that the cluster can be rebuilt. To stop is always safe.
@@ -199,7 +209,7 @@ impl Supervisor {
                     anyhow::bail!("stopping etcd: the cluster must be rebuilt from its best log")
                 }
                 Some(_) if last_excuse.elapsed() > STUCK_AFTER => {
-                    self.disk.forbid_resuming()?;
+                    self.give_up_resuming()?;
                     anyhow::bail!("stopping etcd: all are here, but no quorum in {STUCK_AFTER:?}")
                 }
                 Some(_) => {}
@@ -223,6 +233,17 @@ impl Supervisor {
         let added = others.call_once(&request).await?;
         let peer_urls = added.members.into_iter().flat_map(|member| member.peer_urls);
         Ok((peer_urls.collect(), added.member.id))
+    }
+
+    /// A write must not be confirmed on a log that would then not be counted.
+    async fn until_its_log_counts(&self, rebuilder: usize) {
+        let counts = |report: Report| {
+            let rebuilt = matches!(report.holding, Holding::Log(_));
+            rebuilt || (report.rebuilding_port.is_some() && !report.alone)
+        };
+        while !self.report_of(&self.args.members[rebuilder]).await.is_some_and(counts) {
+            sleep(POLL).await;
+        }
     }
 
     /// etcd refuses for as long as the learner is behind.

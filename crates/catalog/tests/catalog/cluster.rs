@@ -141,7 +141,7 @@ impl Cluster {
         let image = self.dir.path().join(format!("image-{member}"));
         let copied = Command::new("cp").arg("-a").arg(self.disk(member)).arg(&image).status();
         assert!(copied.unwrap().success());
-        fs::remove_file(image.join("etcd.pid")).unwrap();
+        let _ = fs::remove_file(image.join("etcd.pid"));
         image
     }
 
@@ -156,6 +156,11 @@ impl Cluster {
     /// Ruins a dead member's database, and leaves its log as it was.
     pub fn corrupt(&self, member: usize) {
         fs::write(self.disk(member).join("data/member/snap/db"), [0x55; 1 << 16]).unwrap();
+    }
+
+    /// As if its etcd had once failed to start.
+    pub fn forbid_resuming(&self, member: usize) {
+        fs::write(self.disk(member).join("joining"), "").unwrap();
     }
 
     pub fn was_found_damaged(&self, member: usize) -> bool {

@@ -166,3 +166,30 @@ async fn a_crash_during_the_rebuild_loses_nothing() {
     cluster.kill(2).await;
     heals(&mut cluster).await;
 }
+
+/// A member that rebuilds elects itself, so its terms can run ahead of those that the others go on in.
+#[tokio::test]
+async fn an_old_disk_from_an_abandoned_rebuild_is_not_taken_for_the_best() {
+    let mut cluster = all_dead_with_equal_logs(2).await;
+    cluster.forbid_resuming(1);
+    for _ in 0..8 {
+        (0..3).for_each(|member| cluster.revive(member));
+        crate::until(|| cluster.has_started_etcd(0)).await;
+        cluster.kill(1).await;
+        cluster.kill(2).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.kill(0).await;
+    }
+    let image = cluster.take_image(0);
+    cluster.swap_disk(0, None);
+    heals(&mut cluster).await;
+    save(&cluster.catalog().await, vec![set("key", "newer")]).await;
+    for member in 0..3 {
+        cluster.kill(member).await;
+    }
+
+    cluster.swap_disk(0, Some(image));
+    (0..3).for_each(|member| cluster.revive(member));
+
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "newer")]));
+}
