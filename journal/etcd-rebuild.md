@@ -1,0 +1,62 @@
+# Rebuilding etcd from its best log
+
+**Problem.** A member that restarts is replaced, so for a moment two vote. If one of those lost its disk just
+then, the last could never have a quorum. That stopped 2 of 12 [fault campaigns](faults.md) for good, and it is
+inside the fault model. The disk may be empty, old, a removed member's, or corrupt.
+
+## Options
+
+Only the last was built; the others fell on paper.
+
+- *Never shrink to two voters:* add the successor before removing its former self. The former self is a dead
+  voter, so one more loss ends the quorum all the same.
+- *A witness of each commit outside etcd.* It would show that a tail was lost, and not bring it back.
+- *Give the empty disk its old identity and a blank log.* The least code, and safe by the same argument as a
+  cold start. But the member would vote before it had caught up.
+- *`--force-new-cluster` on the best log,* with the guards below.
+
+## Why it is safe
+
+A confirmed write is in two logs, and at most one disk is bad. So once *every* member has been heard, the best
+log has every such write, whichever disk is the bad one. Nobody needs to know which.
+
+| hazard | guard |
+|---|---|
+| etcd drops what it does not know to be committed. | The supervisor appends a record that commits the whole log. |
+| A joining member may have been promoted, and have confirmed writes. | Its log counts too, and it keeps its former one until it votes. |
+| A learner that drops all the voters has none. | The log also gains its promotion. |
+| A write that one member took alone would be on one disk. | It serves on a port that no controller knows. |
+| Two members could rebuild at once. | All must have stopped, and only the logs choose. |
+| The best log may sit beside a corrupt database. | It is passed over after etcd fails on it three times, and each time runs on an empty folder beside it. |
+| A member that is alone elects itself, in terms that nobody witnessed. | They do not count until another log has them, and nobody is promoted before that. |
+
+Before, a cold start let the second-best log vote, even from an old disk. Now only members with the very best
+log resume. So some cold starts with no bad disk at all also rebuild.
+
+## Measured
+
+Tests are in `etcd_overlaps.rs`, on etcd 3.4.23, on a shared machine at a load of 100 to 400. The overlap is
+forced by freezing a supervisor as soon as it has started its learner.
+
+| code | result |
+|---|---|
+| before | 7 of the 8 tests that there were then hung; the eighth passed by voting from the old disk |
+| without committing the whole log | 2 of the 5 tests with a stream of commits lost a confirmed one |
+| counting unwitnessed terms | an image from an abandoned rebuild undid a confirmed write |
+| as it ships | all 9 pass |
+
+## What we missed at first
+
+The last guard was not in the first design, which passed every test and two campaigns. It came from asking what
+an image taken at each step could do later, and its test then failed at the first run.
+
+One test stalled for a minute with two equal logs running and no leader. Our reading is that etcd saves its
+commit index only along with a later entry, so a member that crashed just after its promotion came back as a
+learner. A new voter now writes once before it counts as one, and the stall has not come back. For whatever else
+we have not thought of, 15 s with every machine present and no quorum also leads to a rebuild.
+
+## Limits
+
+- A rebuild needs all three machines, though one may have an empty disk.
+- Corruption that etcd starts from without complaint is not seen: our values carry no checksum.
+- If two members have no log, nothing is rebuilt, even when the third's would do.
