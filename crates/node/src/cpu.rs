@@ -51,6 +51,13 @@ impl State {
         }
     }
 
+    pub fn set_ceilings(&mut self, ceilings: &[(TenantId, f64)]) {
+        self.governor.set_ceilings(self.began.elapsed(), ceilings);
+        if !ceilings.is_empty() {
+            self.step_now();
+        }
+    }
+
     pub fn on_worker_ended(&mut self, tenant: TenantId, worker: &Worker) {
         *self.spent.entry(tenant).or_default() += worker.cpu_time();
         self.step_now();
@@ -75,6 +82,9 @@ impl Session {
                     job: job.id,
                     tenant: job.tenant,
                     cpu_time: worker.process.cpu_time(),
+                    queued_time: (self.cpu.governor)
+                        .wants_queued_time(now - self.cpu.began, job.id)
+                        .then(|| worker.process.queued_time()),
                     runnable_time: load.runnable_time,
                     runnable_now: load.runnable_now,
                 }

@@ -83,6 +83,7 @@ impl Session {
             self.check_holders();
         }
         self.cpu.set_weights(advice.weights);
+        self.cpu.set_ceilings(&advice.ceilings);
         for job in advice.ended {
             self.mail.note_ended(job);
             self.end_job(job);

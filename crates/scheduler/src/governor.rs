@@ -6,7 +6,10 @@
 //! without waiting for a step. The rates may add up to more than the node has. What is overdrawn
 //! before the next step is paid back in the following ones, so the node keeps to its CPUs.
 
+mod crowding;
+
 use crate::{Claim, MaxMin};
+use crowding::Crowding;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -28,6 +31,12 @@ const MEMORY_S: f64 = 0.1;
 const ASLEEP_S: f64 = 0.04;
 /// A worker that has wanted more than its rate at every step for this long waits for no other.
 const SATURATED_S: f64 = 1.0;
+/// A worker that uses less than this part of its rate has all that it wants,
+const SATED: f64 = 0.5;
+/// unless it has had threads to run for this long without a break.
+const HUNGRY_S: f64 = 0.06;
+/// Ceilings are renewed several times in this time. They must not outlast the planner that set them.
+const CEILING_LIFE: Duration = Duration::from_secs(1);
 /// The node's balance is settled over this time: slowly, so that paying back goes unnoticed.
 const SETTLE_S: f64 = 1.0;
 /// Bounds on the node's balance, in seconds of the whole node.
@@ -45,12 +54,14 @@ const RATE_TOLERANCE: f64 = 1.1;
 /// longer as its overrun grows, or many workers could together take the node in those steps.
 const STOP_S: RangeInclusive<f64> = 1.0..=16.0;
 
-/// One worker's counters. `cpu_time` is the kernel's; the rest is the worker's own word.
+/// One worker's counters. `cpu_time` and `queued_time` are the kernel's; the rest is the worker's own word.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sample {
     pub job: JobId,
     pub tenant: TenantId,
     pub cpu_time: Duration,
+    /// Its time spent waiting for a core, if [`Governor::wants_queued_time`].
+    pub queued_time: Option<Duration>,
     /// The integral of threads that were running or waiting for a CPU.
     pub runnable_time: Duration,
     pub runnable_now: u64,
@@ -76,6 +87,8 @@ pub struct Rate {
 pub struct Governor {
     cpus: f64,
     weights: BTreeMap<TenantId, f64>,
+    ceilings: BTreeMap<TenantId, f64>,
+    ceilings_until: Duration,
     workers: BTreeMap<JobId, Worker>,
     stepped_at: Duration,
     /// CPU seconds that the node has left unused while workers waited. Negative when overdrawn.
@@ -91,6 +104,12 @@ struct Worker {
     runnable: f64,
     /// It had threads to run at this step and at the one before.
     backlogged: bool,
+    /// For how long that has been so.
+    backlog_s: f64,
+    /// Its use and its rate, both averaged alike.
+    mean_used: f64,
+    mean_rate: f64,
+    crowding: Crowding,
     idle_s: f64,
     /// For how long it has had more threads to run than CPUs to run them on.
     saturated_s: f64,
@@ -103,6 +122,8 @@ impl Governor {
         Self {
             cpus,
             weights: BTreeMap::new(),
+            ceilings: BTreeMap::new(),
+            ceilings_until: Duration::ZERO,
             workers: BTreeMap::new(),
             stepped_at: Duration::ZERO,
             balance_s: 0.0,
@@ -115,9 +136,15 @@ impl Governor {
         self.weights = weights.iter().copied().filter(|(_, w)| w.is_normal() && *w > 0.0).collect();
     }
 
+    /// Replaces the most CPUs that tenants may have for the next moment, even if the rest are idle.
+    pub fn set_ceilings(&mut self, now: Duration, ceilings: &[(TenantId, f64)]) {
+        self.ceilings = ceilings.iter().copied().filter(|(_, cpus)| *cpus > 0.0).collect();
+        self.ceilings_until = now + CEILING_LIFE;
+    }
+
     /// How many of the job's threads have wanted a CPU lately.
     pub fn runnable(&self, job: JobId) -> f64 {
-        self.workers.get(&job).map_or(0.0, |worker| worker.runnable)
+        self.workers.get(&job).map_or(0.0, Worker::lasting_demand)
     }
 
     /// Whether the job has lately never lacked threads to spend its rate on.
@@ -125,17 +152,29 @@ impl Governor {
         self.workers.get(&job).is_some_and(|worker| worker.saturated_s >= SATURATED_S)
     }
 
+    /// Whether the next sample should say how long the job's worker has waited for cores.
+    pub fn wants_queued_time(&self, now: Duration, job: JobId) -> bool {
+        self.workers.len() > 1
+            && self.workers.get(&job).is_some_and(|worker| worker.crowding.wants_reading(now))
+    }
+
     /// Takes one sample for each worker, and forgets workers that have none.
     pub fn step(&mut self, now: Duration, samples: &[Sample]) -> Decision {
         let elapsed_s = now.saturating_sub(self.stepped_at).as_secs_f64();
         self.stepped_at = now;
         self.observe(now, elapsed_s, samples);
+        if now >= self.ceilings_until {
+            self.ceilings.clear();
+        }
 
         let brisk_step = BRISK_STEP.mul_f64((SMALL_NODE_CPUS / self.cpus).clamp(1.0, 100.0));
 
         let budget = (self.cpus + self.balance_s / SETTLE_S)
             .clamp(LEAST_BUDGET * self.cpus, MOST_BUDGET * self.cpus);
-        let changed = self.divide(budget);
+        let worst = self.workers.values().map(|it| it.crowding.served()).fold(1.0, f64::min);
+        // What a crowded worker could not use is not there to be lent.
+        let is_crowded = self.workers.values().any(|it| it.crowding.trim(worst) < 1.0);
+        let changed = self.divide(if is_crowded { budget.min(self.cpus) } else { budget }, worst);
 
         let workers = || self.workers.values();
         self.anyone_waiting = workers().any(|worker| worker.demand() > worker.rate);
@@ -175,24 +214,27 @@ impl Governor {
     }
 
     /// Sets every rate, and says whether any changed by much.
-    fn divide(&mut self, budget: f64) -> bool {
+    fn divide(&mut self, budget: f64, worst_served: f64) -> bool {
         let unlisted = self.weights.values().copied().reduce(f64::max).unwrap_or(1.0);
+        let ceiling = |tenant| self.ceilings.get(&tenant).copied().unwrap_or(f64::INFINITY);
         let mut tenants: BTreeMap<TenantId, (Claim, Vec<&mut Worker>)> = BTreeMap::new();
         for worker in self.workers.values_mut() {
             let weight = self.weights.get(&worker.last.tenant).copied().unwrap_or(unlisted);
             let (claim, workers) = tenants
                 .entry(worker.last.tenant)
                 .or_insert((Claim { weight, demand: 0.0 }, Vec::new()));
-            claim.demand += worker.demand();
+            claim.demand = (claim.demand + worker.demand()).min(ceiling(worker.last.tenant));
             workers.push(worker);
         }
         let node = MaxMin::new(budget, tenants.values().map(|(claim, _)| *claim));
         let job_claim = |worker: &Worker| Claim { weight: 1.0, demand: worker.demand() };
         let mut changed = false;
-        for (claim, workers) in tenants.into_values() {
-            let jobs = MaxMin::new(node.potential(claim), workers.iter().map(|w| job_claim(w)));
+        for (tenant, (claim, workers)) in tenants {
+            let cpus = node.potential(claim).min(ceiling(tenant));
+            let jobs = MaxMin::new(cpus, workers.iter().map(|w| job_claim(w)));
             for worker in workers {
                 let rate = jobs.potential(job_claim(worker)).min(budget);
+                let rate = rate * worker.crowding.trim(worst_served);
                 changed |= (rate - worker.rate).abs() > 0.1 * self.cpus;
                 worker.rate = rate;
             }
@@ -209,6 +251,10 @@ impl Worker {
             used: 0.0,
             runnable: sample.runnable_now as f64,
             backlogged: sample.runnable_now > 0,
+            backlog_s: 0.0,
+            mean_used: 0.0,
+            mean_rate: 0.0,
+            crowding: Crowding::default(),
             idle_s: 0.0,
             saturated_s: SATURATED_S,
             overrun_s: 0.0,
@@ -220,6 +266,13 @@ impl Worker {
     /// another, so the count of runnable threads is believed only while there is a backlog.
     fn demand(&self) -> f64 {
         if self.backlogged { self.runnable.max(self.used) } else { self.used }
+    }
+
+    /// The same over a longer time, for the planner. Threads that queue only for moments, and leave
+    /// most of their rate unused, would do nothing with more.
+    fn lasting_demand(&self) -> f64 {
+        let is_sated = self.backlog_s < HUNGRY_S && self.mean_used < SATED * self.mean_rate;
+        if is_sated { self.runnable.min(self.mean_used) } else { self.runnable }
     }
 
     /// Returns the CPU seconds that count against the node since the last sample. An overrun counts
@@ -239,6 +292,15 @@ impl Worker {
         self.backlogged = throughout > 0;
         self.saturated_s =
             if sample.runnable_now as f64 > self.rate { self.saturated_s + elapsed_s } else { 0.0 };
+        let unbroken = self.backlogged && runnable_s >= 0.9 * elapsed_s;
+        self.backlog_s = if unbroken { self.backlog_s + elapsed_s } else { 0.0 };
+        self.mean_used += blend * (used - self.mean_used);
+        self.mean_rate += blend * (self.rate - self.mean_rate);
+        let due = (self.backlog_s >= HUNGRY_S).then(|| self.rate.min(runnable_s / elapsed_s));
+        self.crowding.observe(elapsed_s, due, used);
+        if let Some(queued_time) = sample.queued_time {
+            self.crowding.read(now, queued_time);
+        }
         // A lasting backlog is believed at once, so that an owner who returns is not kept waiting.
         self.runnable = self.runnable.max((throughout as f64).min(runnable_s / elapsed_s));
         // So is a sleep, or a thousand threads would take most of a second to fade.

@@ -37,6 +37,7 @@ impl State {
             members_version: self.published.members_version,
             members: self.published.members_since(members_version),
             weights: self.planner.weights(seat.node),
+            ceilings: self.planner.ceilings(seat.node),
             jobs: here().filter_map(advise).collect(),
             ended: here().chain(also_jobs).filter(has_ended).collect(),
             orders: self.planner.orders(seat.node),

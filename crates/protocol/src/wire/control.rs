@@ -157,6 +157,8 @@ pub struct Advice {
     pub members: Vec<Member>,
     /// How to divide this node's CPUs among tenants that contend for them.
     pub weights: Vec<(TenantId, f64)>,
+    /// The most CPUs that these tenants may have here for the next second, even if the rest are idle.
+    pub ceilings: Vec<(TenantId, f64)>,
     pub jobs: Vec<JobAdvice>,
     /// Of the jobs in the heartbeat, those whose end is durable, or that never were.
     pub ended: Vec<JobId>,

@@ -12,6 +12,8 @@ struct Node {
     rates: Vec<Rate>,
     /// This worker ignores its rate.
     cheat: Option<usize>,
+    /// This worker gets only this part of its rate, and spends the rest queueing or not.
+    hindered: Option<(usize, f64, bool)>,
 }
 
 impl Node {
@@ -23,12 +25,22 @@ impl Node {
             job: JobId(job),
             tenant: TenantId(tenant),
             cpu_time: Duration::ZERO,
+            queued_time: None,
             runnable_time: Duration::ZERO,
             runnable_now,
         };
         let samples = (0..).zip(workers).map(sample).collect();
         let now = Duration::ZERO;
-        Self { governor, now, due: now, steps: 0, samples, rates: Vec::new(), cheat: None }
+        Self {
+            governor,
+            now,
+            due: now,
+            steps: 0,
+            samples,
+            rates: Vec::new(),
+            cheat: None,
+            hindered: None,
+        }
     }
 
     /// Returns the CPUs that each worker used, on average.
@@ -45,6 +57,11 @@ impl Node {
                 assert!(cheats || !rate.stop, "an honest worker was stopped");
                 let limit = if cheats { f64::INFINITY } else { rate.cpus };
                 let cpus = if rate.stop { 0.0 } else { limit.min(sample.runnable_now as f64) };
+                let hindered = self.hindered.filter(|(which, ..)| *which == at);
+                let (_, part, queues) = hindered.unwrap_or((at, 1.0, false));
+                let queued = TICK.mul_f64(if queues { cpus * (1.0 - part) } else { 0.0 });
+                sample.queued_time = Some(sample.queued_time.unwrap_or_default() + queued);
+                let cpus = cpus * part;
                 sample.cpu_time += TICK.mul_f64(cpus);
                 sample.runnable_time += TICK * sample.runnable_now as u32;
                 used[at] += cpus / f64::from(ms);
@@ -110,6 +127,47 @@ fn its_bursts_are_not_taken_out_of_its_neighbours_share() {
     let mut node = Node::new(0.2, &[1.0, 1.0], &[(0, 1), (1, 1)]);
     node.cheat = Some(0);
     assert_near(&node.run(60_000), &[0.1, 0.1], 0.1);
+}
+
+#[test]
+fn all_fall_short_alike_when_the_kernel_keeps_one_waiting_for_a_core() {
+    let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 9), (1, 9)]);
+    node.hindered = Some((1, 0.8, true));
+    node.run(10_000);
+    assert_near(&node.run(5000), &[0.4, 1.2], 0.04);
+    node.hindered = None;
+    node.run(10_000);
+    assert_near(&node.run(5000), &[0.5, 1.5], 0.02);
+}
+
+#[test]
+fn a_worker_that_only_claims_to_be_waiting_slows_nobody() {
+    let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 9), (1, 9)]);
+    node.hindered = Some((1, 0.1, false));
+    assert!(node.run(10_000)[0] >= 0.5);
+}
+
+#[test]
+fn a_ceiling_holds_on_an_idle_node_and_lapses_unless_it_is_renewed() {
+    let mut node = Node::new(2.0, &[1.0], &[(0, 9)]);
+    node.governor.set_ceilings(Duration::ZERO, &[(TenantId(0), 0.1)]);
+    assert_near(&node.run(1000), &[0.1], 0.02);
+    assert_near(&node.run(1000), &[2.0], 0.06);
+}
+
+#[test]
+fn threads_that_queue_for_a_moment_now_and_then_are_not_reported_as_hungry() {
+    let mut node = Node::new(0.25, &[6.0, 1.0], &[(0, 0), (1, 9)]);
+    for _ in 0..100 {
+        for (runnable, ms) in [(4, 2), (0, 9)] {
+            node.samples[0].runnable_now = runnable;
+            node.run(ms);
+        }
+    }
+    assert!(node.governor.runnable(JobId(0)) < 0.06, "{}", node.governor.runnable(JobId(0)));
+    node.samples[0].runnable_now = 4;
+    node.run(200);
+    assert_near(&[node.governor.runnable(JobId(0))], &[4.0], 0.01);
 }
 
 #[test]

@@ -23,6 +23,9 @@ const REPORT_LAG: Duration = Duration::from_millis(600);
 const CONTENTION_SETTLES: Duration = Duration::from_secs(1);
 /// After this much it is compared with others like it. One that naps would bring its lag along.
 const RESTLESS: Duration = Duration::from_secs(4);
+/// No debts arise while this part of the cluster is silent, or for this long after a node's loss.
+const MUCH_OF_THE_CLUSTER: f64 = 0.05;
+const RESTORING: Duration = Duration::from_secs(1);
 
 /// Bursts are averaged over this time.
 const STEADY_S: f64 = 5.0;
@@ -126,7 +129,10 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
     // declared puts nobody in debt.
     let (mut all_used_s, mut all_entitled) = (0.0, 0.0);
     let entitlements = as_reported(past);
-    compare_steady_contenders(now, fade(HISTORY_S as f64), past, books);
+    let counts = !is_disturbed(now, past, books);
+    if counts {
+        compare_steady_contenders(now, fade(HISTORY_S as f64), past, books);
+    }
     for (tenant, entitled) in past.tenants.iter().zip(&entitlements) {
         if let Some(book) = books.tenants.get(&tenant.id)
             && book.account.contended_lately(now)
@@ -139,7 +145,7 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
         let Some(book) = books.tenants.get_mut(&tenant.id) else { continue };
         let account = &mut book.account;
         account.owed_s *= fade(HISTORY_S as f64);
-        if account.contended_lately(now) && all_entitled > 0.0 {
+        if counts && account.contended_lately(now) && all_entitled > 0.0 {
             let due_s = all_used_s * entitled / all_entitled;
             let most_s = MOST_OWED_S * account.contended_cpus;
             account.owed_s = (account.owed_s + due_s - account.unsettled_s).clamp(-most_s, most_s);
@@ -149,6 +155,16 @@ pub fn settle(now: Duration, elapsed: Duration, past: &Survey, books: &mut Books
             tenant.entitled + fade(PEAK_S) * (account.peak_cpus - tenant.entitled).max(0.0);
         account.record(now, elapsed_s, entitled);
     }
+}
+
+/// What a fault takes from one tenant, the others did not get. Having them pay for it afterwards
+/// would put everybody out a second time.
+fn is_disturbed(now: Duration, past: &Survey, books: &mut Books) -> bool {
+    let silent = books.nodes.values().filter(|node| node.is_silent(now));
+    if silent.map(|node| node.spec.cpus).sum::<f64>() > MUCH_OF_THE_CLUSTER * past.cpus {
+        books.disturbed_at = Some(now);
+    }
+    books.disturbed_at.is_some_and(|at| now < at + RESTORING)
 }
 
 fn compare_steady_contenders(now: Duration, fade: f64, past: &Survey, books: &mut Books) {

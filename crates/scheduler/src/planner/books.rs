@@ -7,6 +7,7 @@ use super::grow::Pressure;
 use super::level::Leveller;
 use super::patience::Patience;
 use super::retreat::Retreat;
+use super::roam::Roaming;
 use super::survey::MOST_THREADS_OF_A_JOB;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,12 +22,21 @@ const BOOKING_LIFE: Duration = Duration::from_secs(2);
 const BOOKING_GRAIN: Duration = Duration::from_millis(100);
 /// The shortest time over which a rate of CPU use means anything.
 const SHORTEST_MEASUREMENT: Duration = Duration::from_millis(150);
+/// A node with threads reports several times in this time.
+const SILENCE: Duration = Duration::from_millis(700);
+/// A tenant dozes if less than this part of its threads has been runnable, averaged over this time.
+const DOZING: f64 = 0.25;
+const HABIT_S: f64 = 1.5;
+/// More new threads than this on one node are presumed busy whoever they belong to.
+const A_FEW_THREADS: u64 = 8;
 
 #[derive(Debug, Default)]
 pub struct Books {
     pub nodes: BTreeMap<NodeId, NodeBook>,
     pub tenants: BTreeMap<TenantId, TenantBook>,
     pub jobs: BTreeMap<JobId, JobBook>,
+    /// When a node was last lost, or much of the cluster was silent.
+    pub disturbed_at: Option<Duration>,
     /// Numbers the names of machines and racks, in the order first seen.
     places: BTreeMap<String, u32>,
 }
@@ -42,7 +52,7 @@ pub struct NodeBook {
     pub wanted_bytes: u64,
     pub loads: BTreeMap<JobId, Load>,
     pub meters: BTreeMap<TenantId, Meter>,
-    reported: bool,
+    reported_at: Option<Duration>,
     /// How often room has been ordered made here since the node last had enough.
     pub reliefs: usize,
 }
@@ -81,6 +91,9 @@ pub struct TenantBook {
     pub patience: Patience,
     pub pressure: Pressure,
     pub leveller: Leveller,
+    pub roaming: Roaming,
+    /// The part of its threads that has lately been runnable, if any have been seen.
+    busy: Option<f64>,
 }
 
 #[derive(Debug)]
@@ -113,7 +126,7 @@ impl Books {
                 wanted_bytes: 0,
                 loads: BTreeMap::new(),
                 meters: BTreeMap::new(),
-                reported: false,
+                reported_at: None,
                 reliefs: 0,
             });
             node.draining = member.draining;
@@ -151,7 +164,7 @@ impl Books {
 
         for &(tenant, total) in &report.cpu_used {
             // The first report may hold hours of use from before this planner's time.
-            let start = if node.reported { Duration::ZERO } else { total };
+            let start = if node.reported_at.is_some() { Duration::ZERO } else { total };
             let meter = node.meters.entry(tenant).or_insert(Meter {
                 total: start,
                 mark: (now, total),
@@ -162,7 +175,7 @@ impl Books {
                 tenant.account.add_use(used);
             }
         }
-        node.reported = true;
+        node.reported_at = Some(now);
     }
 
     /// Counts threads as being on a node until its reports show them.
@@ -183,6 +196,36 @@ impl Books {
                 unseen: threads,
                 thread_bytes: bytes_each,
             }),
+        }
+    }
+
+    /// Notes how busy each tenant's threads have been.
+    pub fn learn_habits(&mut self, elapsed: Duration) {
+        let mut totals: BTreeMap<TenantId, (f64, u64, bool)> = BTreeMap::new();
+        for (job, load) in self.nodes.values().flat_map(|node| &node.loads) {
+            let job = &self.jobs[job];
+            let (runnable, threads, inherited) = totals.entry(job.tenant).or_default();
+            *runnable += load.reported.runnable;
+            *threads += load.reported.threads;
+            *inherited |= job.placed_at.is_none();
+        }
+        let blend = 1.0 - (-elapsed.as_secs_f64() / HABIT_S).exp();
+        for (tenant, (runnable, threads, inherited)) in totals {
+            if let Some(book) = self.tenants.get_mut(&tenant).filter(|_| threads > 0) {
+                let seen = runnable / threads as f64;
+                let before = book.busy.unwrap_or(if inherited { seen } else { 1.0 });
+                book.busy = Some(before + blend * (seen - before));
+            }
+        }
+    }
+
+    /// How many of a load's threads to plan for. Presuming a dozing tenant's every new thread busy
+    /// would skew all its neighbours' weights, and its own let it have its share if it does wake.
+    pub fn likely_demand(&self, now: Duration, job: JobId, load: &Load) -> f64 {
+        let busy = self.tenants.get(&self.jobs[&job].tenant).and_then(|tenant| tenant.busy);
+        match busy.filter(|busy| *busy < DOZING && load.threads() <= A_FEW_THREADS) {
+            Some(busy) => load.reported.runnable + busy * load.unseen() as f64,
+            None => load.demand(now),
         }
     }
 
@@ -207,6 +250,16 @@ impl Books {
 }
 
 impl NodeBook {
+    pub fn has_reported(&self) -> bool {
+        self.reported_at.is_some()
+    }
+
+    /// Whether it has threads and has stopped reporting, so that they are probably lost.
+    pub fn is_silent(&self, now: Duration) -> bool {
+        self.loads.values().any(|load| load.reported.threads > 0)
+            && self.reported_at.is_some_and(|at| now > at + SILENCE)
+    }
+
     /// Whether one more of the job's threads fits.
     pub fn has_room(&self, job: JobId, bytes: u64) -> bool {
         self.free_bytes() >= bytes && self.threads_left(job) > 0
@@ -286,6 +339,10 @@ impl JobBook {
     /// placed by an earlier planner has.
     pub fn is_established(&self, now: Duration) -> bool {
         const YOUTH: Duration = Duration::from_secs(3);
-        self.placed_at.is_none_or(|at| now >= at + YOUTH)
+        self.is_older_than(now, YOUTH)
+    }
+
+    pub fn is_older_than(&self, now: Duration, age: Duration) -> bool {
+        self.placed_at.is_none_or(|at| now >= at + age)
     }
 }

@@ -22,6 +22,7 @@ mod placement;
 mod queue;
 mod relief;
 mod retreat;
+mod roam;
 mod room;
 mod routes;
 mod shrink;
@@ -37,7 +38,7 @@ use orders::{Orders, Purpose};
 use placement::Newcomers;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use survey::Survey;
+use survey::{Aim, Survey};
 use tidewater_model::{Job, JobId, Member, NodeId, TenantId};
 use tidewater_protocol::wire::control::{Order, Report};
 
@@ -61,6 +62,7 @@ pub struct Planner {
     /// The cluster as it was then.
     planned: Survey,
     weights: BTreeMap<NodeId, Vec<(TenantId, f64)>>,
+    ceilings: BTreeMap<NodeId, Vec<(TenantId, f64)>>,
     /// Places for single threads, worked out in batches and good until the next plan.
     slots: BTreeMap<(JobId, u64), Slots>,
 }
@@ -102,6 +104,7 @@ impl Planner {
             planned_at: now,
             planned: Survey::default(),
             weights: BTreeMap::new(),
+            ceilings: BTreeMap::new(),
             slots: BTreeMap::new(),
         }
     }
@@ -112,6 +115,9 @@ impl Planner {
         let ended = self.books.set_member(member);
         if joined || ended {
             self.books.tenants.values_mut().for_each(|book| book.pressure.start_afresh());
+        }
+        if ended {
+            self.books.disturbed_at = Some(self.planned_at);
         }
         let node = member.id;
         if ended || member.draining {
@@ -231,8 +237,9 @@ impl Planner {
             let threads = node.loads.get(&job).map_or(0, |load| load.threads());
             (welcome && fits).then_some((threads, *id))
         };
-        match prefer.iter().filter_map(rank).min() {
-            Some((_, node)) => {
+        let holder = || prefer.iter().filter_map(rank).min().map(|(_, node)| node);
+        match roam::refuge(now, &self.books, job, prefer).or_else(holder) {
+            Some(node) => {
                 self.books.book(now, job, node, 1, bytes);
                 Ok(node)
             }
@@ -276,7 +283,7 @@ impl Planner {
         thread_bytes: u64,
         near: Option<NodeId>,
     ) -> Result<Vec<NodeId>, Wait> {
-        let survey = self.survey(now);
+        let survey = self.survey(now, Aim::Placing);
         let book = self.books.jobs.get(&job).ok_or(Wait::Unknown)?;
         let tenant = survey.tenant(book.tenant).ok_or(Wait::Unknown)?;
         let first = self.books.nodes.values().all(|node| !node.loads.contains_key(&job));
@@ -285,10 +292,10 @@ impl Planner {
         Ok(sites.into_iter().map(|site| survey.sites[site].id).collect())
     }
 
-    fn survey(&mut self, now: Duration) -> Survey {
+    fn survey(&mut self, now: Duration, aim: Aim) -> Survey {
         self.books.tidy(now);
         self.orders.tidy(now);
-        let mut survey = Survey::take(now, &self.books, &self.orders);
+        let mut survey = Survey::take(now, &self.books, &self.orders, aim);
         account::aim(now, &mut survey, &mut self.books);
         fit::fit(&mut survey);
         survey
@@ -298,7 +305,8 @@ impl Planner {
     pub fn plan(&mut self, now: Duration) -> Plan {
         let elapsed = now.saturating_sub(self.planned_at);
         account::settle(now, elapsed, &self.planned, &mut self.books);
-        let mut survey = self.survey(now);
+        self.books.learn_habits(elapsed);
+        let mut survey = self.survey(now, Aim::Planning);
         let (books, orders) = (&mut self.books, &mut self.orders);
 
         // A new job's map is drawn at once. After a failover it waits for every node's report.
@@ -310,6 +318,9 @@ impl Planner {
         });
         relief::drain(&mut survey, books, orders);
 
+        if warmed_up || books.nodes.values().all(|node| node.has_reported()) {
+            roam::review(now, &mut survey, books, orders);
+        }
         if warmed_up {
             shrink::review(now, &mut survey, books, orders);
             grow::review(now, elapsed, &mut survey, books, orders);
@@ -325,6 +336,13 @@ impl Planner {
                 poke.insert(*node);
             }
         }
+        let ceilings = weights::ceilings(&survey);
+        for (node, new) in &ceilings {
+            if weights::are_lower(self.ceilings.get(node).map_or(&[], Vec::as_slice), new) {
+                poke.insert(*node);
+            }
+        }
+        self.ceilings = ceilings;
         poke.retain(|node| weights.contains_key(node));
         let period = match books.jobs.is_empty() {
             true => IDLE_PERIOD,
@@ -339,6 +357,11 @@ impl Planner {
 
     pub fn weights(&self, node: NodeId) -> Vec<(TenantId, f64)> {
         self.weights.get(&node).cloned().unwrap_or_default()
+    }
+
+    /// The most CPUs that these tenants may have on the node for now, even if the rest stand idle.
+    pub fn ceilings(&self, node: NodeId) -> Vec<(TenantId, f64)> {
+        self.ceilings.get(&node).cloned().unwrap_or_default()
     }
 
     pub fn orders(&self, node: NodeId) -> Vec<Order> {

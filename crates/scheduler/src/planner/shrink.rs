@@ -53,8 +53,8 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
     let unsettled = orders.unsettled_tenants();
     for at in 0..survey.tenants.len() {
         let (id, cpus) = (survey.tenants[at].id, survey.tenants[at].steady);
-        let packing = packings.remove(&at);
         let Some(book) = books.tenants.get_mut(&id) else { continue };
+        let packing = packings.remove(&at).filter(|_| !book.roaming.is_on(now));
         let seen = Sighting {
             cpus,
             node_cpus: survey.cells_of(at).map(|cell| survey.sites[cell.site].cpus).sum(),

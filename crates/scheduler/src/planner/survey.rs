@@ -17,8 +17,18 @@ const USUAL_LINK_BITS_PER_S: u64 = 10_000_000_000;
 /// The demand of each tenant for each kind of processor.
 type Demands = BTreeMap<CpuNeed, BTreeMap<usize, f64>>;
 
+/// What a survey is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Aim {
+    /// Every new thread is presumed busy, so that they are not all put in one place.
+    Placing,
+    #[default]
+    Planning,
+}
+
 #[derive(Debug, Default)]
 pub struct Survey {
+    aim: Aim,
     /// In order of id.
     pub sites: Vec<Site>,
     /// In order of id.
@@ -69,6 +79,8 @@ pub struct Standing {
     pub volatile: bool,
     /// Many of its threads have just woken or gone to sleep, and some nodes may not have said so yet.
     pub stirring: bool,
+    /// Its entitlement is a small part of what it was a moment ago, because others have come.
+    pub collapsed: bool,
     /// It is leaving machines, or may be about to.
     pub yielding: bool,
     /// Some job of its is established.
@@ -125,7 +137,7 @@ pub struct Cell {
 
 impl Survey {
     /// Fills in all but what `account::aim` and `fit::fit` do.
-    pub fn take(now: Duration, books: &Books, orders: &Orders) -> Self {
+    pub fn take(now: Duration, books: &Books, orders: &Orders, aim: Aim) -> Self {
         let standing = |(&id, book): (&TenantId, &super::books::TenantBook)| Standing {
             id,
             weight: book.weight,
@@ -134,7 +146,7 @@ impl Survey {
             ..Standing::default()
         };
         let mut survey =
-            Self { tenants: books.tenants.iter().map(standing).collect(), ..Self::default() };
+            Self { tenants: books.tenants.iter().map(standing).collect(), aim, ..Self::default() };
         survey.held_back = held_back(books);
         let mut demands = BTreeMap::new();
         for (&id, node) in &books.nodes {
@@ -166,7 +178,11 @@ impl Survey {
         for (job, load) in node.loads.iter().filter(|(_, load)| load.threads() > 0) {
             let book = &books.jobs[job];
             let Some(tenant) = self.tenant(book.tenant) else { continue };
-            let appetite = (load.demand(now) * self.stretch(*job, load)).min(load.threads() as f64);
+            let demand = match self.aim {
+                Aim::Placing => load.demand(now),
+                Aim::Planning => books.likely_demand(now, *job, load),
+            };
+            let appetite = (demand * self.stretch(*job, load)).min(load.threads() as f64);
             *demands.entry(book.need).or_default().entry(tenant).or_default() += appetite;
             let standing = &mut self.tenants[tenant];
             let at =
@@ -175,7 +191,7 @@ impl Survey {
                     self.cells.push(Cell { site, tenant, ..Cell::default() });
                     self.cells.len() - 1
                 });
-            let (cell, demand) = (&mut self.cells[at], load.demand(now));
+            let cell = &mut self.cells[at];
             let warm: u64 = load.reported.warm.iter().map(|&(_, threads)| threads).sum();
             cell.threads += load.threads();
             cell.largest_job_threads = cell.largest_job_threads.max(load.threads());

@@ -14,6 +14,9 @@ const UNEVEN_PACE: f64 = 1.5;
 const REBOUND: f64 = 1.4;
 /// Rises this close together are one.
 const ONE_RISE: Duration = Duration::from_secs(1);
+/// An entitlement has collapsed if it was this many times as much, this recently.
+const COLLAPSE: f64 = 2.5;
+const A_MOMENT: Duration = Duration::from_millis(600);
 
 /// Every busy node reports within this time.
 const ALL_REPORT: Duration = Duration::from_millis(400);
@@ -25,12 +28,15 @@ pub struct Temper {
     low_cpus: f64,
     rose_at: Option<Duration>,
     volatile_until: Duration,
+    /// The greatest entitlement lately, and when it last fell by much or stood that high.
+    high: (f64, Duration),
+    entitled: f64,
     demand: f64,
     stirring_until: Duration,
 }
 
 impl Temper {
-    /// Fills in `coupled`, `volatile` and `stirring`.
+    /// Fills in `coupled`, `volatile`, `collapsed` and `stirring`.
     pub fn observe(&mut self, now: Duration, tenant: &mut Standing) {
         // Lockstep shows only while nodes serve a job unevenly, so it is remembered. A job that
         // merely starts with a barrier, or whose threads are frozen to move, soon proves otherwise.
@@ -56,6 +62,14 @@ impl Temper {
             self.low_cpus = tenant.entitled;
         }
         tenant.volatile = now < self.volatile_until;
+
+        if tenant.entitled >= self.high.0 || now >= self.high.1 + A_MOMENT {
+            self.high = (tenant.entitled, now);
+        } else if tenant.entitled < 0.95 * self.entitled && self.entitled < self.high.0 {
+            self.high.1 = now;
+        }
+        self.entitled = tenant.entitled;
+        tenant.collapsed = tenant.contends() && COLLAPSE * tenant.entitled < self.high.0;
 
         let change = (tenant.demand - self.demand).abs();
         if change > 0.2 * self.demand + 0.5 && now >= self.stirring_until {

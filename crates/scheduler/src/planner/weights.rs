@@ -1,8 +1,8 @@
 //! The fast lever: the weights that make each node's governor divide its CPUs as planned.
 
 use super::survey::{Cell, Site, Survey};
-
-use tidewater_model::TenantId;
+use std::collections::BTreeMap;
+use tidewater_model::{NodeId, TenantId};
 
 /// A tenant that gets all it wants on a node is left room for this much more.
 const HEADROOM: f64 = 1.25;
@@ -32,6 +32,28 @@ pub fn advise(survey: &Survey) -> Vec<Vec<(TenantId, f64)>> {
         cells.iter().map(weigh).collect()
     };
     survey.sites.iter().map(advise_site).collect()
+}
+
+/// Holds a small tenant whose entitlement has just collapsed to what is left of it. Otherwise it
+/// would be lent the newcomers' CPUs while they start, and a fraction of a second of those is more
+/// than a tenth of its whole next minute.
+pub fn ceilings(survey: &Survey) -> BTreeMap<NodeId, Vec<(TenantId, f64)>> {
+    let mut ceilings: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for cell in &survey.cells {
+        let (tenant, site) = (&survey.tenants[cell.tenant], &survey.sites[cell.site]);
+        if tenant.collapsed && !site.draining && !survey.is_large(tenant.entitled) {
+            let cpus = cell.given * (tenant.entitled / tenant.given).min(1.0);
+            ceilings.entry(site.id).or_default().push((tenant.id, cpus.max(1e-3 * site.cpus)));
+        }
+    }
+    ceilings
+}
+
+/// Whether any ceiling has come down by enough that the node should be told now.
+pub fn are_lower(old: &[(TenantId, f64)], new: &[(TenantId, f64)]) -> bool {
+    new.iter().any(|&(tenant, cpus)| {
+        old.iter().find(|(other, _)| *other == tenant).is_none_or(|(_, was)| cpus < 0.9 * was)
+    })
 }
 
 /// Whether a governor with the old weights would be far enough out that it should be told now.

@@ -45,8 +45,6 @@ fn tenants_that_all_arrive_at_once_are_served_fairly_from_the_first_minute() {
         let gap_s = if tenant % 10 == 9 { 0.4 } else { 0.0 } * world.random();
         world.run(gap_s);
     }
-    world.run(1.0);
-    world.ledger.restart();
     world.run(70.0);
     assert_fair("50 tenants at once", &world);
 }
@@ -156,6 +154,17 @@ fn shares_hold_while_nodes_keep_going_and_coming_back_empty() {
         against_capacity <= 0.10,
         "the worst minute was out by {against_capacity:.3} on average"
     );
+}
+
+#[test]
+fn a_tenant_with_few_threads_is_spread_and_is_restored_spread() {
+    let mut world = World::uniform(5, 0.25, &[1.0, 2.0, 3.0]);
+    let jobs = [0, 1, 2].map(|tenant| world.submit(tenant, 6, MB, Habit::Busy));
+    world.run(5.0);
+    assert_at_rest(&mut world, 20.0);
+    assert!(jobs.iter().all(|&job| world.nodes_of(job).len() >= 3), "{}", world.picture());
+    world.lose(world.nodes_of(jobs[0])[0].0 as usize);
+    assert!(jobs.iter().all(|&job| world.nodes_of(job).len() >= 3), "{}", world.picture());
 }
 
 #[test]

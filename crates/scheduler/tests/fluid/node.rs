@@ -183,6 +183,7 @@ impl Node {
                 job,
                 tenant: jobs[&job].job.tenant,
                 cpu_time: worker.cpu_time,
+                queued_time: None,
                 runnable_time: worker.runnable_time,
                 runnable_now: worker.runnable_now,
             };
@@ -214,6 +215,7 @@ impl Node {
         };
         planner.report(now, self.member.id, &report);
         self.governor.set_weights(&planner.weights(self.member.id));
+        self.governor.set_ceilings(now, &planner.ceilings(self.member.id));
         self.step_at = now;
         self.obey(
             planner

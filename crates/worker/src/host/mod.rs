@@ -131,6 +131,16 @@ impl Worker {
         kernel::read_clock(clock).unwrap_or_default()
     }
 
+    /// How long its kernel threads have waited for cores, or zero if the kernel does not say.
+    pub fn queued_time(&self) -> Duration {
+        let tasks = std::fs::read_dir(format!("/proc/{}/task", self.pid.as_raw_pid()));
+        let queued_ns = |task: std::fs::DirEntry| {
+            let counters = std::fs::read_to_string(task.path().join("schedstat")).ok()?;
+            counters.split(' ').nth(1)?.parse::<u64>().ok()
+        };
+        Duration::from_nanos(tasks.into_iter().flatten().flatten().filter_map(queued_ns).sum())
+    }
+
     /// Stops the whole process. It answers nothing until [`Worker::resume`].
     pub fn stop(&self) {
         self.signal(Signal::STOP);
