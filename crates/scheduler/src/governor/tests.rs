@@ -141,6 +141,13 @@ fn all_fall_short_alike_when_the_kernel_keeps_one_waiting_for_a_core() {
 }
 
 #[test]
+fn a_loss_too_small_to_tell_from_the_grain_of_pacing_slows_nobody() {
+    let mut node = Node::new(0.5, &[99.0, 1.0], &[(0, 9), (1, 9)]);
+    node.hindered = Some((1, 0.7, true));
+    assert!(node.run(10_000)[0] >= 0.49);
+}
+
+#[test]
 fn a_worker_that_only_claims_to_be_waiting_slows_nobody() {
     let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 9), (1, 9)]);
     node.hindered = Some((1, 0.1, false));

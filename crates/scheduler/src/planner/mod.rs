@@ -330,7 +330,9 @@ impl Planner {
 
         let (issued, mut poke) = orders.take_news();
         let ids = survey.sites.iter().map(|site| site.id);
-        let weights: BTreeMap<_, _> = ids.zip(weights::advise(&survey)).collect();
+        let mut weights = weights::advise(&survey);
+        weights::expect(&survey, orders, &mut weights);
+        let weights: BTreeMap<_, _> = ids.zip(weights).collect();
         for (node, new) in &weights {
             if weights::differ(self.weights.get(node).map_or(&[], Vec::as_slice), new) {
                 poke.insert(*node);

@@ -1,5 +1,6 @@
 //! The fast lever: the weights that make each node's governor divide its CPUs as planned.
 
+use super::orders::Orders;
 use super::survey::{Cell, Site, Survey};
 use std::collections::BTreeMap;
 use tidewater_model::{NodeId, TenantId};
@@ -8,6 +9,8 @@ use tidewater_model::{NodeId, TenantId};
 const HEADROOM: f64 = 1.25;
 /// A tenant that is asleep can have at least this part of a node when it wakes, and all but this.
 const FLOOR: f64 = 0.015;
+/// A new tenant that would get this many times its entitlement is held to it.
+const LUCKY: f64 = 1.25;
 
 /// The weights for each site, in CPUs. A tenant that wants more than it is given there weighs what
 /// it is given. Any other weighs enough to take its rightful part the moment that it wakes.
@@ -34,14 +37,32 @@ pub fn advise(survey: &Survey) -> Vec<Vec<(TenantId, f64)>> {
     survey.sites.iter().map(advise_site).collect()
 }
 
+/// Adds weights for small contenders that are on their way to a site. It would otherwise take them
+/// for its heaviest until it was next advised.
+pub fn expect(survey: &Survey, orders: &Orders, weights: &mut [Vec<(TenantId, f64)>]) {
+    for open in orders.all() {
+        let Some((to, at)) = survey.site(open.order.to).zip(survey.tenant(open.tenant)) else {
+            continue;
+        };
+        let tenant = &survey.tenants[at];
+        let is_small = tenant.contends() && !survey.is_large(tenant.entitled);
+        if is_small && weights[to].iter().all(|(id, _)| *id != tenant.id) {
+            let part = open.order.threads as f64 / tenant.threads.max(1) as f64;
+            weights[to].push((tenant.id, tenant.target * part.min(1.0)));
+        }
+    }
+}
+
 /// Holds a small tenant whose entitlement has just collapsed to what is left of it. Otherwise it
 /// would be lent the newcomers' CPUs while they start, and a fraction of a second of those is more
-/// than a tenth of its whole next minute.
+/// than a tenth of its whole next minute. The same goes for one that has just landed on empty nodes.
 pub fn ceilings(survey: &Survey) -> BTreeMap<NodeId, Vec<(TenantId, f64)>> {
     let mut ceilings: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for cell in &survey.cells {
         let (tenant, site) = (&survey.tenants[cell.tenant], &survey.sites[cell.site]);
-        if tenant.collapsed && !site.draining && !survey.is_large(tenant.entitled) {
+        let is_lucky =
+            !tenant.established && tenant.contends() && tenant.given > LUCKY * tenant.entitled;
+        if (tenant.collapsed || is_lucky) && !site.draining && !survey.is_large(tenant.entitled) {
             let cpus = cell.given * (tenant.entitled / tenant.given).min(1.0);
             ceilings.entry(site.id).or_default().push((tenant.id, cpus.max(1e-3 * site.cpus)));
         }
