@@ -14,7 +14,8 @@ const UNEVEN_PACE: f64 = 1.5;
 const REBOUND: f64 = 1.4;
 /// Rises this close together are one.
 const ONE_RISE: Duration = Duration::from_secs(1);
-/// An entitlement has collapsed if it was this many times as much, this recently.
+/// An entitlement has collapsed if it was this many times as much, this recently, and is not one
+/// that keeps rebounding.
 const COLLAPSE: f64 = 2.5;
 const A_MOMENT: Duration = Duration::from_millis(600);
 
@@ -69,7 +70,8 @@ impl Temper {
             self.high.1 = now;
         }
         self.entitled = tenant.entitled;
-        tenant.collapsed = tenant.contends() && COLLAPSE * tenant.entitled < self.high.0;
+        tenant.collapsed =
+            tenant.contends() && !tenant.volatile && COLLAPSE * tenant.entitled < self.high.0;
 
         let change = (tenant.demand - self.demand).abs();
         if change > 0.2 * self.demand + 0.5 && now >= self.stirring_until {
