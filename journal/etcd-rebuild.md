@@ -55,6 +55,11 @@ commit index only along with a later entry, so a member that crashed just after 
 learner. A new voter now writes once before it counts as one, and the stall has not come back. For whatever else
 we have not thought of, 15 s with every machine present and no quorum also leads to a rebuild.
 
+A campaign that struck only etcd then rebuilt eleven times in a row, for 68 s. The first new voter did not serve
+clients for some seconds, probably because a snapshot had swallowed its announcement and it waited to repeat it.
+The supervisors looked for a quorum only on the public ports, saw none, and stopped everything after 3 s. They
+now ask the rebuilding member too.
+
 ## Limits
 
 - A rebuild needs all three machines, though one may have an empty disk.

@@ -57,7 +57,7 @@ impl Supervisor {
             self.gather_a_majority(&etcd, client_port).await?;
             tokio::select! {
                 () = self.until_all_vote(&etcd) => Ok(()),
-                failure = self.watch_for_a_dead_end() => failure,
+                failure = self.watch_for_a_dead_end(&etcd) => failure,
             }
         };
         let outcome = tokio::select! {

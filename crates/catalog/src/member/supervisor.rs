@@ -170,7 +170,7 @@ impl Supervisor {
         };
         let outcome: Result<()> = tokio::select! {
             failure = come_to_vote => failure,
-            failure = self.watch_for_a_dead_end() => failure,
+            failure = self.watch_for_a_dead_end(others) => failure,
             status = child.wait() => {
                 let status = status?;
                 // It was not killed, so its data may be corrupt, or a former member's.
@@ -190,11 +190,12 @@ impl Supervisor {
     }
 
     /// Fails when etcd must stop so that the cluster can be rebuilt. To stop is always safe.
-    pub async fn watch_for_a_dead_end(&self) -> Result<()> {
+    /// `etcd` must reach a rebuilding member too: a new voter can take 6 s to serve clients.
+    pub async fn watch_for_a_dead_end(&self, etcd: &Client) -> Result<()> {
         let (mut previous, mut last_excuse) = (None, Instant::now());
         loop {
             sleep(WATCH_EVERY).await;
-            let quorum = timeout(WATCH_EVERY, self.etcd.call(&Range::key(QUORUM))).await;
+            let quorum = timeout(WATCH_EVERY, etcd.call(&Range::key(QUORUM))).await;
             let reports: Option<Vec<Report>> = match quorum {
                 Ok(_) => None,
                 Err(_) => self.reports().await.into_iter().collect(),

@@ -193,3 +193,24 @@ async fn an_old_disk_from_an_abandoned_rebuild_is_not_taken_for_the_best() {
 
     assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "newer")]));
 }
+
+/// Past 2,000 entries the others are sent a snapshot, after which etcd is slow to serve clients.
+#[tokio::test]
+async fn a_long_history_is_rebuilt_from_a_snapshot() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog().await;
+    let mut commits = 0;
+    while commits < 2_100 {
+        let term = lead(&catalog, "writer").await;
+        while commits < 2_100 && term.commit(vec![set("key", "value")]).await.is_ok() {
+            commits += 1;
+        }
+    }
+    cluster.kill(2).await;
+    cluster.revive_as_learner(2).await;
+    for member in 0..3 {
+        cluster.kill(member).await;
+    }
+    cluster.swap_disk(1, None);
+    heals(&mut cluster).await;
+}

@@ -123,6 +123,24 @@ fn lose_each_in_turn(cluster: &TestCluster) {
     assert_eq!((sessions(cluster), cluster.running(job)[0].epoch), (before, epoch));
 }
 
+/// This strikes wherever the replacement has got to. The next two force the overlap.
+#[test]
+fn losing_an_etcd_member_just_as_another_is_being_replaced_only_delays_work() {
+    let cluster = with_three_controllers();
+    let job = cluster.submit(&counting());
+    still_counting(&cluster, job);
+    cluster.restart("etcd-0").unwrap();
+    until("it has given up its vote", || {
+        cluster.dir_of("etcd-0").join("joining").exists()
+            || has_logged(&cluster, "etcd-0", "votes again")
+    });
+    cluster.kill("etcd-1").unwrap();
+    thread::sleep(Duration::from_secs(2));
+    cluster.restart("etcd-1").unwrap();
+    until("it has its vote back", || has_logged(&cluster, "etcd-0", "votes again"));
+    still_counting(&cluster, job);
+}
+
 #[test]
 fn losing_an_etcd_member_while_another_is_still_catching_up_only_delays_work() {
     lose_a_member_while_another_has_no_vote(false);
