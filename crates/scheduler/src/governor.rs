@@ -271,6 +271,9 @@ impl Worker {
     /// The same over a longer time, for the planner. Threads that queue only for moments, and leave
     /// most of their rate unused, would do nothing with more.
     fn lasting_demand(&self) -> f64 {
+        if self.idle_s >= ASLEEP_S {
+            return 0.0;
+        }
         let is_sated = self.backlog_s < HUNGRY_S && self.mean_used < SATED * self.mean_rate;
         if is_sated { self.runnable.min(self.mean_used) } else { self.runnable }
     }

@@ -1,7 +1,7 @@
 //! Each tenant's CPU over time: what it is owed, what it steadily wants, and the last minute.
 
 use super::books::Books;
-use super::survey::{Standing, Survey, shares};
+use super::survey::{Cell, Standing, Survey, shares};
 use super::temper::Temper;
 use crate::{Claim, MaxMin};
 use std::collections::VecDeque;
@@ -26,6 +26,8 @@ const RESTLESS: Duration = Duration::from_secs(4);
 /// No debts arise while this part of the cluster is silent, or for this long after a node's loss.
 const MUCH_OF_THE_CLUSTER: f64 = 0.05;
 const RESTORING: Duration = Duration::from_secs(1);
+/// A tenant that is going to sleep is due nothing on a node once less than this part is runnable there.
+const STILL_AWAKE: f64 = 0.75;
 
 /// Bursts are averaged over this time.
 const STEADY_S: f64 = 5.0;
@@ -185,10 +187,15 @@ fn compare_steady_contenders(now: Duration, fade: f64, past: &Survey, books: &mu
 
 /// Entitlements to set against reported use. One node's backlog is enough to claim a whole share,
 /// so a tenant would seem awake from its first node's report of waking to its last one's of sleep.
-/// While it stirs, it is due only its parts of the nodes where it has been seen awake.
+/// While it stirs, it is due only its parts of the nodes where it has been seen awake. What it uses
+/// while its threads queue to go to sleep is paid for afterwards.
 fn as_reported(survey: &Survey) -> Vec<f64> {
     let claim = |(at, tenant): (usize, &Standing)| {
-        let seen = || survey.cells_of(at).map(|cell| cell.demand.min(cell.rightful)).sum();
+        let is_awake =
+            |cell: &&Cell| !tenant.subsiding || cell.demand >= STILL_AWAKE * cell.threads as f64;
+        let seen = || {
+            survey.cells_of(at).filter(is_awake).map(|cell| cell.demand.min(cell.rightful)).sum()
+        };
         Claim {
             weight: tenant.weight,
             demand: if tenant.stirring { seen() } else { tenant.demand },

@@ -79,6 +79,8 @@ pub struct Standing {
     pub volatile: bool,
     /// Many of its threads have just woken or gone to sleep, and some nodes may not have said so yet.
     pub stirring: bool,
+    /// The last such change was that they went to sleep.
+    pub subsiding: bool,
     /// Its entitlement is a small part of what it was a moment ago, because others have come.
     pub collapsed: bool,
     /// It is leaving machines, or may be about to.

@@ -34,10 +34,11 @@ pub struct Temper {
     entitled: f64,
     demand: f64,
     stirring_until: Duration,
+    subsiding: bool,
 }
 
 impl Temper {
-    /// Fills in `coupled`, `volatile`, `collapsed` and `stirring`.
+    /// Fills in `coupled`, `volatile`, `collapsed`, `subsiding` and `stirring`.
     pub fn observe(&mut self, now: Duration, tenant: &mut Standing) {
         // Lockstep shows only while nodes serve a job unevenly, so it is remembered. A job that
         // merely starts with a barrier, or whose threads are frozen to move, soon proves otherwise.
@@ -76,8 +77,10 @@ impl Temper {
         let change = (tenant.demand - self.demand).abs();
         if change > 0.2 * self.demand + 0.5 && now >= self.stirring_until {
             self.stirring_until = now + ALL_REPORT;
+            self.subsiding = tenant.demand < self.demand;
         }
         self.demand = tenant.demand;
+        tenant.subsiding = self.subsiding;
         tenant.stirring = now < self.stirring_until
             && !tenant.coupled
             && tenant.demand < 0.9 * tenant.threads as f64;
