@@ -73,7 +73,7 @@ freely at uneven paces.
 - A tenant whose neighbours sleep and wake every second cannot follow the idle CPU around (0.372, *model*). One whose
   entitlement has rebounded twice in 30 s is spread over twice its peak, and left there.
 
-## Where it stands
+## The first real runs
 
 Real processes, on 8 nodes of 0.5 CPUs. `cargo xtask bench NAME` gives `share_error` from the kernel's accounting.
 One run each, on a machine with two to four times as many tasks as cores.
@@ -87,4 +87,58 @@ One run each, on a machine with two to four times as many tasks as cores.
 
 A tenant whose entitlement collapses twentyfold within its first second, because 40 heavier ones arrive, keeps the
 old one for a few hundred milliseconds. Against so small a share that is 17% of a minute (*model*), and paying it
-all back would break the next minute instead. At most 3 s of a share is ever owed.
+all back would break the next minute instead. At most 3 s of a share is ever owed. The next section mends this.
+
+## Storms, crowds and crowded hosts
+
+Those runs, and the [fault campaign](faults.md), left P4 broken. What follows was measured on otherwise idle virtual
+machines of 8 cores, in debug builds unless it says otherwise. Campaigns lasted 1.5 minutes, up to three to a machine.
+No check was changed. Printing each half second's shares beside where every thread was showed the causes.
+
+**Demand that was not there** was the largest. In one campaign a node ran no spinner for 17 s, since on paper it was full.
+
+- Threads that wake together every 30 ms queue for a moment, and were reported as runnable. A worker that leaves half
+  its rate unused, and has had no unbroken backlog for 60 ms, now reports what it used.
+- Every new thread was presumed busy for 0.6 s. A heavy tenant that spawns sleepers so held a node or two for ever,
+  and its neighbours' weights were fitted around it. A tenant that has been dozing is now presumed to go on dozing,
+  except when threads are placed. I found this last, and it made the difference.
+
+**Tight packing left weights nothing to work with.** A tenant with at most 16 small threads, each getting under a
+quarter of a CPU, now *roams*: it is kept on three nodes and four times its share, is restored spread, and is not
+shrunk. At 2.5 times, the lightest tenant had a node to itself for 12 s. Roaming needs three contenders or a recent loss, so that
+an owner and a borrower still get whole machines. A first version took any fluid tenant, and moved a job in lockstep.
+
+**Faults left debts,** whose repayment would put everybody out a second time. None now arises while a twentieth of the
+cluster is silent. I did not measure this change alone.
+
+| campaigns | worst share, by seed from 1 |
+|---|---|
+| before | 29.1, 23.1, 63.1, 4.5, 4.8, 18.3%; seed 7, confined to two cores, could not be judged |
+| with roaming at 2.5 times, no debts, and momentary queues ignored | 10.8, 4.8, 16.3 (20.3 when run again with trimming), 32.8, not run, 11.5% |
+| with dozing too, and roaming sooner and at 4 times | 5.4, 0.8, 1.9, 3.1, 3.0, 4.7, 2.2, 1.0, 1.8, 4.6, 0.9, 2.3, 4.3% |
+| with all that follows | seeds 1, 4, 14, 15: 2.1, 1.5, 1.3, 3.4%; then seeds 3, 6, 16: 2.8, 4.2, 1.9% |
+
+**Feedback cannot mend a mass arrival.** An excess of X seconds of a share, of which r is repaid, puts one minute out by
+X - r and the next by r. So X must be under 12, and in `share-fifty` it was about 12: the lightest tenants were lent the
+others' CPUs while those started. A small tenant whose entitlement has just fallen 2.5 times, or which is new and has
+landed on empty nodes, now gets a *ceiling* on each node. That idles CPU for a fraction of a second, on purpose.
+Ceilings on tenants beside nappers did harm (0.050 to 0.089, *model*), so those are spared.
+
+**The kernel can overrule the weights.** A thread that is due a whole core of two cannot make up for time spent behind
+its neighbours' bursts. The governor now trims the others until all fall short by the same part, on the evidence of
+`schedstat` alone. Lowering the whole node's budget was rejected on paper: where the loss is the host's latency, it
+does not shrink with the rate, so the budget would fall to its floor. My first version took the grain of pacing for
+loss, since a worker with 0.003 CPUs runs one tick in 0.7 s, and trimmed all of `share-fifty` by 15%.
+
+| scenario | before | on the way | now |
+|---|---|---|---|
+| `share-fifty` | 0.220 (release) | 0.114 with ceilings on collapse; 0.163 with the first trimming | 0.071, 0.043, 0.077 |
+| `share-mixed` | 0.071, beside another run for 16 s | 0.028, 0.033 | 0.021 |
+| `share-lone`, with the node and the harness on its two cores too | 0.156 | 0.128 without trimming; 0.085 | 0.089 |
+| `share-threads` | | 0.003 | |
+| `share-sleepers` | 0.154 (release) | 0.135, 0.139 | 0.122, **over the limit** |
+
+**Nappers get too much.** The tenant that wakes every other second got 7% too much while awake, and about 6% more as its
+threads queued to see that it was time to sleep. The books credited that tail as demand. Cut to 70 s, the scenario gave 0.111
+with a sleep reported at once, 0.096 with credit only where three quarters of the threads are still runnable, and 0.094
+with no credit while it subsides. The first two are kept.

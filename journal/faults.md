@@ -5,8 +5,8 @@
 
 **Where it stands.** In 2,979 faults there was no wrong answer and no breach of P1, P2, P3 or a once-only
 promise. That is *not* a clean run: two campaigns ended with the catalog stopped for good, and P4 was
-broken in ten of the eleven that could judge it. The first is [fixed](etcd-rebuild.md), and the second is
-[open](#open).
+broken in ten of the eleven that could judge it. The first is [fixed](etcd-rebuild.md), and so is
+[the second](fair-share.md#storms-crowds-and-crowded-hosts).
 
 ## Method
 
@@ -112,9 +112,9 @@ replaced after a restart. The best log now [rebuilds the cluster](etcd-rebuild.m
 
 One job failed by the test program's own fault: rank 0's last message could overtake another rank's.
 
-## Open
+## Found here, and fixed later
 
-**P4 does not hold through a storm.** With the fixes, the worst window was out by 4% and 15% on cores of their
+**P4 did not hold through a storm.** With the fixes above, the worst window was out by 4% and 15% on cores of their
 own, and by 13, 30 and 31% on the busy machine. Before them it was 23 to 68%. At a fault a second, nearly all
 counted time is the few seconds after a recovery, and in those:
 
@@ -123,4 +123,5 @@ counted time is the few seconds after a recovery, and in those:
 - a tenant whose threads wake every 10 ms seems to be credited with demand that it never uses. With 0.01 for
   0.05 in the test of flickering neighbours, the others were 60 to 80% out.
 
-The short campaign in `cargo xtask test` fails on this some of the time. It should.
+[Fair share](fair-share.md#storms-crowds-and-crowded-hosts) has the cures and the campaigns since. Debts are still
+forgotten when the leader changes.
