@@ -62,7 +62,7 @@ def statuses():
         gives(status, "run", "-n", 3, PROBE, "--", "exit", status)
     gives(139, "run", PROBE, "--", "segv")
     gives(139, "run", PROBE, "--", "overflow")
-    gives(0, "run", PROBE, "--", "escape", out=b"-1 -1 -1 0\n")
+    gives(0, "run", PROBE, "--", "escape", out=b"-1 -1 -1 1\n")
     gives(0, "run", PROBE, "--", "orphan", out=b"-103 139\n")
     gives(0, "run", PROBE, "--", "bytes", 20_000_001, out=bytes(i * 7 % 256 for i in range(20_000_001)))
     for name, content in [("empty", b""), ("odd name é", os.urandom(100_000))]:

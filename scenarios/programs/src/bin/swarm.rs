@@ -54,16 +54,19 @@ fn main() -> Result<()> {
 
     let lingers = args.contains("--linger") && native.is_none();
 
-progress(1);
-let at = |round: f64| from + round * period_s;
+    progress(1);
+    let at = |round: f64| from + round * period_s;
     if native.is_some() {
         println!("answer {:016x}", swarm.natively());
     } else if rank() % RANKS_PER_GRINDER == RANKS_PER_GRINDER - 1 {
         grind(fold(swarm.seed, rank()), at(swarm.rounds as f64))?;
     } else {
-        swarm.talk(rank() - rank() / RANKS_PER_GRINDER, at)?; }
-if lingers { clock::sleep_until(from + LINGER_S); }
-Ok(())
+        swarm.talk(rank() - rank() / RANKS_PER_GRINDER, at)?;
+    }
+    if lingers {
+        clock::sleep_until(from + LINGER_S);
+    }
+    Ok(())
 }
 
 fn grind(key: u64, until: f64) -> Result<()> {
@@ -72,7 +75,6 @@ fn grind(key: u64, until: f64) -> Result<()> {
     while clock::now() < until {
         let intact = (0..GRINDS).all(|_| digest(std::hint::black_box(&data)) == right);
         ensure!(intact, "rank {} found its memory changed", rank());
-        
     }
     Ok(())
 }
@@ -97,7 +99,9 @@ impl Swarm {
             clock::sleep_until(at((round as f64 + phase).min(self.rounds as f64)));
             if round < self.rounds {
                 state = stir(state);
-                self.receivers(me).into_iter().for_each(|to| send(thread_of(to), &state.to_le_bytes()));
+                self.receivers(me)
+                    .into_iter()
+                    .for_each(|to| send(thread_of(to), &state.to_le_bytes()));
             }
             if round >= LAG_ROUNDS {
                 for from in self.senders(me) {
