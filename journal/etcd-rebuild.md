@@ -43,7 +43,11 @@ forced by freezing a supervisor as soon as it has started its learner.
 | before | 7 of the 8 tests that there were then hung; the eighth passed by voting from the old disk |
 | without committing the whole log | 2 of the 5 tests with a stream of commits lost a confirmed one |
 | counting unwitnessed terms | an image from an abandoned rebuild undid a confirmed write |
-| as it ships | all 9 pass |
+| as it ships | all 10 pass |
+
+Seeds 13 and 16, for 9 and 5 minutes, dealt 691 faults and caused 3 rebuilds; that was before the last fix below.
+After it, 5 minutes with the themes changed to strike only etcd (seed 41) dealt 144 and caused 5. None stopped,
+and every promise but P4 was kept. A seed does not fix the timing, so these do not replay the runs that stopped.
 
 ## What we missed at first
 
@@ -58,7 +62,7 @@ we have not thought of, 15 s with every machine present and no quorum also leads
 A campaign that struck only etcd then rebuilt eleven times in a row, for 68 s. The first new voter did not serve
 clients for some seconds, probably because a snapshot had swallowed its announcement and it waited to repeat it.
 The supervisors looked for a quorum only on the public ports, saw none, and stopped everything after 3 s. They
-now ask the rebuilding member too.
+now ask the rebuilding member too, and the same seed then showed the new voter taking 5 to 7 s, undisturbed.
 
 ## Limits
 
