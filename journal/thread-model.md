@@ -113,3 +113,5 @@ A throttled worker runs all its runners by fits. The guess was that this crowds 
 an audit had seen 14% short. "Keep only as many runners going as a worker's rate pays for" tried the alternative. On
 four cores the lone thread got 1.01 CPUs either way, and `share-threads` on an idle VM had errors of 0.00 and 0.00
 without it, 0.00 and 0.01 with. It was retired in "Let a throttled worker use all its runners again".
+It was tried once more on `spike-cold`, against the guess that fewer runners would steady the spiking tenant's share:
+3% of windows lapsed with it and 1% without, in one run each on a crowded machine.
