@@ -136,9 +136,14 @@ loss, since a worker with 0.003 CPUs runs one tick in 0.7 s, and trimmed all of 
 | `share-mixed` | 0.071, beside another run for 16 s | 0.028, 0.033 | 0.021 |
 | `share-lone`, with the node and the harness on its two cores too | 0.156 | 0.128 without trimming; 0.085 | 0.089 |
 | `share-threads` | | 0.003 | |
-| `share-sleepers` | 0.154 (release) | 0.135, 0.139 | 0.122, **over the limit** |
+| `share-sleepers` | 0.154 (release) | 0.135, 0.139, 0.122 | 0.099, **with no slack** |
 
 **Nappers get too much.** The tenant that wakes every other second got 7% too much while awake, and about 6% more as its
 threads queued to see that it was time to sleep. The books credited that tail as demand. Cut to 70 s, the scenario gave 0.111
 with a sleep reported at once, 0.096 with credit only where three quarters of the threads are still runnable, and 0.094
-with no credit while it subsides. The first two are kept.
+with no credit while it subsides. At full length, the first two together gave 0.122; adding
+a payback 2.5 times as quick, 0.111; forgetting what it is owed at each nap instead, 0.102. The first and third, which are
+kept, gave 0.099, and 0.090 with the quicker payback, which is left out until it has been tried on the spike. One run each.
+
+**Still open.** Nappers have no slack, and the lone thread little. A roaming tenant of 6 threads beside ones of 60 and 600
+went from 0.003 to 0.047 (*model*). None of this section was run on a real spike; the model's is unchanged.

@@ -1,7 +1,7 @@
 //! Each tenant's CPU over time: what it is owed, what it steadily wants, and the last minute.
 
 use super::books::Books;
-use super::survey::{Cell, Standing, Survey, shares};
+use super::survey::{Standing, Survey, shares};
 use super::temper::Temper;
 use crate::{Claim, MaxMin};
 use std::collections::VecDeque;
@@ -26,8 +26,6 @@ const RESTLESS: Duration = Duration::from_secs(4);
 /// No debts arise while this part of the cluster is silent, or for this long after a node's loss.
 const MUCH_OF_THE_CLUSTER: f64 = 0.05;
 const RESTORING: Duration = Duration::from_secs(1);
-/// A tenant that is going to sleep is due nothing on a node once less than this part is runnable there.
-const STILL_AWAKE: f64 = 0.75;
 
 /// Bursts are averaged over this time.
 const STEADY_S: f64 = 5.0;
@@ -191,14 +189,14 @@ fn compare_steady_contenders(now: Duration, fade: f64, past: &Survey, books: &mu
 /// while its threads queue to go to sleep is paid for afterwards.
 fn as_reported(survey: &Survey) -> Vec<f64> {
     let claim = |(at, tenant): (usize, &Standing)| {
-        let is_awake =
-            |cell: &&Cell| !tenant.subsiding || cell.demand >= STILL_AWAKE * cell.threads as f64;
-        let seen = || {
-            survey.cells_of(at).filter(is_awake).map(|cell| cell.demand.min(cell.rightful)).sum()
-        };
+        let seen = || survey.cells_of(at).map(|cell| cell.demand.min(cell.rightful)).sum();
         Claim {
             weight: tenant.weight,
-            demand: if tenant.stirring { seen() } else { tenant.demand },
+            demand: match (tenant.stirring, tenant.subsiding) {
+                (true, true) => 0.0,
+                (true, false) => seen(),
+                (false, _) => tenant.demand,
+            },
         }
     };
     shares(survey.cpus, &Vec::from_iter(survey.tenants.iter().enumerate().map(claim)))
