@@ -145,5 +145,5 @@ with no credit while it subsides. At full length, the first two together gave 0.
 a payback 2.5 times as quick, 0.111; forgetting what it is owed at each nap instead, 0.102. The first and third, which are
 kept, gave 0.099, and 0.090 with the quicker payback, which is left out until it has been tried on the spike. One run each.
 
-**Still open.** Nappers have no slack, and the lone thread little. A roaming tenant of 6 threads beside ones of 60 and 600
-went from 0.003 to 0.047 (*model*). None of this section was run on a real spike; the model's is unchanged.
+**Still open.** Nappers have no slack, and the lone thread little.
+None of this section was run on a real spike; the model's is unchanged.
