@@ -125,3 +125,11 @@ counted time is the few seconds after a recovery, and in those:
 
 [Fair share](fair-share.md#storms-crowds-and-crowded-hosts) has the cures and the campaigns since. Debts are still
 forgotten when the leader changes.
+
+## Later
+
+Both of the open findings above were fixed: see [rebuilding etcd](etcd-rebuild.md) and [fair share](fair-share.md).
+
+A cluster test then caught a node holding 258 MiB of its 256. A thread may allocate while it is being copied, and its
+destination took the larger charge on trust. It now declines a release that no longer fits. A *restored* thread is still
+charged in full after room has been found only for its pages, so a recovery can leave a node charged past its memory.

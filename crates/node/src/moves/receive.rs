@@ -197,6 +197,11 @@ impl Lane {
         reach(Step::ReleaseReceived);
         errand.await_intent()?;
         errand.wait(move |session, key, answer| {
+            // It may have grown since its offer. Declining sends it back to its source unharmed.
+            let reserved_bytes = session.thread(key).copy.charge_bytes;
+            if release.effects.charge_bytes > reserved_bytes + session.free_bytes() {
+                return;
+            }
             session.land(key, from, release, at, receipts);
             if missing_bytes == 0 {
                 let _ = answer.send(());
