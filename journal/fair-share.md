@@ -147,3 +147,10 @@ kept, gave 0.099, and 0.090 with the quicker payback, which is left out until it
 
 **Still open.** Nappers have no slack, and the lone thread little.
 None of this section was run on a real spike; the model's is unchanged.
+
+## Whole threads on fractional nodes
+
+The second audit found a steady miss. On four nodes of 1.5 CPUs, a tenant due three CPUs for its three threads sat on two
+nodes, where they could use 2.5. No other node had a whole CPU to spare, since the halves that it wasted had made its
+neighbours look no better off than they should be. Such a tenant may now move in with contenders who have a whole CPU between
+them, and they spread onto the halves. In the model the error went from 0.255 to between 0.014 and 0.080, by order of arrival.

@@ -15,6 +15,7 @@ pub struct TenantInfo {
     /// What counts against the quota now.
     pub threads: u64,
     pub memory_bytes: u64,
+    #[serde(default)]
     pub storage_bytes: u64,
 }
 

@@ -125,6 +125,9 @@ impl Search {
             } else if self.housing == Housing::Crowded && self.is_coarse(survey) {
                 more.extend(self.borrowed(survey, books));
             }
+            if self.housing == Housing::Crowded && self.goal >= self.demand * (1.0 - SQUEEZE) {
+                more.extend(self.swappable(survey));
+            }
             for (site, cpus) in more.into_iter().filter(worthwhile) {
                 if !found.is_enough() {
                     found.raise(survey, site, cpus);
@@ -227,6 +230,24 @@ impl Search {
             }
         }
         warm
+    }
+
+    /// Sites where contenders have a whole thread's CPU between them. They can spread onto the
+    /// scraps that such a thread leaves behind, which it cannot use and they can.
+    fn swappable(&self, survey: &Survey) -> Vec<(usize, f64)> {
+        let room = |site: usize| {
+            let cells = survey.cells_at(site).iter();
+            let lent = cells.filter(|cell| survey.tenants[cell.tenant].contends());
+            (site, lent.map(|cell| cell.given).sum::<f64>() + survey.idle_cpus(site))
+        };
+        let is_new = |&site: &usize| {
+            survey.sites[site].accepts(self.need)
+                && survey.cells_at(site).iter().all(|cell| cell.tenant != self.tenant)
+        };
+        let mut rooms = Vec::from_iter((0..survey.sites.len()).filter(is_new).map(room));
+        rooms.retain(|&(_, cpus)| cpus >= (1.0 - SQUEEZE) * self.thread_demand);
+        rooms.sort_by(|a, b| b.1.total_cmp(&a.1));
+        rooms
     }
 
     /// The first two sites that would be given up by the contender best able to bear the loss.

@@ -202,3 +202,16 @@ fn neighbours_that_flicker_do_not_upset_the_shares_of_tenants_that_never_sleep()
         }
     }
 }
+
+#[test]
+fn three_threads_that_are_due_three_cpus_get_three_nodes_of_one_and_a_half() {
+    for first in 0..4 {
+        let mut world = World::uniform(4, 1.5, &[1.0, 1.0, 3.0, 2.0]);
+        for tenant in (0..4).map(|nth| (first + nth) % 4) {
+            world.submit(tenant, [200, 2, 3, 1][tenant], MB, Habit::Busy);
+            world.run(0.05);
+        }
+        world.run(100.0);
+        assert_fair("whole threads on fractional nodes", &world);
+    }
+}
