@@ -85,3 +85,47 @@ Each names the case that reproduces it, and says how it stood when the audit end
 
 One more check failed on time alone: with a load average over 200, `big_mail` took 158 s of its 90. It
 took 45 s on an idle machine of two cores, and its answers were right both times.
+
+## The second audit, after the last fixes
+
+A second auditor, who also wrote none of Tidewater, ran the same checks unchanged. Each cluster was on one
+virtual machine of eight cores, several side by side, so there was no power loss and no partition this time.
+
+| build | runs of random faults | faults | jobs | messages | checkpoints | spawns | `move`s |
+|---|---|---|---|---|---|---|---|
+| 648cbf3 | 2 of 300 s | 44 | 66 | 446,982 | 16,014 | 7,067 | 4,365 |
+| 6107da2 | 2, one all post-copy | 63 | 66 | 417,707 | 14,874 | 6,610 | 3,555 |
+| 615c115 | 1 | 25 | 37 | 224,410 | 8,273 | 3,549 | 2,304 |
+| 07c3979 | 3, one all post-copy | 86 | 96 | 610,371 | 21,814 | 9,666 | 5,056 |
+| f3b61fe, the last | 2 of 180 s | 26 | 40 | 241,048 | 8,424 | 3,809 | 1,647 |
+
+No record had a violation, and `--prove` caught its damage in each. All of `edges.py` and `disasters.py` ran
+at 648cbf3 and at 07c3979, and parts of them in between. They were not repeated at f3b61fe, which changes the
+planner. They passed but for 10 and 12. Finding 2 is fixed: the broadcast held 166 MiB, not 1,417. `big_mail`
+passes, though it does not measure the node's own memory, so that half of finding 2 was not checked again.
+
+10. **`lose_every_disk_in_turn` failed in two runs of four** (6107da2, 07c3979), and is **open**. One thread of
+    eight had not ended within the 90 s. The evidence points to finding 8, and not to a hang. In six more runs
+    that only watched for longer, every thread ended with its secret: on time, or about 125 s, its whole sleep,
+    after a node's loss. Two of the six would have missed the limit. The sleep's deadline is lost in a crash
+    unless a checkpoint follows it. So `tests/audit/run` fails some of the time until that is mended.
+11. **P4 was broken with no fault, and steadily** (`share.py`, `few`, on four nodes of 1.5 CPUs): 17.8% at
+    6107da2 and 18.3% at 615c115. A tenant of three threads was owed 3 CPUs and got 2.5, since it stayed on two
+    nodes, where three threads can use no more. Two others got 1.25 for 1. Fifty tenants were within 1.3%.
+    Fixed, and seen to be, at f3b61fe: 2.4%, and 1.7% for the fifty, one run each.
+12. **One check was out of date.** `escape` expected `pthread_create` to fail, which the documents now say works.
+
+### Changed tests: are they as strict?
+
+Judged by reading.
+
+| change | verdict |
+|---|---|
+| The fault campaign leaves "starved" time out of P4 | **No**, and it followed a failure. It drops each second in which any spinner's worker queued for 0.5 s, summed over its kernel threads, even if Tidewater caused the queue. So it misses unfairness on a crowded host, and joins windows across the gaps. With under 20 s left, the campaign says that shares were not judged, but prints "kept" and exits 0. It is still so at f3b61fe. |
+| The campaign's rounds take themes in turn | Not per minute. No limit changed, and workers die more often, but every second round spares the controllers and etcd, and old seeds draw other faults. |
+| `lose_every_disk_in_turn` waits for "votes again" | **Not quite.** It rightly drops a second lost disk during the first's repair, which is outside the fault model. But it no longer catches a repair slower than 15 s: the wait ends silently after 120 s, and the jobs last 125 s, so they could be over before any node's disk is lost. It should assert the vote, and that the jobs still run. In the run looked at, repair took 0.3 s. |
+| The mail tests' world packs luggage at random | Yes. The assertions, the number of seeds and the odds of crashes and moves are the same; captures are 0.5% rarer. Each seed tells another story, but none was kept as a regression. |
+| The fluid tests allow 2% of lapses, and skip arrivals | They replaced nothing: both date from those tests' first commits. But they ask less than P4, which has no grace. The 1 s skip for tenants that arrive together is gone. Skips of 5 s (fifty unequal tenants) and 1 s (nodes that come and go) remain, and hide unfairness on arrival. About four 250 ms windows in a spike may fall short by any amount; its 60 s check still applies. |
+| `…still_catching_up…` forces its overlap | Stricter: it proves the overlap, adds a lost disk, and checks that no thread was restored. The old test is kept beside it. |
+| `escape` expects OS threads to work | Yes. Sockets, `fork` and the host's files must still be refused. |
+| `hostile.c` finds libc another way | Yes. The attacks and assertions are the same, and a miss ends the program. It now depends on how glibc lays out thread-locals. |
