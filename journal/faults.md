@@ -54,7 +54,7 @@ it if there are at least 20 s. Time in which one of their threads has not run fo
 
 The first version counted all other time, and saw errors of 12 to 68%. The machine was shared, at a load of
 100 to 250 on 32 cores, and workers queued for a core nearly all the time, so the kernel was dividing the CPU.
-Such time is now left out too, by `/proc/PID/schedstat`, and reported. That *narrows* the check, and it hides
+For a while such time was left out too, by `/proc/PID/schedstat` (see [later](#later)). That *narrowed* the check, and hid
 something real: on a host that delivers much less than its nodes declare, weights do not bind. The wrong
 guess was that this explained everything. It did not.
 
@@ -133,3 +133,7 @@ Both of the open findings above were fixed: see [rebuilding etcd](etcd-rebuild.m
 A cluster test then caught a node holding 258 MiB of its 256. A thread may allocate while it is being copied, and its
 destination took the larger charge on trust. It now declines a release that no longer fits. A *restored* thread is still
 charged in full after room has been found only for its pages, so a recovery can leave a node charged past its memory.
+
+After P4 first failed, the check had been changed to leave out seconds in which workers queued for a core. The second audit
+judged that less strict, so those seconds count again. A campaign with under 20 s to judge still passes without judging
+shares; its line for P4 then has no "worst windows".

@@ -2,8 +2,8 @@
 //!
 //! They always want more than there is, so each is owed its weight's part of what they got between
 //! them. That is the capacity that was left, whatever faults and other work on the machine took.
-//! Two kinds of time are left out, and reported. In one, a thread was lost or held up. In the other,
-//! this machine was so busy that its kernel divided the CPU, and not the nodes.
+//! Time in which a thread was lost or held up is left out, and reported. Time in which this machine
+//! was so busy that workers queued for its cores is reported too, but is judged like any other.
 
 use super::{Promise, Verdict};
 use crate::faults::history::{Entry, Event, Role};
@@ -25,10 +25,8 @@ pub fn check(history: &[Entry], verdict: &mut Verdict) {
                 weights.insert(tenant, *weight);
             }
             Event::Delivered { seconds, whole: false, .. } => lost_s += seconds,
-            Event::Delivered { seconds, queued_s, .. } if *queued_s > STARVED * seconds => {
-                starved_s += seconds;
-            }
-            Event::Delivered { seconds, cpu_s, .. } => {
+            Event::Delivered { seconds, cpu_s, queued_s, .. } => {
+                starved_s += if *queued_s > STARVED * seconds { *seconds } else { 0.0 };
                 spans.push((entry.at_s, *seconds, cpu_s));
             }
             _ => {}
