@@ -36,6 +36,8 @@ def lose_every_disk_in_turn(cluster):
     idle, mail = detach("-n", 8, PROBE, "--", "keep", 125), detach("-n", 12, PROBE, "--", "legacy", 125)
     time.sleep(5)
     for names in [[f"head{i}", f"etcd{i}"] for i in range(3)] + [[node] for node in cluster.nodes]:
+        ended = [job for job in (idle, mail) if client.call("wait", job, limit=0.5)[0] is not None]
+        expect(f"the jobs still run when {names[0]} loses its disk", not ended, ended)
         cluster.kill(*names)
         for name in names:
             cluster.wipe(name)
@@ -46,6 +48,8 @@ def lose_every_disk_in_turn(cluster):
             if not names[-1].startswith("etcd") or "votes again" in (cluster.folder / f"{names[-1]}.log").read_text():
                 break
             time.sleep(1)
+        else:
+            expect(f"{names[-1]} votes again within 120 s", False)
     cluster.kill(*cluster.commands)
     cluster.start(*cluster.commands)
     succeeds("idle threads survive", idle)

@@ -1,8 +1,10 @@
 //! P3 across crashes: whatever a restored thread had let out, it does again, and nobody sees twice.
 
-use crate::support::{TestCluster, launch, programs::rust, sorted_lines, until};
+use crate::support::programs::{behave, rust};
+use crate::support::{TestCluster, launch, sorted_lines, until};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tidewater_client::Launch;
 use tidewater_model::{JobId, api::JobState};
 
@@ -106,6 +108,29 @@ fn children_that_have_exited_are_still_joined_by_a_parent_that_rolled_back() {
         let joined = (0..4).map(|rank| format!("rank {rank} joined 1000"));
         assert_eq!(sorted_lines(stdout), Vec::from_iter(joined));
     });
+}
+
+#[test]
+fn a_long_sleep_keeps_its_deadline_through_crashes() {
+    ends_though_never_left_to_sleep_it_all(&["count", "1", "25000"], "0\n");
+}
+
+#[test]
+fn short_sleeps_that_were_over_are_not_all_slept_again() {
+    let expected = String::from_iter((0..250).map(|n| format!("{n}\n")));
+    ends_though_never_left_to_sleep_it_all(&["count", "250", "100"], &expected);
+}
+
+/// The job sleeps for 25 s in all, and loses its node at least every 14. Two crashes should do.
+fn ends_though_never_left_to_sleep_it_all(args: &[&str], expected: &str) {
+    let cluster = TestCluster::start(3);
+    let job = cluster.submit(&Launch { checkpoint_every: None, ..launch(&behave(), 1, args) });
+    let ended = (0..12).any(|_| {
+        let info = cluster.client().wait_for(job, Duration::from_secs(14)).unwrap();
+        info.state.has_ended() || !crash_hosts(&cluster, job, 1)
+    });
+    assert!(ended, "each crash made it begin its sleep again");
+    assert_eq!(cluster.succeeded(job), expected);
 }
 
 #[test]

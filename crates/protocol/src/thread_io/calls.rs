@@ -113,6 +113,11 @@ impl ThreadIo {
         })
     }
 
+    /// Sends the log to its holders, though nothing waits for it.
+    pub fn secure_log(&mut self, fx: &mut Effects) {
+        self.step(fx, |io, _| io.log.need());
+    }
+
     /// Any other number that could differ between two runs.
     pub fn try_observe(&mut self, value: u64, fx: &mut Effects) -> Poll<u64> {
         self.call(fx, |io, fx| match ready!(io.decide(Entry::Observed(value), fx)) {

@@ -1,8 +1,10 @@
 //! Clocks, sleeps and futexes.
 //!
 //! Machines share no clock but the wall clock, so it serves as the monotonic one too: the log never
-//! lets it go back for a thread. Reading a clock is logged. Sleeping is not, since it tells the
-//! thread nothing.
+//! lets it go back for a thread. Reading a clock is logged.
+//!
+//! A sleep tells the thread nothing, so no answer depends on logging it. But time that a crash takes
+//! back would have to be slept again, so every [`NOTED_SLEEP_NS`] of sleep the clock is put in the log.
 
 use super::{TICKS_PER_SECOND, fail};
 use crate::cpu::Reg;
@@ -13,6 +15,8 @@ use syscalls::Sysno;
 use tidewater_protocol::thread_io::Effects;
 
 const SECOND_NS: u64 = 1_000_000_000;
+/// A restored thread repeats less sleep than this. Each note costs a write on two machines.
+const NOTED_SLEEP_NS: u64 = 10 * SECOND_NS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Clocks {
@@ -20,6 +24,8 @@ pub struct Clocks {
     known_ns: u64,
     /// When the sleep in hand ends.
     wake_at_ns: Option<u64>,
+    /// The sleep that it has asked for since the clock was last noted. A replay counts the same.
+    unnoted_ns: u64,
     /// The time that it has had a runner.
     cpu_ns: u64,
 }
@@ -77,25 +83,24 @@ impl Thread {
         Ok(0)
     }
 
-    pub(super) fn nanosleep(&mut self, flags: i32, time: u64) -> Outcome {
+    pub(super) fn nanosleep(&mut self, flags: i32, time: u64, fx: &mut Effects) -> Outcome {
         let time_ns = self.timeout(time)?.ok_or(Stop::Errno(libc::EFAULT))?;
         if flags & libc::TIMER_ABSTIME == 0 {
-            self.sleep_for(Some(time_ns))
+            self.sleep_for(Some(time_ns), fx)
         } else {
-            self.sleep_until(time_ns)
+            self.sleep_until(time_ns, fx)
         }
     }
 
     /// `select` with no descriptors is an old way to sleep.
-    pub(super) fn select_nothing(&mut self, call: Sysno) -> Outcome {
+    pub(super) fn select_nothing(&mut self, call: Sysno, fx: &mut Effects) -> Outcome {
         let timeout = self.state.registers[Reg::R8];
         if call == Sysno::pselect6 || timeout == 0 {
-            return self.timeout(timeout).and_then(|timeout_ns| self.sleep_for(timeout_ns));
+            return self.timeout(timeout).and_then(|timeout_ns| self.sleep_for(timeout_ns, fx));
         }
         let [seconds, micros] = self.space.words(timeout)?;
-        self.sleep_for(Some(
-            seconds.saturating_mul(SECOND_NS).saturating_add(micros.saturating_mul(1000)),
-        ))
+        let time_ns = seconds.saturating_mul(SECOND_NS).saturating_add(micros.saturating_mul(1000));
+        self.sleep_for(Some(time_ns), fx)
     }
 
     /// With one fibre a wait can only time out.
@@ -105,6 +110,7 @@ impl Thread {
         operation: i32,
         expected: u32,
         timeout: u64,
+        fx: &mut Effects,
     ) -> Outcome {
         let operation = operation & libc::FUTEX_CMD_MASK;
         if operation != libc::FUTEX_WAIT && operation != libc::FUTEX_WAIT_BITSET {
@@ -114,8 +120,8 @@ impl Thread {
             return fail(libc::EAGAIN);
         }
         match self.timeout(timeout)? {
-            Some(time_ns) if operation == libc::FUTEX_WAIT => self.sleep_for(Some(time_ns))?,
-            Some(time_ns) => self.sleep_until(time_ns)?,
+            Some(time_ns) if operation == libc::FUTEX_WAIT => self.sleep_for(Some(time_ns), fx)?,
+            Some(time_ns) => self.sleep_until(time_ns, fx)?,
             None => {
                 self.notice("futex", || {
                     "it waits for a lock or a condition that no other thread can \
@@ -140,19 +146,37 @@ impl Thread {
     }
 
     /// `None` is for ever.
-    pub(super) fn sleep_for(&mut self, time_ns: Option<u64>) -> Outcome {
+    pub(super) fn sleep_for(&mut self, time_ns: Option<u64>, fx: &mut Effects) -> Outcome {
         let (clocks, time_ns) = (&self.state.process.clocks, time_ns.ok_or(Stop::Blocked)?);
-        let from_now = || wall_ns().max(clocks.known_ns).saturating_add(time_ns);
-        match clocks.wake_at_ns {
-            // The time is the log's, and need not pass again.
-            None if self.io.is_replaying() => Ok(0),
-            at_ns => self.sleep_until(at_ns.unwrap_or_else(from_now)),
+        if let Some(at_ns) = clocks.wake_at_ns {
+            return self.sleep_until(at_ns, fx);
         }
+        let unnoted_ns = clocks.unnoted_ns.saturating_add(time_ns);
+        let from_ns = if unnoted_ns >= NOTED_SLEEP_NS {
+            let noted_ns = self.now_ns(fx)?;
+            self.io.secure_log(fx);
+            self.state.process.clocks.unnoted_ns = 0;
+            noted_ns
+        } else {
+            let clocks = &mut self.state.process.clocks;
+            clocks.unnoted_ns = unnoted_ns;
+            if self.io.is_replaying() {
+                // The log goes on after this sleep, so it was over.
+                return Ok(0);
+            }
+            wall_ns().max(clocks.known_ns)
+        };
+        self.sleep_until(from_ns.saturating_add(time_ns), fx)
     }
 
-    pub(super) fn sleep_until(&mut self, at_ns: u64) -> Outcome {
+    pub(super) fn sleep_until(&mut self, at_ns: u64, fx: &mut Effects) -> Outcome {
         let clocks = &mut self.state.process.clocks;
-        if !self.io.is_replaying() && wall_ns().max(clocks.known_ns) < at_ns {
+        let left_ns = at_ns.saturating_sub(wall_ns().max(clocks.known_ns));
+        if !self.io.is_replaying() && left_ns > 0 {
+            if clocks.wake_at_ns.is_none() && left_ns >= NOTED_SLEEP_NS {
+                // The thread may have worked the time out from a reading of the clock.
+                self.io.secure_log(fx);
+            }
             clocks.wake_at_ns = Some(at_ns);
             return Err(Stop::Blocked);
         }

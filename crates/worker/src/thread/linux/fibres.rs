@@ -124,7 +124,7 @@ impl Thread {
         let now_ns = match (first_timeout, any_is_ready) {
             (None, true) => 0,
             (Some(_), true) => self.now_ns(fx)?,
-            (Some(at_ns), false) => self.sleep_until(at_ns).and(Ok(at_ns))?,
+            (Some(at_ns), false) => self.sleep_until(at_ns, fx).and(Ok(at_ns))?,
             (None, false) => {
                 self.notice("futex", || "its OS threads all wait for one another, for ever".into());
                 return Err(Stop::Blocked);

@@ -165,7 +165,13 @@ impl Thread {
     }
 
     /// Nothing here can block, so whatever is asked about is ready.
-    pub(super) fn poll(&mut self, list: u64, count: u64, timeout_ns: Option<u64>) -> Outcome {
+    pub(super) fn poll(
+        &mut self,
+        list: u64,
+        count: u64,
+        timeout_ns: Option<u64>,
+        fx: &mut Effects,
+    ) -> Outcome {
         if count > MOST_DESCRIPTORS.into() {
             return fail(libc::EINVAL);
         }
@@ -180,7 +186,7 @@ impl Thread {
             self.space.put(address + 6, &events.to_le_bytes())?;
             ready += u64::from(events != 0);
         }
-        if ready == 0 { self.sleep_for(timeout_ns) } else { Ok(ready) }
+        if ready == 0 { self.sleep_for(timeout_ns, fx) } else { Ok(ready) }
     }
 }
 

@@ -156,9 +156,9 @@ impl Thread {
             Sysno::fchdir => self.fchdir(a),
             Sysno::poll => {
                 let timeout_ms = u64::try_from(c as i32).ok();
-                self.poll(a, b, timeout_ms.map(|ms| ms * 1_000_000))
+                self.poll(a, b, timeout_ms.map(|ms| ms * 1_000_000), fx)
             }
-            Sysno::ppoll => self.timeout(c).and_then(|timeout_ns| self.poll(a, b, timeout_ns)),
+            Sysno::ppoll => self.timeout(c).and_then(|timeout_ns| self.poll(a, b, timeout_ns, fx)),
             _ => return None,
         })
     }
@@ -205,10 +205,10 @@ impl Thread {
             Sysno::time => self.time(a, fx),
             Sysno::times => self.times(a, fx),
             Sysno::getrusage => self.getrusage(b, fx),
-            Sysno::nanosleep => self.nanosleep(0, a),
-            Sysno::clock_nanosleep => self.nanosleep(b as i32, c),
-            Sysno::futex => self.futex(a, b as i32, c as u32, d),
-            Sysno::select | Sysno::pselect6 if a as i32 == 0 => self.select_nothing(call),
+            Sysno::nanosleep => self.nanosleep(0, a, fx),
+            Sysno::clock_nanosleep => self.nanosleep(b as i32, c, fx),
+            Sysno::futex => self.futex(a, b as i32, c as u32, d, fx),
+            Sysno::select | Sysno::pselect6 if a as i32 == 0 => self.select_nothing(call, fx),
             Sysno::pause => Err(Stop::Blocked),
             _ => return None,
         })
