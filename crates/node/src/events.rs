@@ -9,7 +9,6 @@ use crate::session::Session;
 use crate::warden::Dropping;
 use std::time::Instant;
 use tidewater_model::{JobId, ThreadKey};
-use tidewater_protocol::durability::History;
 use tidewater_protocol::wire::worker::{Capture, Event, FromWorker, Purpose};
 
 /// Far more than an honest worker lets pile up for one thread.
@@ -50,7 +49,6 @@ impl Session {
 
     fn on_event(&mut self, key: ThreadKey, event: Event) -> Result<(), &'static str> {
         let hosted = self.hosted(key.job);
-        let (birth_bytes, cap) = (hosted.job.birth_bytes, hosted.job.spec.memory_cap_bytes);
         hosted.worker.as_mut().expect("it has just spoken").scales.backlog_bytes += match &event {
             Event::Log { bytes, .. } => bytes.len() as u64,
             Event::Output(chunk) => output::weight(chunk) as u64,
@@ -78,11 +76,8 @@ impl Session {
             Event::Started { charge_bytes, children } => {
                 copy.started = true;
                 let has_moved = copy.arrival.is_some();
-                let history = copy.keeper.history();
-                // Only a restored thread can have been granted more than it was born with.
-                let newborn = history == History::newborn(history.lineage);
-                let most_bytes = if newborn { birth_bytes } else { cap.unwrap_or(u64::MAX) };
-                let charge_bytes = charge_bytes.min(most_bytes);
+                // Room was found before it started, for all that an honest worker can claim.
+                let charge_bytes = charge_bytes.min(copy.charge_bytes);
                 self.attach_memory(key);
                 if has_moved {
                     self.on_running(key)

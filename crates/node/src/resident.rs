@@ -58,6 +58,8 @@ pub struct Copy {
     pub lending: bool,
     /// The move that brought it, until it runs with all its pages.
     pub arrival: Option<crate::moves::Landing>,
+    /// What restoring it has been found to need, and since when there has been no room for that.
+    pub unhoused: Option<(u64, Instant)>,
     /// Nothing that has failed is tried again before this.
     pub not_before: Option<Instant>,
 }
@@ -83,6 +85,7 @@ impl Copy {
             convoy: None,
             lending: false,
             arrival: None,
+            unhoused: None,
             not_before: None,
         }
     }

@@ -2,6 +2,9 @@
 //!
 //! Invariant: a holder is sealed before it is read. Otherwise a late append could let the old copy
 //! release a message that the restored one goes on to contradict.
+//!
+//! Invariant: a thread starts only when the node has room for all that its replay will be granted.
+//! One that waits for room holds none, and is soon handed back, so recoveries cannot deadlock.
 
 use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Kind};
 use crate::session::Session;
@@ -29,6 +32,8 @@ const BATCH: usize = 16;
 const BATCHES: usize = 6;
 const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(250);
+/// How long room may take to be made, before the controller is asked for another node.
+const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct State {
@@ -52,13 +57,20 @@ impl Session {
         let hosted = self.hosted(key.job);
         let (flow, birth_bytes, has_files) =
             (hosted.flow(Class::Recovery), hosted.job.birth_bytes, hosted.files.is_some());
-        if !has_files || self.thread(key).copy.duty.is_some() || !self.has_room(key, birth_bytes) {
+        if !has_files || self.thread(key).copy.duty.is_some() {
             return;
         }
-        self.set_charge(key, birth_bytes);
         let entry = self.thread(key).entry().clone();
         if entry.holders.is_empty() {
-            return self.give_birth(key, History::newborn(entry.epoch), None);
+            if self.has_room(key, birth_bytes) {
+                self.set_charge(key, birth_bytes);
+                self.give_birth(key, History::newborn(entry.epoch), None);
+            }
+            return;
+        }
+        let bytes = self.thread(key).copy.unhoused.map_or(birth_bytes, |(bytes, _)| bytes);
+        if !self.reserve_for_restore(key, bytes) {
+            return self.hand_back_if_hopeless(key);
         }
         let errand = self.begin_errand(key, Kind::Restore);
         self.restores.waiting.push(Patient {
@@ -127,24 +139,39 @@ impl Session {
     }
 
     fn retry_restore(&mut self, key: ThreadKey) {
-        let cramped = self.thread(key).copy.not_before;
-        if cramped.is_none() {
+        if self.thread(key).copy.unhoused.is_none() {
             self.evict(key);
+            self.thread(key).copy.not_before = Some(Instant::now() + RETRY);
         }
         self.set_charge(key, 0);
         self.end_errand(key);
-        self.thread(key).copy.not_before = Some(Instant::now() + RETRY);
     }
 
     fn reserve_for_restore(&mut self, key: ThreadKey, bytes: u64) -> bool {
-        let charged = self.thread(key).copy.charge_bytes;
-        let fits = self.has_room(key, bytes.saturating_sub(charged));
+        let hosted = self.hosted(key.job);
+        // The size is a worker's word, and must not make others give up more than the job may have.
+        let cap = hosted.job.spec.memory_cap_bytes.unwrap_or(u64::MAX).min(hosted.most_bytes);
+        let (bytes, charged) =
+            (bytes.min(cap).max(hosted.job.birth_bytes), self.thread(key).copy.charge_bytes);
+        let fits = bytes <= self.node.spec.memory_bytes
+            && self.has_room(key, bytes.saturating_sub(charged));
+        let copy = &mut self.thread(key).copy;
+        let since = copy.unhoused.take().map_or_else(Instant::now, |(_, since)| since);
         if fits {
             self.set_charge(key, bytes.max(charged));
         } else {
-            self.thread(key).copy.not_before = Some(Instant::now() + RETRY);
+            copy.unhoused = Some((bytes, since));
         }
         fits
+    }
+
+    fn hand_back_if_hopeless(&mut self, key: ThreadKey) {
+        let (bytes, since) = self.thread(key).copy.unhoused.expect("it has just found no room");
+        if bytes > self.node.spec.memory_bytes || since.elapsed() > ROOM_PATIENCE {
+            let petition = self.thread(key).custody.hand_back(bytes);
+            self.evict(key);
+            self.petition(key, petition);
+        }
     }
 }
 
@@ -202,7 +229,12 @@ fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, address
                 session.petition(key, (epoch, Op::FailJob { reason }));
             }),
             Recovery::From { stamp, log, .. } if stamp.is_birth() => {
-                patient.errand.post(move |session, key| session.give_birth(key, History::restored(epoch, stamp), Some(log.into())));
+                let bytes = recovery::charge_bytes(&[], &log);
+                patient.errand.post(move |session, key| {
+                    if session.reserve_for_restore(key, bytes) {
+                        session.give_birth(key, History::restored(epoch, stamp), Some(log.into()));
+                    }
+                });
             }
             Recovery::From { stamp, sources, log } => {
                 let nearest = sources.iter().map(|source| addresses[source].clone()).min().expect("a holder has it");
@@ -273,7 +305,8 @@ fn fetch(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()> {
 
 impl Plan {
     fn prepare(&self, head: &Head) -> Result<(), CalledOff> {
-        let (errand, bytes) = (&self.patient.errand, head.present.bytes());
+        let errand = &self.patient.errand;
+        let bytes = recovery::charge_bytes(&head.record, &self.log).max(head.present.bytes());
         if !errand.query(move |session, key| session.reserve_for_restore(key, bytes))? {
             return Err(CalledOff);
         }

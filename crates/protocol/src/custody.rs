@@ -126,6 +126,13 @@ impl Custody {
         self.phase = Phase::Settled;
     }
 
+    /// Gives up restoring a thread that needs more memory than can be had here.
+    pub fn hand_back(&mut self, bytes: u64) -> Petition {
+        assert_eq!(self.phase, Phase::Starting);
+        self.phase = Phase::Awaiting;
+        (self.epoch, Op::Unhoused { bytes })
+    }
+
     pub fn leave(&mut self, to: Seat) -> Petition {
         assert_eq!(self.phase, Phase::Settled);
         self.phase = Phase::Leaving { to, recorded: false };

@@ -75,6 +75,9 @@ pub enum Op {
     /// The owner's worker died with the thread in it, and the thread is not restored anywhere.
     /// The directory treats the thread as it would if the owner's lease had ended.
     Lost,
+    /// The owner has found no room to restore a thread that needs this much. Like `Lost`, but it
+    /// is not held against the job, and the thread's next node is chosen for its size.
+    Unhoused { bytes: u64 },
     /// The owner has the restored thread in memory, and its charge in `Sync::leased`.
     Restored,
     /// Replaces `holders`, if `version` is `holders_version`.

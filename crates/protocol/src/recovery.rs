@@ -6,7 +6,15 @@
 
 use crate::chain::{Chain, Stamp};
 use crate::entry::Holder;
+use crate::thread_io::highest_charge;
 use tidewater_model::NodeId;
+
+/// The most memory that a thread can be charged while it replays `log` from this record, which is
+/// empty for a birth. A replay cannot be refused what it was granted, so the room must come first.
+pub fn charge_bytes(record: &[u8], log: &[u8]) -> u64 {
+    let captured_bytes = postcard::take_from_bytes(record).map_or(0, |(bytes, _)| bytes);
+    highest_charge(log).max(captured_bytes)
+}
 
 /// What came of sealing one holder.
 #[derive(Clone, Debug, PartialEq, Eq)]

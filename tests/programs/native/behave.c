@@ -102,6 +102,13 @@ static void hold(void) {
     for (;; usleep(200000)) verify(heap, number(0) * MIB), say("intact");
 }
 
+/* reserve MIB RANK: that rank takes so much memory once it may, and touches none. All say so for ever. */
+static void reserve(void) {
+    void *volatile heap;
+    while (!(heap = malloc(rank() == number(1) ? number(0) * MIB : 1))) usleep(100000);
+    for (;; usleep(200000)) say("reserved");
+}
+
 /* breathe MIB: grows to that size, half in one piece and half in small ones, and shrinks, for ever. */
 static void breathe(void) {
     const uint64_t half = number(0) * MIB / 2, piece = 64 << 10;
@@ -210,7 +217,8 @@ static const struct {
     void (*run)(void);
 } modes[] = {MODE(idle),  MODE(greet),    MODE(babble),   MODE(count),    MODE(fail), MODE(spin),
              MODE(nap),   MODE(hold),     MODE(breathe),  MODE(hog),      MODE(copy), MODE(map),
-             MODE(leave), MODE(segfault), MODE(overflow), MODE(trespass), MODE(abort), MODE(sprawl)};
+             MODE(leave), MODE(segfault), MODE(overflow), MODE(trespass), MODE(abort), MODE(sprawl),
+             MODE(reserve)};
 
 int main(int argc, char **argv) {
     args = argv + 2;

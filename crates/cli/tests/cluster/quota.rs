@@ -5,9 +5,9 @@ use crate::support::{
     programs::{behave, rust},
     until,
 };
-use std::thread;
+use std::{thread, time::Duration};
 use tidewater_client::Launch;
-use tidewater_model::JobId;
+use tidewater_model::{JobId, api::ThreadPhase};
 
 const MIB: u64 = 1 << 20;
 const RANKS: u64 = 8;
@@ -134,4 +134,80 @@ fn a_thread_that_would_outgrow_every_node_is_refused_instead_of_waiting() {
     let job = cluster.submit(&launch(&rust("greedy"), 1, &["memory", "16"]));
     assert_eq!(cluster.lines(job, 1), ["rank 0 got 15"]);
     until("it is told why", || cluster.stderr(job).contains("the largest node has 256MiB"));
+}
+
+/// Nodes of these sizes, each with a job whose rank 0 has reserved so much. The first job has
+/// small ranks too, so that its average misleads.
+fn furnished(nodes: &[(u64, u64)], every: Option<Duration>) -> (TestCluster, Vec<JobId>) {
+    let cluster = TestCluster::with(nodes.len(), |layout| {
+        layout.nodes.iter_mut().zip(nodes).for_each(|(node, it)| node.memory_bytes = it.0 * MIB);
+    });
+    let furnish = |(at, (_, mib)): (usize, &(u64, u64))| {
+        let ranks = if at == 0 { 10 } else { 1 };
+        let job = launch(&behave(), ranks, &["reserve", &mib.to_string(), "0"]);
+        let job = cluster.submit(&Launch { checkpoint_every: every, ..job });
+        cluster.running(job);
+        cluster.client().move_threads(job, &format!("node-{at}"), None).unwrap();
+        job
+    };
+    // They grow only once all are in place.
+    cluster.tidewater("tenant set default --max-memory 64MiB").ok();
+    let jobs = Vec::from_iter(nodes.iter().enumerate().map(furnish));
+    cluster.tidewater("tenant set default --max-memory 4GiB").ok();
+    until("all have grown", || jobs.iter().all(|&job| !cluster.stdout_of(job, 0).is_empty()));
+    (cluster, jobs)
+}
+
+#[track_caller]
+fn assert_nothing_is_overcommitted(cluster: &TestCluster) {
+    for node in cluster.client().nodes().unwrap() {
+        assert!(node.memory_bytes <= node.memory_capacity_bytes, "{node:?}");
+    }
+}
+
+/// Waits until rank 0 prints again after the loss of the first node, and returns where it is.
+#[track_caller]
+fn comes_back(cluster: &TestCluster, job: JobId) -> String {
+    until("it is restored", || {
+        assert_nothing_is_overcommitted(cluster);
+        let threads = cluster.client().threads(job).unwrap();
+        cluster.threads_restored() > 0 && threads.iter().all(|it| it.state == ThreadPhase::Running)
+    });
+    let before = cluster.stdout_of(job, 0).len();
+    until("it goes on", || {
+        assert_nothing_is_overcommitted(cluster);
+        cluster.stdout_of(job, 0).len() > before + 50
+    });
+    cluster.running(job).remove(0).node.unwrap()
+}
+
+#[test]
+fn a_lost_thread_that_fits_nowhere_waits_until_it_does_and_overcommits_no_node() {
+    // Its charge is in its log, or in its checkpoint. Either way it has hardly any pages.
+    for every in [None, Some(Duration::from_secs(1))] {
+        let (cluster, jobs) = furnished(&[(512, 300), (512, 300), (512, 300)], every);
+        thread::sleep(Duration::from_secs(2));
+        cluster.kill("node-0").unwrap();
+        until("the node is given up", || cluster.client().nodes().unwrap()[0].session.is_none());
+        for _ in 0..50 {
+            assert_nothing_is_overcommitted(&cluster);
+            thread::sleep(Duration::from_millis(100));
+        }
+        cluster.client().cancel(jobs[2]).unwrap();
+        comes_back(&cluster, jobs[0]);
+    }
+}
+
+#[test]
+fn a_lost_thread_finds_the_one_node_that_is_large_enough() {
+    let (cluster, jobs) = furnished(&[(512, 300), (256, 1), (256, 1), (512, 100)], None);
+    cluster.kill("node-0").unwrap();
+    assert_eq!(comes_back(&cluster, jobs[0]), "node-3");
+}
+
+#[test]
+fn room_is_made_for_a_lost_thread_when_free_memory_is_scattered() {
+    let (cluster, jobs) = furnished(&[(512, 350), (512, 200), (512, 200)], None);
+    cluster.kill("node-0").unwrap();
+    comes_back(&cluster, jobs[0]);
 }

@@ -72,6 +72,9 @@ impl State {
             } else if let Some(parent) = parent.filter(|_| unborn) {
                 let node = self.planner.place_spawn(self.now, job, parent.node)?;
                 self.give(first, node);
+            } else if let Some(bytes) = self.directory.unhoused_bytes(first) {
+                let node = self.planner.place_unhoused(self.now, job, bytes, entry.epoch)?;
+                self.give(first, node);
             } else {
                 let holders = Vec::from_iter(entry.holders.iter().map(|holder| holder.node));
                 let node = self.planner.place_recovered(self.now, job, &holders)?;

@@ -28,6 +28,8 @@ pub struct Directory {
     unplaced: BTreeSet<ThreadKey>,
     /// How often each thread's worker has died lately.
     losses: BTreeMap<ThreadKey, u32>,
+    /// What each thread needs that a node has found no room to restore. It need not be saved.
+    sizes: BTreeMap<ThreadKey, u64>,
     /// Sessions that have something unseen, and have not been told so.
     news: BTreeSet<Seat>,
     changed_entries: BTreeSet<ThreadKey>,
@@ -248,6 +250,11 @@ impl Directory {
         &self.unplaced
     }
 
+    /// The memory that a lost thread needs, if it has been too much for a node.
+    pub fn unhoused_bytes(&self, key: ThreadKey) -> Option<u64> {
+        self.sizes.get(&key).copied()
+    }
+
     /// The threads that `seat` owns, or that are on their way to it.
     pub fn named_in(&self, seat: Seat) -> impl Iterator<Item = ThreadKey> {
         self.sessions.get(&seat).into_iter().flat_map(|session| &session.named_in).copied()
@@ -318,6 +325,7 @@ impl Directory {
             threads.entries.insert(key.thread, new);
         } else {
             self.losses.remove(&key);
+            self.sizes.remove(&key);
         }
         self.changed_entries.insert(key);
         if threads.tally != before {

@@ -52,7 +52,10 @@ impl Directory {
                 entry.moves += 1;
                 entry.restoring = false;
             }
-            Op::Restored if entry.restoring => entry.restoring = false,
+            Op::Restored if entry.restoring => {
+                self.sizes.remove(&key);
+                entry.restoring = false;
+            }
             Op::Hold { version, holders } if *version == entry.holders_version => {
                 entry.holders.clone_from(holders);
                 entry.holders_version += 1;
@@ -77,6 +80,10 @@ impl Directory {
             }
             Op::Exit(exit) if !entry.exited => return self.exit(key, entry, exit),
             Op::Lost => return self.lose(key, asker),
+            Op::Unhoused { bytes } => {
+                self.sizes.insert(key, *bytes);
+                return self.give_up(key, asker);
+            }
             Op::Retire if entry.exited => return self.put(key, None),
             Op::FailJob { reason } => {
                 return self.end_job(key.job, Outcome::Broken(reason.clone()));

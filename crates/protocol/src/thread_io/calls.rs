@@ -144,11 +144,7 @@ impl ThreadIo {
 
     /// The highest charge that has been granted but that the thread has yet to hear of.
     pub fn promised_charge(&self) -> u64 {
-        let granted = |entry| match entry {
-            Entry::Memory(charge_bytes, Ok(())) => charge_bytes,
-            _ => 0,
-        };
-        self.log.unread().chain(self.answer.clone()).map(granted).max().unwrap_or(0)
+        self.log.unread().chain(self.answer.clone()).map(Entry::granted_charge).max().unwrap_or(0)
     }
 
     /// How many children the thread has been granted since its birth, heard of yet or not.

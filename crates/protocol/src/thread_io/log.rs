@@ -27,6 +27,28 @@ pub enum Entry {
     Wrote(u32),
 }
 
+impl Entry {
+    pub fn granted_charge(self) -> u64 {
+        match self {
+            Self::Memory(charge_bytes, Ok(())) => charge_bytes,
+            _ => 0,
+        }
+    }
+}
+
+/// The highest charge that this part of a log grants.
+pub fn highest_charge(log: &[u8]) -> u64 {
+    entries(log).map(Entry::granted_charge).max().unwrap_or(0)
+}
+
+fn entries(mut rest: &[u8]) -> impl Iterator<Item = Entry> {
+    std::iter::from_fn(move || {
+        let (entry, after) = postcard::take_from_bytes(rest).ok()?;
+        rest = after;
+        Some(entry)
+    })
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Log {
     /// Offsets: of the newest confirmed checkpoint, of what is safe, of what the node has been
@@ -67,12 +89,7 @@ impl Log {
 
     /// The entries that a replay has yet to read.
     pub fn unread(&self) -> impl Iterator<Item = Entry> + '_ {
-        let mut rest = &self.unread[..];
-        std::iter::from_fn(move || {
-            let (entry, after) = postcard::take_from_bytes(rest).ok()?;
-            rest = after;
-            Some(entry)
-        })
+        entries(&self.unread)
     }
 
     /// Consumes the next entry of a replay.

@@ -30,6 +30,7 @@ mod slack;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use log::highest_charge;
 pub use luggage::{LostLuggage, Luggage};
 pub use receive::Envelope;
 

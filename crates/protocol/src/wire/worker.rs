@@ -185,6 +185,7 @@ pub enum Need {
 /// All of a thread that is not in its pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Capture {
+    /// Only a worker can read it, but for the thread's charge, which it begins with.
     pub record: Bytes,
     /// The length of the log. What a replay has yet to read is in the record, and counts.
     pub log_end: u64,

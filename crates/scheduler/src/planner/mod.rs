@@ -28,6 +28,7 @@ mod routes;
 mod shrink;
 mod survey;
 mod temper;
+mod unhoused;
 mod weights;
 
 pub use orders::Issued;

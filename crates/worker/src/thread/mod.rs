@@ -150,7 +150,7 @@ impl Thread {
         present: &PageSet,
         missing: &PageSet,
     ) -> io::Result<Self> {
-        let (state, layout, io): (State, Layout, ThreadIo) =
+        let (_charge_bytes, state, layout, io): (u64, State, Layout, ThreadIo) =
             postcard::from_bytes(record).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
@@ -177,10 +177,13 @@ impl Thread {
         let log_end = self.io.capture(purpose, now);
         // Growing by doubling would copy the mail again and again.
         let buffer = Vec::with_capacity(self.io.mail_bytes() as usize + 4096);
-        let (state, layout) = (&self.state, self.space.layout());
+        // The charge comes first, where a node can read it: see `recovery::charge_bytes`.
+        let (charge, state, layout) = (self.charge_bytes(), &self.state, self.space.layout());
         let record = match purpose {
-            Purpose::Checkpoint => postcard::to_io(&(state, layout, &self.io), buffer),
-            Purpose::Move => postcard::to_io(&(state, layout, self.io.without_luggage()), buffer),
+            Purpose::Checkpoint => postcard::to_io(&(charge, state, layout, &self.io), buffer),
+            Purpose::Move => {
+                postcard::to_io(&(charge, state, layout, self.io.without_luggage()), buffer)
+            }
             Purpose::Luggage => postcard::to_io(&self.io.pack(), buffer),
         };
         let record = record.expect("a vector takes every write").into();
