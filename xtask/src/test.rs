@@ -49,6 +49,20 @@ pub fn run_all() -> Result<()> {
             summary.push(format!("{verdict:8} {step} ({} s)", began.elapsed().as_secs()));
         }
     }
+    if tools::can_mount_disks() {
+        eprintln!("\n── power loss");
+        let mut command = cargo(root());
+        command.args(["test", "--workspace", "--test", "chains", "--", "--ignored", "power_loss"]);
+        let passed = run(command.env("PATH", tools::search_path())).is_ok();
+        failures += usize::from(!passed);
+        summary
+            .push(format!("{:8} storage under power loss", if passed { "ok" } else { "FAILED" }));
+    } else {
+        summary.push(
+            "SKIPPED  storage under power loss, which needs root, a loop device, e2fsprogs and perl"
+                .into(),
+        );
+    }
     if tools::is_installed("etcd") {
         eprintln!("\n── faults");
         let passed = faults(&["--minutes", "1.5"]).and_then(|mut it| run(&mut it)).is_ok();

@@ -8,10 +8,22 @@ pub fn is_installed(program: &str) -> bool {
     env::split_paths(&search_path()).any(|dir| dir.join(program).is_file())
 }
 
-/// `PATH`, and then the tools that have been fetched.
+/// Whether a filesystem can be made in a file and mounted, out of other processes' sight.
+pub fn can_mount_disks() -> bool {
+    let script =
+        "truncate -s 8M image && mkfs.ext4 -qF image && mount -o loop image . && perl -e 1";
+    let dir = target_dir().join("tools/mount-probe");
+    let mut probe = Command::new("unshare");
+    probe.args(["-m", "sh", "-c", script]).env("PATH", search_path()).current_dir(&dir);
+    let works = fs::create_dir_all(&dir).and_then(|()| probe.output());
+    let _ = fs::remove_dir_all(dir);
+    works.is_ok_and(|output| output.status.success())
+}
+
+/// `PATH`, the administrator's tools, and then those that have been fetched.
 pub fn search_path() -> OsString {
     let mut path = env::var_os("PATH").unwrap_or_default();
-    path.push(":");
+    path.push(":/usr/sbin:/sbin:");
     path.push(unpacked_dir().join("usr/bin"));
     path
 }

@@ -40,14 +40,16 @@ const KINDS: [(Kind, u32); 16] = [
     (Kind::CorruptDisk, 6),
 ];
 
-/// What one round is made of. Little moves or is restored while the controllers are down, so some
-/// rounds spare them.
+/// What one round is made of. Little moves or is restored while the catalog has no quorum, so some
+/// rounds draw only nodes. Controllers and etcd are then struck on the side, one fault at a time.
 pub struct Theme {
     /// Some come more than once, for better odds.
     pub tiers: &'static [&'static str],
     pub kinds: &'static [(Kind, u32)],
     pub trap_odds: f64,
     pub longest_gap_s: f64,
+    /// Faults that come on top of these, and take none of their turns.
+    pub aside: Option<&'static Theme>,
 }
 
 const EVERYTHING: Theme = Theme {
@@ -55,8 +57,10 @@ const EVERYTHING: Theme = Theme {
     kinds: &KINDS,
     trap_odds: 0.35,
     longest_gap_s: 1.2,
+    aside: None,
 };
-const NODES: Theme = Theme { tiers: &["node"], ..EVERYTHING };
+const HEADS: Theme = Theme { tiers: &["controller", "etcd"], trap_odds: 0.0, ..EVERYTHING };
+const NODES: Theme = Theme { tiers: &["node"], aside: Some(&HEADS), ..EVERYTHING };
 /// A worker's threads are restored at once, so the next blow often lands in the middle of that.
 const FLURRY: Theme = Theme {
     kinds: &[(Kind::KillChild, 40), (Kind::Kill, 1), (Kind::OldDisk, 1), (Kind::NoCalls, 1)],

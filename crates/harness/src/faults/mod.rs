@@ -34,6 +34,8 @@ use tidewater_model::JobId;
 use tidewater_sabotage::Bug;
 
 const LEASE_S: f64 = 3.0;
+/// How much longer than was asked a campaign goes on, while it has too little to judge shares by.
+const OVERTIME_S: f64 = 600.0;
 const VIOLATIONS_SHOWN: usize = 5;
 
 #[derive(clap::Args)]
@@ -41,7 +43,7 @@ pub struct Args {
     /// Decides the faults and the jobs, though not their timing [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
-    /// How long to go on striking.
+    /// How long to go on striking, or longer if shares cannot be judged by then.
     #[arg(long, default_value_t = 5.0)]
     minutes: f64,
     /// Plants this bug in the system, and succeeds as soon as the checker catches it.
@@ -80,7 +82,10 @@ pub fn main(args: Args) -> Result<()> {
     show(&history, &verdict);
     println!("\nThe history and the logs are in {}", path.with_file_name("").display());
     match args.plant {
-        None => ensure!(verdict.violations.is_empty(), "promises were broken"),
+        None => {
+            ensure!(verdict.violations.is_empty(), "promises were broken");
+            ensure!(verdict.share_error.is_some(), "shares were not judged, which is no pass");
+        }
         Some(bug) => {
             ensure!(verdict.is_broken(victim(bug)), "the planted bug went unnoticed");
             println!("The planted bug, {}, was caught under {}.", bug.name(), victim(bug));
@@ -160,16 +165,18 @@ fn strike(args: &Args, campaign: &Campaign, rng: SmallRng, history: &Path) -> Re
     let (mut damaged, until_s) = (Vec::new(), 60.0 * args.minutes);
     while calm::await_repair(campaign, &damaged)? {
         let now_s = campaign.recorder.now_s();
-        if now_s >= until_s {
+        let verdict = || anyhow::Ok(check::check(&campaign.recorder.so_far(history)?, LEASE_S));
+        let is_overtime = now_s >= until_s;
+        if is_overtime && (now_s >= until_s + OVERTIME_S || verdict()?.share_error.is_some()) {
             return Ok(true);
         }
         if let Some(bug) = args.plant
-            && check::check(&campaign.recorder.so_far(history)?, LEASE_S).is_broken(victim(bug))
+            && verdict()?.is_broken(victim(bug))
         {
             break;
         }
         eprintln!("{now_s:5.0} s: all work goes on, and the next round begins");
-        damaged = nemesis.round(until_s)?;
+        damaged = nemesis.round(if is_overtime { f64::MAX } else { until_s })?;
     }
     Ok(false)
 }
@@ -188,7 +195,11 @@ fn show(history: &[Entry], verdict: &Verdict) {
     for promise in std::collections::BTreeSet::from_iter(judged.chain(broken)) {
         let evidence = verdict.evidence.iter().filter(|((of, _), _)| of == promise);
         let evidence = Vec::from_iter(evidence.map(|((_, kind), count)| format!("{count} {kind}")));
-        let word = if verdict.is_broken(*promise) { "BROKEN" } else { "kept" };
+        let word = match promise {
+            _ if verdict.is_broken(*promise) => "BROKEN",
+            Promise::FairShare if verdict.share_error.is_none() => "UNSEEN",
+            _ => "kept",
+        };
         println!("{word:7}{promise:20}{}", evidence.join(", "));
         let violations = verdict.violations.iter().filter(|(of, _)| of == promise);
         violations.take(VIOLATIONS_SHOWN).for_each(|(_, what)| println!("         {what}"));

@@ -28,6 +28,7 @@ struct Wound {
     cure: Cure,
     /// It keeps its victim from renewing a lease, and from being sent pages.
     silences: bool,
+    is_aside: bool,
 }
 
 enum Cure {
@@ -68,11 +69,26 @@ impl<'a> Nemesis<'a> {
         let theme = &THEMES[self.rounds % THEMES.len()];
         self.rounds += 1;
         let (until_s, mut next_s) = (not_past_s.min(self.now_s() + ROUND_S), 0.0);
+        let mut next_aside_s = 0.0;
         while self.now_s() < until_s {
             crate::interrupt::check()?;
             self.tend(self.now_s())?;
-            if self.now_s() >= next_s && self.wounds.len() < MOST_AT_ONCE && self.strike(theme)? {
+            let open = self.wounds.iter().filter(|wound| !wound.is_aside).count();
+            if self.now_s() >= next_s && open < MOST_AT_ONCE && self.strike(theme)? {
                 next_s = self.now_s() + self.rng.random_range(0.0..theme.longest_gap_s);
+            }
+            if let Some(aside) = theme.aside
+                && self.now_s() >= next_aside_s
+                && self.wounds.iter().all(|wound| !wound.is_aside)
+                && self.strike(aside)?
+            {
+                let at_head = |wound: &&mut Wound| !wound.victims[0].starts_with("node");
+                self.wounds
+                    .last_mut()
+                    .filter(at_head)
+                    .into_iter()
+                    .for_each(|it| it.is_aside = true);
+                next_aside_s = self.now_s() + self.rng.random_range(0.0..aside.longest_gap_s);
             }
             thread::sleep(TICK);
         }
@@ -275,6 +291,7 @@ impl<'a> Nemesis<'a> {
             until_s: self.now_s() + lasts_s,
             cure,
             silences,
+            is_aside: false,
         });
         if cuts {
             self.apply_cuts()?;
