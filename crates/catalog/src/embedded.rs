@@ -1,10 +1,14 @@
 //! The catalog in one redb file. The file's lock keeps other processes out, so a term lasts until
 //! it is dropped or the disk fails.
+//!
+//! redb checksums every page, but reads believe what they find, so each term begins with a check
+//! of the whole file. redb takes a damaged last commit for one that a crash cut short, and undoes it
+//! in silence, so an empty commit follows each of ours.
 
 use crate::term::{Office, Order, answer};
 use crate::{Change, Contents, Error, Term};
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -53,14 +57,15 @@ impl Store {
     }
 
     fn begin_term(&self, database: Option<Database>) -> Result<(Database, u64), redb::Error> {
-        let database = database.map_or_else(|| open(&self.path), Ok)?;
+        let mut database = database.map_or_else(|| open(&self.path), Ok)?;
+        database.check_integrity()?;
         let transaction = database.begin_write()?;
         transaction.open_table(CONTENTS)?;
         let mut table = transaction.open_table(LAST_TERM)?;
         let number = table.get(())?.map_or(0, |last| last.value()) + 1;
         table.insert((), number)?;
         drop(table);
-        transaction.commit()?;
+        commit_twice(&database, transaction)?;
         Ok((database, number))
     }
 
@@ -84,6 +89,11 @@ fn open(path: &Path) -> Result<Database, redb::Error> {
     Ok(database)
 }
 
+fn commit_twice(database: &Database, transaction: WriteTransaction) -> Result<(), redb::Error> {
+    transaction.commit()?;
+    Ok(database.begin_write()?.commit()?)
+}
+
 fn load(database: &Database) -> Result<Contents, redb::Error> {
     let table = database.begin_read()?.open_table(CONTENTS)?;
     let mut contents = Vec::new();
@@ -104,9 +114,14 @@ fn commit(database: &Database, changes: Vec<Change>) -> Result<(), redb::Error> 
         };
     }
     drop(table);
-    Ok(transaction.commit()?)
+    commit_twice(database, transaction)
 }
 
 fn failure(path: &Path, error: redb::Error) -> Error {
-    Error::Storage(format!("{}: {error}", path.display()))
+    let what = format!("{}: {error}", path.display());
+    if matches!(error, redb::Error::Corrupted(_)) {
+        Error::Damaged(what)
+    } else {
+        Error::Storage(what)
+    }
 }

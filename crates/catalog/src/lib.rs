@@ -7,6 +7,7 @@
 //! - A commit of any size is atomic, and is durable once it returns `Ok`.
 //! - A commit that fails ends its term. It may or may not have happened; the next load tells.
 //! - Nothing that a term writes takes effect after a later term has begun.
+//! - A load gives what was committed or fails. Damage on a disk is never believed.
 
 mod embedded;
 mod etcd;

@@ -31,7 +31,7 @@ const WINDOW_BYTES: u32 = 8 << 20;
 const GRPC_PREFIX_BYTES: usize = 5;
 
 pub(crate) struct Client {
-    members: Vec<Member>,
+    members: Arc<[Member]>,
     /// The member that last answered first.
     preferred: AtomicUsize,
 }
@@ -54,7 +54,7 @@ impl Client {
         if members.is_empty() {
             return Err(Error::BadEndpoint(String::new()));
         }
-        Ok(Self { members, preferred: AtomicUsize::new(0) })
+        Ok(Self { members: members.into(), preferred: AtomicUsize::new(0) })
     }
 
     /// Tries until some member answers. The request may take effect more than once, and late.
@@ -90,6 +90,15 @@ impl Client {
                 }
             }
         }
+    }
+
+    pub fn member_count(&self) -> usize {
+        self.members.len()
+    }
+
+    /// The same connections, but calls go first to the member with this index.
+    pub fn preferring(&self, member: usize) -> Self {
+        Self { members: self.members.clone(), preferred: AtomicUsize::new(member) }
     }
 
     /// Sends a request just once, to the member that last answered.

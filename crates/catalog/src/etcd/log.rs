@@ -10,17 +10,23 @@
 //! A commit counts once its last chunk is there. One that a fallen leader left unfinished is passed
 //! over by every reader. When the log has outgrown the snapshot, the two are folded into a new
 //! snapshot while commits go on, and one transaction switches to it and deletes what it replaces.
+//!
+//! Every value is [sealed](super::seal), chunks are numbered, and one key counts them, so damage to
+//! a member's database shows. The other members are then asked.
 
 use super::api::{Op, Range};
 use super::fence::Fence;
+use super::seal;
 use crate::{Change, Contents, Error};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use tokio::sync::Notify;
 
 const BASE: &str = "tidewater/base/";
+/// The log has at least this many chunks. It may lag, since a request can take effect late.
+const END: &str = "tidewater/end";
 const LOG: &str = "tidewater/log/";
 const SNAPSHOTS: &str = "tidewater/snapshot/";
 
@@ -87,7 +93,10 @@ impl<'a> Log<'a> {
         }
         let stored = changes.into_iter().map(|(key, value)| (key.into(), value.map(Into::into)));
         let chunks = cut(&stored.collect());
-        self.write(LOG, self.with_tail(|tail| tail.next), &chunks).await?;
+        for (number, chunk) in (self.with_tail(|tail| tail.next)..).zip(&chunks) {
+            let end = seal::put(END, &encode(&(number + 1)));
+            self.fence.apply(vec![seal::put(&chunk_key(LOG, number), chunk), end]).await?;
+        }
         self.with_tail(|tail| {
             tail.next += chunks.len() as u64;
             tail.log_bytes += cost_bytes(&chunks);
@@ -117,7 +126,9 @@ impl<'a> Log<'a> {
         let stored = contents.into_iter().map(|(key, value)| (key, Some(value)));
         let chunks = off_the_runtime(move || cut(&stored.collect())).await?;
         let base = Base { term: self.fence.term, log_from, chunks: chunks.len() as u64 };
-        self.write(&base.prefix(), 0, &chunks).await?;
+        for (number, chunk) in (0..).zip(&chunks) {
+            self.fence.apply(vec![seal::put(&chunk_key(&base.prefix(), number), chunk)]).await?;
+        }
 
         let _nobody_reading = self.reading.lock().await;
         self.switch_to(&base).await?;
@@ -132,7 +143,7 @@ impl<'a> Log<'a> {
     async fn switch_to(&self, base: &Base) -> Result<(), Error> {
         let key = chunk_key(BASE, base.log_from);
         let ops = vec![
-            Op::put(&key, postcard::to_stdvec(base).expect("numbers serialise")),
+            seal::put(&key, &encode(base)),
             Op::delete(BASE, &key),
             Op::delete(SNAPSHOTS, &base.prefix()),
             Op::delete(LOG, &chunk_key(LOG, base.log_from)),
@@ -140,28 +151,35 @@ impl<'a> Log<'a> {
         self.fence.apply(ops).await.map(drop)
     }
 
-    async fn write(&self, prefix: &str, first: u64, chunks: &[Bytes]) -> Result<(), Error> {
-        for (number, chunk) in (first..).zip(chunks) {
-            self.fence.apply(vec![Op::put(&chunk_key(prefix, number), chunk.clone())]).await?;
+    async fn read_before(&self, end: u64) -> Result<(BTreeMap<Bytes, Bytes>, Tail), Error> {
+        let mut outcome = self.read_through(self.fence, end).await;
+        for member in 0..self.fence.client.member_count() {
+            let Err(Error::Damaged(why)) = &outcome else { break };
+            tracing::warn!("an etcd member has damaged data ({why}); trying member {member}");
+            let client = &self.fence.client.preferring(member);
+            outcome = self.read_through(Fence { client, ..self.fence }, end).await;
         }
-        Ok(())
+        outcome
     }
 
-    async fn read_before(&self, end: u64) -> Result<(BTreeMap<Bytes, Bytes>, Tail), Error> {
-        let (base, snapshot, log) = {
+    async fn read_through(
+        &self,
+        fence: Fence<'_>,
+        end: u64,
+    ) -> Result<(BTreeMap<Bytes, Bytes>, Tail), Error> {
+        let (least_end, base, snapshot, log) = {
             let _no_deletions = self.reading.lock().await;
+            let least_end: u64 = read_last(fence, Range::key(END)).await?;
             let bases =
                 Range { key: BASE.into(), end: chunk_key(BASE, u64::MAX), ..Range::default() };
-            let base = match self.fence.read(bases).await?.last() {
-                Some(last) => postcard::from_bytes(&last.value).map_err(damaged)?,
-                None => Base::default(),
-            };
-            let snapshot = self.read_run(&base.prefix(), 0, base.chunks).await?;
-            let log = self.read_run(LOG, base.log_from, end).await?;
-            (base, snapshot, log)
+            let base: Base = read_last(fence, bases).await?;
+            let snapshot = read_run(fence, &base.prefix(), 0, base.chunks).await?;
+            let log = read_run(fence, LOG, base.log_from, end).await?;
+            (least_end, base, snapshot, log)
         };
         let next = base.log_from + log.len() as u64;
-        if snapshot.len() as u64 != base.chunks || (end != u64::MAX && next != end) {
+        let is_whole = if end == u64::MAX { next >= least_end } else { next == end };
+        if snapshot.len() as u64 != base.chunks || !is_whole {
             return Err(damaged("the end of the snapshot or of the log is missing"));
         }
         let tail =
@@ -169,27 +187,45 @@ impl<'a> Log<'a> {
         let contents = off_the_runtime(move || replay(snapshot.iter().chain(&log))).await??;
         Ok((contents, tail))
     }
+}
 
-    /// Reads the chunks from `first` up to `end`, which must have no gaps.
-    async fn read_run(&self, prefix: &str, first: u64, end: u64) -> Result<Vec<Bytes>, Error> {
-        let mut chunks = Vec::new();
-        loop {
-            let next_key = |chunks: &[Bytes]| chunk_key(prefix, first + chunks.len() as u64);
-            let (key, end) = (next_key(&chunks), chunk_key(prefix, end));
-            let page =
-                self.fence.read(Range { key, end, limit: CHUNKS_PER_READ, local: false }).await?;
-            let last_page = (page.len() as i64) < CHUNKS_PER_READ;
-            for pair in page {
-                if pair.key != next_key(&chunks) {
-                    return Err(damaged(format!("{} is missing", next_key(&chunks))));
-                }
-                chunks.push(pair.value);
+async fn read_last<T: Default + DeserializeOwned>(
+    fence: Fence<'_>,
+    range: Range,
+) -> Result<T, Error> {
+    match fence.read(range).await?.last() {
+        Some(last) => postcard::from_bytes(&seal::open(last)?).map_err(damaged),
+        None => Ok(T::default()),
+    }
+}
+
+/// Reads the chunks from `first` up to `end`, which must have no gaps.
+async fn read_run(
+    fence: Fence<'_>,
+    prefix: &str,
+    first: u64,
+    end: u64,
+) -> Result<Vec<Bytes>, Error> {
+    let mut chunks = Vec::new();
+    loop {
+        let next_key = |chunks: &[Bytes]| chunk_key(prefix, first + chunks.len() as u64);
+        let (key, end) = (next_key(&chunks), chunk_key(prefix, end));
+        let page = fence.read(Range { key, end, limit: CHUNKS_PER_READ, local: false }).await?;
+        let last_page = (page.len() as i64) < CHUNKS_PER_READ;
+        for pair in page {
+            if pair.key != next_key(&chunks) {
+                return Err(damaged(format!("{} is missing", next_key(&chunks))));
             }
-            if last_page {
-                return Ok(chunks);
-            }
+            chunks.push(seal::open(&pair)?);
+        }
+        if last_page {
+            return Ok(chunks);
         }
     }
+}
+
+fn encode(numbers: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(numbers).expect("numbers serialise")
 }
 
 fn chunk_key(prefix: &str, number: u64) -> String {

@@ -16,6 +16,7 @@ mod client;
 mod election;
 mod fence;
 mod log;
+mod seal;
 
 pub(crate) use client::Client;
 pub(crate) use election::Election;

@@ -3,6 +3,7 @@
 use crate::until;
 use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::{fs, future::poll_fn, pin::pin, process::Command, task::Poll, thread};
 use tempfile::TempDir;
@@ -156,6 +157,21 @@ impl Cluster {
     /// Ruins a dead member's database, and leaves its log as it was.
     pub fn corrupt(&self, member: usize) {
         fs::write(self.disk(member).join("data/member/snap/db"), [0x55; 1 << 16]).unwrap();
+    }
+
+    /// Flips a bit wherever a member's database has these bytes, once it has them.
+    pub async fn rot(&self, member: usize, bytes: &[u8]) {
+        let path = self.disk(member).join("data/member/snap/db");
+        let places = || {
+            let database = fs::read(&path).unwrap();
+            let windows = (0..).zip(database.windows(bytes.len()));
+            Vec::from_iter(windows.filter(|(_, it)| *it == bytes).map(|(at, _)| at))
+        };
+        until(|| !places().is_empty()).await;
+        self.signal(member, Signal::STOP);
+        let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
+        places().into_iter().for_each(|at| file.write_all_at(&[bytes[0] ^ 1], at).unwrap());
+        self.signal(member, Signal::CONT);
     }
 
     /// As if its etcd had once failed to start.

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod conformance;
+mod damage;
 mod etcd_faults;
 mod etcd_overlaps;
 

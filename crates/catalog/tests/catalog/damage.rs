@@ -1,0 +1,63 @@
+//! Bits that flip on a disk are found, and never believed.
+
+use crate::cluster::Cluster;
+use crate::{contents, lead, pairs, save, set, soon};
+use std::fs;
+use tidewater_catalog::{Catalog, Contents, Error};
+
+#[tokio::test]
+async fn rot_in_an_etcd_member_is_found_and_the_others_are_read_instead() {
+    let cluster = Cluster::start(3).await;
+    save(&cluster.catalog().await, vec![set("key", "precious")]).await;
+    for member in 0..2 {
+        let alone = cluster.catalog_through(&[member]).await;
+        // etcd may be just about to write a sound copy of the page from its memory.
+        soon(async {
+            loop {
+                cluster.rot(member, b"precious").await;
+                match lead(&alone, "reader").await.load().await {
+                    Err(Error::Damaged(_)) => break,
+                    Ok(loaded) => assert_eq!(loaded, pairs(&[("key", "precious")])),
+                    Err(_) => {}
+                }
+            }
+        })
+        .await;
+        assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "precious")]));
+    }
+}
+
+#[tokio::test]
+async fn no_flipped_bit_changes_what_the_embedded_catalog_loads() {
+    let dir = tempfile::tempdir().unwrap();
+    let catalog = Catalog::embedded(dir.path().join("sound")).unwrap();
+    let term = lead(&catalog, "writer").await;
+    for round in 0..3 {
+        let change = |at| set(&format!("key {at}"), &format!("value {at} of round {round}"));
+        term.commit((0..300).step_by(round + 1).map(change).collect()).await.unwrap();
+    }
+    let right = term.load().await.unwrap();
+    // As a crash would leave it.
+    let image = fs::read(dir.path().join("sound")).unwrap();
+
+    // All of the header, and a sample of the rest.
+    let used = (0..image.len()).filter(|&at| image[at] != 0).step_by(101);
+    let flips = (0..8).map(|bit| (9, bit)).chain((0..320).chain(used).map(|at| (at, at % 8)));
+    let (mut found, mut believed) = (0, Vec::new());
+    for (at, bit) in flips {
+        let (path, mut image) = (dir.path().join(format!("{at}.{bit}")), image.clone());
+        image[at] ^= 1 << bit;
+        fs::write(&path, image).unwrap();
+        // Some damage makes redb panic, which is loud enough.
+        match tokio::spawn(load(path.clone())).await {
+            Ok(Ok(loaded)) => believed.extend((loaded != right).then_some((at, bit))),
+            _ => found += 1,
+        }
+        fs::remove_file(path).unwrap();
+    }
+    assert!(believed.is_empty() && found > 0, "believed {believed:?}, found {found}");
+}
+
+async fn load(path: std::path::PathBuf) -> Result<Contents, Error> {
+    Catalog::embedded(path)?.campaign("reader").await?.load().await
+}
