@@ -1,6 +1,6 @@
 //! Ports that stay a cluster's own while the process that listens on them is restarted.
 //!
-//! They lie below the kernel's ephemeral range, so no outgoing connection takes one. Local
+//! They lie outside the kernel's ephemeral range, so no outgoing connection takes one. Local
 //! clusters keep out of each other's way by holding an abstract socket named after each.
 
 use anyhow::{Context, Result, bail};
@@ -76,9 +76,11 @@ impl Ports {
     }
 
     fn draw(file: &Path, controllers: usize, etcd_members: usize) -> Result<Self> {
-        let mut claims = Vec::new();
+        let (mut claims, ephemeral) = (Vec::new(), ephemeral_ports());
         let mut next = || {
-            let mut drawn = (0..1000).map(|_| rand::random_range(CANDIDATES));
+            let drawn = || (0..1000).map(|_| rand::random_range(CANDIDATES));
+            // If the kernel has taken them all, a restart will just have to be lucky.
+            let mut drawn = drawn().filter(|port| !ephemeral.contains(port)).chain(drawn());
             let (port, claim) = drawn
                 .find_map(|port| Some((port, claim(port)?)))
                 .context("cannot listen on any loopback port")?;
@@ -96,6 +98,14 @@ impl Ports {
         crate::keys::write_durably(file, &toml::to_string(&saved)?)?;
         Ok(Self { controllers: saved.controllers, etcd: saved.etcd, _claims: claims })
     }
+}
+
+/// A process that dials one of these while nobody listens may be given that very port, and so
+/// connect to itself and keep the port from its owner.
+fn ephemeral_ports() -> Range<u16> {
+    let text = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut ends = text.split_whitespace().filter_map(|port| port.parse::<u16>().ok());
+    ends.next().zip(ends.next()).map_or(0..0, |(first, last)| first..last.saturating_add(1))
 }
 
 fn claim(port: u16) -> Option<UnixListener> {
