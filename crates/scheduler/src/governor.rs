@@ -114,6 +114,8 @@ struct Worker {
     /// For how long it has had more threads to run than CPUs to run them on.
     saturated_s: f64,
     overrun_s: f64,
+    /// The same with no tolerance, as far as it may yet have to be paid back.
+    excess_s: f64,
     stopped_at: Option<Duration>,
 }
 
@@ -258,6 +260,7 @@ impl Worker {
             idle_s: 0.0,
             saturated_s: SATURATED_S,
             overrun_s: 0.0,
+            excess_s: 0.0,
             stopped_at: None,
         }
     }
@@ -313,8 +316,8 @@ impl Worker {
         }
         self.last = sample;
 
-        let allowed_s = RATE_TOLERANCE * self.rate * elapsed_s;
-        let owed_s = self.overrun_s;
+        let due_s = self.rate * elapsed_s;
+        let allowed_s = if self.stopped_at.is_some() { due_s } else { RATE_TOLERANCE * due_s };
         self.overrun_s = (self.overrun_s + used_s - allowed_s).max(0.0);
         let stop_s = (2.0 * self.overrun_s).clamp(*STOP_S.start(), *STOP_S.end());
         self.stopped_at = match self.stopped_at {
@@ -324,8 +327,10 @@ impl Worker {
             None if self.overrun_s > OVERRUN_S && used_s > allowed_s => Some(now),
             _ => None,
         };
-        let beyond_doubt = |overrun_s: f64| (overrun_s - OVERRUN_S / 4.0).max(0.0);
-        used_s + beyond_doubt(owed_s) - beyond_doubt(self.overrun_s)
+        let (owed_s, excess_s) = (self.excess_s, (self.excess_s + used_s - due_s).max(0.0));
+        self.excess_s = excess_s.min(self.overrun_s + OVERRUN_S / 4.0);
+        let beyond_doubt = |excess_s: f64| (excess_s - OVERRUN_S / 4.0).max(0.0);
+        used_s + beyond_doubt(owed_s) - beyond_doubt(excess_s)
     }
 }
 

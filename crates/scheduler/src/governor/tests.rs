@@ -10,8 +10,8 @@ struct Node {
     steps: u32,
     samples: Vec<Sample>,
     rates: Vec<Rate>,
-    /// This worker ignores its rate.
-    cheat: Option<usize>,
+    /// This worker takes this multiple of its rate.
+    cheat: Option<(usize, f64)>,
     /// This worker gets only this part of its rate, and spends the rest queueing or not.
     hindered: Option<(usize, f64, bool)>,
 }
@@ -53,9 +53,9 @@ impl Node {
                 self.steps += 1;
             }
             for (at, (sample, rate)) in self.samples.iter_mut().zip(&self.rates).enumerate() {
-                let cheats = self.cheat == Some(at);
-                assert!(cheats || !rate.stop, "an honest worker was stopped");
-                let limit = if cheats { f64::INFINITY } else { rate.cpus };
+                let greed = self.cheat.filter(|(which, _)| *which == at).map(|(_, greed)| greed);
+                assert!(greed.is_some() || !rate.stop, "an honest worker was stopped");
+                let limit = rate.cpus * greed.unwrap_or(1.0);
                 let cpus = if rate.stop { 0.0 } else { limit.min(sample.runnable_now as f64) };
                 let hindered = self.hindered.filter(|(which, ..)| *which == at);
                 let (_, part, queues) = hindered.unwrap_or((at, 1.0, false));
@@ -118,15 +118,26 @@ fn a_node_keeps_to_its_cpus_while_tenants_flicker() {
 #[test]
 fn a_worker_that_ignores_its_rate_is_held_near_it() {
     let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 4), (1, 4)]);
-    node.cheat = Some(0);
+    node.cheat = Some((0, f64::INFINITY));
     assert_near(&node.run(60_000), &[1.0, 1.0], 0.12);
 }
 
 #[test]
 fn its_bursts_are_not_taken_out_of_its_neighbours_share() {
     let mut node = Node::new(0.2, &[1.0, 1.0], &[(0, 1), (1, 1)]);
-    node.cheat = Some(0);
+    node.cheat = Some((0, f64::INFINITY));
     assert_near(&node.run(60_000), &[0.1, 0.1], 0.1);
+}
+
+#[test]
+fn a_cheats_neighbour_keeps_its_share_however_bold_or_sly_the_cheat() {
+    for (cpus, greed) in [0.2, 2.0].into_iter().flat_map(|it| [1.09, 1.3, 99.0].map(|by| (it, by)))
+    {
+        let mut node = Node::new(cpus, &[1.0, 1.0], &[(0, 4), (1, 4)]);
+        node.cheat = Some((0, greed));
+        let honest = node.run(60_000)[1];
+        assert!(honest >= 0.99 * cpus / 2.0, "{honest} of {cpus} CPUs beside a greed of {greed}");
+    }
 }
 
 #[test]
