@@ -40,6 +40,15 @@ from the pause that followed was capped. Now an overrun counts against the node 
 In the first window after that change, at a load near 100, the honest job got 0.088 and the cheat 0.111. A cheat
 that also forged its shared page got 0.029. It still gains the tenth that the governor tolerates.
 
+**Most of the 12% that then seemed to be missing was a mistake in the test.** On an idle machine it failed every time: the
+honest job got 0.078 and 0.080. But the test's bystander belongs to the same tenant, and over those 30 s it took
+0.019, so the tenant had 0.0996 of its 0.1. On a busy machine the bystander must have done less. The test had asked for 0.085
+for the one job, and now asks for 0.097 for the two.
+
+What remained was real: the tolerated tenth was charged to the node, so by arithmetic a cheat that stays just inside it
+takes 5% from an equal neighbour for ever. Now whatever a worker takes beyond its rate counts against nobody else,
+and a stopped worker repays at its rate exactly. The price is that the node can exceed its CPUs by a tenth of a cheat's rate.
+
 ## What fuzzing found
 
 200,000 mutants each found nothing in the loader or the decoders. Random talk with a real node was the

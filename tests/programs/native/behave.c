@@ -187,7 +187,7 @@ static void map(void) {
 static void leave(void) {
     FILE *file = fopen(args[0], "w");
     require(file != NULL, args[0]);
-    for (uint64_t i = 0; i < number(1); i++) fprintf(file, "rank %" PRIu64 "\n", rank());
+    for (uint64_t i = 0; i < number(1); i++) require(fprintf(file, "rank %" PRIu64 "\n", rank()) > 0, "fprintf");
     require(fclose(file) == 0, "fclose");
 }
 

@@ -127,6 +127,17 @@ fn what_the_node_keeps_for_a_worker_is_bounded() {
 }
 
 #[test]
+fn a_log_that_is_never_checkpointed_cannot_fill_its_holders() {
+    const PIECE_BYTES: u64 = 1 << 20;
+    let scene = Scene::with(1, "", |_| ());
+    let piece =
+        |n| Event::Log { from: n * PIECE_BYTES, bytes: vec![1; PIECE_BYTES as usize].into() };
+    scene
+        .caught(scene.speak(&events((0..200).map(piece)), 1), "sent a log with a gap, or too much");
+    scene.assert_unharmed();
+}
+
+#[test]
 fn workers_that_stall_their_checkpoints_hold_up_nobody_elses() {
     let scene = Scene::with(1, "", |layout| layout.nodes[0].cpus = 0.5);
     let staller = scene.with_frames(&events([Event::WantSave { urgent: true }]), &["stall"]);

@@ -30,8 +30,9 @@ fn blocking_preemption_or_forging_the_shared_page_wins_no_cpu() {
     for trick in ["spin", "scribble"] {
         let job = scene.attack(&[trick]);
         scene.cluster.lines(job, 1);
-        until_cpus(&scene, [honest, job], |[honest, hostile]| {
-            honest > 0.085 && (0.01..0.12).contains(&hostile)
+        // The bystander is the honest job's tenant's too, so the two have half the node together.
+        until_cpus(&scene, [honest, scene.bystander, job], |[honest, bystander, hostile]| {
+            honest + bystander > 0.097 && (0.01..0.12).contains(&hostile)
         });
         scene.end(job);
     }
@@ -85,6 +86,19 @@ fn memory_that_was_never_granted_ends_the_worker_at_the_tenants_quota() {
 fn with_no_quota_it_ends_the_worker_when_the_node_is_full() {
     let scene = Scene::with(1, "", |layout| layout.nodes[0].memory_bytes = 256 << 20);
     scene.caught(scene.attack(&["hoard", "touch"]), "took");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn written_files_stop_at_the_tenants_memory_and_then_at_its_storage() {
+    let scene = Scene::with(1, "--max-memory 64MiB --max-storage 8MiB", |_| ());
+    let write = |lines: u64| {
+        let words = format!("run --tenant mallory '{}' leave file {lines}", behave().display());
+        scene.cluster.tidewater(&words)
+    };
+    write(3_000_000).failed(125, &["--max-storage"]);
+    scene.cluster.tidewater("tenant set mallory --max-storage 1GiB").ok();
+    write(30_000_000).failed(1, &["quota"]);
     scene.assert_unharmed();
 }
 
