@@ -1,6 +1,6 @@
 //! Staying with a job: its output as it comes, why it waits, and what it leaves behind.
 
-use crate::show;
+use crate::{show, status_line::StatusLine};
 use anyhow::{Context, Result, ensure};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,18 +29,21 @@ const LONGEST_LINE_BYTES: usize = 1 << 16;
 /// Copies a job's output to this process's own streams.
 pub struct Printer {
     only_thread: Option<u64>,
+    status: StatusLine,
     /// Each thread's unfinished lines, if lines are labelled.
     unfinished: Option<BTreeMap<(u64, LogStream), Vec<u8>>>,
 }
 
 impl Printer {
     pub fn new(label: bool, only_thread: Option<u64>) -> Self {
-        Self { only_thread, unfinished: label.then(BTreeMap::new) }
+        Self { only_thread, status: StatusLine::default(), unfinished: label.then(BTreeMap::new) }
     }
 
     /// Prints the output so far, or with `follow` until the job ends.
     pub fn print(mut self, client: &Client, job: JobId, follow: bool) -> Result<()> {
-        client.read_log(job, follow, |record| self.record(record))?;
+        let read = client.read_log(job, follow, |record| self.record(record));
+        self.status.retire();
+        read?;
         for ((thread, stream), rest) in self.unfinished.unwrap_or_default() {
             write(stream, &labelled(thread, &rest))?;
         }
@@ -51,6 +54,7 @@ impl Printer {
         if self.only_thread.is_some_and(|thread| thread != record.thread) {
             return Ok(());
         }
+        self.status.make_way(self.unfinished.is_some() || record.bytes.ends_with(b"\n"));
         let Some(unfinished) = &mut self.unfinished else {
             return write(record.stream, &record.bytes);
         };
@@ -79,16 +83,19 @@ fn write(stream: LogStream, bytes: &[u8]) -> io::Result<()> {
     }
 }
 
-/// Prints the job's output until it ends, and meanwhile says why it waits, if it does.
+/// Prints the job's output until it ends, and meanwhile says how it is doing.
 pub fn stream(client: &Client, job: JobId, printer: Printer) -> Result<()> {
     let (_streaming, ended) = mpsc::sync_channel::<()>(0);
-    let glancing = client.with_patience(Duration::ZERO);
+    let (glancing, status) = (client.with_patience(Duration::ZERO), printer.status.clone());
     thread::spawn(move || {
         let mut explainer = Explainer::default();
         while ended.recv_timeout(GLANCE) == Err(RecvTimeoutError::Timeout) {
-            if let Some(why) = glancing.job(job).ok().and_then(|info| explainer.news(&info)) {
+            let Ok(info) = glancing.job(job) else { continue };
+            if let Some(why) = explainer.news(&info) {
+                status.make_way(true);
                 show::note(why);
             }
+            status.offer(&info);
         }
     });
     printer.print(client, job, true)

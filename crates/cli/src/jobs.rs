@@ -4,6 +4,7 @@ use crate::{
     connect,
     follow::{self, Explainer, Printer},
     show::{self, Format, or_dash},
+    status_line,
 };
 use anyhow::Result;
 use std::path::PathBuf;
@@ -42,10 +43,7 @@ impl Wait {
         let bar = show::bar("{spinner} {elapsed} {wide_msg}");
         let mut explainer = Explainer::default();
         while !job.state.has_ended() {
-            let JobInfo { threads, nodes, moves, progress, .. } = job;
-            bar.set_message(format!(
-                "{threads} threads on {nodes} nodes, {moves} moves, progress {progress}"
-            ));
+            bar.set_message(status_line::summary(&job));
             if let Some(why) = explainer.news(&job) {
                 bar.suspend(|| show::note(why));
             }

@@ -12,12 +12,13 @@ mod follow;
 mod jobs;
 mod run;
 mod show;
+mod status_line;
 mod tenant;
 mod top;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
-use std::{ffi::OsString, io, path::Path, process::ExitCode};
+use std::{ffi::OsString, io, path::Path, process::ExitCode, sync::LazyLock};
 use tidewater_client::{Client, Config};
 use tidewater_model::api::STATUS_TIDEWATER_FAILED;
 use tidewater_mpicc::Language;
@@ -31,6 +32,7 @@ const STATUS_BROKEN_PIPE: u8 = 141;
 #[command(
     name = "tidewater",
     version,
+    long_version = formats(),
     after_help = "\
 Examples:
   tidewater dev --nodes 4 --dir cluster &
@@ -183,6 +185,21 @@ impl Command {
         }
         .map(|()| 0)
     }
+}
+
+/// Two releases can run side by side only if these agree.
+fn formats() -> &'static str {
+    static TEXT: LazyLock<String> = LazyLock::new(|| {
+        format!(
+            "{}\nformats: wire {}, record {}, checkpoints {}, catalog {}",
+            env!("CARGO_PKG_VERSION"),
+            tidewater_transport::WIRE_VERSION,
+            tidewater_worker::RECORD_VERSION,
+            tidewater_storage::DISK_VERSION,
+            tidewater_controller::CATALOG_VERSION,
+        )
+    });
+    &TEXT
 }
 
 /// `TIDEWATER_LOG` sets how much, as in `debug` or `info,tidewater_node=debug`, and

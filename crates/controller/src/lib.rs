@@ -25,6 +25,7 @@ mod store;
 mod tests;
 
 pub use args::Args;
+pub use records::FORMAT as CATALOG_VERSION;
 
 use anyhow::Context;
 use controller::Controller;

@@ -34,6 +34,7 @@ pub use blobs::{BlobWriter, Blobs};
 pub use chains::Chains;
 pub use checkpoint::Checkpoint;
 pub use saving::{Finished, Saving};
+pub use sectors::VERSION as DISK_VERSION;
 
 use tidewater_protocol::chain::Refusal;
 

@@ -29,3 +29,4 @@ mod thread;
 pub use kernel::{keep_heap_lean, lease_clock, trim_heap};
 pub use probe::{Features, probe};
 pub use runtime::main;
+pub use thread::RECORD_VERSION;

@@ -96,6 +96,13 @@ fn the_files_that_a_job_writes_come_back_and_none_overwrites_another() {
 }
 
 #[test]
+fn a_rank_that_fails_for_want_of_a_file_is_told_which_files_it_can_see() {
+    let cluster = TestCluster::start(1);
+    let ran = cluster.tidewater(&format!("run -n 2 '{}' copy absent", behave().display()));
+    ran.failed(1, &["could not find \"absent\"", "--input", "another rank"]);
+}
+
+#[test]
 fn standard_input_appends_renamed_folders_and_empty_files_work_as_on_linux() {
     let cluster = TestCluster::start(1);
     fs::create_dir(cluster.path("case")).unwrap();

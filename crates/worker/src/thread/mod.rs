@@ -30,6 +30,9 @@ use tidewater_protocol::thread_io::{Effects, ThreadIo};
 use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
 
+/// In every record, after the charge. Raised whenever a record or a log changes shape or meaning.
+pub const RECORD_VERSION: u32 = 2;
+
 /// What all the threads of a worker have in common.
 pub struct Program {
     pub job: Job,
@@ -150,7 +153,15 @@ impl Thread {
         present: &PageSet,
         missing: &PageSet,
     ) -> io::Result<Self> {
-        let (_charge_bytes, state, layout, io): (u64, State, Layout, ThreadIo) =
+        let ((_charge_bytes, version), record): ((u64, u32), _) =
+            postcard::take_from_bytes(record).map_err(io::Error::other)?;
+        if version != RECORD_VERSION {
+            return Err(io::Error::other(format!(
+                "its record has version {version}, and this release of Tidewater reads \
+                 {RECORD_VERSION}; submit the job again"
+            )));
+        }
+        let (state, layout, io): (State, Layout, ThreadIo) =
             postcard::from_bytes(record).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
@@ -178,12 +189,10 @@ impl Thread {
         // Growing by doubling would copy the mail again and again.
         let buffer = Vec::with_capacity(self.io.mail_bytes() as usize + 4096);
         // The charge comes first, where a node can read it: see `recovery::charge_bytes`.
-        let (charge, state, layout) = (self.charge_bytes(), &self.state, self.space.layout());
+        let head = (self.charge_bytes(), RECORD_VERSION, &self.state, self.space.layout());
         let record = match purpose {
-            Purpose::Checkpoint => postcard::to_io(&(charge, state, layout, &self.io), buffer),
-            Purpose::Move => {
-                postcard::to_io(&(charge, state, layout, self.io.without_luggage()), buffer)
-            }
+            Purpose::Checkpoint => postcard::to_io(&(head, &self.io), buffer),
+            Purpose::Move => postcard::to_io(&(head, self.io.without_luggage()), buffer),
             Purpose::Luggage => postcard::to_io(&self.io.pack(), buffer),
         };
         let record = record.expect("a vector takes every write").into();
@@ -277,8 +286,11 @@ impl Thread {
                 self.require_all_pages()?;
                 if let Some(frames) = exit.reason.as_ref().and_then(|_| self.backtrace()) {
                     self.notice("backtrace", || format!("backtrace:{frames}"));
-                    self.write_notices(fx)?;
                 }
+                if exit.status != 0 {
+                    self.explain_missed_file();
+                }
+                self.write_notices(fx)?;
                 self.hand_over_files(fx)?;
                 self.space.clear();
                 self.spare_extents.clear();

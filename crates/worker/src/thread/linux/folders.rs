@@ -48,9 +48,9 @@ impl Thread {
                 self.state.process.tree.create(path)
             }
             Err(missing) => {
-                if !is_writable(&path)
-                    && !SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder))
-                {
+                if is_writable(&path) {
+                    self.state.process.tree.last_missed = Some(path);
+                } else if !SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) {
                     self.notice("path", || {
                         format!(
                             "there is no {path}: a thread sees only the job's \
@@ -67,6 +67,24 @@ impl Thread {
             flags & (libc::O_ACCMODE | libc::O_APPEND),
         );
         Ok(number.into())
+    }
+
+    /// Programs look for many files that they can do without, so this is said only on a failure.
+    pub(in crate::thread) fn explain_missed_file(&mut self) {
+        let missed = self.state.process.tree.last_missed.take();
+        if let Some(path) = missed.filter(|path| self.find(path).is_err()) {
+            let name = path.strip_prefix(JOB_FOLDER).unwrap_or(&path);
+            let others = match self.io.ranks() {
+                1 => "",
+                _ => ", and never one that another rank wrote: send that in a message",
+            };
+            self.notice("missed", || {
+                format!(
+                    "before it failed, it could not find {name:?}. It sees only --input files and \
+                     its own{others}"
+                )
+            });
+        }
     }
 
     pub(super) fn stat(&mut self, (folder, path): PathArg, into: u64, flags: i32) -> Outcome {

@@ -43,6 +43,8 @@ pub struct Tree {
     pub made: BTreeMap<String, Node>,
     pub contents: BTreeMap<u64, Contents>,
     files_made: u64,
+    /// The last path in a folder of its own that the thread could not open.
+    pub last_missed: Option<String>,
     /// How much of the first output file has left, once the thread is exiting.
     pub handed_over_bytes: u64,
 }
@@ -75,8 +77,15 @@ impl Contents {
 
 impl Tree {
     pub fn new() -> Self {
-        let (made, contents) = Default::default();
-        Self { current_folder: "/job".into(), made, contents, files_made: 0, handed_over_bytes: 0 }
+        let (made, contents, last_missed) = Default::default();
+        Self {
+            current_folder: "/job".into(),
+            made,
+            contents,
+            files_made: 0,
+            last_missed,
+            handed_over_bytes: 0,
+        }
     }
 
     /// `path` must have come from [`join`].
