@@ -42,3 +42,32 @@ would print the right answer too. It took 46 s, in a debug build on a shared mac
 One wrong guess: three hand moves of eight spinning threads seemed to take 7.8 s, and we went looking in the
 move path. Timed alone, each took 18 to 58 ms. The test had spent its time before its first move, on a machine
 at a load of 56, where it also queued behind other tests for the compiler.
+
+## The operator's path, on separate machines
+
+Four virtual machines of two cores, with a fifth as the operator's computer. The units in `deploy/` ran as the user
+`tidewater` under systemd 252. It was process 1 of a namespace, not of the machine, so starting at boot was not tried.
+
+Reading the old page as a newcomer found what was missing before any command ran:
+
+- A head that is also a node had one path for two sets of credentials, and `certs node head-1` silently replaced the
+  controller's. That is now refused.
+- There was no unit for etcd, nothing made the user, and three controllers had no backup at all.
+- **A thread's record had no version.** After an upgrade, postcard would have read an old checkpoint's registers and
+  files as whatever the new types were. It has one now, and `--version` lists all four formats.
+
+Then, under a four-rank MPI solver and eight counters:
+
+| step | seen |
+|---|---|
+| new binary; each controller restarted; each node drained and restarted | drains of 0.13 to 0.27 s; every epoch explained by moves; none restored |
+| each head stopped, copied and started, in turn | 1.0 to 1.5 s each, and its vote back within 6 s more; none restored |
+| a head killed with five threads on it, wiped, and set up again | five restored; 8,072 lines with no slip; the solver's answer was Open MPI's |
+| everything wiped, and the three archives unpacked | tenants, a token and old output were back; etcd was whole in 9 s |
+
+The three archives were ten seconds apart and each had a different membership. That needed no new code: to
+the members it is three old disks, and they rebuild from the best log. A `backup` command that dumps the catalog
+was the other way. It would need no stop, but it would leave out the output, so it was not built. One controller's
+backup and restore were tried in the same way.
+
+After the rolling restart, three of the solver's ranks shared one node for 90 s while two nodes were empty.

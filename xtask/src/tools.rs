@@ -5,7 +5,8 @@ use anyhow::{Context, Result};
 use std::{env, ffi::OsString, fs, path::PathBuf, process::Command};
 
 pub fn is_installed(program: &str) -> bool {
-    env::split_paths(&search_path()).any(|dir| dir.join(program).is_file())
+    let is_named = program == "etcd" && env::var_os("TIDEWATER_ETCD").is_some();
+    is_named || env::split_paths(&search_path()).any(|dir| dir.join(program).is_file())
 }
 
 /// Whether a filesystem can be made in a file and mounted, out of other processes' sight.

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use tidewater_client::Config;
-use tidewater_transport::{Authority, Role};
+use tidewater_transport::{Authority, Credentials, Role};
 
 const AUTHORITY: &str = "authority";
 const TOKEN: &str = "admin.token";
@@ -52,6 +52,11 @@ impl Keys {
             "`{name}` cannot name a member; use letters, digits, dots and dashes"
         );
         let dir = self.dir.join(name);
+        ensure!(
+            Credentials::load(&dir).map_or(true, |old| old.role() == role),
+            "{} holds credentials for another role; choose another name, such as {name}-node",
+            dir.display()
+        );
         let saved = self.authority.issue_for_hosts(role, name, hosts)?.save(&dir);
         saved.with_context(|| format!("cannot write {}", dir.display()))?;
         Ok(dir)
