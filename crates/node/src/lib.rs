@@ -52,6 +52,7 @@ const SPARE_THREADS_KEPT: std::time::Duration = std::time::Duration::from_millis
 struct Node {
     spec: NodeSpec,
     method: moves::Method,
+    turns: moves::Turns,
     single_machine: bool,
     /// Whether a thread can run here before all its pages have come.
     post_copy: bool,
@@ -104,6 +105,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let node = Arc::new(Node {
         spec: args.spec(endpoint.local_addr(), features.cpu, chains.disk_id()),
         method: args.move_method,
+        turns: moves::Turns::new(args.link),
         single_machine: args.single_machine,
         post_copy: features.post_copy,
         controllers: Controllers::new(endpoint.clone(), args.controllers),

@@ -29,6 +29,8 @@ pub enum Shipment {
     Pages(ThreadId, PageSet),
     /// A piece of the mail that the record will leave out. An empty one ends it.
     Luggage(ThreadId, Bytes),
+    /// Asks for a turn on the destination's link. It ends when this thread is whole or withdrawn.
+    AskTurn(ThreadId),
     /// Gives the thread away for good.
     Release(ThreadId, Box<Release>),
     /// There will be no release, or no more pages after it.
@@ -71,12 +73,15 @@ pub struct Effects {
 
 #[derive(Serialize, Deserialize)]
 pub enum Receipt {
-    /// Memory is reserved, and the pages in `held` are already in place.
+    /// Memory is reserved, and pages may be sent. `Loaded` follows if any were offered as unchanged.
     Accepted {
         thread: ThreadId,
-        held: PageSet,
         post_copy: bool,
     },
+    /// These have been put in place from the disk, and no more will be.
+    Loaded(ThreadId, PageSet),
+    /// Whether the turn that was asked for is given.
+    Turn(ThreadId, bool),
     /// With a reason if trying again will not help.
     Refused(ThreadId, Option<String>),
     Landed(ThreadId),

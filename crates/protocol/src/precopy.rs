@@ -4,6 +4,10 @@
 //! written during the pass is left for later, since it would probably be written again. Copying
 //! ends as soon as it stops paying, so it is bounded whatever the thread does, and the thread is
 //! never slowed down to make it converge.
+//!
+//! A copied page is known to be wasted only once it is written again, which for a thread that sweeps
+//! its heap may be long after. So a slice also counts as *gambled* if the thread meanwhile wrote
+//! half as many pages that it had not written before.
 
 use tidewater_model::{PAGE_BYTES, PageSet};
 
@@ -21,20 +25,35 @@ pub struct Precopy {
     copied: PageSet,
     /// Bytes copied and then written again.
     wasted_bytes: u64,
+    gambled_bytes: u64,
+    last_slice_bytes: u64,
     /// So little that copying it in the pause is better than another pass.
     enough_bytes: u64,
 }
 
 impl Precopy {
     pub fn new(delivered: PageSet, enough_bytes: u64) -> Self {
-        let (hot, copied) = Default::default();
-        Self { delivered, hot, pass_bytes: None, copied, wasted_bytes: 0, enough_bytes }
+        let (hot, pass_bytes, copied) = Default::default();
+        let (wasted_bytes, gambled_bytes, last_slice_bytes) = (0, 0, 0);
+        Self {
+            delivered,
+            hot,
+            pass_bytes,
+            copied,
+            wasted_bytes,
+            gambled_bytes,
+            last_slice_bytes,
+            enough_bytes,
+        }
     }
 
     /// Takes a scan, and gives the pages to copy now. `None`: stop the thread.
     pub fn next(&mut self, present: &PageSet, written: &PageSet) -> Option<PageSet> {
         let missing = self.missing(present, written);
-        if missing.bytes() <= self.enough_bytes || self.wasted_bytes > present.bytes() / 5 {
+        if 2 * written.difference(&self.hot).bytes() >= self.last_slice_bytes {
+            self.gambled_bytes += self.last_slice_bytes;
+        }
+        if missing.bytes() <= self.enough_bytes || self.is_outrun(present) {
             return None;
         }
         self.hot = self.hot.union(written);
@@ -51,7 +70,17 @@ impl Precopy {
         let slice = cold.chunks(slice_bytes).next()?;
         self.delivered = self.delivered.union(&slice);
         self.copied = self.copied.union(&slice);
+        self.last_slice_bytes = slice.bytes();
         Some(slice)
+    }
+
+    /// Whether the thread should be stopped without delay, since it is undoing much that was copied.
+    pub fn has_much_to_lose(&self, present: &PageSet) -> bool {
+        self.is_outrun(present) && self.wasted_bytes + self.copied.bytes() > present.bytes() / 4
+    }
+
+    fn is_outrun(&self, present: &PageSet) -> bool {
+        self.wasted_bytes.max(self.gambled_bytes) > present.bytes() / 6
     }
 
     /// Takes a scan, and gives what the other end lacks. After the thread has stopped, that is
@@ -73,16 +102,24 @@ mod tests {
     /// Copies a thread that sweeps the first `hot` bytes of its heap, `ratio` times as fast as the
     /// link. Gives the bytes copied in all, and those copied in the pause.
     fn copy(hot: u64, ratio: f64) -> (u64, u64) {
+        copy_from(0, hot, ratio)
+    }
+
+    /// The sweep begins at `at`. One that outruns the link goes all the way round before the pause.
+    fn copy_from(mut at: u64, hot: u64, ratio: f64) -> (u64, u64) {
         let present = PageSet::from_iter(std::iter::once(0..SIZE));
         let mut precopy = Precopy::new(PageSet::default(), 1 << 20);
-        let (mut written, mut at, mut total) = (PageSet::default(), 0, 0);
+        let (mut written, mut total) = (PageSet::default(), 0);
         while let Some(slice) = precopy.next(&present, &written) {
             total += slice.bytes();
             let end = at + hot.min((slice.bytes() as f64 * ratio) as u64);
             written = PageSet::from(vec![at..end.min(hot), 0..end.saturating_sub(hot)]);
             at = end % hot;
         }
-        let pause = precopy.missing(&present, &PageSet::default()).bytes();
+        let mut pause = precopy.missing(&present, &PageSet::default()).bytes();
+        if ratio >= 1.0 && pause > 1 << 20 {
+            pause = precopy.missing(&present, &PageSet::from_iter(std::iter::once(0..hot))).bytes();
+        }
         (total + pause, pause)
     }
 
@@ -95,6 +132,24 @@ mod tests {
     #[test]
     fn a_slowly_written_thread_converges() {
         assert!(copy(SIZE, 0.05).1 <= 1 << 20);
+    }
+
+    #[test]
+    fn a_fast_sweep_is_noticed_before_it_reaches_the_pages_that_were_copied() {
+        for (ratio, eighths) in [1.0, 1.5, 2.0, 3.0].into_iter().zip([1, 2, 4, 6]) {
+            let (total, _) = copy_from(SIZE / 8 * eighths, SIZE, ratio);
+            assert!(total as f64 <= 1.3 * SIZE as f64, "{total} at {ratio}");
+        }
+    }
+
+    #[test]
+    fn a_thread_that_wakes_when_half_copied_is_not_left_to_undo_the_rest() {
+        let first = |bytes| PageSet::from_iter(std::iter::once(0..bytes));
+        let (present, mut precopy) = (first(SIZE), Precopy::new(PageSet::default(), 0));
+        (0..SIZE / 2 / SLICE_BYTES).for_each(|_| drop(precopy.next(&present, &first(0))));
+        assert!(!precopy.has_much_to_lose(&present));
+        assert_eq!(precopy.next(&present, &first(SIZE / 4)), None);
+        assert!(precopy.has_much_to_lose(&present));
     }
 
     #[test]

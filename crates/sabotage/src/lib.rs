@@ -37,6 +37,7 @@ named!(
         Released "source-released",
         ReleaseSent "source-sent-release",
         Accepted "destination-accepted",
+        PagesLoaded "destination-loaded-pages",
         PagesFilled "destination-filled-pages",
         ReleaseReceived "destination-got-release",
         Landed "destination-landed",

@@ -35,6 +35,9 @@ use tidewater_protocol::chain::Refusal;
 /// Giving space back locks the whole file, so it is done this much at a time.
 const TRIM_SLOTS: u64 = 4096;
 
+/// How many reads may be in flight, however slow they are.
+const LEAST_READS: u64 = 4;
+
 /// A process that was just killed may hold the file's lock a little longer.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -69,7 +72,7 @@ impl Heap {
         Self {
             file,
             free: Mutex::default(),
-            reads: Turnstile::default(),
+            reads: Turnstile::at_least(LEAST_READS),
             writes: Turnstile::default(),
             syncing: Mutex::default(),
             failed_syncs: AtomicU64::new(0),

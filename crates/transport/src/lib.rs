@@ -23,7 +23,7 @@ mod message;
 mod pace;
 mod tls;
 
-pub use bulk::{Abort, BulkReader, BulkStream, BulkWriter, Class, Flow};
+pub use bulk::{Abort, BulkReader, BulkStream, BulkWriter, Class, Flow, Urge};
 pub use credentials::{Authority, Credentials, Role};
 pub use endpoint::{Endpoint, Options};
 pub use error::Error;

@@ -24,6 +24,8 @@ impl Figures {
             )
         });
         let by_size = self.pauses_by_size.iter().map(|it| format!("{} {:.0}", it.size, it.p99_ms));
+        let sent_by_size =
+            self.pauses_by_size.iter().map(|it| format!("{} {:.2}", it.size, it.most_sent_ratio));
         let doubts = match self.faster_than_native.join(", ") {
             none if none.is_empty() => none,
             tenants => format!("an upper bound: the native runs of {tenants} were disturbed"),
@@ -59,7 +61,14 @@ impl Figures {
             ("regrow_s", shown(spike.regrow_s, 2), Vec::from_iter(borrowers).join("; ")),
             ("useful_work", shown(self.useful_work, 3), doubts),
             ("pause_p99_ms", shown(self.pause_p99_ms, 1), Vec::from_iter(by_size).join(", ")),
-            ("pause_max_ms", shown(self.pause_max_ms, 1), String::new()),
+            (
+                "pause_max_ms",
+                shown(self.pause_max_ms, 1),
+                format!(
+                    "most sent, over a thread's size: {}",
+                    Vec::from_iter(sent_by_size).join(", ")
+                ),
+            ),
             (
                 "bystander_p99_ms",
                 shown(spike.bystander_p99_ms, 2),

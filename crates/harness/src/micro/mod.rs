@@ -10,6 +10,7 @@ mod moves;
 mod peers;
 mod plain;
 mod rig;
+mod waves;
 
 use crate::{figures::percentile, places, run::workshop::Workshop, testbed::Subject};
 use anyhow::{Context, Result};
@@ -18,7 +19,7 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 10] = [
+const PARTS: [(&str, Measure); 12] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
     ("messages", messages::round_trips),
@@ -26,6 +27,8 @@ const PARTS: [(&str, Measure); 10] = [
     ("storm", moves::storm),
     ("methods", methods::compare),
     ("warm", methods::warm),
+    ("wave", waves::cold_and_warm),
+    ("hot", waves::hot),
     ("recovery", durability::recovery),
     ("checkpoints", durability::checkpoint_cost),
     ("overhead", compute::with_checkpoints),

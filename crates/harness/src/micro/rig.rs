@@ -38,9 +38,13 @@ impl Bench<'_> {
 
     /// Two nodes behind shaped links, with these flags besides the subject's.
     pub fn shaped_pair(&self, link_mbit: u64, flags: &[String]) -> Result<Rig> {
+        self.shaped(2, 1.0, link_mbit, flags)
+    }
+
+    pub fn shaped(&self, count: usize, cpus: f64, link_mbit: u64, flags: &[String]) -> Result<Rig> {
         let nodes = NodeGroup {
-            count: 2,
-            cpus: 1.0,
+            count,
+            cpus,
             memory_mib: 8192,
             link_mbit: Some(link_mbit),
             per_machine: 1,

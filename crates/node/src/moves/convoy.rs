@@ -19,22 +19,29 @@ use tidewater_transport::{Class, Responder};
 
 const WINDOW_THREADS: usize = 64;
 const WINDOW_BYTES: u64 = 32 << 20;
-/// A window holds this much more of warm threads, so that the lane can share them between disk and link.
+/// A warm thread's *bulk* is this much less than its size, since most of it comes from a disk.
 const WARM_DISCOUNT: u64 = 4;
-/// About what one lane carries, since one core encrypts and one lands its bytes.
-const LANE_BITS_PER_S: u64 = 3_000_000_000;
 const MAX_LANES: usize = 8;
 
 pub struct Convoy {
     job: JobId,
     to: Seat,
     patron: Patron,
-    /// Threads not yet in a lane. Those that could go now are also in `ready`, in order.
-    waiting: BTreeSet<ThreadId>,
+    /// Threads not yet in a lane, each with its bulk. Those that could go now are also in `ready`, in order.
+    waiting: BTreeMap<ThreadId, u64>,
+    waiting_bytes: u64,
     ready: VecDeque<ThreadId>,
     passed_over: BTreeSet<ThreadId>,
     lanes: Vec<Lane>,
     pub(super) refusal: Option<String>,
+}
+
+impl Convoy {
+    fn stop_waiting(&mut self, thread: ThreadId) -> u64 {
+        let bytes = self.waiting.remove(&thread).unwrap_or(0);
+        self.waiting_bytes -= bytes;
+        bytes
+    }
 }
 
 enum Patron {
@@ -44,7 +51,7 @@ enum Patron {
 
 struct Lane {
     signals: mpsc::Sender<Signal>,
-    /// Each thread in the window, with how much of it the thread takes.
+    /// Each thread in the window, with its bulk.
     window: BTreeMap<ThreadId, u64>,
 }
 
@@ -135,14 +142,19 @@ impl Session {
             self.urge_heartbeat.notify_one();
         }
         let id = self.serial();
+        let mut waiting = BTreeMap::new();
         for &thread in &threads {
-            self.thread(ThreadKey { job, thread }).copy.convoy = Some(id);
+            let copy = &mut self.thread(ThreadKey { job, thread }).copy;
+            copy.convoy = Some(id);
+            let warm = copy.warm_nodes().any(|node| node == to);
+            waiting.insert(thread, copy.charge_bytes / if warm { WARM_DISCOUNT } else { 1 });
         }
         let convoy = Convoy {
             job,
             to: Seat { node: to, session: session.unwrap_or_default() },
             patron,
-            waiting: threads.iter().copied().collect(),
+            waiting_bytes: waiting.values().sum(),
+            waiting,
             ready: threads.into(),
             passed_over: BTreeSet::new(),
             lanes: Vec::new(),
@@ -158,7 +170,7 @@ impl Session {
         let job = convoy.job;
         let threads: Vec<_> = convoy
             .waiting
-            .iter()
+            .keys()
             .chain(convoy.lanes.iter().flat_map(|lane| lane.window.keys()))
             .copied()
             .collect();
@@ -182,7 +194,7 @@ impl Session {
     pub fn leave_convoy(&mut self, key: ThreadKey) {
         let Some(id) = self.thread(key).copy.convoy.take() else { return };
         let convoy = self.moves.convoys.get_mut(&id).expect("a convoy outlasts its threads");
-        convoy.waiting.remove(&key.thread);
+        convoy.stop_waiting(key.thread);
         for lane in &mut convoy.lanes {
             if lane.window.remove(&key.thread).is_some() {
                 let _ = lane.signals.send(Signal::Left(key.thread));
@@ -213,11 +225,7 @@ impl Session {
 
     /// Deals with the convoy's next thread, and says whether there may be another.
     fn load_one(&mut self, id: u64) -> bool {
-        let lanes = self
-            .node
-            .spec
-            .link_bits_per_s
-            .map_or(MAX_LANES / 2, |bits| bits.div_ceil(LANE_BITS_PER_S) as usize);
+        let lanes = super::lanes_to_fill(self.node.spec.link_bits_per_s);
         // A lane is six kernel threads, which a node with a sliver of a CPU has no use for.
         let most = MAX_LANES.min((self.node.spec.cpus * MAX_LANES as f64).ceil() as usize);
         let lanes = lanes.min(most).div_ceil(self.moves.convoys.len().max(1));
@@ -236,7 +244,7 @@ impl Session {
             _ => return false,
         };
         let Some(thread) = convoy.ready.pop_front() else { return false };
-        if !convoy.waiting.contains(&thread) {
+        if !convoy.waiting.contains_key(&thread) {
             return true;
         }
         let (key, to) = (ThreadKey { job: convoy.job, thread }, convoy.to);
@@ -252,17 +260,15 @@ impl Session {
         {
             convoy.passed_over.insert(thread);
         } else {
-            convoy.waiting.remove(&thread);
+            let bulk_bytes = convoy.stop_waiting(thread);
+            let behind_bytes = convoy.waiting_bytes / lanes as u64;
             let cargo = self.begin_departure(key, to);
             if lane == self.moves.convoys[&id].lanes.len() {
                 self.open_lane(id);
             }
             let lane = &mut self.moves.convoys.get_mut(&id).expect("just seen").lanes[lane];
-            lane.window.insert(
-                thread,
-                cargo.offer.charge_bytes / if cargo.warm { WARM_DISCOUNT } else { 1 },
-            );
-            let _ = lane.signals.send(Signal::Cargo(Box::new(cargo)));
+            lane.window.insert(thread, bulk_bytes);
+            let _ = lane.signals.send(Signal::Cargo(Box::new(cargo), lane.bytes() + behind_bytes));
         }
         true
     }
@@ -287,7 +293,7 @@ impl Session {
             if let Err(error) = node
                 .endpoint
                 .open(&address, flow)
-                .and_then(|stream| send::run(stream, node.method, &opening, signals, inbox))
+                .and_then(|stream| send::run(stream, &node, &opening, signals, inbox))
             {
                 tracing::info!("moves to {address} broke off: {error}");
                 handle.post(move |session| session.halt_convoy(id));

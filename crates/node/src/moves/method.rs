@@ -5,7 +5,7 @@
 const SMALL_BYTES: u64 = 256 << 10;
 /// The most that is copied in the pause if the thread could run meanwhile. Post-copy puts the
 /// thread at the mercy of two machines and the link between them, so small threads go without.
-const PAUSE_BYTES: u64 = 16 << 20;
+pub const PAUSE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Method {

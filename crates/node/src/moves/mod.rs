@@ -1,17 +1,22 @@
-//! Moving threads. Follow one move: an order becomes a [`convoy`]; [`send`] copies each thread
-//! down a lane and releases it; [`receive`] reserves room for it and lands it. Who may run the
-//! thread at each step is decided by `tidewater_protocol::custody`.
+//! Moving threads. Follow one move: an order becomes a [`convoy`]; [`send`] offers each thread
+//! down a lane; [`receive`] reserves room for it, and has [`load`] fill in what the disk there holds;
+//! [`ship`] copies the rest and releases it; and [`receive`] lands it. Who may run the thread at each
+//! step is decided by `tidewater_protocol::custody`.
 
 mod arrival;
 mod convoy;
 mod departure;
+mod load;
 mod method;
 mod receive;
 mod send;
+mod ship;
+mod turns;
 
 pub use arrival::Landing;
 pub use method::Method;
 pub use receive::receive;
+pub use turns::Turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
@@ -22,6 +27,16 @@ const ARRIVALS_KEPT: usize = 1 << 14;
 const LULL: Duration = Duration::from_millis(500);
 /// Past this, a run of moves holds up no more checkpoints.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(15);
+
+/// About what one lane carries, since one core encrypts and one lands its bytes.
+const LANE_BITS_PER_S: u64 = 3_000_000_000;
+/// For a link whose speed is not known.
+const USUAL_LANES: usize = 4;
+
+/// How many lanes it takes to fill a link.
+fn lanes_to_fill(link_bits_per_s: Option<u64>) -> usize {
+    link_bits_per_s.map_or(USUAL_LANES, |bits| bits.div_ceil(LANE_BITS_PER_S).max(1) as usize)
+}
 
 #[derive(Default)]
 pub struct State {

@@ -3,16 +3,17 @@
 //! Invariant: however the stream ends, every thread accepted here is landed with all its pages, or
 //! is declined or given up to the directory. That is what lets a source that has released be sure.
 
-use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Waiting};
+use super::load::{Ceiling, load};
+use super::turns::{Turn, Way};
+use crate::Node;
+use crate::errand::{CalledOff, Errand, Waiting};
 use crate::session::{Handle, Session};
 use crate::streams::{Offer, Receipt, Release, Shipment, chunk_buffer, read_pages};
-use crate::{Node, holder};
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 use tidewater_model::{Job, NodeId, PageSet, ThreadId};
-use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::worker::Command;
 use tidewater_sabotage::{Step, reach};
@@ -28,20 +29,25 @@ impl Receipts {
     }
 }
 
-/// Make accepted threads ready. There are two, so that no offer waits for another's disk.
-struct Readiers {
-    cold: mpsc::Sender<(Errand, Offer)>,
-    warm: mpsc::Sender<(Errand, Offer)>,
+/// A thread that has been given room, on its way to being prepared and then loaded.
+type Admitted = (Errand, Offer, Ceiling);
+
+struct Arriving<'a> {
+    errand: Errand,
+    ceiling: Ceiling,
+    /// The bytes that it still lacks, if it has landed.
+    lacking: Option<u64>,
+    turn: Option<Turn<'a>>,
 }
 
-struct Lane {
+struct Lane<'a> {
+    node: &'a Node,
     session: Handle,
     job: Arc<Job>,
     from: NodeId,
     to: Seat,
     receipts: Receipts,
-    /// Each with the bytes that it still lacks, if it has landed.
-    arriving: HashMap<ThreadId, (Errand, Option<u64>)>,
+    arriving: HashMap<ThreadId, Arriving<'a>>,
 }
 
 pub fn receive(
@@ -57,6 +63,7 @@ pub fn receive(
     let (receipts, to_send) = mpsc::channel();
     let receipts = Receipts(receipts);
     let mut lane = Lane {
+        node,
         session,
         job: Arc::new(job),
         from,
@@ -67,17 +74,11 @@ pub fn receive(
     std::thread::scope(|scope| {
         scope.spawn(|| answer(writer, to_send));
         let result = std::thread::scope(|scope| {
-            let readier = || {
-                let ((offers, accepted), receipts) = (mpsc::channel(), receipts.clone());
-                scope.spawn(move || {
-                    for (errand, offer) in accepted {
-                        receipts.send(make_ready(node, &errand, offer));
-                    }
-                });
-                offers
-            };
-            let result = lane.serve(&mut reader, Readiers { cold: readier(), warm: readier() });
-            lane.arriving.values().for_each(|(errand, _)| errand.post(Session::lose));
+            let ((to_prepare, admitted), (to_load, prepared)) = (mpsc::channel(), mpsc::channel());
+            scope.spawn(|| prepare_each(node, admitted, to_load, &receipts));
+            scope.spawn(|| load_each(node, prepared, &receipts));
+            let result = lane.serve(&mut reader, to_prepare);
+            lane.arriving.drain().for_each(|(_, it)| it.errand.post(Session::lose));
             result.inspect_err(|_| reader.abort_handle().abort())
         });
         receipts.send(Receipt::End);
@@ -98,39 +99,52 @@ fn answer(mut writer: BulkWriter, receipts: mpsc::Receiver<Receipt>) -> io::Resu
     Ok(())
 }
 
-/// Maps the thread's extents, and fills in what a checkpoint on this disk can supply.
-fn make_ready(node: &Node, errand: &Errand, offer: Offer) -> Receipt {
-    let load = || {
-        errand.prepare(offer.extents.clone())?;
-        let serves = |held: Stamp| held.serves_as(offer.history.base, offer.history.lineage);
-        let checkpoint =
-            (!offer.unchanged.is_empty()).then(|| holder::open(node, errand.key, serves)).flatten();
-        let Some(checkpoint) = checkpoint else { return Ok(PageSet::default()) };
-        let (mut buffer, mut loaded) = (chunk_buffer(), Vec::new());
-        for pages in offer.unchanged.intersection(checkpoint.present()).chunks(CHUNK_BYTES) {
-            // What cannot be read is simply sent.
-            let Some(bytes) = holder::read(&checkpoint, &pages, &mut buffer) else { break };
-            errand.fill(&pages, bytes)?;
-            loaded.extend_from_slice(pages.runs());
+/// Has the worker map each thread's extents, after which its pages may come.
+fn prepare_each(
+    node: &Node,
+    admitted: mpsc::Receiver<Admitted>,
+    to_load: mpsc::Sender<Admitted>,
+    receipts: &Receipts,
+) {
+    for (errand, offer, ceiling) in admitted {
+        if errand.prepare(offer.extents.clone()).is_err() {
+            refuse(&errand, receipts);
+            continue;
         }
-        Ok(loaded.into())
-    };
-    match load().inspect(|_| reach(Step::Accepted)) {
-        Ok(held) => Receipt::Accepted { thread: offer.thread, held, post_copy: node.post_copy },
-        Err(CalledOff) => {
-            errand.post(Session::lose);
-            Receipt::Refused(offer.thread, None)
+        reach(Step::Accepted);
+        receipts.send(Receipt::Accepted { thread: offer.thread, post_copy: node.post_copy });
+        if !offer.unchanged.is_empty() {
+            to_load.send((errand, offer, ceiling)).expect("loading goes on until preparing ends");
         }
     }
 }
 
-impl Lane {
-    fn serve(&mut self, reader: &mut BulkReader, readiers: Readiers) -> io::Result<()> {
+fn load_each(node: &Node, prepared: mpsc::Receiver<Admitted>, receipts: &Receipts) {
+    let mut buffer = chunk_buffer();
+    for (errand, offer, ceiling) in prepared {
+        match load(node, &errand, &offer, &ceiling, &mut buffer) {
+            Ok(pages) => receipts.send(Receipt::Loaded(offer.thread, pages)),
+            Err(CalledOff) => refuse(&errand, receipts),
+        }
+    }
+}
+
+fn refuse(errand: &Errand, receipts: &Receipts) {
+    errand.post(Session::lose);
+    receipts.send(Receipt::Refused(errand.key.thread, None));
+}
+
+impl Lane<'_> {
+    fn serve(
+        &mut self,
+        reader: &mut BulkReader,
+        to_prepare: mpsc::Sender<Admitted>,
+    ) -> io::Result<()> {
         let mut buffer = chunk_buffer();
         loop {
             let (thread, outcome) = match reader.recv()? {
                 Shipment::Offer(offer) => {
-                    self.on_offer(offer, &readiers);
+                    self.on_offer(offer, &to_prepare);
                     continue;
                 }
                 Shipment::Pages(thread, pages) => {
@@ -141,33 +155,47 @@ impl Lane {
                     let pass_on =
                         |session: &mut Session, key| session.command(key, Command::Luggage(bytes));
                     let arriving = self.arriving.get(&thread).ok_or(CalledOff);
-                    (thread, arriving.map(|(errand, _)| errand.post(pass_on)))
+                    (thread, arriving.map(|it| it.errand.post(pass_on)))
                 }
+                Shipment::AskTurn(thread) => (thread, self.on_ask_turn(thread)),
                 Shipment::Release(thread, release) => (thread, self.on_release(thread, *release)),
                 Shipment::Withdraw(thread) => (thread, Err(CalledOff)),
                 Shipment::End => return Ok(()),
             };
             if outcome.is_err()
-                && let Some((errand, _)) = self.arriving.remove(&thread)
+                && let Some(arriving) = self.arriving.remove(&thread)
             {
-                errand.post(Session::lose);
-                self.receipts.send(Receipt::Refused(thread, None));
+                refuse(&arriving.errand, &self.receipts);
             }
         }
     }
 
-    fn on_offer(&mut self, offer: Offer, readiers: &Readiers) {
+    fn on_offer(&mut self, offer: Offer, to_prepare: &mpsc::Sender<Admitted>) {
         let (job, to, asked) = (self.job.clone(), self.to, offer.clone());
         let answer = self.session.query_blocking(move |session| session.consider(&job, to, &asked));
         match answer.unwrap_or(Err(None)) {
             Ok(errand) => {
-                self.arriving.insert(offer.thread, (errand.clone(), None));
-                let readier =
-                    if offer.unchanged.is_empty() { &readiers.cold } else { &readiers.warm };
-                readier.send((errand, offer)).expect("offers are read until the lane ends");
+                let ceiling = Ceiling::new();
+                let arriving = Arriving {
+                    errand: errand.clone(),
+                    ceiling: ceiling.clone(),
+                    lacking: None,
+                    turn: None,
+                };
+                self.arriving.insert(offer.thread, arriving);
+                to_prepare
+                    .send((errand, offer, ceiling))
+                    .expect("offers are read until the lane ends");
             }
             Err(why) => self.receipts.send(Receipt::Refused(offer.thread, why)),
         }
+    }
+
+    fn on_ask_turn(&mut self, thread: ThreadId) -> Result<(), CalledOff> {
+        let arriving = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+        arriving.turn = self.node.turns.take(self.job.tenant, Way::In);
+        self.receipts.send(Receipt::Turn(thread, arriving.turn.is_some()));
+        Ok(())
     }
 
     fn on_pages(
@@ -176,7 +204,9 @@ impl Lane {
         pages: PageSet,
         bytes: &[u8],
     ) -> Result<(), CalledOff> {
-        let (errand, lacking) = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+        let Arriving { errand, ceiling, lacking, .. } =
+            self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+        pages.runs().iter().take(1).for_each(|lowest| ceiling.lower(lowest.start));
         errand.fill(&pages, bytes)?;
         reach(Step::PagesFilled);
         if let Some(lacking) = lacking {
@@ -191,9 +221,11 @@ impl Lane {
 
     fn on_release(&mut self, thread: ThreadId, release: Release) -> Result<(), CalledOff> {
         let (from, at, receipts) = (self.from, Instant::now(), self.receipts.clone());
-        let (errand, lacking) = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+        let Arriving { errand, ceiling, lacking, .. } =
+            self.arriving.get_mut(&thread).ok_or(CalledOff)?;
         let missing_bytes = release.missing.bytes();
         *lacking = Some(missing_bytes);
+        ceiling.lower(0);
         reach(Step::ReleaseReceived);
         errand.await_intent()?;
         errand.wait(move |session, key, answer| {

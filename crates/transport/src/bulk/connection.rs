@@ -1,8 +1,9 @@
 //! A bulk connection, which outlives the streams that use it.
 
-use crate::Role;
 use crate::pace::Valve;
 use crate::tls::{Channel, Opener, Sealer};
+use crate::{Role, Urge};
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, Read};
 use std::mem::MaybeUninit;
@@ -22,6 +23,7 @@ pub(crate) struct Socket {
     pub tcp: TcpStream,
     pub role: Role,
     pub valve: Valve,
+    pub urge: Mutex<Urge>,
     broken: OnceLock<(io::ErrorKind, String)>,
 }
 
@@ -33,7 +35,8 @@ impl Connection {
         let probe = Duration::from_secs(5);
         let keepalive = TcpKeepalive::new().with_time(probe).with_interval(probe).with_retries(3);
         SockRef::from(&tcp).set_tcp_keepalive(&keepalive)?;
-        let socket = Arc::new(Socket { tcp, role, valve: Valve::new(), broken: OnceLock::new() });
+        let (urge, broken) = Default::default();
+        let socket = Arc::new(Socket { tcp, role, valve: Valve::new(), urge, broken });
         Ok(Self { socket, sealer, opener })
     }
 

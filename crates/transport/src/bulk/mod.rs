@@ -34,6 +34,15 @@ pub struct Flow {
     pub class: Class,
 }
 
+/// How a stream stands among the others of its tenant and class. It may change at any time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Urge {
+    /// About how much it has left to send. Those with more go faster, so that all finish together.
+    pub backlog_bytes: u64,
+    /// A thread is stalled until its bytes arrive, so it goes ahead of the rest.
+    pub hurried: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Class {
     /// A thread is not running until these bytes arrive.

@@ -5,7 +5,7 @@
 
 use super::connection::{Connection, Socket};
 use super::tether::Tether;
-use super::{Flow, Streams};
+use super::{Flow, Streams, Urge};
 use crate::Role;
 use crate::error::invalid_data;
 use crate::tls::{Draft, Opener, Sealer};
@@ -160,6 +160,14 @@ impl BulkWriter {
         Ok(())
     }
 
+    /// It counts only while the stream is paced, and never against another tenant.
+    pub fn set_urge(&self, mut urge: Urge) {
+        // Each change is bargained over, so only the first few bits are kept.
+        let fine_bits = urge.backlog_bytes.checked_ilog2().unwrap_or(0).saturating_sub(2);
+        urge.backlog_bytes = urge.backlog_bytes >> fine_bits << fine_bits;
+        *self.shared.socket.urge.lock() = urge;
+    }
+
     /// Hands everything written to the kernel.
     pub fn flush(&mut self) -> io::Result<()> {
         self.seal();
@@ -174,6 +182,7 @@ impl BulkWriter {
         self.seal();
         self.draft = Some(Draft::begin(&mut self.wire));
         self.flush()?;
+        self.set_urge(Urge::default());
         *self.shared.sealer.lock() = self.sealer.take();
         Ok(())
     }

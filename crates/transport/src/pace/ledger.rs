@@ -4,7 +4,7 @@
 //! replaces an earlier. A flow sends nothing until it has been granted a rate.
 
 use super::share::{Claim, offers};
-use crate::Flow;
+use crate::{Flow, Urge};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -39,6 +39,7 @@ struct Outflow {
     flow: Flow,
     grant: Option<f64>,
     appetite: f64,
+    urge: Urge,
 }
 
 pub(super) struct Settlement<Peer> {
@@ -56,10 +57,11 @@ impl<Peer: Copy + Ord> Ledger<Peer> {
         self.accounts.contains_key(&peer)
     }
 
-    /// Starts an outflow, or changes the most that it seems able to use.
-    pub fn want(&mut self, peer: Peer, id: FlowId, flow: Flow, appetite: f64) {
+    /// Starts an outflow, or changes the most that it seems able to use and its urge.
+    pub fn want(&mut self, peer: Peer, id: FlowId, flow: Flow, appetite: f64, urge: Urge) {
         let outflows = &mut self.accounts.entry(peer).or_default().outflows;
-        outflows.entry(id).or_insert(Outflow { flow, grant: None, appetite }).appetite = appetite;
+        let grant = outflows.get(&id).and_then(|outflow| outflow.grant);
+        outflows.insert(id, Outflow { flow, grant, appetite, urge });
     }
 
     pub fn stop(&mut self, peer: Peer, id: FlowId) {
@@ -89,10 +91,11 @@ impl<Peer: Copy + Ord> Ledger<Peer> {
     /// Divides the link's two directions. Either capacity may be infinite.
     pub fn settle(&mut self, out_capacity: f64, in_capacity: f64) -> Settlement<Peer> {
         let outflows = self.accounts.values().flat_map(|account| account.outflows.values());
-        let outgoing = outflows.map(|&Outflow { flow, grant, appetite }| Claim {
+        let outgoing = outflows.map(|&Outflow { flow, grant, appetite, urge }| Claim {
             flow,
             limit: grant.unwrap_or(f64::INFINITY),
             appetite,
+            urge,
         });
         let inflows = self.accounts.values().flat_map(|account| &account.inflows);
         let incoming = inflows.map(|&(_, claim)| claim);
@@ -103,11 +106,13 @@ impl<Peer: Copy + Ord> Ledger<Peer> {
         for (&peer, account) in &mut self.accounts {
             let mut asks = Vec::new();
             for ((&id, outflow), limit) in account.outflows.iter().zip(&mut out_offers) {
-                asks.push((id, Claim { flow: outflow.flow, limit, appetite: outflow.appetite }));
+                let &Outflow { flow, appetite, urge, .. } = outflow;
+                asks.push((id, Claim { flow, limit, appetite, urge }));
                 rates.extend(outflow.grant.map(|grant| (id, grant.min(limit))));
             }
-            let changed =
-                |a: Claim, b: Claim| differs(a.limit, b.limit) || differs(a.appetite, b.appetite);
+            let changed = |a: Claim, b: Claim| {
+                differs(a.limit, b.limit) || differs(a.appetite, b.appetite) || a.urge != b.urge
+            };
             if any_changed(&account.asked, &asks, changed) {
                 signals.push((peer, Signal::Ask(asks.clone())));
                 account.asked = asks;
@@ -155,7 +160,13 @@ mod tests {
                 let (class, tenant) = (*classes.choose(&mut random).unwrap(), id as u32 % 3);
                 let flow =
                     Flow { tenant: TenantId(tenant), weight: 1.0 + f64::from(tenant), class };
-                ledgers[from].want(to, id, flow, f64::INFINITY);
+                ledgers[from].want(
+                    to,
+                    id,
+                    flow,
+                    f64::INFINITY,
+                    Urge { backlog_bytes: id % 7 * 100, hurried: id % 5 == 4 },
+                );
                 flows.push((from, to, 0.0));
             }
 

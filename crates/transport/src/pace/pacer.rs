@@ -7,7 +7,7 @@ use super::ledger::{FlowId, Ledger, Signal, differs};
 use super::meter::Meter;
 use super::socket::{self, Status};
 use crate::bulk::{Socket, Tether};
-use crate::{Flow, Options};
+use crate::{Flow, Options, Urge};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -107,6 +107,7 @@ struct Outflow {
     /// How far a fast flow has fallen behind that rate, because the kernel's timer fired late.
     arrears_bytes: f64,
     appetite: Appetite,
+    urge: Urge,
     status: Status,
     observed_at: Instant,
 }
@@ -143,10 +144,11 @@ impl Task {
         match event {
             Event::Heard(_, signal) => self.ledger.hear(peer, signal),
             Event::Start(_, socket, flow) => {
-                let Some(status) = socket.upgrade().and_then(|it| status_of(&it)) else { return };
+                let seen = |it: Arc<Socket>| Some((status_of(&it)?, *it.urge.lock()));
+                let Some((status, urge)) = socket.upgrade().and_then(seen) else { return };
                 let (appetite, observed_at) = (Appetite::new(), Instant::now());
                 self.next_id += 1;
-                self.ledger.want(peer, self.next_id, flow, appetite.limit());
+                self.ledger.want(peer, self.next_id, flow, appetite.limit(), urge);
                 let outflow = Outflow {
                     peer,
                     flow,
@@ -154,6 +156,7 @@ impl Task {
                     rate: None,
                     arrears_bytes: 0.0,
                     appetite,
+                    urge,
                     status,
                     observed_at,
                 };
@@ -169,7 +172,13 @@ impl Task {
         self.outflows.retain(|&id, outflow| {
             let going = outflow.observe();
             match going {
-                true => self.ledger.want(outflow.peer, id, outflow.flow, outflow.appetite.limit()),
+                true => self.ledger.want(
+                    outflow.peer,
+                    id,
+                    outflow.flow,
+                    outflow.appetite.limit(),
+                    outflow.urge,
+                ),
                 false => self.ledger.stop(outflow.peer, id),
             }
             going
@@ -211,7 +220,7 @@ impl Outflow {
                 self.apply(&socket, rate + self.arrears_bytes / CATCH_UP.as_secs_f64());
             }
         }
-        self.status = status;
+        (self.status, self.urge) = (status, *socket.urge.lock());
         !socket.valve.shut_if_drained(&socket.tcp, &self.status)
     }
 

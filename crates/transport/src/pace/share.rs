@@ -2,7 +2,7 @@
 //!
 //! At each level the division is weighted max-min: what one cannot use goes to its siblings first.
 
-use crate::{Class, Flow};
+use crate::{Class, Flow, Urge};
 use serde::{Deserialize, Serialize};
 
 /// Either number may be infinite.
@@ -13,6 +13,7 @@ pub(crate) struct Claim {
     pub limit: f64,
     /// A guess at the most that it can use. It is held to that only if others want the rest.
     pub appetite: f64,
+    pub urge: Urge,
 }
 
 impl Claim {
@@ -22,14 +23,19 @@ impl Claim {
 }
 
 /// Steep enough to act as a priority, yet every class keeps moving.
-fn class_weight(class: Class) -> f64 {
-    match class {
+fn class_weight(claim: Claim) -> f64 {
+    match claim.flow.class {
         Class::Recovery => 200.0,
         Class::Move => 100.0,
         Class::Checkpoint => 8.0,
         Class::Background => 1.0,
     }
 }
+
+/// The weight of a tenant's flow with the most left to send. None has less than 1, since each has
+/// small threads' pauses to see to.
+const LONGEST_WEIGHT: f64 = 3.0;
+const HURRIED_WEIGHT: f64 = 24.0;
 
 /// What each claim would get if it alone had no limit. It should take the lesser of the two, and
 /// then all of them together take no more than `capacity`.
@@ -50,20 +56,22 @@ fn fair_offers(capacity: f64, claims: &[Claim]) -> Vec<f64> {
     let mut offers = vec![0.0; claims.len()];
     let flow = |at: &usize| claims[*at].flow;
     let limit = |group: &[usize]| group.iter().map(|&at| claims[at].need()).sum::<f64>();
-    let divide = |capacity, groups: &[&[usize]], weight: fn(Flow) -> f64| {
-        let parts = groups.iter().map(|group| (weight(flow(&group[0])), limit(group)));
+    let divide = |capacity, groups: &[&[usize]], weight: &dyn Fn(Claim) -> f64| {
+        let parts = groups.iter().map(|group| (weight(claims[group[0]]), limit(group)));
         offers_among_siblings(capacity, &parts.collect::<Vec<_>>())
     };
 
     let mut order = Vec::from_iter(0..claims.len());
     order.sort_by_key(|at| (flow(at).class, flow(at).tenant));
     let classes = Vec::from_iter(order.chunk_by(|a, b| flow(a).class == flow(b).class));
-    for (class, offer) in classes.iter().zip(divide(capacity, &classes, |f| class_weight(f.class)))
-    {
+    for (class, offer) in classes.iter().zip(divide(capacity, &classes, &class_weight)) {
         let tenants = Vec::from_iter(class.chunk_by(|a, b| flow(a).tenant == flow(b).tenant));
-        for (tenant, offer) in tenants.iter().zip(divide(offer, &tenants, tenant_weight)) {
+        for (tenant, offer) in tenants.iter().zip(divide(offer, &tenants, &tenant_weight)) {
             let flows = Vec::from_iter(tenant.chunks(1));
-            for (&at, offer) in tenant.iter().zip(divide(offer, &flows, |_| 1.0)) {
+            let most_bytes =
+                tenant.iter().map(|&at| claims[at].urge.backlog_bytes).fold(1, u64::max);
+            let weight = |claim: Claim| flow_weight(claim.urge, most_bytes);
+            for (&at, offer) in tenant.iter().zip(divide(offer, &flows, &weight)) {
                 offers[at] = offer;
             }
         }
@@ -72,8 +80,13 @@ fn fair_offers(capacity: f64, claims: &[Claim]) -> Vec<f64> {
 }
 
 /// A weight that is zero, or no number at all, must not starve a tenant or spoil the sums.
-fn tenant_weight(flow: Flow) -> f64 {
+fn tenant_weight(Claim { flow, .. }: Claim) -> f64 {
     if flow.weight.is_nan() { 1.0 } else { flow.weight.clamp(1e-3, 1e6) }
+}
+
+fn flow_weight(urge: Urge, most_bytes: u64) -> f64 {
+    let part = urge.backlog_bytes as f64 / most_bytes as f64;
+    if urge.hurried { HURRIED_WEIGHT } else { (LONGEST_WEIGHT * part).max(1.0) }
 }
 
 /// Each sibling is a weight and a limit.
@@ -108,6 +121,7 @@ mod tests {
             flow: Flow { tenant: TenantId(tenant), weight, class },
             limit,
             appetite: NONE,
+            urge: Urge::default(),
         };
         let claims: Vec<_> = claims.iter().map(claim).collect();
         let offers = offers(capacity, &claims);
@@ -129,9 +143,33 @@ mod tests {
     #[test]
     fn a_flow_is_held_to_its_appetite_only_while_another_wants_the_rest() {
         let flow = Flow { tenant: TenantId(1), weight: 1.0, class: Class::Move };
-        let claim = |appetite| Claim { flow, limit: NONE, appetite };
+        let claim = |appetite| Claim { flow, limit: NONE, appetite, urge: Urge::default() };
         assert_eq!(offers(800.0, &[claim(100.0), claim(NONE)]), [100.0, 700.0]);
         assert_eq!(offers(800.0, &[claim(100.0)]), [800.0]);
+    }
+
+    #[test]
+    fn a_hurried_flow_gains_only_at_its_own_tenants_expense() {
+        let claim = |(tenant, hurried)| Claim {
+            flow: Flow { tenant: TenantId(tenant), weight: 1.0, class: Class::Move },
+            limit: NONE,
+            appetite: NONE,
+            urge: Urge { backlog_bytes: 1, hurried },
+        };
+        let claims = [(1, true), (1, false), (2, false)].map(claim);
+        assert_eq!(offers(180.0, &claims), [80.0, 10.0, 90.0]);
+    }
+
+    #[test]
+    fn a_tenants_flows_go_as_fast_as_they_have_much_left_within_bounds() {
+        let claim = |backlog_bytes| Claim {
+            flow: Flow { tenant: TenantId(1), weight: 1.0, class: Class::Move },
+            limit: NONE,
+            appetite: NONE,
+            urge: Urge { backlog_bytes, hurried: false },
+        };
+        let rates = offers(110.0, &[600, 300, 1].map(claim)).into_iter().map(f64::round);
+        assert_eq!(Vec::from_iter(rates), [60.0, 30.0, 20.0]);
     }
 
     #[test]
