@@ -20,5 +20,6 @@ pub mod places;
 mod report;
 mod run;
 pub mod scenario;
+pub mod soak;
 pub mod testbed;
 pub mod trace;

@@ -1,8 +1,8 @@
-//! What `cargo xtask` runs for `bench`, `demo` and `faults`.
+//! What `cargo xtask` runs for `bench`, `demo`, `faults` and `soak`.
 
 use clap::Parser;
 use std::process::ExitCode;
-use tidewater_harness::{bench, demo, faults, interrupt};
+use tidewater_harness::{bench, demo, faults, interrupt, soak};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -13,6 +13,8 @@ enum Command {
     Demo(demo::Args),
     /// Injects random faults under load, and checks every promise.
     Faults(faults::Args),
+    /// Repeats spikes, spawns and faults for an hour, and checks that nothing keeps growing.
+    Soak(soak::Args),
 }
 
 fn main() -> ExitCode {
@@ -20,6 +22,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::main(args),
         Command::Demo(args) => demo::main(args),
         Command::Faults(args) => faults::main(args),
+        Command::Soak(args) => soak::main(args),
     });
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -22,6 +22,16 @@ pub fn tidewater() -> Result<PathBuf> {
     Ok(path)
 }
 
+/// A copy of it in `dir`, so that a build in the meantime does not change what restarts.
+pub fn tidewater_in(dir: &Path) -> Result<PathBuf> {
+    let (copy, etcd) = (dir.join("tidewater"), tidewater()?.with_file_name("etcd"));
+    fs::copy(tidewater()?, &copy)?;
+    if etcd.exists() {
+        std::os::unix::fs::symlink(etcd, dir.join("etcd"))?;
+    }
+    Ok(copy)
+}
+
 /// For reports and logs.
 pub fn results() -> Result<PathBuf> {
     let path = repository().join("target/bench");

@@ -76,14 +76,7 @@ impl Site {
         let mut folder = Folder { dir: places::scratch()?, mounts: Vec::new() };
         let dir = folder.dir.path().canonicalize()?;
         std::os::unix::fs::symlink(logs, dir.join("logs"))?;
-        // A copy, so that a build in the meantime does not change what restarts.
-        let exe = dir.join("tidewater");
-        fs::copy(places::tidewater()?, &exe)?;
-        let etcd = places::tidewater()?.with_file_name("etcd");
-        if etcd.exists() {
-            std::os::unix::fs::symlink(etcd, dir.join("etcd"))?;
-        }
-        let mut layout = Layout::new(exe, &dir, 0);
+        let mut layout = Layout::new(places::tidewater_in(&dir)?, &dir, 0);
         layout.controllers = HEADS;
         layout.controller_args.push(format!("--lease={lease_s}s"));
         layout.nodes.extend((0..NODES.len()).map(|index| NodeOptions {
