@@ -5,9 +5,11 @@ use anyhow::{Context, ensure};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 use tidewater_model::units::parse_duration;
+use tidewater_protocol::cells::DEFAULT_CELL_NODES;
 
 const SHORTEST_LEASE: Duration = Duration::from_millis(200);
 const SHORTEST_TOKEN_BYTES: usize = 16;
@@ -41,6 +43,10 @@ pub struct Args {
     /// How long a node may run threads without hearing from a controller
     #[arg(long, default_value = "3s", value_parser = parse_lease)]
     pub lease: Duration,
+    /// The leader serves this many nodes itself, and deals the rest to the other controllers in
+    /// cells of this size
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_CELL_NODES)]
+    pub cell_nodes: NonZeroU32,
 }
 
 impl Args {

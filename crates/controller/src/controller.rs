@@ -3,7 +3,8 @@
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::leader::Leader;
-use crate::state::{State, TokenHash};
+use crate::state::{Settings, State, TokenHash};
+use crate::steward::Steward;
 use crate::store::Store;
 use anyhow::Context;
 use parking_lot::RwLock;
@@ -17,11 +18,10 @@ use tokio::task::block_in_place;
 const REST_BETWEEN_TERMS: Duration = Duration::from_millis(200);
 
 pub struct Controller {
-    /// As nodes and other controllers reach it.
-    pub address: String,
+    pub settings: Settings,
     pub admin_token: TokenHash,
     pub store: Arc<Store>,
-    lease: Duration,
+    pub steward: Arc<Steward>,
     endpoint: Endpoint,
     catalog: Catalog,
     leader: RwLock<Option<Arc<Leader>>>,
@@ -29,15 +29,15 @@ pub struct Controller {
 
 impl Controller {
     pub fn new(
-        address: String,
-        lease: Duration,
+        settings: Settings,
         admin_token: TokenHash,
         endpoint: Endpoint,
         catalog: Catalog,
         store: Store,
     ) -> Self {
         let (store, leader) = (Arc::new(store), RwLock::default());
-        Self { address, admin_token, store, lease, endpoint, catalog, leader }
+        let steward = Steward::start(endpoint.clone(), settings.address.clone(), settings.lease);
+        Self { settings, admin_token, store, steward, endpoint, catalog, leader }
     }
 
     /// This controller's term, if no other can have begun yet.
@@ -59,7 +59,7 @@ impl Controller {
     }
 
     async fn win_term(&self) -> Result<(Term, Contents), tidewater_catalog::Error> {
-        let term = self.catalog.campaign(&self.address).await?;
+        let term = self.catalog.campaign(&self.settings.address).await?;
         let saved = term.load().await?;
         Ok((term, saved))
     }
@@ -67,14 +67,14 @@ impl Controller {
     /// Returns why the term ended.
     async fn lead(&self, term: Term, saved: Contents) -> anyhow::Result<String> {
         let number = term.number();
-        let state = block_in_place(|| State::load(&saved, number, self.lease, clock::now()))
+        let state = block_in_place(|| State::load(&saved, number, &self.settings, clock::now()))
             .context("the catalog is corrupt, or was written by another version of Tidewater")?;
         tracing::info!("leading in term {number}, from {} records", saved.len());
         drop(saved);
         let leader =
             Arc::new(Leader::new(term.clone(), state, self.endpoint.clone(), self.store.clone()));
         *self.leader.write() = Some(leader.clone());
-        let why = leader.run(term).await;
+        let why = leader.run(term, &self.settings).await;
         *self.leader.write() = None;
         Ok(why)
     }

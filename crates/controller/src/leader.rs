@@ -8,14 +8,14 @@ use crate::clock;
 use crate::error::{Error, Result};
 use crate::output::Outputs;
 use crate::sources::Sources;
-use crate::state::State;
+use crate::state::{Settings, State};
 use crate::store::Store;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Term;
 use tidewater_model::api::Effort;
-use tidewater_protocol::wire::peer;
+use tidewater_protocol::wire::{cell, peer};
 use tidewater_sabotage::{Step, reach};
 use tidewater_transport::Endpoint;
 use tokio::sync::{Notify, watch};
@@ -83,8 +83,11 @@ impl Leader {
         }
         self.note_decision(clock::now() - began, state.plans() - plans);
         drop(state);
-        for (address, poke) in pokes {
-            self.endpoint.send(&address, &poke);
+        for (steward, pokes) in pokes {
+            match steward {
+                Some(steward) => self.endpoint.send(&steward, &cell::Notice::Pokes(pokes)),
+                None => pokes.iter().for_each(|(node, poke)| self.endpoint.send(node, poke)),
+            }
         }
         Held { value, batch }
     }
@@ -135,11 +138,12 @@ impl Leader {
     }
 
     /// Does the leader's standing work, and returns why the term ended.
-    pub async fn run(&self, term: Term) -> String {
+    pub async fn run(&self, term: Term, settings: &Settings) -> String {
         let why = tokio::select! {
             why = self.save_batches(&term) => why,
             () = term.lost() => "the catalog no longer names this controller".into(),
             never = self.tick() => never,
+            never = self.announce(term.number(), settings) => never,
             never = self.sweep() => never,
         };
         self.term.lock().take();
@@ -176,6 +180,18 @@ impl Leader {
                 self.decide_at_once(State::tick);
             }
             sleep(TICK).await;
+        }
+    }
+
+    /// Tells the stewards where to send their rounds, this controller's own among them.
+    async fn announce(&self, term: u64, settings: &Settings) -> String {
+        let notice = cell::Notice::Leading { term, address: settings.address.clone() };
+        loop {
+            if self.store.others().next().is_some() && self.state.lock().needs_stewards() {
+                let all = self.store.others().chain([settings.address.as_str()]);
+                all.for_each(|steward| self.endpoint.send(steward, &notice));
+            }
+            sleep(settings.lease / 24).await;
         }
     }
 

@@ -7,7 +7,8 @@
 //! other controllers ◀─▶ store ┴ programs, inputs and output, on a majority of disks
 //! ```
 //!
-//! One controller leads at a time. The others only keep copies of the store, and wait their turn.
+//! One controller leads at a time. The others keep copies of the store and wait their turn, and in a
+//! large cluster each is a [`steward`] between the leader and some of the nodes.
 
 mod api;
 mod args;
@@ -15,11 +16,14 @@ mod clock;
 mod controller;
 mod error;
 mod leader;
+mod member_list;
 mod output;
+mod peers;
 mod port;
 mod records;
 mod sources;
 mod state;
+mod steward;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -30,6 +34,7 @@ pub use records::FORMAT as CATALOG_VERSION;
 use anyhow::Context;
 use controller::Controller;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use state::Settings;
 use std::sync::Arc;
 use store::Store;
 use tidewater_catalog::Catalog;
@@ -83,8 +88,8 @@ async fn run(args: Args) -> anyhow::Result<()> {
     };
     tracing::info!("listening for nodes on {address}, and for clients on {}", https.local_addr()?);
 
-    let controller =
-        Arc::new(Controller::new(address, args.lease, admin_token, endpoint, catalog, store));
+    let settings = Settings { address, lease: args.lease, cell_nodes: args.cell_nodes };
+    let controller = Arc::new(Controller::new(settings, admin_token, endpoint, catalog, store));
     tokio::spawn(port::serve(controller.clone(), incoming));
     tokio::spawn(api::serve(controller.clone(), https, credentials.https_server_config()));
     tokio::select! {

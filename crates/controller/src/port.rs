@@ -5,8 +5,12 @@
 use crate::controller::Controller;
 use crate::error::{Error, Result};
 use crate::leader::Leader;
+use crate::peers;
 use crate::state::State;
+use futures::future::join_all;
+use serde::Serialize;
 use std::sync::Arc;
+use tidewater_protocol::wire::cell::Question;
 use tidewater_protocol::wire::control::{Reply, Request};
 use tidewater_transport::{Inbound, Incoming, Responder, Role, decode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -17,23 +21,23 @@ const MOST_WAITING_CALLS: usize = 16_384;
 pub async fn serve(controller: Arc<Controller>, mut incoming: Incoming) {
     let waiting = Arc::new(Semaphore::new(MOST_WAITING_CALLS));
     while let Some(inbound) = incoming.recv().await {
-        let Inbound::Call { role, bytes, responder } = inbound else { continue };
-        let permit = waiting.clone().try_acquire_owned().ok();
-        if role == Role::Node {
-            if let Ok(request) = decode(&bytes) {
-                Call { controller: controller.clone(), responder, permit }.answer(request);
+        let (role, bytes, responder) = match inbound {
+            Inbound::Call { role, bytes, responder } => (role, bytes, responder),
+            Inbound::Notice { role: Role::Controller, bytes } => {
+                decode(&bytes).into_iter().for_each(|notice| controller.steward.hear(notice));
+                continue;
             }
-        } else if let (Ok(request), Some(permit)) = (decode(&bytes), permit) {
-            let store = controller.store.clone();
-            tokio::spawn(async move {
-                responder.reply(&store.answer(request).await);
-                drop(permit);
-            });
+            _ => continue,
+        };
+        let permit = waiting.clone().try_acquire_owned().ok();
+        let call = Call { controller: controller.clone(), responder, permit };
+        match role {
+            Role::Node => _ = decode(&bytes).map(|request| call.answer(request)),
+            Role::Controller => _ = decode(&bytes).map(|request| call.answer_peer(request)),
         }
     }
 }
 
-/// One request from a node.
 struct Call {
     controller: Arc<Controller>,
     responder: Responder,
@@ -50,6 +54,12 @@ impl Call {
                     Some(advice) => self.responder.reply(&Reply::Heartbeat(advice)),
                     None => self.decide(leader, |_| Reply::Expired),
                 }
+            }
+            (Request::StewardHeartbeat(heartbeat), _) => {
+                self.controller.steward.heartbeat(heartbeat, self.responder);
+            }
+            (Request::StewardAsk(question), _) => {
+                self.controller.steward.ask(question, self.responder);
             }
             _ if self.permit.is_none() => {
                 self.responder.reply(&Reply::Busy("the controller has too much waiting".into()));
@@ -69,11 +79,29 @@ impl Call {
                 self.responder.reply(&Reply::Source(source));
             }
             (Request::Join(spec), Ok(leader)) => self.decide(leader, |state| state.join(spec)),
-            (Request::Sync(sync), Ok(leader)) => self.decide(leader, |state| state.sync(&sync)),
             (Request::Leave(seat), Ok(leader)) => self.decide(leader, |state| state.leave(seat)),
-            (Request::Locate(keys), Ok(leader)) => self.decide(leader, |state| state.locate(&keys)),
-            (Request::Output(chunks), Ok(leader)) => {
-                self.later(async move { leader.store_output(chunks).await.map(Reply::Stored) });
+            (Request::Ask(question), Ok(leader)) => {
+                let replies = answer_all(leader, vec![question]);
+                self.later(async move { Ok(replies.await?.remove(0)) });
+            }
+        }
+    }
+
+    fn answer_peer(self, request: peers::Request) {
+        match (request, self.controller.leader()) {
+            // As for a heartbeat, the term was valid after the round was sent.
+            (peers::Request::Round(round), leader) => {
+                let answer = leader.map(|it| it.decide_at_once(|state| state.round(round)));
+                self.responder.reply(&answer.ok());
+            }
+            _ if self.permit.is_none() => {}
+            (peers::Request::Pass(questions), leader) => {
+                let replies = leader.map(|leader| answer_all(leader, questions));
+                self.reply_with(async move { replies.ok()?.await.ok() });
+            }
+            (peers::Request::Store(request), _) => {
+                let store = self.controller.store.clone();
+                self.reply_with(async move { store.answer(request).await });
             }
         }
     }
@@ -84,14 +112,54 @@ impl Call {
     }
 
     fn later(self, reply: impl Future<Output = Result<Reply>> + Send + 'static) {
+        self.reply_with(async move { reply.await.unwrap_or_else(refusal) });
+    }
+
+    fn reply_with(self, reply: impl Future<Output: Serialize> + Send + 'static) {
         tokio::spawn(async move {
-            let reply = match reply.await {
-                Ok(reply) => reply,
-                Err(Error::NotLeader) => Reply::NotLeader,
-                Err(error) => Reply::Busy(error.to_string()),
-            };
+            let reply = reply.await;
             self.responder.reply(&reply);
             drop(self.permit);
         });
+    }
+}
+
+/// The directory's questions are decided now, all in one decision. Output does not wait for it.
+fn answer_all(
+    leader: Arc<Leader>,
+    questions: Vec<Question>,
+) -> impl Future<Output = Result<Vec<Reply>>> {
+    let decide = |state: &mut State, question: &Question| match question {
+        Question::Sync(sync) => Some(state.sync(sync)),
+        Question::Locate(keys) => Some(state.locate(keys)),
+        Question::Output(_) => None,
+    };
+    let held = questions
+        .iter()
+        .any(|it| !matches!(it, Question::Output(_)))
+        .then(|| leader.hold(|state| Vec::from_iter(questions.iter().map(|it| decide(state, it)))));
+    async move {
+        let mut decided = match held {
+            Some(held) => leader.release(held).await?.into_iter(),
+            None => Default::default(),
+        };
+        let leader = &leader;
+        let replies = questions.into_iter().map(|question| {
+            let decided = decided.next().flatten();
+            async move {
+                let Question::Output(chunks) = question else {
+                    return decided.expect("all but output was decided");
+                };
+                leader.store_output(chunks).await.map_or_else(refusal, Reply::Stored)
+            }
+        });
+        Ok(join_all(replies).await)
+    }
+}
+
+fn refusal(error: Error) -> Reply {
+    match error {
+        Error::NotLeader => Reply::NotLeader,
+        error => Reply::Busy(error.to_string()),
     }
 }

@@ -10,7 +10,7 @@ use tidewater_model::{Amount, Job, JobId, Member, NodeId, SessionId, TenantId, T
 use tidewater_protocol::directory::Outcome;
 
 /// Raised whenever a record changes shape.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 /// Each names the type of its value. A record comes after those that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +37,7 @@ pub struct LastIds {
     pub node: NodeId,
     pub session: SessionId,
     pub tenant: TenantId,
+    pub members_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +64,8 @@ pub struct Membership {
     pub member: Member,
     /// What its session was promised, which a leader with other flags must still wait out.
     pub lease: Duration,
+    /// The version of the list of members that this record made.
+    pub version: u64,
 }
 
 /// The part of a job that never changes.

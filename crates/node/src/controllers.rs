@@ -1,23 +1,82 @@
-//! Finds the leading controller, and asks it things.
+//! Finds the leading controller, and asks it things: directly, or by way of the steward that it has
+//! sent this node to. At the first sign of trouble the node goes back to the leader.
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use std::time::Duration;
-use tidewater_protocol::wire::control::{Reply, Request};
+use std::time::{Duration, Instant};
+use tidewater_protocol::wire::cell::Question;
+use tidewater_protocol::wire::control::{Heartbeat, Reply, Request};
 use tidewater_transport::Endpoint;
+use tokio::sync::watch;
 
 /// How long to wait before asking again after [`Controllers::ask`] has failed.
 pub const RETRY: Duration = Duration::from_millis(100);
+
+const PATIENCE: Duration = Duration::from_secs(15);
+const SHUN_LEASES: u32 = 2;
+/// More output than this goes straight to the leader. Batching it would save nothing.
+const BATCHED_OUTPUT_BYTES: usize = 64 << 10;
 
 pub struct Controllers {
     endpoint: Endpoint,
     addresses: Vec<String>,
     leader: Mutex<Option<String>>,
+    steward: watch::Sender<Option<String>>,
+    /// The last steward that failed this node, and until when it is not gone back to.
+    shunned: Mutex<Option<(String, Instant)>>,
 }
 
 impl Controllers {
     pub fn new(endpoint: Endpoint, addresses: Vec<String>) -> Self {
-        Self { endpoint, addresses, leader: Mutex::new(None) }
+        let (leader, steward, shunned) = Default::default();
+        Self { endpoint, addresses, leader, steward, shunned }
+    }
+
+    /// A renewal comes as [`Reply::Renewed`], whoever gave it.
+    pub async fn heartbeat(&self, heartbeat: Heartbeat, lease: Duration) -> Option<Reply> {
+        let Some(steward) = self.steward.borrow().clone() else {
+            return match self.ask(&Request::Heartbeat(heartbeat), lease).await? {
+                Reply::Heartbeat(advice) => Some(Reply::Renewed { lease, advice: Some(advice) }),
+                other => Some(other),
+            };
+        };
+        match self.endpoint.call(&steward, &Request::StewardHeartbeat(heartbeat), lease).await {
+            Ok(renewed @ Reply::Renewed { .. }) => return Some(renewed),
+            _ if self.steward.borrow().as_ref() == Some(&steward) => self.doubt_all(lease),
+            _ => {}
+        }
+        None
+    }
+
+    /// The leader's reply, as from [`Controllers::ask_patiently`].
+    pub async fn put(&self, question: &Question) -> Option<Reply> {
+        let mut steward = self.steward.subscribe();
+        let address = steward.borrow_and_update().clone().filter(|_| !is_bulky(question));
+        let Some(address) = address else {
+            return self.ask_patiently(&Request::Ask(question.clone())).await;
+        };
+        let request = Request::StewardAsk(question.clone());
+        let reply = tokio::select! {
+            reply = self.endpoint.call(&address, &request, PATIENCE) => reply.ok(),
+            _ = steward.changed() => None,
+        };
+        reply.filter(|reply| !matches!(reply, Reply::NotLeader | Reply::Busy(_)))
+    }
+
+    /// Follows the leader's advice on whom to talk to.
+    pub fn be_sent_to(&self, steward: Option<&str>) {
+        let shunned = self.shunned.lock().clone().filter(|(_, until)| Instant::now() < *until);
+        let steward = steward.filter(|it| shunned.is_none_or(|(shunned, _)| shunned != *it));
+        self.steward.send_if_modified(|known| {
+            let is_new = known.as_deref() != steward;
+            if is_new {
+                tracing::info!("now served by {}", steward.unwrap_or("the leader"));
+                *known = steward.map(String::from);
+                // Who leads may change unseen from now on.
+                self.leader.lock().take_if(|_| steward.is_some());
+            }
+            is_new
+        });
     }
 
     /// The leader's reply. `None` leaves open whether the request took effect.
@@ -54,8 +113,13 @@ impl Controllers {
         None
     }
 
-    /// Has the next request go to every controller.
-    pub fn doubt_leader(&self) {
+    /// Has the next request go to every controller, and keeps away from the steward for a while.
+    pub fn doubt_all(&self, lease: Duration) {
+        let steward = self.steward.borrow().clone();
+        if let Some(steward) = steward {
+            *self.shunned.lock() = Some((steward, Instant::now() + SHUN_LEASES * lease));
+            self.be_sent_to(None);
+        }
         *self.leader.lock() = None;
     }
 
@@ -68,8 +132,13 @@ impl Controllers {
             }
         };
         tokio::select! {
-            reply = self.ask(request, Duration::from_secs(15)) => reply,
+            reply = self.ask(request, PATIENCE) => reply,
             () = superseded, if asked.is_some() => None,
         }
     }
+}
+
+fn is_bulky(question: &Question) -> bool {
+    let Question::Output(chunks) = question else { return false };
+    chunks.iter().map(|(.., chunk)| chunk.bytes.len()).sum::<usize>() > BATCHED_OUTPUT_BYTES
 }

@@ -12,7 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_protocol::entry::Seat;
-use tidewater_protocol::wire::control::{Counters, Reply, Request};
+use tidewater_protocol::wire::control::{Counters, Reply, Request, Turn};
 use tidewater_worker::{lease_clock, trim_heap};
 use tokio::sync::Notify;
 
@@ -75,10 +75,12 @@ async fn join(node: &Node) -> (Seat, Duration) {
 /// A heartbeat that is overdue is joined by another, to every controller, but is still listened
 /// for. Were it given up, a leader that is merely slow would renew nobody's lease at all.
 async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
-    let mut deadline = None;
+    let (mut deadline, mut turn) = (None, Turn::default());
     let mut trimmed = (Duration::ZERO, Counters::default(), 0);
     let mut unanswered = FuturesUnordered::new();
-    while let Some(heartbeat) = session.query(Session::heartbeat).await {
+    while let Some(mut heartbeat) = session.query(Session::heartbeat).await {
+        turn.number += 1;
+        heartbeat.turn = turn;
         let idle = heartbeat.report.jobs.iter().all(|job| job.threads == 0);
         let sent = lease_clock();
         // Records and pages pass through this process, and must not stay behind in its heap.
@@ -88,16 +90,20 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
             trimmed = (sent, counters, memory_bytes);
             tokio::task::spawn_blocking(trim_heap);
         }
-        unanswered.push(async move {
-            (sent, node.controllers.ask(&Request::Heartbeat(heartbeat), lease).await)
-        });
+        unanswered.push(async move { (sent, node.controllers.heartbeat(heartbeat, lease).await) });
         let pause = match tokio::time::timeout(lease / 6, unanswered.next()).await {
-            Ok(Some((sent, Some(Reply::Heartbeat(advice))))) => {
-                // The others are dropped, so that advice is never followed out of order.
-                unanswered.clear();
-                session.post(move |session| session.on_advice(sent + lease, advice));
-                if let Some(last) = deadline.replace(sent + lease) {
+            Ok(Some((sent, Some(Reply::Renewed { lease: granted, advice })))) => {
+                let until = deadline.max(Some(sent + granted)).expect("there is one");
+                session.post(move |session| session.on_renewal(until));
+                if let Some(last) = deadline.replace(until) {
                     note_renewal(last, lease);
+                }
+                if let Some(advice) = advice {
+                    // The others are dropped, so that advice is never followed out of order.
+                    unanswered.clear();
+                    turn = Turn { advised: turn.advised + 1, is_urgent: false, ..turn };
+                    node.controllers.be_sent_to(advice.steward.as_deref());
+                    session.post(move |session| session.on_advice(advice));
                 }
                 let interval = if idle { lease / 6 } else { BUSY_INTERVAL.min(lease / 6) };
                 // A late answer has brought little lease, but a slow leader must not be hurried.
@@ -106,11 +112,11 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
             Ok(Some((_, Some(Reply::Expired)))) => return,
             Ok(_) => RETRY,
             Err(_overdue) => {
-                node.controllers.doubt_leader();
+                node.controllers.doubt_all(lease);
                 continue;
             }
         };
-        let _ = tokio::time::timeout(pause, urge.notified()).await;
+        turn.is_urgent |= tokio::time::timeout(pause, urge.notified()).await.is_ok();
     }
 }
 

@@ -8,10 +8,11 @@ use crate::controllers::RETRY;
 use crate::session::Session;
 use crate::vigil::Vigil;
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
-use tidewater_protocol::wire::control::{Location, Reply, Request};
+use tidewater_protocol::wire::cell::Question;
+use tidewater_protocol::wire::control::{Location, Reply};
 use tidewater_protocol::wire::peer::Notice;
 use tidewater_protocol::wire::worker::{Packet, Purpose, ToWorker};
 
@@ -191,8 +192,7 @@ impl Session {
         let keys: Vec<_> = self.mail.unrouted.keys().copied().collect();
         let (node, handle) = (self.node.clone(), self.handle.clone());
         tokio::spawn(async move {
-            match node.controllers.ask(&Request::Locate(keys.clone()), Duration::from_secs(2)).await
-            {
+            match node.controllers.put(&Question::Locate(keys.clone())).await {
                 Some(Reply::Located(locations)) => handle.post(move |session| {
                     session.mail.looking_up = false;
                     keys.into_iter()

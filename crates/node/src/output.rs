@@ -5,7 +5,8 @@ use crate::session::Session;
 use std::collections::{BTreeSet, VecDeque};
 use tidewater_model::ThreadKey;
 use tidewater_protocol::custody::Phase;
-use tidewater_protocol::wire::control::{Mark, OutputChunk, Reply, Request, Stream};
+use tidewater_protocol::wire::cell::Question;
+use tidewater_protocol::wire::control::{Mark, OutputChunk, Reply, Stream};
 use tidewater_protocol::wire::worker::Command;
 
 const REQUEST_BYTES: usize = 2 << 20;
@@ -93,7 +94,7 @@ impl Session {
         let keys: Vec<_> = chunks.iter().map(|(key, ..)| *key).collect();
         let (node, handle) = (self.node.clone(), self.handle.clone());
         tokio::spawn(async move {
-            let stored = match node.controllers.ask_patiently(&Request::Output(chunks)).await {
+            let stored = match node.controllers.put(&Question::Output(chunks)).await {
                 Some(Reply::Stored(stored)) => stored,
                 _ => vec![Mark::default(); keys.len()],
             };

@@ -34,7 +34,13 @@ impl Session {
             orders_done: self.moves.orders_done(),
             counters: self.counters,
         };
-        Heartbeat { seat: self.seat, members_version: self.members_version, report, also_jobs }
+        Heartbeat {
+            seat: self.seat,
+            turn: Default::default(),
+            members_version: self.members_version,
+            report,
+            also_jobs,
+        }
     }
 
     fn load_of(&self, hosted: &Hosted) -> JobLoad {
@@ -68,7 +74,7 @@ impl Session {
         load
     }
 
-    pub fn on_advice(&mut self, deadline: Duration, advice: Advice) {
+    pub fn on_renewal(&mut self, deadline: Duration) {
         let deadline = if planted(Bug::SkipFence) { 2 * deadline } else { deadline };
         self.deadline = deadline;
         if self.cpu.fenced {
@@ -76,6 +82,12 @@ impl Session {
         }
         for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {
             worker.process.set_lease(deadline);
+        }
+    }
+
+    pub fn on_advice(&mut self, advice: Advice) {
+        if advice.has_news {
+            self.sync.request();
         }
         self.members_version = advice.members_version;
         if !advice.members.is_empty() {

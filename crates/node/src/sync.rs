@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, HashSet};
 use tidewater_model::{Epoch, ThreadKey};
 use tidewater_protocol::custody::Petition;
 use tidewater_protocol::entry::Op;
-use tidewater_protocol::wire::control::{Reply, Request, Sync, Synced};
+use tidewater_protocol::wire::cell::Question;
+use tidewater_protocol::wire::control::{Reply, Sync, Synced};
 
 pub struct State {
     /// Bounded by the threads here: each has only so much to ask before it needs an answer.
@@ -48,7 +49,7 @@ impl Session {
         let (askers, wants): (Vec<_>, Vec<_>) = self.take_wants().into_iter().unzip();
         (self.sync.in_flight, self.sync.requested) = (true, false);
         self.sync.sequence += 1;
-        let request = Request::Sync(Sync {
+        let request = Question::Sync(Sync {
             seat: self.seat,
             sequence: self.sync.sequence,
             everything: self.sync.missed_reply,
@@ -58,11 +59,11 @@ impl Session {
         });
         let (node, handle) = (self.node.clone(), self.handle.clone());
         tokio::spawn(async move {
-            let reply = node.controllers.ask_patiently(&request).await;
+            let reply = node.controllers.put(&request).await;
             if reply.is_none() {
                 tokio::time::sleep(RETRY).await;
             }
-            let Request::Sync(sent) = request else { unreachable!("built above") };
+            let Question::Sync(sent) = request else { unreachable!("built above") };
             handle.post(move |session| session.on_sync_reply(sent, askers, reply));
         });
     }

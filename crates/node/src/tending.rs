@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::{NodeId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
-use tidewater_protocol::wire::control::{Location, Reply, Request};
+use tidewater_protocol::wire::cell::Question;
+use tidewater_protocol::wire::control::{Location, Reply};
 use tidewater_protocol::wire::peer::Notice;
 use tokio::task::spawn_blocking;
 
@@ -35,7 +36,7 @@ pub async fn tend(node: Arc<Node>) {
         });
         let Ok((corrupt, keys)) = found.await else { continue };
         for keys in keys.chunks(KEYS_AT_ONCE) {
-            match node.controllers.ask_patiently(&Request::Locate(keys.to_vec())).await {
+            match node.controllers.put(&Question::Locate(keys.to_vec())).await {
                 Some(Reply::Located(locations)) => show_owners(&node, keys, locations, &corrupt),
                 _ => break,
             }

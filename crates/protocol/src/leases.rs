@@ -3,14 +3,18 @@
 //! A node counts its lease from when it *sent* a request, and the leader from when it got it, and
 //! then waits a margin more for clocks that run at different rates.
 //!
+//! A steward renews leases too, under a [warrant](crate::warrants), which the leader waits out in
+//! the same way unless it comes back.
+//!
 //! Invariant: a session is reported over only after its node has stopped running threads, provided
-//! that leases are renewed only while no other controller can lead.
+//! that leases and warrants are given only while no other controller can lead.
 //!
 //! Time here is the time that the leader was *awake*: a long gap between two calls counts as a
 //! short one. That can only end a lease later, and it keeps a controller that was paused from
 //! blaming every node for its own silence.
 
 use crate::entry::Seat;
+use crate::warrants::{RoundId, warrant_for};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{NodeId, SessionId};
@@ -23,8 +27,19 @@ pub struct Leases {
     last_call: Duration,
     awake: Duration,
     last_session: SessionId,
-    /// Each live session, and the `awake` time at which it ends.
-    live: BTreeMap<NodeId, (SessionId, Duration)>,
+    live: BTreeMap<NodeId, Session>,
+}
+
+/// Its times are `awake` times.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Session {
+    id: SessionId,
+    /// What its node was told when it joined, perhaps by a leader with other flags.
+    lease: Duration,
+    /// When all that this leader or an earlier one has itself granted is over.
+    ends: Duration,
+    /// For each steward with a warrant: the last round that asked for it, and when it is over.
+    warrants: BTreeMap<u64, (u64, Duration)>,
 }
 
 /// The node's last session may still be running threads.
@@ -37,11 +52,11 @@ impl Leases {
         Self { lease, last_call: now, awake: Duration::ZERO, last_session, live: BTreeMap::new() }
     }
 
-    /// Takes over a session whose leases an earlier leader may have renewed until just now, for
-    /// `lease` at a time. It gets half a lease more, in which to find the new leader.
+    /// Takes over a session of leases of this length, for which an earlier leader may have given a
+    /// lease or a warrant just now. That also leaves its node time to find the new leader.
     pub fn inherit(&mut self, seat: Seat, lease: Duration) {
-        let ends = self.awake + with_margin(lease.max(self.lease)) + self.lease / 2;
-        self.live.insert(seat.node, (seat.session, ends));
+        let ends = self.awake + with_margin(warrant_for(lease.max(self.lease)));
+        self.open(seat, lease, ends);
     }
 
     pub fn lease(&self) -> Duration {
@@ -54,39 +69,71 @@ impl Leases {
     }
 
     pub fn join(&mut self, node: NodeId, now: Duration) -> Result<Seat, StillLive> {
-        if let Some(&(session, _)) = self.live.get(&node) {
-            return Err(StillLive(Seat { node, session }));
+        if let Some(session) = self.live.get(&node) {
+            return Err(StillLive(Seat { node, session: session.id }));
         }
         self.advance(now);
         self.last_session.0 += 1;
-        self.live.insert(node, (self.last_session, self.awake + with_margin(self.lease)));
-        Ok(Seat { node, session: self.last_session })
+        let seat = Seat { node, session: self.last_session };
+        self.open(seat, self.lease, self.awake + with_margin(self.lease));
+        Ok(seat)
     }
 
     /// False if the session is over.
     pub fn renew(&mut self, seat: Seat, now: Duration) -> bool {
         self.advance(now);
-        match self.live.get_mut(&seat.node) {
-            Some((session, ends)) if *session == seat.session => {
-                *ends = (self.awake + with_margin(self.lease)).max(*ends);
-                true
-            }
-            _ => false,
+        let awake = self.awake;
+        let Some(session) = self.session(seat) else { return false };
+        session.ends = session.ends.max(awake + with_margin(session.lease));
+        true
+    }
+
+    /// Gives a steward a warrant for leases of the length returned, unless the session is over.
+    ///
+    /// It renews the session too, so that a steward that was paused, and gives all its warrants
+    /// back when it wakes, leaves their nodes no less time than the leader itself would.
+    pub fn warrant(&mut self, seat: Seat, round: RoundId, now: Duration) -> Option<Duration> {
+        self.renew(seat, now);
+        let awake = self.awake;
+        let session = self.session(seat)?;
+        let (number, ends) = session.warrants.entry(round.steward).or_default();
+        *number = round.number.max(*number);
+        *ends = awake + with_margin(warrant_for(session.lease));
+        Some(session.lease)
+    }
+
+    /// Takes back a warrant, unless the steward has asked for it again since that round.
+    pub fn take_back(&mut self, seat: Seat, round: RoundId) {
+        if let Some(session) = self.session(seat) {
+            session.warrants.retain(|&steward, (asked_in, _)| {
+                steward != round.steward || *asked_in >= round.number
+            });
         }
     }
 
     /// Ends a session whose node says that it runs nothing. False if it was over already.
     pub fn leave(&mut self, seat: Seat) -> bool {
-        let live = self.live.get(&seat.node).is_some_and(|&(session, _)| session == seat.session);
-        live && self.live.remove(&seat.node).is_some()
+        self.session(seat).is_some() && self.live.remove(&seat.node).is_some()
     }
 
     /// Ends and returns the sessions whose leases are certainly over.
     pub fn expire(&mut self, now: Duration) -> Vec<Seat> {
         self.advance(now);
         let awake = self.awake;
-        let over = self.live.extract_if(.., |_, &mut (_, ends)| ends <= awake);
-        over.map(|(node, (session, _))| Seat { node, session }).collect()
+        let over = self.live.extract_if(.., |_, session| {
+            session.warrants.retain(|_, (_, ends)| awake < *ends);
+            session.ends <= awake && session.warrants.is_empty()
+        });
+        over.map(|(node, session)| Seat { node, session: session.id }).collect()
+    }
+
+    fn open(&mut self, seat: Seat, lease: Duration, ends: Duration) {
+        let session = Session { id: seat.session, lease, ends, warrants: BTreeMap::new() };
+        self.live.insert(seat.node, session);
+    }
+
+    fn session(&mut self, seat: Seat) -> Option<&mut Session> {
+        self.live.get_mut(&seat.node).filter(|session| session.id == seat.session)
     }
 
     fn advance(&mut self, now: Duration) {
@@ -96,7 +143,7 @@ impl Leases {
 }
 
 /// Allows for clocks whose rates differ by a tenth, and for a worker's last time slice.
-fn with_margin(lease: Duration) -> Duration {
+pub(crate) fn with_margin(lease: Duration) -> Duration {
     lease + lease / 8 + Duration::from_millis(50)
 }
 
@@ -134,6 +181,30 @@ mod tests {
         leases.inherit(seat, ms(10_000));
         assert!(leases.renew(seat, ms(50_000)));
         assert!(first_end_ms(&mut leases, 50_000) > 61_000);
+    }
+
+    #[test]
+    fn a_leader_with_a_shorter_lease_goes_on_waiting_for_the_one_that_the_node_was_told() {
+        let mut leases = Leases::new(DEFAULT_LEASE, SessionId(1), ms(0));
+        let seat = Seat { node: NODE, session: SessionId(1) };
+        leases.inherit(seat, ms(10_000));
+        assert!((0..60_000).all(|now| leases.renew(seat, ms(now))));
+        assert!(first_end_ms(&mut leases, 60_000) > 71_000);
+    }
+
+    #[test]
+    fn a_warrant_is_waited_out_unless_it_comes_back_after_it_was_last_asked_for() {
+        let round = |steward, number| RoundId { steward, number };
+        let end_ms = |returned_in| {
+            let mut leases = Leases::new(DEFAULT_LEASE, SessionId(0), ms(0));
+            let seat = leases.join(NODE, ms(0)).unwrap();
+            leases.warrant(seat, round(1, 5), ms(0));
+            leases.warrant(seat, round(1, 3), ms(0));
+            leases.take_back(seat, returned_in);
+            first_end_ms(&mut leases, 0)
+        };
+        assert!(end_ms(round(1, 6)) < 4_000);
+        assert!(end_ms(round(1, 4)) > 5_000 && end_ms(round(2, 6)) > 5_000);
     }
 
     #[test]

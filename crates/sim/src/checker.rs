@@ -25,6 +25,8 @@ pub struct Coverage {
     pub checkpoints: u64,
     pub restores: u64,
     pub messages: u64,
+    /// Leases that a steward renewed.
+    pub stewarded: u64,
 }
 
 impl std::ops::Add for Coverage {
@@ -38,6 +40,7 @@ impl std::ops::Add for Coverage {
             checkpoints: self.checkpoints + other.checkpoints,
             restores: self.restores + other.restores,
             messages: self.messages + other.messages,
+            stewarded: self.stewarded + other.stewarded,
         }
     }
 }

@@ -1,8 +1,10 @@
 //! A stand-in for the controller's driver, around the shipped directory and leases.
 
+use crate::stewards::Advice;
 use crate::world::{CONTROLLER, JOB, LEASE, RANKS, World};
+use crate::{Bug, Violation};
 use rand::seq::IteratorRandom;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::{
     Epoch, MIN_EXTENT_BYTES, Member, NodeId, NodeSpec, SessionId, ThreadId, ThreadKey,
@@ -10,6 +12,7 @@ use tidewater_model::{
 use tidewater_protocol::directory::{Directory, Outcome, Shown};
 use tidewater_protocol::entry::{Entry, Op, Seat};
 use tidewater_protocol::leases::Leases;
+use tidewater_protocol::warrants::RoundId;
 
 pub struct Controller {
     pub up: bool,
@@ -96,6 +99,28 @@ impl Controller {
         self.leases.renew(seat, now.mul_f64(self.clock_rate))
     }
 
+    pub fn advice(&self) -> Advice {
+        (self.members.clone(), self.recoveries)
+    }
+
+    /// Gives the warrants, each with the length of its leases.
+    pub fn round(
+        &mut self,
+        round: RoundId,
+        asked: &BTreeSet<Seat>,
+        returned: &[Seat],
+        now: Duration,
+        bug: Option<Bug>,
+    ) -> Vec<(Seat, Duration)> {
+        let (leases, now) = (&mut self.leases, now.mul_f64(self.clock_rate));
+        returned.iter().for_each(|&seat| leases.take_back(seat, round));
+        let warrant = |&seat: &Seat| match bug {
+            Some(Bug::ForgetWarrants) => leases.renew(seat, now).then_some((seat, LEASE)),
+            _ => Some((seat, leases.warrant(seat, round, now)?)),
+        };
+        asked.iter().filter_map(warrant).collect()
+    }
+
     pub fn sync(
         &mut self,
         seat: Seat,
@@ -121,6 +146,10 @@ impl World {
             return;
         }
         for seat in controller.leases.expire(self.now.mul_f64(controller.clock_rate)) {
+            let node = &self.nodes[seat.node.0 as usize];
+            let session = node.session.as_ref().filter(|session| session.seat == seat);
+            let is_over = session.is_none_or(|it| it.deadline <= self.now.mul_f64(node.clock_rate));
+            self.checker.require(is_over, || Violation::P1(format!("{seat:?} ended in its lease")));
             controller.members.get_mut(&seat.node).expect("it has joined").session = None;
             controller.directory.end_session(seat);
         }

@@ -21,6 +21,9 @@ impl World {
         let (victim, lasts) =
             (self.rng.random_range(0..NODES), ms(self.rng.random_range(10..1_200)));
         self.checker.coverage.faults += 1;
+        if !self.stewards.is_empty() && self.rng.random() {
+            self.strike_steward(lasts);
+        }
         match self.rng.random_range(0..20) {
             0..=4 => self.crash(victim, lasts, None),
             5 => {
@@ -48,7 +51,7 @@ impl World {
                     .for_each(|thread| session.lose(thread));
             }
             kind => {
-                let links = (0..=CONTROLLER)
+                let links = (0..=CONTROLLER + self.stewards.len())
                     .filter(|other| *other != victim)
                     .flat_map(|other| [(victim, other), (other, victim)]);
                 let links: Vec<_> = links.filter(|_| kind < 17 || self.rng.random()).collect();

@@ -1,6 +1,6 @@
 //! A cluster in one function call, the same for the same seed.
 //!
-//! Everything that decides is the code that ships: the directory, leases, custody, the keeper,
+//! Everything that decides is the code that ships: the directory, leases, warrants, custody, the keeper,
 //! chains, recovery, the choice of holders, and each thread's mailbox and log. Only the drivers are
 //! stand-ins. Messages are lost, delayed and repeated; clocks drift; nodes crash, pause and are cut
 //! off; disks come back old or empty; and threads move all the while. The [`checker`] watches.
@@ -12,6 +12,7 @@ mod faults;
 mod guest;
 mod moves;
 mod node;
+mod stewards;
 mod world;
 
 pub use checker::{Coverage, Violation};
@@ -29,8 +30,19 @@ pub enum Bug {
     TrustOldDisk,
     /// A source resumes a released thread when it has waited long enough.
     TrustTimeout,
+    /// A steward gives a whole lease under a warrant that has less left.
+    OutlastWarrant,
+    /// The leader waits for a steward's nodes no longer than for its own.
+    ForgetWarrants,
 }
 
 pub fn run(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
     world::World::new(seed, bug).run()
+}
+
+/// The same, with most leases renewed by two stewards, which suffer faults of their own.
+pub fn run_in_cells(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
+    let mut world = world::World::new(seed, bug);
+    (0..2).for_each(|_| world.add_steward());
+    world.run()
 }

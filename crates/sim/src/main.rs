@@ -11,14 +11,16 @@ struct Args {
     first: u64,
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
+    /// Has stewards renew most leases.
+    #[arg(long)]
+    cells: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { first, seeds } = Args::parse();
+    let Args { first, seeds, cells } = Args::parse();
+    let simulate = if cells { tidewater_sim::run_in_cells } else { tidewater_sim::run };
     let run = |seed| {
-        tidewater_sim::run(seed, None)
-            .inspect_err(|violation| println!("seed {seed}: {violation:?}"))
-            .ok()
+        simulate(seed, None).inspect_err(|violation| println!("seed {seed}: {violation:?}")).ok()
     };
     let tally =
         |outcome: Option<Coverage>| (u64::from(outcome.is_none()), outcome.unwrap_or_default());

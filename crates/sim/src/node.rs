@@ -4,6 +4,7 @@ use crate::Bug;
 use crate::chains::{Disk, Writes};
 use crate::checker::Violation;
 use crate::guest::Guest;
+use crate::stewards::Advice;
 use crate::world::{LEASE, NODES, RANKS, TIMEOUT, World, key, ms};
 use std::collections::BTreeMap;
 use std::task::Poll;
@@ -25,7 +26,7 @@ pub struct Node {
     pub paused_until: Duration,
     pub boot: u64,
     pub disk: Disk,
-    clock_rate: f64,
+    pub clock_rate: f64,
     next_heartbeat: Duration,
     pub session: Option<Session>,
 }
@@ -33,7 +34,7 @@ pub struct Node {
 pub struct Session {
     pub seat: Seat,
     /// On the node's own clock.
-    deadline: Duration,
+    pub deadline: Duration,
     pub roster: Roster,
     recoveries: u64,
     pub threads: BTreeMap<ThreadId, Resident>,
@@ -195,26 +196,27 @@ impl World {
                 },
             );
         };
+        if self.try_steward(at, seat, sent) {
+            return;
+        }
         let renew = move |world: &mut World| {
-            let controller = &mut world.controller;
-            Some(
-                controller
-                    .renew(seat, world.now)
-                    .then(|| (controller.members.clone(), controller.recoveries)),
-            )
+            Some(world.controller.renew(seat, world.now).then(|| world.controller.advice()))
         };
         self.ask_controller(at, renew, move |world, advice| {
-            let slot = &mut world.nodes[at].session;
-            let Some(session) = slot
-                .as_mut()
-                .filter(|session| session.seat == seat && session.deadline < sent + LEASE)
-            else {
-                return;
-            };
-            let Some((members, recoveries)) = advice else { return *slot = None };
-            session.roster.update(members.into_values());
-            (session.deadline, session.recoveries) = (sent + LEASE, recoveries);
+            world.on_renewal(at, seat, sent + LEASE, advice)
         });
+    }
+
+    /// With no advice, the session is over.
+    pub fn on_renewal(&mut self, at: usize, seat: Seat, until: Duration, advice: Option<Advice>) {
+        let slot = &mut self.nodes[at].session;
+        let Some(session) = slot.as_mut().filter(|it| it.seat == seat && it.deadline < until)
+        else {
+            return;
+        };
+        let Some((members, recoveries)) = advice else { return *slot = None };
+        session.roster.update(members.into_values());
+        (session.deadline, session.recoveries) = (until, recoveries);
     }
 
     fn sync(&mut self, at: usize) {

@@ -4,6 +4,7 @@ use crate::Bug;
 use crate::checker::{Checker, Coverage, Violation};
 use crate::controller::Controller;
 use crate::node::Node;
+use crate::stewards::Steward;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,7 @@ pub struct World {
     pub bug: Option<Bug>,
     pub nodes: Vec<Node>,
     pub controller: Controller,
+    pub stewards: Vec<Steward>,
     pub checker: Checker,
     /// Directions in which nothing gets through.
     pub cut: BTreeSet<(usize, usize)>,
@@ -59,6 +61,7 @@ impl World {
             bug,
             nodes: (0..NODES).map(|at| Node::new(at, rng.random_range(0.96..1.04))).collect(),
             controller: Controller::new(rng.random_range(0.96..1.04)),
+            stewards: Vec::new(),
             checker: Checker::default(),
             cut: BTreeSet::new(),
             offers: BTreeSet::new(),
@@ -115,7 +118,7 @@ impl World {
 
     fn deliver(&mut self, to: usize, handler: Event) {
         match self.nodes.get(to) {
-            None if self.controller.up => handler(self),
+            None if self.controller.up || to > CONTROLLER => handler(self),
             Some(node) if node.up && node.paused_until > self.now => {
                 self.after(node.paused_until - self.now, move |world| {
                     world.deliver(to, handler.clone())

@@ -1,7 +1,7 @@
 //! The promises hold for thousands of seeds, and the checker notices when they do not.
 
 use rayon::prelude::*;
-use tidewater_sim::{Bug, Coverage, Violation, run};
+use tidewater_sim::{Bug, Coverage, Violation, run, run_in_cells};
 
 const SEEDS: u64 = 4_000;
 
@@ -12,6 +12,21 @@ fn every_promise_holds_through_loss_delay_crashes_and_drift() {
     let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
     let counts = [all.faults, all.moves, all.settled, all.checkpoints, all.restores, all.messages];
     assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
+}
+
+#[test]
+fn every_promise_holds_while_stewards_renew_the_leases_and_fail_too() {
+    let run = |seed| run_in_cells(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why:?}"));
+    let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
+    assert!(all.stewarded > 100 * SEEDS && all.restores > SEEDS, "too little happens: {all:?}");
+}
+
+#[test]
+fn a_lease_that_outlasts_what_the_leader_waits_for_breaks_one_copy() {
+    for bug in [Bug::OutlastWarrant, Bug::ForgetWarrants] {
+        let caught = |seed| matches!(run_in_cells(seed, Some(bug)), Err(Violation::P1(_)));
+        assert!((0..SEEDS).into_par_iter().any(caught), "{bug:?} goes unnoticed");
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::support::{
     until,
 };
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::Write,
     net::TcpListener,
@@ -16,6 +16,7 @@ use std::{
     time::Duration,
 };
 use tidewater_client::{Client, Config, Launch};
+use tidewater_local::NodeOptions;
 use tidewater_model::JobId;
 
 const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
@@ -101,6 +102,69 @@ fn losing_any_one_controller_or_etcd_member_stops_no_thread() {
     });
     lose_each_in_turn(&cluster);
     assert!(!a_lease_lapsed(&cluster));
+}
+
+/// Three nodes: the leader serves one, and each other controller is steward to another.
+fn in_cells(lease: &str) -> TestCluster {
+    let cluster = TestCluster::with(3, |layout| {
+        layout.controllers = 3;
+        layout.controller_args = vec!["--cell-nodes=1".into(), format!("--lease={lease}")];
+    });
+    until("two stewards serve", || stewards(&cluster).len() == 2);
+    cluster
+}
+
+/// Each controller that is serving as a steward, with one of its nodes.
+fn stewards(cluster: &TestCluster) -> BTreeMap<String, String> {
+    let steward_of = |node: &NodeOptions| {
+        let log = fs::read_to_string(cluster.log_of(&node.name)).unwrap();
+        let address = log.rsplit_once("now served by ")?.1.lines().next()?.to_owned();
+        Some((cluster.controller_at(&address)?, node.name.clone()))
+    };
+    cluster.layout().nodes.iter().filter_map(steward_of).collect()
+}
+
+#[test]
+fn in_cells_losing_any_one_controller_stops_no_thread() {
+    let cluster = in_cells("6s");
+    let job = cluster.submit(&counting());
+    let (before, epoch) = (sessions(&cluster), cluster.running(job)[0].epoch);
+    for (is_leader, is_killed) in [(false, true), (false, false), (true, true), (true, false)] {
+        let (steward, node) = eventually("two stewards serve", || {
+            let mut stewards = stewards(&cluster);
+            stewards.remove(leader(&cluster));
+            stewards.pop_first().filter(|_| stewards.len() == 1)
+        });
+        cluster.client().move_threads(job, &node, None).unwrap();
+        let victim = if is_leader { leader(&cluster) } else { &steward };
+        if is_killed { cluster.kill(victim) } else { cluster.pause(victim) }.unwrap();
+        // Until every lease and warrant from before the fault is over.
+        thread::sleep(Duration::from_secs(11));
+        still_counting(&cluster, job);
+        if is_killed { cluster.restart(victim) } else { cluster.resume(victim) }.unwrap();
+    }
+    let thread = &cluster.running(job)[0];
+    assert_eq!((sessions(&cluster), thread.epoch), (before, epoch + thread.moves));
+    assert!(!a_lease_lapsed(&cluster));
+}
+
+#[test]
+fn in_cells_a_node_that_dies_is_given_up_with_or_without_its_steward() {
+    let cluster = in_cells("3s");
+    let job = cluster.submit(&counting());
+    for with_steward in [false, true] {
+        let (steward, node) = eventually("a steward serves", || stewards(&cluster).pop_first());
+        cluster.client().move_threads(job, &node, None).unwrap();
+        still_counting(&cluster, job);
+        cluster.kill(&node).unwrap();
+        if with_steward {
+            cluster.kill(&steward).unwrap();
+        }
+        until("it has another node", || cluster.running(job)[0].node.as_ref() != Some(&node));
+        still_counting(&cluster, job);
+        cluster.restart(&node).unwrap();
+        cluster.wait_until_up().unwrap();
+    }
 }
 
 fn lose_each_in_turn(cluster: &TestCluster) {

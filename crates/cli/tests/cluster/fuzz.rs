@@ -10,6 +10,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::{fs, sync::LazyLock, time::Duration};
 use tidewater_model::api::{LogPage, LogRecord, LogStream};
 use tidewater_model::{Epoch, JobId, NodeId, PAGE_BYTES, PageSet, ThreadId, ThreadKey};
+use tidewater_protocol::wire::cell::Question;
 use tidewater_protocol::wire::{control, peer, worker};
 use tidewater_worker::program::inspect;
 
@@ -76,7 +77,7 @@ proptest! {
         decode_mutant(&worker::FromWorker::Mail(packets.clone()), &edits);
         decode_mutant(&peer::Notice::Mail { job, origin: NodeId(1), hops: 0, packets }, &edits);
         decode_mutant(&peer::Request::Seal(vec![(key, epoch); 8]), &edits);
-        decode_mutant(&control::Request::Output(vec![(key, epoch, chunk); 2]), &edits);
+        decode_mutant(&control::Request::Ask(Question::Output(vec![(key, epoch, chunk); 2])), &edits);
         decode_mutant(&control::Reply::Heartbeat(<_>::default()), &edits);
 
         let record = LogRecord { thread: 1, stream: LogStream::Stdout, bytes: vec![2; 9] };

@@ -31,7 +31,7 @@ pub async fn cluster(
     });
     Ok(Json(ClusterInfo {
         version: env!("CARGO_PKG_VERSION").into(),
-        leader: controller.address.clone(),
+        leader: controller.settings.address.clone(),
         tenant: tenant.await?,
         now_at: clock::unix_s(),
         effort: (caller.scope == Scope::Admin).then(|| *caller.leader.effort.lock()),

@@ -1,7 +1,8 @@
 //! Rebuilds the state from the catalog, at the start of a term.
 
-use super::published::{Batch, Published};
-use super::{HOUSEKEEPING_EVERY, JobState, Node, State};
+use super::published::Batch;
+use super::rounds::Route;
+use super::{HOUSEKEEPING_EVERY, JobState, Node, Settings, State};
 use crate::records::{FORMAT, Key, LastIds, Membership};
 use anyhow::{Context, ensure};
 use postcard::from_bytes;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use tidewater_catalog::Contents;
 use tidewater_model::api::{DEFAULT_TENANT, TenantChange};
 use tidewater_model::{JobId, ThreadId};
+use tidewater_protocol::cells::Cells;
 use tidewater_protocol::entry::Entry;
 use tidewater_protocol::leases::Leases;
 use tidewater_scheduler::Planner;
@@ -21,12 +23,12 @@ impl State {
     pub fn load(
         saved: &Contents,
         term: u64,
-        lease: Duration,
+        settings: &Settings,
         now: Duration,
     ) -> anyhow::Result<Self> {
         let records = saved.iter().map(|(key, value)| Ok((from_bytes(key)?, value.as_slice())));
         let records: BTreeMap<Key, &[u8]> = records.collect::<postcard::Result<_>>()?;
-        let (mut state, mut entries) = (Self::empty(term, lease, now), Entries::new());
+        let (mut state, mut entries) = (Self::empty(term, settings, now), Entries::new());
         for (&key, value) in &records {
             state.take_back(key, value, &mut entries).with_context(|| format!("in {key:?}"))?;
         }
@@ -61,8 +63,9 @@ impl State {
             }
             Key::Tenant(id) => self.install_tenant(id, from_bytes(value)?),
             Key::Node(id) => {
-                let membership: Membership = from_bytes(value)?;
-                let node = Node::new(membership, self.now);
+                let Membership { member, lease, version } = from_bytes(value)?;
+                let route = if self.cells.is_leaders(id) { Route::Direct } else { Route::Unknown };
+                let node = Node { route, ..Node::new(member, lease, self.now) };
                 if let Some(seat) = node.seat() {
                     self.leases.inherit(seat, node.lease);
                     self.ledger.inherit(seat.session);
@@ -70,7 +73,7 @@ impl State {
                     self.sessions.insert(seat.session, id);
                 }
                 self.planner.set_member(&node.member);
-                self.published.set_member(node.member.clone());
+                self.published.members.set(version, node.member.clone());
                 self.node_names.insert(node.member.spec.name.clone(), id);
                 self.nodes.insert(id, node);
             }
@@ -89,12 +92,14 @@ impl State {
         Ok(())
     }
 
-    fn empty(term: u64, lease: Duration, now: Duration) -> Self {
+    fn empty(term: u64, settings: &Settings, now: Duration) -> Self {
         let last_ids = LastIds::default();
         Self {
             now,
+            address: settings.address.clone(),
+            cells: Cells::new(settings.cell_nodes),
             directory: Default::default(),
-            leases: Leases::new(lease, last_ids.session, now),
+            leases: Leases::new(settings.lease, last_ids.session, now),
             ledger: Default::default(),
             planner: Planner::new(now, term << 32),
             last_ids,
@@ -114,7 +119,7 @@ impl State {
             decisions: Default::default(),
             writes: Default::default(),
             batch: Batch::numbered(1),
-            published: Published::new(term),
+            published: Default::default(),
             poke_to_heartbeat: Default::default(),
             poke_to_sync: Default::default(),
         }

@@ -1,6 +1,7 @@
 //! Nodes: how they join, leave, die and are drained.
 
 use super::State;
+use super::rounds::Route;
 use crate::error::{Error, Result};
 use crate::records::{Key, Membership};
 use std::time::Duration;
@@ -24,6 +25,8 @@ pub(super) struct Node {
     pub since: Duration,
     /// It joined under this leader and has said nothing since, so the reply may have been lost.
     pub unheard: bool,
+    pub route: Route,
+    pub last_heartbeat: u64,
     pub last_sync: Option<u64>,
     pub report: Report,
     pub reported_at: f64,
@@ -32,12 +35,14 @@ pub(super) struct Node {
 }
 
 impl Node {
-    pub fn new(Membership { member, lease }: Membership, now: Duration) -> Self {
+    pub fn new(member: Member, lease: Duration, now: Duration) -> Self {
         Self {
             member,
             lease,
             since: now,
             unheard: false,
+            route: Route::Direct,
+            last_heartbeat: 0,
             last_sync: None,
             report: Report::default(),
             reported_at: 0.0,
@@ -75,10 +80,9 @@ impl State {
         };
         tracing::info!("{} joined as {id} in session {}", spec.name, seat.session);
         (self.last_ids.node, self.last_ids.session) = (self.last_ids.node.max(id), seat.session);
-        self.writes.put(Key::LastIds, &self.last_ids);
         self.node_names.insert(spec.name.clone(), id);
         let member = Member { id, spec, session: Some(seat.session), draining };
-        let node = Node { unheard: true, ..Node::new(Membership { member, lease }, self.now) };
+        let node = Node { unheard: true, ..Node::new(member, lease, self.now) };
         self.nodes.insert(id, node);
 
         let gathering = self.sessions.is_empty() || self.now < self.gather_until;
@@ -174,9 +178,13 @@ impl State {
     }
 
     fn save_member(&mut self, id: NodeId) {
-        let Node { member, lease, .. } = &self.nodes[&id];
-        self.writes.put(Key::Node(id), &Membership { member: member.clone(), lease: *lease });
-        self.batch.members.insert(id, member.clone());
+        self.last_ids.members_version += 1;
+        self.writes.put(Key::LastIds, &self.last_ids);
+        let (Node { member, lease, .. }, version) =
+            (&self.nodes[&id], self.last_ids.members_version);
+        let membership = Membership { member: member.clone(), lease: *lease, version };
+        self.writes.put(Key::Node(id), &membership);
+        self.batch.members.insert(id, (version, membership.member));
         self.planner.set_member(member);
         self.check_capacity();
         self.plan_soon();

@@ -12,6 +12,7 @@ mod load;
 mod members;
 mod placement;
 mod published;
+mod rounds;
 mod sessions;
 mod storage;
 mod tenants;
@@ -26,21 +27,31 @@ use jobs::JobState;
 use members::Node;
 use published::Published;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::mem::take;
+use std::num::NonZeroU32;
 use std::time::Duration;
 use tidewater_catalog::Change;
 use tidewater_model::api::Decision;
 use tidewater_model::{JobId, NodeId, SessionId, TenantId};
+use tidewater_protocol::cells::Cells;
 use tidewater_protocol::directory::Directory;
 use tidewater_protocol::leases::Leases;
 use tidewater_protocol::ledger::Ledger;
-use tidewater_protocol::wire::peer::Notice;
 use tidewater_scheduler::Planner;
 
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
 
+/// What a controller was started with.
+pub struct Settings {
+    /// As nodes and other controllers reach it.
+    pub address: String,
+    pub lease: Duration,
+    pub cell_nodes: NonZeroU32,
+}
+
 pub struct State {
     now: Duration,
+    address: String,
+    cells: Cells,
     directory: Directory,
     leases: Leases,
     ledger: Ledger,
@@ -83,6 +94,7 @@ impl State {
         for seat in self.leases.expire(self.now) {
             self.end_session(seat, "its lease ran out");
         }
+        self.cells.forget_silent(self.now);
         self.sample_gauges();
         if self.now >= self.next_capacity_check {
             self.check_capacity();
@@ -107,16 +119,6 @@ impl State {
             };
             pokes.extend(self.sessions.get(&session));
         }
-    }
-
-    /// Each poke, with the address to send it to.
-    pub fn take_pokes(&mut self) -> Vec<(String, Notice)> {
-        let (heartbeat, sync) = (take(&mut self.poke_to_heartbeat), take(&mut self.poke_to_sync));
-        let poke = |id: &NodeId| {
-            let poke = Notice::Poke { heartbeat: heartbeat.contains(id), sync: sync.contains(id) };
-            Some((self.address_of(*id)?, poke))
-        };
-        heartbeat.union(&sync).filter_map(poke).collect()
     }
 
     pub fn has_unsaved(&self) -> bool {

@@ -1,6 +1,7 @@
 //! What a node with a session asks: heartbeats, syncs, and where threads are.
 
 use super::State;
+use super::rounds::Route;
 use crate::clock;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::{Epoch, JobId, NodeId, ThreadKey};
@@ -14,11 +15,21 @@ impl State {
     /// Renews the lease, or returns `None` if the session is over. The advice holds nothing that
     /// a failed commit could take back, so it need not wait for one.
     pub fn heartbeat(&mut self, heartbeat: Heartbeat) -> Option<Advice> {
-        let Heartbeat { seat, members_version, report, also_jobs } = heartbeat;
-        if !self.leases.renew(seat, self.now) {
-            return None;
+        let known = heartbeat.members_version;
+        self.leases.renew(heartbeat.seat, self.now).then(|| Advice {
+            members_version: self.published.members.version(),
+            members: self.published.members.since(known).map(|(_, member)| member).collect(),
+            ..self.advise(heartbeat, Route::Direct)
+        })
+    }
+
+    /// Takes in a live session's report. The advice says nothing of the members.
+    pub(super) fn advise(&mut self, heartbeat: Heartbeat, route: Route) -> Advice {
+        let Heartbeat { seat, turn, report, also_jobs, .. } = heartbeat;
+        let is_newest = turn.number >= self.nodes[&seat.node].last_heartbeat;
+        if is_newest {
+            self.planner.report(self.now, seat.node, &report);
         }
-        self.planner.report(self.now, seat.node, &report);
         let here = || report.jobs.iter().map(|load| load.job);
         let advise = |job| {
             let recoveries = *self.published.recoveries.get(&job)?;
@@ -34,25 +45,31 @@ impl State {
         };
         let has_ended = |job: &JobId| !self.published.recoveries.contains_key(job);
         let advice = Advice {
-            members_version: self.published.members_version,
-            members: self.published.members_since(members_version),
+            members_version: 0,
+            members: Vec::new(),
             weights: self.planner.weights(seat.node),
             ceilings: self.planner.ceilings(seat.node),
             jobs: here().filter_map(advise).collect(),
             ended: here().chain(also_jobs).filter(has_ended).collect(),
             orders: self.planner.orders(seat.node),
-            recall: self.ledger.heartbeat(seat.session),
+            recall: if is_newest { self.ledger.heartbeat(seat.session) } else { Vec::new() },
+            has_news: self.directory.has_news(seat),
+            steward: self.cells.steward_of(seat.node).map(String::from),
         };
+        if !is_newest {
+            return advice;
+        }
         if self.ledger.awaits_report(seat.session) {
             self.poke_to_sync.insert(seat.node);
         }
         self.count_progress(seat.node, &report);
         let node = self.nodes.get_mut(&seat.node).expect("a session belongs to a member");
         (node.report, node.reported_at, node.unheard) = (report, clock::unix_s(), false);
+        (node.last_heartbeat, node.route) = (turn.number, route);
         if !advice.orders.is_empty() {
             node.last_ordered = self.now;
         }
-        Some(advice)
+        advice
     }
 
     pub fn sync(&mut self, sync: &Sync) -> Reply {

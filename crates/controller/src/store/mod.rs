@@ -12,6 +12,7 @@ pub mod frames;
 #[cfg(test)]
 mod tests;
 
+use crate::peers;
 use bytes::Bytes;
 use disk::Disk;
 use frames::Frames;
@@ -64,7 +65,7 @@ enum Name {
     Output(u64),
 }
 
-/// What one controller asks of another.
+/// What one controller asks of another's store.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// Answer once you hold this. `source` has it.
@@ -106,7 +107,7 @@ impl Store {
         let ask = |other: &String| {
             let (store, other) = (self.clone(), other.clone());
             let hold = Request::Hold { item, source: self.address.clone() };
-            tokio::spawn(async move { store.ask(&other, &hold, COPY_PATIENCE).await })
+            tokio::spawn(async move { store.ask(&other, hold, COPY_PATIENCE).await })
         };
         let mut replies = FuturesUnordered::from_iter(self.others.iter().map(ask));
         let (mut needed, mut troubles) = (self.others.len().div_ceil(2), Vec::new());
@@ -170,7 +171,7 @@ impl Store {
             Some(other) => {
                 let sweep = Request::Sweep { items, source: self.address.clone() };
                 // One that is down is swept when it returns, and one that fails says why itself.
-                _ = self.ask(other, &sweep, COPY_PATIENCE).await;
+                _ = self.ask(other, sweep, COPY_PATIENCE).await;
             }
             None => self.sweep_here(&items, None).await,
         }
@@ -237,7 +238,7 @@ impl Store {
 
     async fn fetch(&self, item: Item, mut from: u64, source: &str) -> io::Result<()> {
         let piece_at =
-            async |from| self.ask(source, &Request::Read { item, from }, PIECE_PATIENCE).await;
+            async |from| self.ask(source, Request::Read { item, from }, PIECE_PATIENCE).await;
         match item {
             Item::Output(segment) => {
                 while from < segment.len {
@@ -274,8 +275,9 @@ impl Store {
     }
 
     /// Any failure is `NotFound`: to the asker, that controller has nothing.
-    async fn ask(&self, other: &str, request: &Request, patience: Duration) -> io::Result<Bytes> {
-        let reply = self.endpoint.call::<Reply>(other, request, patience).await;
+    async fn ask(&self, other: &str, request: Request, patience: Duration) -> io::Result<Bytes> {
+        let reply =
+            self.endpoint.call::<Reply>(other, &peers::Request::Store(request), patience).await;
         let reply = reply.map_err(|error| error.to_string()).flatten();
         reply.map_err(|trouble| io::Error::new(ErrorKind::NotFound, trouble))
     }

@@ -28,7 +28,9 @@ async fn three_peers() -> [Peer; 3] {
             while let Some(Inbound::Call { bytes, responder, .. }) = incoming.recv().await {
                 let store = store.clone();
                 if !down.load(SeqCst) {
-                    let request = decode(&bytes).unwrap();
+                    let Ok(crate::peers::Request::Store(request)) = decode(&bytes) else {
+                        panic!("stores ask only for the store")
+                    };
                     tokio::spawn(async move { responder.reply(&store.answer(request).await) });
                 }
             }

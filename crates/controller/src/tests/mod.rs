@@ -15,8 +15,10 @@ use std::{fs, thread};
 use tempfile::TempDir;
 use tidewater_client::{Client, Config, Launch};
 use tidewater_model::{Amount, Cpu, Epoch, JobId, NodeSpec, TenantId, ThreadId, ThreadKey};
+use tidewater_protocol::cells::DEFAULT_CELL_NODES;
 use tidewater_protocol::directory::Directory;
 use tidewater_protocol::entry::{Op, Seat};
+use tidewater_protocol::wire::cell::Question;
 use tidewater_protocol::wire::control::{Advice, Heartbeat, Reply, Request, Sync, Synced, Want};
 use tidewater_transport::{Authority, Endpoint, Options, Role};
 use tokio::runtime::{Builder, Runtime};
@@ -102,6 +104,7 @@ impl Rig {
             peers: Vec::new(),
             admin_token_file: path("token"),
             lease,
+            cell_nodes: DEFAULT_CELL_NODES,
         };
         let (controllers, ca) = (vec![format!("https://{http}")], authority.ca_pem().into());
         let client = Client::new(&Config { controllers, token: token.into(), ca }).unwrap();
@@ -148,8 +151,13 @@ impl Rig {
     }
 
     fn heartbeat(&self, seat: Seat, also_jobs: Vec<JobId>) -> Option<Advice> {
-        let heartbeat =
-            Heartbeat { seat, members_version: 0, report: Default::default(), also_jobs };
+        let heartbeat = Heartbeat {
+            seat,
+            turn: Default::default(),
+            members_version: 0,
+            report: Default::default(),
+            also_jobs,
+        };
         match self.call(Request::Heartbeat(heartbeat)) {
             Reply::Heartbeat(advice) => Some(advice),
             Reply::Expired => None,
@@ -170,7 +178,7 @@ impl Rig {
     ) -> Synced {
         let sequence = self.sequence.fetch_add(1, Relaxed);
         let sync = Sync { seat, sequence, everything: false, ops, leased, wants };
-        match self.call(Request::Sync(sync)) {
+        match self.call(Request::Ask(Question::Sync(sync))) {
             Reply::Sync(synced) => synced,
             other => panic!("{other:?}"),
         }

@@ -49,6 +49,9 @@ pub struct Args {
     /// Plants this bug in the system, and succeeds as soon as the checker catches it.
     #[arg(long, value_name = "BUG", value_parser = parse_bug)]
     plant: Option<Bug>,
+    /// Makes cells of this many nodes, so that stewards serve all but the first so many.
+    #[arg(long, value_name = "COUNT")]
+    cell_nodes: Option<u32>,
     /// Runs nothing, and judges the history of an earlier campaign.
     #[arg(long, value_name = "FILE")]
     check: Option<PathBuf>,
@@ -105,7 +108,7 @@ fn run(args: &Args) -> Result<PathBuf> {
         .map(|name| build::binary(&places::repository().join("tests/programs"), name));
     let path = results.join("history.jsonl");
     let campaign = Campaign {
-        site: Site::start(args.plant, LEASE_S, &results)?,
+        site: Site::start(args.plant, LEASE_S, args.cell_nodes, &results)?,
         recorder: Recorder::create(&path)?,
         jobs: Mutex::default(),
         ending: false.into(),

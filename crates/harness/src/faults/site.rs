@@ -71,7 +71,12 @@ pub fn enclose() -> Result<()> {
 }
 
 impl Site {
-    pub fn start(bug: Option<Bug>, lease_s: f64, logs: &Path) -> Result<Self> {
+    pub fn start(
+        bug: Option<Bug>,
+        lease_s: f64,
+        cell_nodes: Option<u32>,
+        logs: &Path,
+    ) -> Result<Self> {
         let is_enclosed = env::var_os(ENCLOSED_VARIABLE).is_some();
         let mut folder = Folder { dir: places::scratch()?, mounts: Vec::new() };
         let dir = folder.dir.path().canonicalize()?;
@@ -79,6 +84,7 @@ impl Site {
         let mut layout = Layout::new(places::tidewater_in(&dir)?, &dir, 0);
         layout.controllers = HEADS;
         layout.controller_args.push(format!("--lease={lease_s}s"));
+        layout.controller_args.extend(cell_nodes.map(|count| format!("--cell-nodes={count}")));
         layout.nodes.extend((0..NODES.len()).map(|index| NodeOptions {
             ip: node_ip(index),
             ..NodeOptions::new(index, NODE_CPUS, NODE_MEMORY_BYTES)

@@ -39,7 +39,7 @@ pub fn main(args: Args) -> Result<()> {
     let mut layout = Layout::new(places::tidewater_in(folder.path())?, folder.path(), 0);
     let cpus = thread::available_parallelism()?.get().min(NODES) as f64 / 2.0 / NODES as f64;
     layout.nodes.extend((0..NODES).map(|index| NodeOptions::new(index, cpus, NODE_MEMORY_BYTES)));
-    layout.controllers = 3;
+    (layout.controllers, layout.controller_args) = (3, vec!["--cell-nodes=3".into()]);
     let cluster = Cluster::start(layout)?;
 
     let cycles = (args.minutes * 60 / CYCLE_S).max(3);

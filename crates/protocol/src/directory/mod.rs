@@ -218,6 +218,11 @@ impl Directory {
         }
     }
 
+    /// Whether [`Directory::show`] has anything for `seat`.
+    pub fn has_news(&self, seat: Seat) -> bool {
+        self.sessions.get(&seat).is_some_and(|it| !it.caught_up || !it.unseen.is_empty())
+    }
+
     /// The sessions that should be poked to sync.
     pub fn take_news(&mut self) -> BTreeSet<Seat> {
         take(&mut self.news)

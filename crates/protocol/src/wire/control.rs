@@ -1,10 +1,11 @@
-//! What a node asks of the leading controller.
+//! What a node asks of the leading controller, directly or by way of a [steward](super::cell).
 //!
 //! Two conversations run side by side. [`Heartbeat`] renews the lease and never waits for a disk.
 //! [`Sync`] changes the directory; a node has one in flight at a time, which batches its ops and
 //! means that it sees each entry's states in order. A controller with news sends
 //! [`Poke`](super::peer::Notice::Poke), and the node asks at once.
 
+use super::cell::Question;
 use crate::entry::{Entry, Op, Seat};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,11 +18,12 @@ use tidewater_model::{
 pub enum Request {
     Join(NodeSpec),
     Heartbeat(Heartbeat),
-    Sync(Sync),
+    Ask(Question),
+    /// The same two, put to a steward. It refuses with `NotLeader`.
+    StewardHeartbeat(Heartbeat),
+    StewardAsk(Question),
     /// The node has ended its workers, so its lease need not be waited out.
     Leave(Seat),
-    Locate(Vec<ThreadKey>),
-    Output(Vec<(ThreadKey, Epoch, OutputChunk)>),
     /// Where the node at this address should fetch a program or input.
     FindBlob(Digest, String),
     /// Up to `len` bytes of a program or input. Any controller that has them answers.
@@ -40,6 +42,11 @@ pub enum Reply {
         lease: Duration,
     },
     Heartbeat(Advice),
+    /// From a steward: a lease that runs from when the heartbeat was *sent*.
+    Renewed {
+        lease: Duration,
+        advice: Option<Advice>,
+    },
     Sync(Synced),
     Left,
     /// In the order asked.
@@ -65,11 +72,23 @@ pub enum Reply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub seat: Seat,
+    pub turn: Turn,
     /// From the last [`Advice`], or 0.
     pub members_version: u64,
     pub report: Report,
     /// Other jobs to check for having ended, such as those whose checkpoints lie on this node.
     pub also_jobs: Vec<JobId>,
+}
+
+/// A heartbeat's place in its session, which keeps order when they take different ways.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Turn {
+    /// Counts heartbeats. A report older than one already seen is ignored.
+    pub number: u64,
+    /// How often the node had been advised when it sent this.
+    pub advised: u64,
+    /// It was sent early, because the node or the leader has news.
+    pub is_urgent: bool,
 }
 
 /// A node's load. Counters run from the start of the session.
@@ -166,6 +185,10 @@ pub struct Advice {
     pub orders: Vec<Order>,
     /// Tenants whose unused lease should come back now, because another node needs it.
     pub recall: Vec<TenantId>,
+    /// A sync would show something. The poke that said so may have been lost.
+    pub has_news: bool,
+    /// The address of the controller to talk to from now on. `None`: the leader.
+    pub steward: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! What the parts say to one another, one module for each conversation.
 
+pub mod cell;
 pub mod control;
 pub mod mail;
 mod manners;

@@ -1,0 +1,20 @@
+//! What one controller asks of another.
+
+use crate::store;
+use serde::{Deserialize, Serialize};
+use tidewater_protocol::wire::cell::{Question, Round};
+use tidewater_protocol::wire::control::Reply;
+
+/// The last two are a steward's, and are answered with `None` by any but the leader.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with a [`store::Reply`].
+    Store(store::Request),
+    /// Answered with a [`RoundAnswer`](tidewater_protocol::wire::cell::RoundAnswer).
+    Round(Round),
+    /// Answered with [`Passed`].
+    Pass(Vec<Question>),
+}
+
+/// A reply for each question.
+pub type Passed = Vec<Reply>;
