@@ -19,6 +19,7 @@ Usage: cargo xtask COMMAND
   bench SCENARIO [--json FILE]         Run a scenario, by name or path
   faults [--seed N] [--minutes M]      Inject random faults under load, and check every promise
   soak [--minutes M]                   Repeat spikes, spawns and faults, and check that nothing grows
+  growth FIGURES.json... --svg FILE    Plot how costs grow with the number of nodes
 
 All but `test` have a --help of their own.";
 
@@ -35,7 +36,7 @@ fn dispatch(args: &[String]) -> Result<()> {
         ["faults", ref options @ ..] => {
             tools::ensure_etcd().and_then(|()| Err(faults(options)?.exec().into()))
         }
-        ["demo" | "bench" | "soak", ..] => {
+        ["demo" | "bench" | "soak" | "growth", ..] => {
             // Only scenarios with several controllers need it, and they say so if it is missing.
             tools::ensure_etcd().unwrap_or_else(|error| eprintln!("xtask: {error:#}"));
             harness(args)

@@ -13,6 +13,7 @@ pub mod bench;
 pub mod demo;
 pub mod faults;
 pub mod figures;
+pub mod growth;
 pub mod interrupt;
 pub mod micro;
 mod observe;

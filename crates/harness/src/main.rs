@@ -1,8 +1,8 @@
-//! What `cargo xtask` runs for `bench`, `demo`, `faults` and `soak`.
+//! What `cargo xtask` runs for every command but `test`.
 
 use clap::Parser;
 use std::process::ExitCode;
-use tidewater_harness::{bench, demo, faults, interrupt, soak};
+use tidewater_harness::{bench, demo, faults, growth, interrupt, soak};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -13,6 +13,8 @@ enum Command {
     Demo(demo::Args),
     /// Injects random faults under load, and checks every promise.
     Faults(faults::Args),
+    /// Plots how the costs in several runs' figures grow with the number of nodes.
+    Growth(growth::Args),
     /// Repeats spikes, spawns and faults for an hour, and checks that nothing keeps growing.
     Soak(soak::Args),
 }
@@ -22,6 +24,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::main(args),
         Command::Demo(args) => demo::main(args),
         Command::Faults(args) => faults::main(args),
+        Command::Growth(args) => growth::main(args),
         Command::Soak(args) => soak::main(args),
     });
     match outcome {

@@ -39,12 +39,14 @@ pub struct Trace {
     pub leases_lost: usize,
 }
 
-/// What a local cluster's own processes had used at one moment.
+/// What a cluster's own processes had used at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cost {
     pub at: f64,
     pub nodes_cpu_s: f64,
     pub controllers_cpu_s: f64,
+    #[serde(default)]
+    pub busiest_controller_cpu_s: f64,
     pub nodes_bytes: u64,
     /// Of the largest.
     pub controller_bytes: u64,

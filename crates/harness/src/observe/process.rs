@@ -10,6 +10,18 @@ pub fn children(pid: u32) -> Vec<u32> {
     list.split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
 }
 
+/// Every process on this machine that was started as `tidewater SUBCOMMAND`.
+pub fn running_as(subcommand: &str) -> Vec<u32> {
+    let all = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = all.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let is_one = |pid: &u32| {
+        let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        let mut words = line.split('\0');
+        words.next().is_some_and(|it| it.ends_with("tidewater")) && words.next() == Some(subcommand)
+    };
+    pids.filter(is_one).collect()
+}
+
 /// From the command line `tidewater worker JOB`.
 pub fn job_of_worker(pid: u32) -> Option<JobId> {
     let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;

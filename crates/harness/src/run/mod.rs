@@ -162,8 +162,8 @@ fn record(
         if let Some(testbed) = testbed {
             scope.spawn(|| observe::kernel::watch(&recorder, testbed));
             scope.spawn(|| observe::host::watch(&recorder, testbed));
-            scope.spawn(|| observe::costs::watch(&recorder, testbed));
         }
+        scope.spawn(|| observe::costs::watch(&recorder, client, testbed));
         timeline::play(&stage, &schedule);
         let ended_s = recorder.now();
         recorder.stop();
