@@ -45,6 +45,17 @@ impl State {
         self.locations.keys().copied()
     }
 
+    /// The spawned threads whose locations are cached. Unlike ranks, there is no end to them.
+    pub fn spawned(&self) -> Vec<ThreadKey> {
+        let keys = (self.locations.iter())
+            .flat_map(|(&job, cache)| cache.keys().map(move |&thread| ThreadKey { job, thread }));
+        keys.filter(|key| key.thread.rank().is_none()).collect()
+    }
+
+    pub fn forget(&mut self, key: ThreadKey) {
+        self.locations.entry(key.job).and_modify(|cache| _ = cache.remove(&key.thread));
+    }
+
     pub fn note_ended(&mut self, job: JobId) {
         self.ended.truncate(ENDED_JOBS);
         self.ended.push_front(job);

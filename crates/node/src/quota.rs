@@ -51,6 +51,20 @@ impl State {
 }
 
 impl Session {
+    /// A parent's children get ids in runs that double in length. It remembers for good whom it has
+    /// joined, and a run takes no more room than one id.
+    fn name_child(&mut self, parent: ThreadKey) -> ThreadId {
+        let (mut run, mut used) = self.thread(parent).copy.child_numbers.clone();
+        if run.start + used == run.end {
+            let first = self.quota.children + 1;
+            self.quota.children += (2 * used).max(1);
+            (run, used) = (first..self.quota.children + 1, 0);
+        }
+        let child = ThreadId::spawned(self.seat.session, run.start + used);
+        self.thread(parent).copy.child_numbers = (run, used + 1);
+        child
+    }
+
     fn purse(&mut self, key: ThreadKey) -> &mut Purse {
         let tenant = self.hosted(key.job).job.tenant;
         self.tenant_purse(tenant)
@@ -185,8 +199,7 @@ impl Session {
             return;
         }
         let answer = if need == Need::Child {
-            self.quota.children += 1;
-            Command::Child(Ok(ThreadId::spawned(self.seat.session, self.quota.children)))
+            Command::Child(Ok(self.name_child(key)))
         } else if self.has_room(key, price.bytes) {
             let charge_bytes = self.thread(key).copy.charge_bytes + price.bytes;
             self.set_charge(key, charge_bytes);

@@ -47,6 +47,8 @@ pub struct Copy {
     /// The errands whose `Freeze` the worker has yet to answer.
     pub freezes: VecDeque<(u64, Purpose)>,
     pub wishes: Wishes,
+    /// The numbers set aside for its children, and how many of them are used.
+    pub child_numbers: (Range<u64>, u64),
     /// Mail that came while the thread could not take it.
     pub parked: Vec<Packet>,
     /// Its mail has been packed here before, so its records for moves may leave some out.
@@ -71,6 +73,7 @@ impl Copy {
             started: false,
             patrols_awaited: 0,
             logged: None,
+            child_numbers: (0..0, 0),
             extents: Vec::new(),
             charge_bytes: 0,
             tracker: Arc::default(),

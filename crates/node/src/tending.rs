@@ -1,4 +1,5 @@
-//! Keeps a node's disk free of rot, and of chains that nobody needs.
+//! Keeps a node's disk free of rot, and of chains that nobody needs; and its memory of where
+//! threads were that have ended.
 //!
 //! A holder that was down when it was replaced, or whose notice was lost, cannot tell by itself. So
 //! it shows each owner what it keeps. The owner replaces the copies that are corrupt, and dismisses
@@ -41,7 +42,20 @@ pub async fn tend(node: Arc<Node>) {
                 _ => break,
             }
         }
+        forget_ended_threads(&node).await;
     }
+}
+
+async fn forget_ended_threads(node: &Node) -> Option<()> {
+    let session = node.session.lock().clone()?;
+    for keys in session.query(|session| session.mail.spawned()).await?.chunks(KEYS_AT_ONCE) {
+        let reply = node.controllers.put(&Question::Locate(keys.to_vec())).await?;
+        let Reply::Located(locations) = reply else { return None };
+        let gone = keys.iter().zip(locations).filter(|(_, location)| *location == Location::Gone);
+        let gone = Vec::from_iter(gone.map(|(key, _)| *key));
+        session.post(|session| gone.into_iter().for_each(|key| session.mail.forget(key)));
+    }
+    Some(())
 }
 
 /// `corrupt` is in order.

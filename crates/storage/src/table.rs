@@ -11,6 +11,10 @@ use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
 
 /// How many forgotten threads are remembered as such. A job may spawn millions.
 const TOMBSTONES: usize = 1 << 16;
+/// How many of them may have ended for good. Nobody will ask for those again, so a tombstone only
+/// turns away a write that was already on its way. They are numbered from `FIRST_ENDED`.
+const ENDED_TOMBSTONES: u64 = 1 << 10;
+const FIRST_ENDED: u64 = 1 << 63;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
@@ -144,7 +148,9 @@ impl Table {
         before: Stamp,
         retired: &mut Vec<Image>,
     ) -> Result<(), Refusal> {
-        let tombstone = self.tombstones.last_key_value().map_or(0, |(last, _)| last + 1);
+        let numbers = if before == Stamp::LAST { FIRST_ENDED..u64::MAX } else { 0..FIRST_ENDED };
+        let last = self.tombstones.range(numbers.clone()).next_back();
+        let tombstone = last.map_or(numbers.start, |(last, _)| last + 1);
         self.update(key, retired, |held| {
             if held.chain.stamp >= before {
                 return Err(Refusal::Fenced);
@@ -157,6 +163,11 @@ impl Table {
             Ok(Some(Body::Forgotten { tombstone }))
         })?;
         self.tombstones.insert(tombstone, key);
+        if tombstone >= FIRST_ENDED + ENDED_TOMBSTONES
+            && let Some(oldest) = self.tombstones.remove(&(tombstone - ENDED_TOMBSTONES))
+        {
+            self.threads.remove(&oldest);
+        }
         if self.tombstones.len() > TOMBSTONES
             && let Some((_, oldest)) = self.tombstones.pop_first()
         {
@@ -268,6 +279,18 @@ fn last_key(job: JobId) -> ThreadKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn threads_that_have_ended_leave_little_and_do_not_crowd_out_one_that_lives() {
+        let key = |thread| ThreadKey { job: JobId(1), thread: ThreadId(thread) };
+        let (mut table, before) = (Table::default(), Stamp { lineage: Epoch(2), number: 1 });
+        table.apply(&Change::Forget(key(0), before), &mut Vec::new()).unwrap();
+        for thread in 1..2 * TOMBSTONES as u64 {
+            table.apply(&Change::Forget(key(thread), Stamp::LAST), &mut Vec::new()).unwrap();
+        }
+        assert_eq!(table.threads.len() as u64, 1 + ENDED_TOMBSTONES);
+        assert_eq!(table.chain(key(0)), Err(Refusal::Corrupt));
+    }
 
     #[test]
     fn a_job_that_spawns_without_end_leaves_a_bounded_table() {

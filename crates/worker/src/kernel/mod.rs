@@ -14,11 +14,13 @@ pub fn lease_clock() -> Duration {
 
 /// Has large blocks go back to the kernel when they are freed. Left to itself, glibc raises these
 /// thresholds to 32 and 64 MiB once it has seen such a block, and then each arena keeps that much.
+/// It would also make an arena for each kernel thread of a burst, which keeps a megabyte for good.
 pub fn keep_heap_lean() {
-    // SAFETY: it sets two of the allocator's parameters, under its own lock.
+    // SAFETY: it sets three of the allocator's parameters, under its own lock.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
         libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
+        libc::mallopt(libc::M_ARENA_MAX, 4);
     }
 }
 
