@@ -29,6 +29,8 @@ pub async fn live(node: Arc<Node>, stop: impl Future<Output = ()>) {
             () = &mut stop => return,
         };
         tracing::info!("joined as {} in session {}", seat.node, seat.session);
+        // The first lease must come with advice, which says who the other members are.
+        node.controllers.be_sent_to(None);
         let urge = Arc::new(Notify::new());
         let (session, tasks) = Session::new(node.clone(), seat, urge.clone());
         let handle = session.handle.clone();

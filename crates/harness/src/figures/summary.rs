@@ -136,7 +136,8 @@ impl Figures {
                 "controller_cpus",
                 shown(it.controller_cpus, 2),
                 format!(
-                    "{}, {} commits a second",
+                    "the busiest {}, {}; {} commits a second",
+                    shown(it.busiest_controller_cpus, 2),
                     size(it.controller_bytes),
                     shown(it.commits_per_s, 0)
                 ),
