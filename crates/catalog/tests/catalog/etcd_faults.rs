@@ -1,6 +1,7 @@
 //! Three etcd members, and controllers, that crash, pause and lose their disks.
 
 use crate::cluster::Cluster;
+use crate::writer::{Writer, assert_all_there};
 use crate::{contents, lead, pairs, save, set, soon, until};
 use rustix::process::Signal;
 use std::time::Duration;
@@ -66,31 +67,16 @@ async fn trusting_an_old_disk_loses_a_confirmed_write() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_confirmed_commit_is_lost_while_members_fail_in_turn_and_together() {
     let mut cluster = Cluster::start(3).await;
-    let catalog = cluster.catalog().await;
-    let (confirm, mut confirmed) = tokio::sync::watch::channel(0_u32);
-    let writer = tokio::spawn(async move {
-        let mut next = 0_u32;
-        loop {
-            let term = lead(&catalog, "writer").await;
-            while term.commit(vec![(next.to_be_bytes().into(), Some(vec![]))]).await.is_ok() {
-                next += 1;
-                confirm.send_replace(next);
-            }
-        }
-    });
-    let mut progress = async || {
-        let from = *confirmed.borrow();
-        *soon(confirmed.wait_for(|&count| count > from + 20)).await.unwrap()
-    };
+    let mut writer = Writer::start(cluster.catalog().await);
 
     for member in 0..3 {
         cluster.signal(member, Signal::STOP);
         let image = cluster.take_image(member);
-        progress().await;
+        writer.progress().await;
         cluster.signal(member, Signal::CONT);
-        progress().await;
+        writer.progress().await;
         cluster.kill(member).await;
-        progress().await;
+        writer.progress().await;
         match member {
             0 => cluster.swap_disk(member, Some(image)),
             1 => cluster.swap_disk(member, None),
@@ -103,12 +89,10 @@ async fn no_confirmed_commit_is_lost_while_members_fail_in_turn_and_together() {
         cluster.kill(member).await;
     }
     (0..3).for_each(|member| cluster.revive(member));
-    let count = progress().await;
-    writer.abort();
+    writer.progress().await;
+    let count = writer.stop().await;
 
-    let found = contents(&cluster.catalog().await).await;
-    let keys = found.into_iter().map(|(key, _)| key).take(count as usize);
-    assert!(keys.eq((0..count).map(|key| key.to_be_bytes().to_vec())));
+    assert_all_there(contents(&cluster.catalog().await).await, count);
 }
 
 #[tokio::test]

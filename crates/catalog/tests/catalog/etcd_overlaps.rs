@@ -2,10 +2,11 @@
 //! voters, of which one is gone.
 
 use crate::cluster::Cluster;
-use crate::{contents, lead, pairs, save, set, soon};
+use crate::writer::{Writer, assert_all_there};
+use crate::{contents, lead, pairs, save, set};
 use rustix::process::Signal;
 use std::time::Duration;
-use tokio::{sync::watch, time::sleep};
+use tokio::time::sleep;
 
 const LEARNER: usize = 2;
 
@@ -23,22 +24,7 @@ enum Disk {
 async fn overlap(disk: Disk, survivor_crashes: bool) {
     let (victim, survivor) = (0, 1);
     let mut cluster = Cluster::start(3).await;
-    let catalog = cluster.catalog().await;
-    let (confirm, mut confirmed) = watch::channel(0_u32);
-    let writer = tokio::spawn(async move {
-        let mut next = 0_u32;
-        loop {
-            let term = lead(&catalog, "writer").await;
-            while term.commit(vec![(next.to_be_bytes().into(), Some(vec![]))]).await.is_ok() {
-                next += 1;
-                confirm.send_replace(next);
-            }
-        }
-    });
-    let mut progress = async || {
-        let from = *confirmed.borrow();
-        *soon(confirmed.wait_for(|&count| count > from + 20)).await.unwrap()
-    };
+    let mut writer = Writer::start(cluster.catalog().await);
     cluster.signal(victim, Signal::STOP);
     let image = cluster.take_image(victim);
     cluster.signal(victim, Signal::CONT);
@@ -49,9 +35,9 @@ async fn overlap(disk: Disk, survivor_crashes: bool) {
     }
     cluster.kill(LEARNER).await;
     cluster.revive_as_learner(LEARNER).await;
-    progress().await;
+    writer.progress().await;
     cluster.kill(LEARNER).await;
-    progress().await;
+    writer.progress().await;
 
     if survivor_crashes {
         cluster.signal(survivor, Signal::STOP);
@@ -61,9 +47,7 @@ async fn overlap(disk: Disk, survivor_crashes: bool) {
         cluster.kill(survivor).await;
     }
     // It must not repair a loss by trying again.
-    writer.abort();
-    let _ = writer.await;
-    let count = *confirmed.borrow();
+    let count = writer.stop().await;
     match disk {
         Disk::Empty => cluster.swap_disk(victim, None),
         Disk::Old | Disk::Former => cluster.swap_disk(victim, Some(image)),
@@ -80,9 +64,7 @@ async fn overlap(disk: Disk, survivor_crashes: bool) {
 
     for member in 0..3 {
         cluster.await_vote(member).await;
-        let found = contents(&cluster.catalog_through(&[member]).await).await;
-        let keys = found.into_iter().map(|(key, _)| key).take(count as usize);
-        assert!(keys.eq((0..count).map(|key| key.to_be_bytes().to_vec())), "{count} confirmed");
+        assert_all_there(contents(&cluster.catalog_through(&[member]).await).await, count);
     }
 }
 

@@ -5,6 +5,7 @@ mod conformance;
 mod damage;
 mod etcd_faults;
 mod etcd_overlaps;
+mod writer;
 
 use std::time::Duration;
 use tidewater_catalog::{Catalog, Change, Contents, Term};
