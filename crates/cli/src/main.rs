@@ -62,40 +62,69 @@ For C, C++ or Fortran, see `tidewater help mpicc`.")]
     /// The same for Fortran
     Mpifort(compile::Args),
     Run(run::Args),
+    #[command(after_help = "Example: tidewater wait 3f2a && tidewater fetch 3f2a")]
     Wait(jobs::Wait),
+    #[command(after_help = "\
+Examples:
+  tidewater logs -f 3f2a
+  tidewater logs --rank 0 3f2a > answer.txt")]
     Logs(jobs::Logs),
+    #[command(after_help = "Example: tidewater fetch --output-dir results 3f2a")]
     Fetch(jobs::Fetch),
+    #[command(after_help = "Example: tidewater cancel 3f2a")]
     Cancel(jobs::Cancel),
     /// List jobs, and say why any of them waits
+    #[command(after_help = "Example: tidewater jobs --json | jq -r '.[].id'")]
     Jobs(show::Format),
+    #[command(after_help = "Example: tidewater threads 3f2a")]
     Threads(jobs::Threads),
     Move(jobs::Move),
     /// List the nodes
+    #[command(after_help = "Example: tidewater nodes --json | jq -r '.[].name'")]
     Nodes(show::Format),
     /// Show each tenant's CPU against its entitlement, over the last 60 s
+    #[command(after_help = "Example: watch tidewater share")]
     Share(show::Format),
+    #[command(after_help = "Example: tidewater top --once > snapshot.txt")]
     Top(top::Args),
     /// Print a link to the dashboard, with your token in it
+    #[command(after_help = "Example: xdg-open $(tidewater dashboard)")]
     Dashboard,
     /// List the moves that the planner ordered lately, and why
+    #[command(after_help = "Example: tidewater decisions | grep node-3")]
     Decisions(show::Format),
     /// Move every thread off a node and keep it empty; returns when it is
+    #[command(after_help = "Example: tidewater drain n01 && ssh n01 sudo reboot")]
     Drain {
         node: String,
     },
     /// Let a drained node take threads again
+    #[command(after_help = "Example: tidewater undrain n01")]
     Undrain {
         node: String,
     },
     /// Manage tenants, their weights, quotas and tokens
     #[command(subcommand)]
+    #[command(after_help = "\
+Examples:
+  tidewater tenant add genomics --weight 3
+  tidewater tenant token genomics --config > genomics.toml")]
     Tenant(tenant::Command),
     Dev(dev::Args),
     /// Check whether this machine can be a node
+    #[command(after_help = "Example: ssh n01 tidewater doctor")]
     Doctor,
     /// Run a node, which gives this machine's CPUs and memory to a cluster
+    #[command(after_help = "\
+Example:
+  tidewater node --dir data --credentials keys/n01 --listen 0.0.0.0:7410 \\
+      --controllers head-1:7400 --link 10Gbit")]
     Node(tidewater_node::Args),
     /// Run a controller, which keeps the directory, plans moves and serves the API
+    #[command(after_help = "\
+Example:
+  tidewater controller --dir data --credentials keys/head-1 --admin-token-file keys/admin.token \\
+      --listen 0.0.0.0:7400 --advertise head-1:7400 --http 0.0.0.0:7401")]
     Controller(tidewater_controller::Args),
     /// Run a job's threads for the node that started this process
     #[command(hide = true)]
@@ -106,6 +135,7 @@ For C, C++ or Fortran, see `tidewater help mpicc`.")]
     Etcd(tidewater_catalog::member::Args),
     Certs(certs::Args),
     /// Print a script that teaches a shell these commands
+    #[command(after_help = "Example: source <(tidewater completions bash)")]
     Completions {
         shell: clap_complete::Shell,
     },
@@ -233,4 +263,17 @@ fn is_broken_pipe(error: &anyhow::Error) -> bool {
 fn parse_positive(text: &str) -> Result<f64, String> {
     let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
     number.ok_or_else(|| "it must be a number above 0".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_has_an_example() {
+        for command in Command::command().get_subcommands().filter(|it| !it.is_hide_set()) {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            assert!(help.contains("Example"), "{}", command.get_name());
+        }
+    }
 }

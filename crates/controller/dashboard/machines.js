@@ -69,6 +69,9 @@ function drawEnds(context, moves, side) {
   for (const { from, to } of moves) {
     context.fillStyle = "#0f151c";
     context.fill(triangle(from, 1));
+    // The node that threads leave may be empty, and as dark as the mark.
+    context.strokeStyle = "#93a3b5";
+    context.stroke(triangle(from, 1));
     context.fillStyle = "#fff";
     context.fill(triangle(to, -1));
   }
