@@ -65,6 +65,8 @@ missed Rust and anything linked without it. Both aligners gave their native outp
 - CloverLeaf jumped to address 0. Static libgfortran refers to pthread functions weakly, and calls them once
   OpenMP has linked some. `mpifort` now pulls them all in.
 - CloverLeaf's rank 0 writes a file that the others read. **That is still not supported:** a shared file
-  would be a second channel between ranks, needing its own log. It is probably the commonest reason left
+  would be a second channel between ranks, needing its own log. A rank that fails after missing a file is told its
+  name and the rule. Saying so at every miss would be noise, since programs look for many files that they can do without.
+  It is probably the commonest reason left
   for a real MPI program to fail here, with MPI-IO next.
 - `posix_fallocate` falls back on `fstatfs`, so refusing the one needed the other. Both are answered now.

@@ -1,63 +1,84 @@
 # Beside Open MPI, Ray and Slurm's preemption
 
-`cargo xtask bench peers` repeats all of this. Every figure is from one run on one shared 32-core virtual
-machine, at load averages of 50 to 90 unless it says otherwise, with priority over the other work but sharing its disk. Times are
-medians of three. **Repeat them on a quiet machine before quoting them.**
+`cargo xtask bench peers` repeats all of this. The figures are from one otherwise idle virtual machine of 8 cores
+(AMD EPYC), whose host was shared. Each is the median of three runs, in turn with the peer's. The first
+version of this page, from a 32-core machine at load averages of 50 to 300, is under "first" where it differs much.
 
-## Open MPI 4.1.4 over TCP: Tidewater loses, unless a step takes milliseconds
+## Open MPI 4.1.4 over TCP: Tidewater loses, and the target of 1.10 is missed
 
 Each rank has its own node, on loopback. Tidewater has TLS and logging on; Open MPI has neither, and spins.
 
-| µs | Tidewater | Open MPI | ratio |
+| µs | Tidewater | Open MPI | ratio | again, 30 minutes later | first |
+|---|---|---|---|---|---|
+| solver step, 2048² cells a rank, 4 ranks | 8,596 | 7,224 | 1.19 | 9,978 / 9,145 = 1.09 | 0.94 |
+| 1024² | 1,916 | 1,367 | 1.40 | 2,337 / 2,085 = 1.12 | 1.44 |
+| 256² | 180 | 51 | 3.5 | 166 / 62 = 2.7 | 5.4 |
+| 1024², reading `MPI_Wtime` in every step | 2,884 | 1,517 | 1.9 | 3,748 / 1,926 = 1.9 | 3.2 |
+| round trip, 8 bytes | 36 | 10.2 | 3.5 | | 40 |
+| 64 KiB | 809 | 54 | 15 | | 19 |
+| 1 MiB | 11,024 | 268 | 41 | | 74 |
+| 8 bytes from `MPI_ANY_SOURCE` | 1,060 | 10.3 | 103 | | 650 |
+
+The second set of solver runs is no improvement. The message path was the same; the host was slower, for both.
+
+### Where a step's time goes
+
+The solver waits on memory, and Open MPI's own step wandered from 1.4 to 2.4 ms, which hid every change. So for
+this its sweep was replaced by 0.92 ms of arithmetic. An exchange then costs **about 0.22 ms more than Open MPI's**, so
+1.10 needs steps of over 2 ms.
+
+We had suspected the log, but a step with named senders logs nothing. We had suspected copies, but halos of 128 bytes
+cost 1,175 µs a step and halos of 8 KiB 1,200. A scheduler trace showed the cause. A halo wakes three sleepers in a
+row: the sender's node, the receiver's node and its runner. On this machine each took 25 to 35 µs to start, and ran for as long again or more.
+
+| tried | µs a step | Open MPI | ratio |
 |---|---|---|---|
-| solver step, 2048² cells a rank, 4 ranks | 7,634 | 8,094 | 0.94 |
-| 1024² | 1,217 | 844 | 1.44 |
-| 256² | 384 | 71 | 5.4 |
-| 1024², reading `MPI_Wtime` in every step | 3,072 | 974 | 3.2 |
-| round trip, 8 bytes | 421 | 10.5 | 40 |
-| 64 KiB | 1,476 | 78 | 19 |
-| 1 MiB | 44,015 | 598 | 74 |
-| 8 bytes from `MPI_ANY_SOURCE` | 7,430 | 11.4 | 650 |
+| as it is | 1,208 | 974 | 1.24 |
+| the runner spins for up to 2 ms, yielding | 1,191 | 979 | 1.22 |
+| the same without yielding | 1,202 | 979 | 1.23 |
+| the node polls for 3 ms after any mail | 1,140 | 949 | 1.20 |
+| both | 1,081 | 935 | 1.16 |
+| both, on nodes of 1.5 CPUs, so that pacing cannot bind | 1,094 | 955 | 1.15 |
 
-The target of 1.10 is met only by the largest solver, and 0.94 there is noise, not a win. An exchange cost
-about 0.35 ms more than Open MPI's, so 1.10 needs steps of about 4 ms.
+**None was kept.** The best still misses, and it burns a core on every node that no tenant pays for, and the tenant's
+idle time too, which a borrower could have had. With no messages at all one rank takes 942 µs against 922. That should be the
+2 ms tick, and in lockstep each rank pays for its neighbours' ticks too. A longer tick for a runner with
+one thread is the next thing to try. Meeting the target at 1 ms would take workers that reach the network themselves,
+and the sandbox exists to forbid that.
 
-A message passes through four processes where Open MPI's passes through two, and each may have to be woken,
-so Tidewater suffers far more from a busy machine. A minute later, without priority, the round trips
-that were tried again took 202 µs (8 bytes), 17.9 ms (1 MiB) and 2.0 ms (wildcard), and the Rust SDK's
-8 bytes 173 µs; [message-path.md](message-path.md) has 32 to 39 µs for that at a better moment. So the
-library adds little, and the machine's state decides the figure.
+### Large messages and wildcards are not the disk's fault
 
-The 1 MiB case is probably the disk's: a sender keeps its mail until the receiver checkpoints, and these
-ranks are so small that they ask for one every 4 MiB. That was not confirmed.
+We had guessed that they were. With every node's folder in memory, 1 MiB took 11.0 ms against 12.8, 64 KiB 706 µs against
+999, and a wildcard 896 against 1,322. A wildcard's trace is a chain of wake-ups, out to both holders and back. At 1 MiB the machine
+is 70% idle and most of the rest is writing checkpoints: a sender keeps its mail until the receiver checkpoints, and each
+rank's checkpoint must hold all that it keeps for the other. Thirty trips of 64 KiB, too few to ask for a checkpoint, still took 662 µs each.
 
 ## Slurm's two choices: each wins one column
 
 Six nodes of one CPU, at 1 Gbit/s. A borrower has 256 MiB on each. After 4 s another tenant wants four nodes
 for 9 s, and 3 s follow. Slurm itself was not run: its choices were made with signals, with no scheduling
-delay and one job a node, which is the best that it could do. One run of each.
+delay and one job a node, which is the best that it could do. Time is sampled every 0.25 s.
 
-| | time to share | nodes whose memory is freed | useful work |
+| | time to share | nodes whose memory is freed | useful work, in three runs |
 |---|---|---|---|
-| suspend in place | within the first 0.25 s | 0 of 4 | **0.985** |
-| kill and requeue | within the first 0.25 s | 4, **within 0.25 s** | 0.825 |
-| Tidewater | within the first 0.26 s | 4, after 5.0 s | 0.850 |
+| suspend in place | 0.25 s | 0 of 4 | **0.987, 0.986, 0.987** |
+| kill and requeue | 0.51 s | 4, **within 0.26 s** | 0.820, 0.813, 0.834 |
+| Tidewater | 0.26 s | 4, after 5.06 s | 0.827, 0.832, 0.847 |
 
 Only Tidewater both frees the memory and keeps the work, but here it loses to suspending on useful work, and
 to killing on how soon memory is free. This short timeline flatters killing, which lost just 4 s on each node:
-its loss grows with the age of the job. Where Tidewater's 15% went was not traced. Nodes are held to one CPU
-and the signalled processes are not pinned, and starting the threads is inside the 16 s.
+its loss grows with the age of the job. Tidewater's should not. Four threads with no checkpoint yet need over 4 s to come back
+from two nodes, and four nodes that wait for the last 3 s are 12.5% of the whole. That is arithmetic, and was not traced.
 
-## Ray 2.61: Tidewater wins, unless the state is tiny and a spare actor is waiting
+## Ray: Tidewater wins, unless the state is tiny and a spare actor is waiting
 
 Ray cannot move a running actor. The program must save its state, and load it into another actor that is
-either started then or kept on standby. Two nodes on loopback; Ray's runs came first, and then Tidewater's.
-The load average was near 300.
+either started then or kept on standby. Two nodes on loopback; here Ray's three runs came first, and then Tidewater's.
 
 | ms, until it can work again | Tidewater | Ray, new actor | Ray, standby |
 |---|---|---|---|
-| 64 KiB | 7.3 | 388 | **3.5** |
-| 8 MiB | **14.8** | 436 | 28.7 |
-| 500 MiB | **381** | 1,701 | 615 |
+| 64 KiB | 7.7 | 366 | **2.8** |
+| 8 MiB | **16.7** | 422 | 31.8 |
+| 500 MiB | **291** | 1,219 | 815 |
 
 The first try hung: Ray swaps `127.0.0.1` for the machine's own address, where nothing was listening.

@@ -71,3 +71,10 @@ was the other way. It would need no stop, but it would leave out the output, so 
 backup and restore were tried in the same way.
 
 After the rolling restart, three of the solver's ranks shared one node for 90 s while two nodes were empty.
+
+## The dashboard on 1,000 real nodes
+
+`dev --nodes 1000` on one machine of 8 cores, with 14 tenants and 2,744 busy threads. An overview was 245 to 285 KB and took
+10 to 17 ms. Its saved replies were then shown in Chromium. Tiles are 19 pixels wide; two dead nodes and a drained one stand
+out, and 142 nodes' worth of orders fold into one row that says why. One fault showed that made-up data had hidden: a node that threads have just left
+is empty, so its dark mark was dark on dark. It has an outline now.
