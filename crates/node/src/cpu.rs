@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::TenantId;
 use tidewater_scheduler::{Governor, Sample};
-use tidewater_worker::{host::Worker, lease_clock};
+use tidewater_worker::{Slice, host::Worker, lease_clock};
 
 /// An honest worker has held its threads back before the lease ends, and needs no signal. This
 /// spares it one if the renewal is only a little late.
@@ -20,6 +20,8 @@ pub struct State {
     spent: BTreeMap<TenantId, Duration>,
     /// The serials of the workers that are stopped.
     stopped: BTreeSet<u64>,
+    /// Of those whose runners never wait, and so give way to any that wake.
+    hungry: BTreeSet<u64>,
     /// The lease has lapsed, so all of them are.
     pub fenced: bool,
 }
@@ -27,7 +29,7 @@ pub struct State {
 impl State {
     pub fn new(cpus: f64) -> Self {
         let now = Instant::now();
-        let (weights, spent, stopped, fenced) = Default::default();
+        let (weights, spent, stopped, hungry, fenced) = Default::default();
         Self {
             governor: Governor::new(cpus),
             next_step: now,
@@ -35,6 +37,7 @@ impl State {
             weights,
             spent,
             stopped,
+            hungry,
             fenced,
         }
     }
@@ -93,7 +96,12 @@ impl Session {
         let decision = self.cpu.governor.step(now - self.cpu.began, &samples);
         self.cpu.fenced = lease_clock() > self.deadline + FENCE_AFTER;
         let was_stopped = std::mem::take(&mut self.cpu.stopped);
+        let was_hungry = std::mem::take(&mut self.cpu.hungry);
         for ((_, worker), rate) in workers.iter().zip(decision.rates) {
+            self.cpu.hungry.extend(rate.hungry.then_some(worker.serial));
+            if rate.hungry != was_hungry.contains(&worker.serial) {
+                worker.process.set_slice(if rate.hungry { Slice::Usual } else { Slice::Short });
+            }
             worker.process.set_rate(rate.cpus);
             if rate.stop || self.cpu.fenced {
                 worker.process.stop();

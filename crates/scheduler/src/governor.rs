@@ -1,5 +1,5 @@
-//! Divides one node's CPUs among its workers: by weight among tenants, then equally among each
-//! tenant's jobs.
+//! Divides one node's CPUs among its workers: by weight among tenants, then among each tenant's
+//! jobs by their threads, so that a job which is split over nodes runs at one pace on all of them.
 //!
 //! Every worker's rate is what it *would* get if it wanted everything while the others stayed as
 //! they are. So busy workers use whatever is idle, and one that wakes runs at its full share
@@ -35,6 +35,10 @@ const SATURATED_S: f64 = 1.0;
 const SATED: f64 = 0.5;
 /// unless it has had threads to run for this long without a break.
 const HUNGRY_S: f64 = 0.06;
+/// A job counts for no more threads than this, or it would starve its tenant's small jobs.
+const MOST_JOB_WEIGHT: f64 = 4.0;
+/// Like jobs that began together would end together, and leave the node idle until the next came.
+const STAGGER: [f64; 3] = [1.0, 0.92, 0.84];
 /// Ceilings are renewed several times in this time. They must not outlast the planner that set them.
 const CEILING_LIFE: Duration = Duration::from_secs(1);
 /// The node's balance is settled over this time: slowly, so that paying back goes unnoticed.
@@ -81,6 +85,8 @@ pub struct Rate {
     pub cpus: f64,
     /// The worker is not keeping to its rate, and must be held stopped until this is false again.
     pub stop: bool,
+    /// It has long had more threads to run than CPUs to run them on.
+    pub hungry: bool,
 }
 
 #[derive(Debug)]
@@ -191,7 +197,8 @@ impl Governor {
         };
         let rate = |sample: &Sample| {
             let worker = &self.workers[&sample.job];
-            Rate { job: sample.job, cpus: worker.rate, stop: worker.stopped_at.is_some() }
+            let (stop, hungry) = (worker.stopped_at.is_some(), worker.saturated_s > SATURATED_S);
+            Rate { job: sample.job, cpus: worker.rate, stop, hungry }
         };
         Decision { rates: samples.iter().map(rate).collect(), next_step }
     }
@@ -229,13 +236,17 @@ impl Governor {
             workers.push(worker);
         }
         let node = MaxMin::new(budget, tenants.values().map(|(claim, _)| *claim));
-        let job_claim = |worker: &Worker| Claim { weight: 1.0, demand: worker.demand() };
+        let job_claim = |nth: usize, worker: &Worker| {
+            let threads = worker.runnable.clamp(1.0, MOST_JOB_WEIGHT);
+            Claim { weight: threads * STAGGER[nth % STAGGER.len()], demand: worker.demand() }
+        };
         let mut changed = false;
         for (tenant, (claim, workers)) in tenants {
             let cpus = node.potential(claim).min(ceiling(tenant));
-            let jobs = MaxMin::new(cpus, workers.iter().map(|w| job_claim(w)));
-            for worker in workers {
-                let rate = jobs.potential(job_claim(worker)).min(budget);
+            let jobs =
+                MaxMin::new(cpus, workers.iter().enumerate().map(|(nth, it)| job_claim(nth, it)));
+            for (nth, worker) in workers.into_iter().enumerate() {
+                let rate = jobs.potential(job_claim(nth, worker)).min(budget);
                 let rate = rate * worker.crowding.trim(worst_served);
                 changed |= (rate - worker.rate).abs() > 0.1 * self.cpus;
                 worker.rate = rate;

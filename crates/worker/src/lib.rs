@@ -26,6 +26,7 @@ mod shared_page;
 mod space;
 mod thread;
 
+pub use kernel::slice::{Slice, set_slice};
 pub use kernel::{keep_heap_lean, lease_clock, trim_heap};
 pub use probe::{Features, probe};
 pub use runtime::main;

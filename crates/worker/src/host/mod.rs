@@ -11,6 +11,7 @@ pub use channel::{Receiver, Sender};
 pub use memory::{Memory, Scan};
 
 use crate::frame::Greeting;
+use crate::kernel::slice::{Slice, set_slice};
 use crate::kernel::{self, descriptors, lease_clock};
 use crate::shared_page::SharedPage;
 use parking_lot::Mutex;
@@ -139,6 +140,14 @@ impl Worker {
             counters.split(' ').nth(1)?.parse::<u64>().ok()
         };
         Duration::from_nanos(tasks.into_iter().flatten().flatten().filter_map(queued_ns).sum())
+    }
+
+    /// Sets the slice of every runner.
+    pub fn set_slice(&self, slice: Slice) {
+        let pid = self.pid.as_raw_pid();
+        let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let ids = tasks.filter_map(|task| task.file_name().to_str()?.parse().ok());
+        ids.filter(|&id| id != pid).for_each(|id| set_slice(id, slice));
     }
 
     /// Stops the whole process. It answers nothing until [`Worker::resume`].

@@ -2,6 +2,7 @@
 
 pub mod descriptors;
 pub mod pagemap;
+pub mod slice;
 pub mod tracker;
 pub mod userfault;
 

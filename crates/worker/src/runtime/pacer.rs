@@ -2,11 +2,15 @@
 //!
 //! The share is a token bucket that is charged with the whole process's CPU time, by the kernel's
 //! count, so the control thread's work is paid for although it is never held back.
+//!
+//! A worker keeps about as many runners going as its rate has CPUs, instead of all of them by fits.
+//! The kernel divides cores by runner, so fits would crowd out a neighbour with one thread, which
+//! can never make the time up.
 
 use crate::kernel::{futex_wait, lease_clock, read_clock};
 use crate::shared_page::SharedPage;
 use parking_lot::Mutex;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 /// How often a busy runner is interrupted.
@@ -16,6 +20,8 @@ const LEASE_MARGIN: Duration = TICK.saturating_mul(2);
 
 /// How long a worker may save up its rate for.
 const BURST_S: f64 = 0.02;
+/// How long a runner stands aside for, while others carry on.
+const SPELL_S: f64 = 0.012;
 const LEAST_DEPTH_S: f64 = 0.002;
 /// More than a tick on many runners, and less than would stall a worker for long.
 const DEEPEST_DEBT_S: f64 = 0.2;
@@ -24,6 +30,8 @@ const HIGHEST_RATE: f64 = 1e4;
 pub struct Pacer {
     page: &'static SharedPage,
     bucket: Mutex<Bucket>,
+    /// The runners that have been given a [`Hold`].
+    held: AtomicUsize,
 }
 
 /// Why a runner may not run.
@@ -36,29 +44,38 @@ impl Pacer {
     pub fn new(page: &'static SharedPage) -> Self {
         let bucket =
             Bucket { rate: HIGHEST_RATE, tokens_s: 0.0, at: lease_clock(), cpu_time: cpu_time() };
-        Self { page, bucket: Mutex::new(bucket) }
+        Self { page, bucket: Mutex::new(bucket), held: AtomicUsize::new(0) }
     }
 
     /// `None`: the caller may run threads until its next interrupt, which must be armed already.
-    pub fn check(&self) -> Option<Hold> {
+    /// Otherwise it must [`Pacer::wait`]. `awake` counts the runners that are not idle.
+    pub fn check(&self, awake: usize) -> Option<Hold> {
         let changes = self.page.changes.load(SeqCst);
         let mut bucket = self.bucket.lock();
         let now = lease_clock();
         bucket.update(now, cpu_time(), self.page.rate().min(HIGHEST_RATE));
-        if now + LEASE_MARGIN >= self.page.lease() || bucket.rate <= 0.0 {
-            return Some(Hold { changes, time: None });
-        }
-        bucket.wait().map(|time| Hold { changes, time: Some(time) })
+        let time = if now + LEASE_MARGIN >= self.page.lease() || bucket.rate <= 0.0 {
+            None
+        } else {
+            Some(bucket.wait(awake.saturating_sub(self.held.load(SeqCst)))?)
+        };
+        self.held.fetch_add(1, SeqCst);
+        Some(Hold { changes, time })
     }
 
     /// Sleeps until the hold may have lifted.
     pub fn wait(&self, hold: Hold) {
         futex_wait(&self.page.changes, hold.changes, hold.time);
+        self.held.fetch_sub(1, SeqCst);
     }
 }
 
 fn cpu_time() -> Duration {
     read_clock(libc::CLOCK_PROCESS_CPUTIME_ID).expect("a process can read its own clock")
+}
+
+fn depth_s(rate: f64) -> f64 {
+    (rate * BURST_S).max(LEAST_DEPTH_S)
 }
 
 struct Bucket {
@@ -72,16 +89,24 @@ impl Bucket {
     fn update(&mut self, now: Duration, cpu_time: Duration, rate: f64) {
         let earned = self.rate * now.saturating_sub(self.at).as_secs_f64();
         let spent = cpu_time.saturating_sub(self.cpu_time).as_secs_f64();
-        let depth = (rate * BURST_S).max(LEAST_DEPTH_S);
-        let tokens_s = (self.tokens_s + earned - spent).clamp(-DEEPEST_DEBT_S, depth);
+        let tokens_s = (self.tokens_s + earned - spent).clamp(-DEEPEST_DEBT_S, depth_s(rate));
         *self = Self { rate, tokens_s, at: now, cpu_time };
     }
 
-    /// How long until the debt is paid and a little is saved, if there is a debt.
-    fn wait(&self) -> Option<Duration> {
+    /// How long one of `running` runners should stand aside, if at all. The one that the rate pays
+    /// for in part stops at any debt, those before it only at a deep one, and any more need savings.
+    fn wait(&self, running: usize) -> Option<Duration> {
         const LONGEST_S: f64 = 3600.0;
-        let time_s = (LEAST_DEPTH_S / 4.0 - self.tokens_s) / self.rate;
-        (self.tokens_s < 0.0).then(|| Duration::from_secs_f64(time_s.min(LONGEST_S)))
+        let beyond = running.max(1) as f64 - self.rate.ceil();
+        let needed_s = (beyond * depth_s(self.rate) / 2.0).max(-DEEPEST_DEBT_S / 4.0);
+        // Beside others it stays away for longer: each return may land it on a busy core.
+        let others = running.saturating_sub(1) as f64;
+        let (saved_s, earning) = match others > 0.0 && others < self.rate {
+            true => (SPELL_S * (self.rate - others).min(1.0), (self.rate - others).min(1.0)),
+            false => (LEAST_DEPTH_S / 4.0, self.rate),
+        };
+        let time_s = ((needed_s + saved_s - self.tokens_s) / earning).min(LONGEST_S);
+        (self.tokens_s < needed_s).then(|| Duration::from_secs_f64(time_s))
     }
 }
 
@@ -99,7 +124,7 @@ mod tests {
             let (mut bucket, mut now, mut used) = (bucket(rate), Duration::ZERO, Duration::ZERO);
             while now < Duration::from_secs(60) {
                 bucket.update(now, used, rate);
-                match bucket.wait() {
+                match bucket.wait(1) {
                     Some(time) => now += time,
                     None => (now, used) = (now + TICK, used + TICK),
                 }
@@ -109,11 +134,29 @@ mod tests {
     }
 
     #[test]
+    fn many_greedy_runners_get_the_rate_with_as_few_going_as_it_pays_for() {
+        for rate in [0.4, 1.0, 1.3, 5.5] {
+            let (mut bucket, mut used, mut running) = (bucket(rate), Duration::ZERO, 8);
+            for tick in 1..=10_000 {
+                bucket.update(tick * TICK, used, rate);
+                running =
+                    (1..=running + 1).rev().find(|&it| bucket.wait(it).is_none()).unwrap_or(0);
+                assert!(
+                    (rate.floor()..=rate.ceil()).contains(&(running as f64)),
+                    "{running} at {rate}"
+                );
+                used += running as u32 * TICK;
+            }
+            assert!((used.div_duration_f64(10_000 * TICK) / rate - 1.0).abs() < 0.01);
+        }
+    }
+
+    #[test]
     fn idleness_earns_only_a_short_burst() {
         let (mut bucket, hour) = (bucket(0.5), Duration::from_secs(3600));
         bucket.update(hour, Duration::ZERO, 0.5);
-        assert_eq!(bucket.wait(), None);
+        assert_eq!(bucket.wait(1), None);
         bucket.update(hour, Duration::from_millis(11), 0.5);
-        assert!(bucket.wait().is_some());
+        assert!(bucket.wait(1).is_some());
     }
 }

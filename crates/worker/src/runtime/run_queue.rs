@@ -121,6 +121,10 @@ impl RunQueue {
         next
     }
 
+    pub fn awake_runners(&self) -> usize {
+        self.runners.len() - self.lines.lock().idle_runners.len()
+    }
+
     /// Sleeps until the runner is called for, and says so, or until a signal.
     pub fn rest(&self, runner: usize) -> bool {
         let idle = &self.runners[runner].idle;

@@ -84,7 +84,9 @@ impl Runner {
             if !self.cleared {
                 self.set_timer(TICK);
             }
-            let Some(hold) = self.world.pacer.check() else { return self.cleared = true };
+            let Some(hold) = self.world.pacer.check(self.world.queue.awake_runners()) else {
+                return self.cleared = true;
+            };
             self.stand_down();
             if self.porter.is_some() {
                 self.world.page.chute.set_door(Door::Shut);

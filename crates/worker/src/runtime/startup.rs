@@ -10,7 +10,7 @@ use crate::job_files::JobFiles;
 use crate::kernel::{descriptors, tracker::Tracker};
 use crate::shared_page::SharedPage;
 use crate::thread::Program;
-use crate::{cpu, probe};
+use crate::{Slice, cpu, probe, set_slice};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::os::unix::{net::UnixStream, process::CommandExt};
@@ -111,6 +111,8 @@ fn tune_process() -> Result<()> {
     // If the machine runs out of memory, a worker's death costs less than its node's. Where this
     // is not allowed, the kernel's own choice stands.
     let _ = std::fs::write("/proc/self/oom_score_adj", "500");
+    // Runners start with it too. The node takes it from those that never wait.
+    set_slice(0, Slice::Short);
     // SAFETY: these take no pointer, and no other kernel thread exists yet.
     unsafe {
         // Ctrl-C is for the node, which ends its workers itself.

@@ -1,0 +1,32 @@
+//! How long the kernel lets one of its threads keep a core while another wants it.
+//!
+//! A short slice buys no more CPU, only an earlier turn: on waking, such a thread takes the core from
+//! one with the usual slice instead of waiting milliseconds for it. It needs no privilege. Kernels
+//! before 6.12 ignore it, and then so do we.
+
+const SHORT_NS: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Slice {
+    Usual,
+    Short,
+    /// Threads and processes that it starts get the usual one.
+    ShortAlone,
+}
+
+/// Changes nothing else about how the thread is scheduled. Zero names the caller.
+pub fn set_slice(kernel_id: i32, slice: Slice) {
+    // SAFETY: zeros are a valid `sched_attr`, and the kernel touches only `size` bytes of it.
+    unsafe {
+        let mut attr: libc::sched_attr = std::mem::zeroed();
+        let size = size_of_val(&attr);
+        let known = libc::syscall(libc::SYS_sched_getattr, kernel_id, &mut attr, size, 0) == 0;
+        if known && attr.sched_policy == libc::SCHED_OTHER as u32 {
+            attr.sched_runtime = if slice == Slice::Usual { 0 } else { SHORT_NS };
+            if slice == Slice::ShortAlone {
+                attr.sched_flags |= libc::SCHED_FLAG_RESET_ON_FORK as u64;
+            }
+            libc::syscall(libc::SYS_sched_setattr, kernel_id, &attr, 0);
+        }
+    }
+}
