@@ -14,6 +14,13 @@ const PAYBACK_S: f64 = 10.0;
 const MOST_CORRECTION: f64 = 0.2;
 /// Catching up with other steady contenders changes it by this part at most.
 const MOST_CATCHING_UP: f64 = 0.8;
+/// A large tenant is never asked to do without more than this part of its share, even for a moment.
+const MOST_WITHHELD: f64 = 0.03;
+/// Nor is it given more than this many times its share.
+const MOST_MADE_UP: f64 = 1.1;
+/// While a borrower is shrunk, an owner is given this much of its share, for what it loses in the
+/// moments before weights catch up. The borrower has the whole minute to make do in.
+const OWNERS_PART: f64 = 1.02;
 /// No more than this many seconds of a share is owed. Paying back is itself an error, in any minute
 /// that does not hold the debt too.
 const MOST_OWED_S: f64 = 3.0;
@@ -55,7 +62,7 @@ pub struct Account {
     /// The mean of its recent entitlements.
     usual_cpus: f64,
     peak_cpus: f64,
-    temper: Temper,
+    pub temper: Temper,
     jumped_at: Option<Duration>,
     history: VecDeque<Second>,
 }
@@ -195,7 +202,7 @@ fn as_reported(survey: &Survey) -> Vec<f64> {
             demand: match (tenant.stirring, tenant.subsiding) {
                 (true, true) => 0.0,
                 (true, false) => seen(),
-                (false, _) => tenant.demand,
+                (false, _) => tenant.claim().demand,
             },
         }
     };
@@ -223,7 +230,7 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
         }
         let behind = account.behind_s / (MOST_OWED_S * account.contended_cpus.max(f64::EPSILON));
         let weight = weight * (1.0 + MOST_CATCHING_UP).powf(behind.clamp(-1.0, 1.0));
-        corrected.push(Claim { weight, demand: tenant.demand });
+        corrected.push(Claim { weight, ..tenant.claim() });
 
         // A steady contender's entitlement moves because of what others do, not what it does.
         let steady = was_steady && tenant.contends();
@@ -234,7 +241,7 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
         if believed {
             account.usual_cpus = tenant.entitled;
         }
-        let demand = if believed { tenant.demand } else { account.usual_cpus };
+        let demand = if believed { tenant.claim().demand } else { account.usual_cpus };
         usual.push(Claim { weight: tenant.weight, demand });
     }
 
@@ -251,9 +258,17 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
     for (tenant, book) in survey.tenants.iter_mut().zip(books.tenants.values()) {
         tenant.yielding |= jumpers > usize::from(book.account.has_jumped(now));
     }
+    let large_cpus = 2.0 * survey.machine_cpus;
     let split = MaxMin::new(survey.cpus, corrected.iter().copied());
+    let is_handover = books.tenants.values().any(|book| book.patience.is_yielding());
     for ((tenant, steady), claim) in survey.tenants.iter_mut().zip(steady).zip(corrected) {
+        let squeezed = books.tenants[&tenant.id].patience.is_yielding();
         tenant.steady = steady;
         (tenant.target, tenant.potential_target) = (split.share(claim), split.potential(claim));
+        if tenant.entitled > large_cpus {
+            let least = if is_handover && !squeezed { OWNERS_PART } else { 1.0 - MOST_WITHHELD };
+            let part = (tenant.target / tenant.entitled).clamp(least, MOST_MADE_UP);
+            tenant.target = (part * tenant.entitled).min(tenant.demand);
+        }
     }
 }

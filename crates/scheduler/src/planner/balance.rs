@@ -5,6 +5,7 @@
 //! So no move waits for another, and full nodes cannot deadlock.
 
 use super::books::{Books, JobBook};
+use super::lockstep;
 use super::queue::Queue;
 use super::room::Berth;
 use super::survey::Survey;
@@ -13,6 +14,8 @@ use tidewater_model::{CpuNeed, JobId};
 
 /// A sleeping thread counts for this much demand, so that sleepers are spread too.
 pub const LEAST_DEMAND: f64 = 0.01;
+/// A job with no more threads than this is kept on one node, where that costs it nothing.
+pub const SMALL_JOB: u64 = 8;
 /// A thread is moved by choice only if it would run this much faster.
 const WORTHWHILE: f64 = 1.03;
 
@@ -24,6 +27,8 @@ pub struct Part {
     pub threads: u64,
     pub thread_demand: f64,
     pub thread_bytes: u64,
+    /// They are the whole of a small job.
+    pub is_whole: bool,
 }
 
 /// How many threads of one job leave and reach each site.
@@ -53,8 +58,15 @@ pub fn parts(
             site,
             job,
             threads: load.reported.threads,
-            thread_demand: (load.busy() * survey.stretch(job, load)).max(LEAST_DEMAND),
+            thread_demand: lockstep::appetite(
+                &books.jobs[&job],
+                load,
+                survey.tenants[tenant].coupled,
+            )
+            .max(LEAST_DEMAND),
             thread_bytes: load.thread_bytes(),
+            is_whole: books.jobs[&job].threads == load.reported.threads
+                && load.reported.threads <= SMALL_JOB,
         });
     }
     groups
@@ -123,21 +135,27 @@ pub fn balance(
             continue;
         };
         let part = parts[at];
+        let fits =
+            part.threads * part.thread_bytes <= spare_bytes[to] && part.threads <= berths[&to].fit;
+        let together =
+            part.is_whole && fits && berths[&to].cpus * slow >= part.threads as f64 * 1.25;
+        let threads = if together { part.threads } else { 1 };
+        let demand = threads as f64 * part.thread_demand;
         let flow = flows.entry(part.job).or_default();
-        *flow.out.entry(from).or_default() += 1;
-        *flow.into.entry(to).or_default() += 1;
+        *flow.out.entry(from).or_default() += threads;
+        *flow.into.entry(to).or_default() += threads;
         senders.insert(from);
         receivers.insert(to);
         present.insert((to, part.job));
-        spare_bytes[to] -= part.thread_bytes;
+        spare_bytes[to] -= threads * part.thread_bytes;
 
         berths.entry(to).and_modify(|berth| {
-            berth.demand += part.thread_demand;
-            berth.fit -= 1;
+            berth.demand += demand;
+            berth.fit -= threads;
         });
         sinks.push(promise(&berths[&to]), to);
-        berths.entry(from).and_modify(|b| b.demand = (b.demand - part.thread_demand).max(0.0));
-        parts[at].threads -= 1;
+        berths.entry(from).and_modify(|b| b.demand = (b.demand - demand).max(0.0));
+        parts[at] = Part { threads: part.threads - threads, is_whole: false, ..part };
         parts.retain(|part| part.threads > 0);
         if !parts.is_empty() {
             sources.push(slowness(berths.get(&from)), from);

@@ -5,6 +5,7 @@
 use super::account::Account;
 use super::grow::Pressure;
 use super::level::Leveller;
+use super::lockstep::Appetite;
 use super::patience::Patience;
 use super::retreat::Retreat;
 use super::roam::Roaming;
@@ -55,6 +56,8 @@ pub struct NodeBook {
     reported_at: Option<Duration>,
     /// How often room has been ordered made here since the node last had enough.
     pub reliefs: usize,
+    /// Since when most of it has been idle.
+    pub dry_since: Option<Duration>,
 }
 
 /// One tenant's use of one node's CPUs.
@@ -92,6 +95,8 @@ pub struct TenantBook {
     pub pressure: Pressure,
     pub leveller: Leveller,
     pub roaming: Roaming,
+    /// Its last job was over before it was established.
+    pub is_fleeting: bool,
     /// The part of its threads that has lately been runnable, if any have been seen.
     busy: Option<f64>,
 }
@@ -101,6 +106,8 @@ pub struct JobBook {
     pub tenant: TenantId,
     pub need: CpuNeed,
     pub birth_bytes: u64,
+    pub threads: u64,
+    pub appetite: Appetite,
     /// The mean size of its threads, when any were last seen.
     pub thread_bytes: u64,
     pub placed_at: Option<Duration>,
@@ -128,6 +135,7 @@ impl Books {
                 meters: BTreeMap::new(),
                 reported_at: None,
                 reliefs: 0,
+                dry_since: None,
             });
             node.draining = member.draining;
         }
@@ -139,8 +147,12 @@ impl Books {
         *self.places.entry(name.to_owned()).or_insert(next)
     }
 
-    pub fn remove_job(&mut self, job: JobId) {
-        self.jobs.remove(&job);
+    pub fn remove_job(&mut self, now: Duration, job: JobId) {
+        if let Some(job) = self.jobs.remove(&job)
+            && let Some(tenant) = self.tenants.get_mut(&job.tenant)
+        {
+            tenant.is_fleeting = !job.is_established(now);
+        }
         for node in self.nodes.values_mut() {
             node.loads.remove(&job);
         }
@@ -243,7 +255,7 @@ impl Books {
         }
         for (job, (threads, bytes)) in totals {
             if let (Some(job), Some(mean)) = (self.jobs.get_mut(&job), bytes.checked_div(threads)) {
-                job.thread_bytes = mean;
+                (job.threads, job.thread_bytes) = (threads, mean);
             }
         }
     }

@@ -26,8 +26,10 @@ const PRECEDENCE: f64 = 1.15;
 const LEAVING: f64 = 0.02;
 /// No thread is starved. A cell keeps this part of its node, or this part of what it would have if
 /// its tenant's threads all ran equally fast, whichever is less.
-const FLOOR_OF_NODE: f64 = 0.015;
+const FLOOR_OF_NODE: f64 = 0.1;
 const FLOOR_OF_EVEN: f64 = 0.3;
+/// While a tenant makes way for another, its threads will soon be elsewhere.
+const YIELDING_FLOOR_OF_NODE: f64 = 0.015;
 /// One visit changes a cell by this part of itself and this part of its node at most, so that a
 /// correction is shared among many nodes and does not all fall on the first.
 const STEP_OF_CELL: f64 = 0.25;
@@ -39,16 +41,17 @@ pub fn fit(survey: &mut Survey) {
     for cell in &mut survey.cells {
         let tenant = &survey.tenants[cell.tenant];
 
-        let even = cell.appetite * tenant.target / tenant.demand.max(1e-9);
+        let even = cell.demand * tenant.target / tenant.demand.max(1e-9);
         cell.ceiling = if tenant.is_in_step() { cell.demand.min(even) } else { cell.demand };
         if tenant.stirring {
             // Nodes that have yet to report are giving it their parts too.
             cell.ceiling = cell.ceiling.min(cell.rightful);
         }
-        let of_node = FLOOR_OF_NODE * survey.sites[cell.site].cpus;
+        let of_node = if tenant.yielding { YIELDING_FLOOR_OF_NODE } else { FLOOR_OF_NODE };
+        let of_node = of_node * survey.sites[cell.site].cpus;
         cell.floor = of_node.min(FLOOR_OF_EVEN * even).min(cell.ceiling);
     }
-    let pull = |cell: &Cell| cell.appetite * if cell.leaving { LEAVING } else { 1.0 };
+    let pull = |cell: &Cell| cell.demand * if cell.leaving { LEAVING } else { 1.0 };
     let mut pulls: Vec<f64> = survey.cells.iter().map(pull).collect();
     for tenant in &survey.tenants {
         let total: f64 = tenant.cells.iter().map(|&at| pulls[at]).sum();
@@ -80,6 +83,32 @@ pub fn fit(survey: &mut Survey) {
         let mut changes = survey.tenants.iter().zip(before);
         if changes.all(|(tenant, before)| (tenant.given - before).abs() <= CLOSE_ENOUGH * before) {
             break;
+        }
+    }
+    look_past_short_jobs(survey);
+    for at in
+        (0..survey.tenants.len()).filter(|&at| survey.tenants[at].is_in_step()).collect::<Vec<_>>()
+    {
+        let busy = || survey.cells_of(at).filter(|cell| cell.demand > 0.0);
+        let slowest = busy().map(|cell| cell.given / cell.demand).fold(1.0, f64::min);
+        survey.tenants[at].given = slowest * busy().map(|cell| cell.demand).sum::<f64>();
+    }
+}
+
+/// Fills in `lasting`.
+fn look_past_short_jobs(survey: &mut Survey) {
+    let passing = Vec::from_iter((0..survey.tenants.len()).map(|at| survey.is_passing(at)));
+    for site in &survey.sites {
+        let cells = &mut survey.cells[site.cells.clone()];
+        let heir = |cell: &Cell| !passing[cell.tenant] && cell.given < cell.demand;
+        let freed: f64 = cells.iter().filter(|it| passing[it.tenant]).map(|it| it.given).sum();
+        let heirs: f64 = cells.iter().filter(|it| heir(it)).map(|it| it.given).sum();
+        for cell in cells {
+            cell.lasting = match heir(cell) {
+                true => cell.demand.min(cell.given * (1.0 + freed / heirs.max(1e-9))),
+                false if passing[cell.tenant] => 0.0,
+                false => cell.given,
+            };
         }
     }
 }

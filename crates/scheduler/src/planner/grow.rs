@@ -14,7 +14,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::TenantId;
 
-/// A shortfall of this part of a share is lived with.
+/// A shortfall of this part of a share is lived with, and twice that by a job in lockstep, whose
+/// threads never divide quite evenly and which stops whenever one of them moves.
 const BEARABLE: f64 = 0.04;
 /// Moves are ordered once the shortfall beyond that adds up to this many seconds of the share.
 const TRIGGER_S: f64 = 0.15;
@@ -29,6 +30,12 @@ const GLUT_LASTS: Duration = Duration::from_secs(3);
 const SEVERE: f64 = 0.15;
 /// this many times the CPUs of its recent peak.
 const WIDTH: f64 = 2.0;
+/// A large tenant is not spread until its entitlement has stopped rising by this factor.
+const RISE: f64 = 1.15;
+const HIGH_S: f64 = 5.0;
+const STOPPED_RISING: Duration = Duration::from_millis(500);
+/// A growth is planned afresh if the tenant comes to be due this many times what it was for.
+const OUTGROWN: f64 = 1.25;
 /// The pause between one attempt and the next doubles while the shortfall lasts.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -39,9 +46,13 @@ pub struct Pressure {
     /// The CPUs that it has lacked and been entitled to, on average, in the lulls of others too.
     mean_lack: f64,
     mean_entitled: f64,
-    /// A shrink was called off halfway.
+    /// Its threads were left uneven, as when a shrink is called off halfway.
     uneven: bool,
     glutted_since: Option<Duration>,
+    /// Its entitlement when that last rose by much, fading as it falls, and when that was.
+    risen: (f64, Duration),
+    /// The CPUs that the moves under way are to bring it.
+    growing_to: Option<f64>,
     attempts: u32,
     next_attempt: Duration,
 }
@@ -59,7 +70,8 @@ struct Aim {
 
 impl Pressure {
     pub fn note_unevenness(&mut self) {
-        *self = Self { uneven: true, summed_s: self.summed_s, ..Self::default() };
+        *self =
+            Self { uneven: true, summed_s: self.summed_s, risen: self.risen, ..Self::default() };
     }
 
     /// A node has come or gone, so attempts that came to nothing before say nothing now.
@@ -76,6 +88,19 @@ impl Pressure {
         let blend = 1.0 - (-elapsed_s / CHRONIC_S).exp();
         self.mean_lack += blend * (lack - self.mean_lack);
         self.mean_entitled += blend * (entitled - self.mean_entitled);
+    }
+
+    /// A spike ends job by job, and one plan should serve it all.
+    pub fn is_rising(&self, now: Duration) -> bool {
+        now < self.risen.1 + STOPPED_RISING
+    }
+
+    fn watch_for_a_rise(&mut self, now: Duration, elapsed: Duration, entitled: f64) {
+        let (high, at) = &mut self.risen;
+        if entitled > RISE * *high {
+            (*high, *at) = (entitled, now);
+        }
+        *high -= (*high - entitled).max(0.0) * (1.0 - (-elapsed.as_secs_f64() / HIGH_S).exp());
     }
 
     fn may_attempt(&mut self, now: Duration, after_jump: bool) -> bool {
@@ -110,18 +135,32 @@ pub fn review(
         let standing = &survey.tenants[at];
         let Some(book) = books.tenants.get_mut(&standing.id) else { continue };
         let (lasting, passing) = (goal(standing), standing.entitled);
-        let own = shortfall(survey, standing, lasting);
+        let in_step = standing.is_in_step();
+        let own = shortfall(survey, at, lasting) - if in_step { BEARABLE } else { 0.0 };
         let pressure = &mut book.pressure;
         let moving = unsettled.contains(&standing.id);
-        let lack = if moving { 0.0 } else { passing * shortfall(survey, standing, passing) };
+        let lack = if moving || in_step { 0.0 } else { passing * shortfall(survey, at, passing) };
         pressure.add(elapsed, own, lack, passing);
         let acute = pressure.summed_s >= TRIGGER_S;
         // A shortfall that looks like lasting is left to prove it.
         let chronic = pressure.mean_lack > BEARABLE * pressure.mean_entitled.max(passing / 2.0)
             && lack > pressure.mean_lack.max(2.0 * BEARABLE * passing)
-            && pressure.summed_s < TRIGGER_S / 2.0;
+            && pressure.summed_s < TRIGGER_S / 2.0
+            && (!book.patience.is_shrunk() || pressure.mean_lack > 2.0 * BEARABLE * passing);
         let caught_out = standing.volatile && standing.is_fluid() && lack > SEVERE * passing;
-        if !pressure.may_attempt(now, after_jump) || moving || !(acute || chronic || caught_out) {
+        pressure.watch_for_a_rise(now, elapsed, passing);
+        let rising = pressure.is_rising(now) && survey.is_large(passing);
+        if pressure.growing_to.take_if(|goal| !moving || lasting > OUTGROWN * *goal).is_some()
+            && moving
+        {
+            orders.cancel(now, |open| open.tenant == standing.id && open.purpose == Purpose::Grow);
+            pressure.note_unevenness();
+        }
+        if !pressure.may_attempt(now, after_jump)
+            || moving
+            || rising
+            || !(acute || chronic || caught_out)
+        {
             continue;
         }
         // A shrunk borrower keeps to its spare machine, unless that has failed it again and again.
@@ -136,8 +175,11 @@ pub fn review(
             book.leveller.note_spread(now);
             book.retreat.thaw();
         }
-        let goal =
-            if acute && !after_jump { lasting } else { survey.outlook(at, standing.demand)[at] };
+        let goal = if in_step || (acute && !after_jump) {
+            lasting
+        } else {
+            survey.outlook(at, standing.demand)[at]
+        };
         let (id, tolerance, issued) = (standing.id, tolerance(survey, goal), orders.all().count());
         unsettled.insert(id);
         spread(
@@ -151,6 +193,7 @@ pub fn review(
         // A tenant that is everywhere already has not grown, and may still have to shrink.
         if let Some(book) = books.tenants.get_mut(&id).filter(|_| orders.all().count() > issued) {
             book.patience.note_growth(lasting);
+            book.pressure.growing_to = Some(goal).filter(|&goal| survey.is_large(goal));
             if volatile {
                 book.patience.expect_bursts(now);
             }
@@ -165,11 +208,14 @@ fn goal(tenant: &Standing) -> f64 {
 }
 
 /// The part of `goal` that it lacks, apart from what it is paying back.
-fn shortfall(survey: &Survey, tenant: &Standing, goal: f64) -> f64 {
+fn shortfall(survey: &Survey, at: usize, goal: f64) -> f64 {
+    let tenant = &survey.tenants[at];
+    // Threads that only wait for one another would do so anywhere.
+    let is_held_back = survey.cells_of(at).any(|cell| cell.given < (1.0 - BEARABLE) * cell.demand);
     let goal = goal.min(tenant.target);
     let is_awake = tenant.demand > (survey.machine_cpus / 10.0).min(0.2)
         && (tenant.contends() || tenant.demand > tenant.peak / 4.0);
-    if is_awake && goal > 0.0 { 1.0 - tenant.given / goal } else { 0.0 }
+    if is_awake && is_held_back && goal > 0.0 { 1.0 - tenant.given / goal } else { 0.0 }
 }
 
 /// A small tenant alone on a node gets far more than its share, although those that go short for it

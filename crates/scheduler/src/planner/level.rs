@@ -44,6 +44,9 @@ impl Leveller {
 }
 
 pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mut Orders) {
+    if books.tenants.values().any(|book| book.patience.is_shrunk()) {
+        return;
+    }
     let unsettled = orders.unsettled_tenants();
     for at in 0..survey.tenants.len() {
         let standing = &survey.tenants[at];

@@ -13,9 +13,14 @@
 mod account;
 mod balance;
 mod books;
+mod bridge;
+mod fill;
 mod fit;
+mod gather;
 mod grow;
 mod level;
+mod lockstep;
+mod lodging;
 mod orders;
 mod patience;
 mod placement;
@@ -43,7 +48,7 @@ use survey::{Aim, Survey};
 use tidewater_model::{Job, JobId, Member, NodeId, TenantId};
 use tidewater_protocol::wire::control::{Order, Report};
 
-/// How often to plan: while a shrink is about to fall due, while jobs run, and while none does.
+/// How often to plan: while a move is about to fall due, while jobs run, and while none does.
 const WATCHFUL_PERIOD: Duration = Duration::from_millis(40);
 const BUSY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_PERIOD: Duration = Duration::from_millis(500);
@@ -157,6 +162,8 @@ impl Planner {
             tenant: job.tenant,
             need: job.cpu,
             birth_bytes: job.birth_bytes,
+            threads: 0,
+            appetite: Default::default(),
             thread_bytes: job.birth_bytes,
             placed_at: None,
             pinned_until: Duration::ZERO,
@@ -164,7 +171,7 @@ impl Planner {
     }
 
     pub fn remove_job(&mut self, job: JobId) {
-        self.books.remove_job(job);
+        self.books.remove_job(self.planned_at, job);
         self.orders.forget(|open| open.order.job == job);
     }
 
@@ -307,6 +314,7 @@ impl Planner {
         let elapsed = now.saturating_sub(self.planned_at);
         account::settle(now, elapsed, &self.planned, &mut self.books);
         self.books.learn_habits(elapsed);
+        lockstep::learn(&mut self.books, elapsed);
         let mut survey = self.survey(now, Aim::Planning);
         let (books, orders) = (&mut self.books, &mut self.orders);
 
@@ -322,9 +330,13 @@ impl Planner {
         if warmed_up || books.nodes.values().all(|node| node.has_reported()) {
             roam::review(now, &mut survey, books, orders);
         }
+        let mut watchful = false;
         if warmed_up {
             shrink::review(now, &mut survey, books, orders);
+            watchful = fill::review(now, &mut survey, books, orders);
             grow::review(now, elapsed, &mut survey, books, orders);
+            bridge::review(now, &mut survey, books, orders);
+            gather::review(now, &mut survey, books, orders);
             level::review(now, &mut survey, books, orders);
         }
         relief::make_room(now, &mut survey, books, orders);
@@ -347,9 +359,10 @@ impl Planner {
         }
         self.ceilings = ceilings;
         poke.retain(|node| weights.contains_key(node));
+        watchful |= books.tenants.values().any(|book| book.patience.is_watching(now));
         let period = match books.jobs.is_empty() {
             true => IDLE_PERIOD,
-            false if books.tenants.values().any(|t| t.patience.is_watching(now)) => WATCHFUL_PERIOD,
+            false if watchful => WATCHFUL_PERIOD,
             false => BUSY_PERIOD,
         };
         let period = period.max(PERIOD_PER_CELL * survey.cells.len() as u32);

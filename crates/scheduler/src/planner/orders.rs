@@ -14,6 +14,8 @@ const LINGER: Duration = Duration::from_millis(400);
 pub enum Purpose {
     Shrink,
     Grow,
+    Fill,
+    Gather,
     Level,
     Drain,
     MakeRoom,

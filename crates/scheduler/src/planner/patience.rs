@@ -58,7 +58,8 @@ pub struct Sighting {
     pub node_cpus: f64,
     /// Its own call on the cluster has just changed by a lot.
     pub woke: bool,
-
+    /// It is on far more machines than it needs, and another tenant is looking for some to keep.
+    pub in_the_way: bool,
     /// Whether it could leave any machine.
     pub loose: bool,
     /// How long that would take.
@@ -80,6 +81,8 @@ pub enum Verdict {
 struct Squeeze {
     since: Duration,
     sudden: bool,
+    /// Nobody took anything from it. It came, or woke, on too many machines.
+    is_own: bool,
     cpus_before: f64,
     /// The entitlement when it last fell by much, and when that was.
     cpus: f64,
@@ -119,7 +122,7 @@ impl Patience {
         let sparse = seen.cpus < SPARSE * seen.node_cpus && self.grown_for_cpus.is_none();
         // A neighbour whose next job follows its last only takes back what it had a moment ago.
         let fell = seen.after_jump && seen.cpus < SUDDEN_FALL * self.low_cpus;
-        let sudden = fell || (sparse && seen.woke);
+        let sudden = fell || ((sparse || seen.in_the_way) && seen.woke);
         self.squeeze.take_if(|old| {
             let paid_for = now > old.deepened_at + old.payback() + old.move_time;
             let overtaken = sudden && old.deepens(seen) && (paid_for || !old.sudden);
@@ -128,7 +131,10 @@ impl Patience {
 
         if self.squeeze.is_none() && seen.loose && (sudden || sparse) {
             let before = if fell { self.recent_cpus } else { seen.node_cpus };
-            self.squeeze = Some(Squeeze::new(now, seen.cpus, before, sudden));
+            self.squeeze = Some(Squeeze {
+                is_own: sudden && !fell,
+                ..Squeeze::new(now, seen.cpus, before, sudden)
+            });
         }
         let Some(squeeze) = &mut self.squeeze else { return Verdict::Wait };
         squeeze.update(now, seen);
@@ -145,7 +151,7 @@ impl Patience {
             let pause = SHORTEST_WAIT * (1 << squeeze.attempts.min(8));
             squeeze.retry_at = now + pause.min(LONGEST_RETRY);
             squeeze.attempts += 1;
-            self.shrunk_for_cpus = squeeze.sudden.then_some(squeeze.cpus);
+            self.shrunk_for_cpus = (squeeze.sudden && !squeeze.is_own).then_some(squeeze.cpus);
         }
     }
 
@@ -179,6 +185,16 @@ impl Patience {
     /// Whether it was shrunk for an owner who is still there.
     pub fn is_shrunk(&self) -> bool {
         self.shrunk_for_cpus.is_some()
+    }
+
+    /// Whether it is waiting to be shrunk, or has been.
+    pub fn is_squeezed(&self) -> bool {
+        self.squeeze.is_some() || self.is_shrunk()
+    }
+
+    /// The same, but for another's sake.
+    pub fn is_yielding(&self) -> bool {
+        self.squeeze.as_ref().is_some_and(|squeeze| !squeeze.is_own) || self.is_shrunk()
     }
 
     pub fn remembers_a_burst(&self) -> bool {
@@ -217,6 +233,7 @@ impl Squeeze {
         Self {
             since: now,
             sudden,
+            is_own: false,
             cpus_before,
             cpus,
             deepened_at: now,

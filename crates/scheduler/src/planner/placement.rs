@@ -1,11 +1,16 @@
 //! Chooses nodes for threads that have none: a new job's, spawned ones and recovered ones.
 
 use super::books::Books;
+use super::lodging;
 use super::queue::Queue;
 use super::room::{Berth, Found, Housing, Search, tolerance};
-use super::survey::Survey;
+use super::survey::{Standing, Survey, shares};
+use crate::Claim;
 use tidewater_model::units::Size;
 use tidewater_model::{CpuNeed, NodeId};
+
+/// A job is kept on one node if its threads would get this part of their due there.
+const WHOLE: f64 = 0.6;
 
 /// Why threads cannot be placed yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,8 +48,15 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
     if !survey.sites.iter().any(|site| site.accepts(new.need)) {
         return Err(Wait::NoNode { up: survey.sites.len() });
     }
+    if let Some(site) = lodging::choose(survey, books, new) {
+        return Ok(vec![site; new.threads as usize]);
+    }
     let demand = survey.tenants[new.tenant].demand + new.threads as f64;
-    let goal = survey.outlook(new.tenant, demand)[new.tenant];
+    let mut goal = survey.outlook(new.tenant, demand)[new.tenant];
+    let displaces = survey.tenants.iter().any(Standing::contends);
+    if displaces && survey.is_large(goal * new.threads as f64 / demand) && goal < demand {
+        goal = whole_nodes(survey, new.tenant, demand, goal);
+    }
     let search = Search {
         tenant: new.tenant,
         need: new.need,
@@ -71,10 +83,42 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
     Ok(spread(found, new.threads))
 }
 
+/// A large job may turn out to run in lockstep. Then a node that it must share sets the pace of all
+/// its others, and what they cannot use is lost. So it starts on whole nodes, if some number of them
+/// lies between its usual share and the most that it will be due.
+fn whole_nodes(survey: &Survey, tenant: usize, demand: f64, most: f64) -> f64 {
+    let claim = |(at, other): (usize, &Standing)| Claim {
+        weight: other.weight,
+        demand: if at == tenant {
+            demand
+        } else if other.contends() {
+            other.demand
+        } else {
+            other.steady
+        },
+    };
+    let usual =
+        shares(survey.cpus, &Vec::from_iter(survey.tenants.iter().enumerate().map(claim)))[tenant];
+    let node_cpus = survey.cpus / survey.sites.len() as f64;
+    let whole = (most / node_cpus + 1e-9).floor() * node_cpus;
+    if whole >= (0.97 * usual).max(0.92 * most) { whole } else { most }
+}
+
 /// The one site that takes all the threads, if that costs them no CPU.
 fn one_site(survey: &Survey, search: &Search, found: &Found, new: Newcomers) -> Option<usize> {
     let threads = new.threads as f64;
     let roomy = || found.berths.iter().filter(|(_, berth)| berth.fit >= new.threads);
+    // Where threads must share CPUs, the emptiest site is the last to run dry.
+    let emptiest =
+        roomy().max_by(|(_, a), (_, b)| rate_with(a, threads).total_cmp(&rate_with(b, threads)));
+    if new.first && search.goal < search.demand {
+        let due = search.goal / search.demand;
+        return emptiest
+            .filter(|(_, berth)| {
+                rate_with(berth, threads) >= WHOLE * due && search.serves(berth) >= threads
+            })
+            .map(|(&site, _)| site);
+    }
     let best_fit = roomy()
         .filter(|(_, berth)| search.serves(berth) - berth.demand >= threads)
         .min_by_key(|&(&at, berth)| {
@@ -86,12 +130,7 @@ fn one_site(survey: &Survey, search: &Search, found: &Found, new: Newcomers) -> 
             let left = (1000.0 * (berth.cpus - berth.demand)) as i64;
             (crowded, Some(site.id) != new.near, (asleep / site.cpus) as u64, borrowed, left)
         });
-    // A tenant that fills all its sites anyway gains nothing by splitting a small job among them.
-    let all_busy = found.berths.values().all(|berth| berth.demand >= berth.cpus);
-    let least_loaded = roomy()
-        .filter(|(_, berth)| all_busy && search.serves(berth) >= threads)
-        .max_by(|(_, a), (_, b)| rate_with(a, threads).total_cmp(&rate_with(b, threads)));
-    best_fit.or(least_loaded).map(|(&site, _)| site)
+    best_fit.map(|(&site, _)| site)
 }
 
 /// Gives each thread in turn the site where it would run fastest, which makes the slowest thread

@@ -184,7 +184,7 @@ fn holdings(survey: &Survey, tenant: usize) -> BTreeMap<u32, Holding> {
             (held.machine, held.rack) = (site.machine, site.rack);
             held.cells.push(at);
             held.cpus += site.cpus;
-            held.given += cell.given;
+            held.given += cell.lasting;
             held.bytes += cell.bytes;
             held.leaving |= cell.leaving;
             held.pinned |= cell.pinned;

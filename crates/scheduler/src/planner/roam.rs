@@ -104,7 +104,7 @@ fn widen(
             least_demand: demand.min(1.0),
             fit: threads,
         };
-        let own = survey.cells_of(tenant).map(|cell| (cell.site, berth(cell.site, cell.appetite)));
+        let own = survey.cells_of(tenant).map(|cell| (cell.site, berth(cell.site, cell.demand)));
         let mut berths = BTreeMap::from_iter(own);
         let had = berths.len();
         while (berths.len() as u64) < threads

@@ -6,7 +6,7 @@
 
 use super::books::Books;
 use super::retreat::is_warm;
-use super::survey::{MOST_THREADS_OF_A_JOB, Survey};
+use super::survey::{Cell, MOST_THREADS_OF_A_JOB, Survey};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::CpuNeed;
@@ -14,7 +14,7 @@ use tidewater_model::CpuNeed;
 /// Less than this part of a node is not worth a large tenant's spreading onto.
 pub const SLIVER: f64 = 0.25;
 /// A node may be given this part of a thread more than it has the CPU for.
-const SQUEEZE: f64 = 0.1;
+pub const SQUEEZE: f64 = 0.1;
 
 /// What a tenant is looking for.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +86,15 @@ impl Search {
         self.rate() * self.thread_demand > SLIVER * survey.machine_cpus
     }
 
+    /// Whether it plans for the time after small tenants' short jobs.
+    fn looks_ahead(&self, survey: &Survey) -> bool {
+        self.is_large(survey) && self.goal < self.demand
+    }
+
+    fn given(&self, survey: &Survey, cell: &Cell) -> f64 {
+        if self.looks_ahead(survey) { cell.lasting } else { cell.given }
+    }
+
     pub fn is_large(&self, survey: &Survey) -> bool {
         survey.is_large(self.goal)
     }
@@ -111,8 +120,14 @@ impl Search {
         let worthwhile = |&(site, cpus): &(usize, f64)| {
             !self.is_large(survey) || cpus >= SLIVER * survey.sites[site].cpus
         };
+        // Its own sites may have room for new threads, and yet more CPU be had elsewhere for nothing.
+        let tenant = &survey.tenants[self.tenant];
+        let is_short = matches!(self.housing, Housing::New(_))
+            && tenant.contends()
+            && tenant.given < self.goal - self.tolerance;
+        let is_idle = |site: usize| survey.idle_cpus(site) >= SLIVER * survey.sites[site].cpus;
         for (site, cpus) in due.iter().copied().filter(worthwhile) {
-            if browsing || !found.is_enough() {
+            if browsing || !found.is_enough() || (is_short && is_idle(site)) {
                 found.raise(survey, site, cpus);
             }
         }
@@ -160,7 +175,10 @@ impl Search {
         demand: f64,
         by_cost: bool,
     ) -> Vec<(usize, f64)> {
-        let idle = |site| (survey.idle_cpus(site), 0);
+        let idle = |site: usize| {
+            let taken: f64 = survey.cells_at(site).iter().map(|it| self.given(survey, it)).sum();
+            ((survey.sites[site].cpus - taken).max(0.0), 0)
+        };
         let mut rooms: Vec<(f64, usize)> = (0..survey.sites.len()).map(idle).collect();
         // Where a tenant is crowded already, weights have given it all that others can yield.
         let mut crowded = vec![false; survey.sites.len()];
@@ -170,20 +188,21 @@ impl Search {
                 .filter(|c| c.given < c.demand)
                 .for_each(|cell| crowded[cell.site] = true);
         }
-        let entitlements = match self.is_large(survey) {
+        let entitlements = match self.looks_ahead(survey) {
             true => survey.outlook(self.tenant, demand),
             false => survey.entitlements_if(self.tenant, demand),
         };
         for (other, (standing, entitled)) in survey.tenants.iter().zip(entitlements).enumerate() {
-            let mut surplus = standing.given - entitled;
+            let mut surplus =
+                survey.cells_of(other).map(|it| self.given(survey, it)).sum::<f64>() - entitled;
             if other == self.tenant || surplus <= 0.0 {
                 continue;
             }
             for (turn, at) in vacating(survey, books, other, by_cost).into_iter().enumerate() {
                 let cell = &survey.cells[at];
                 // A floor is given up only by leaving, which a small tenant may never do.
-                let yields =
-                    cell.given - if survey.is_large(standing.given) { 0.0 } else { cell.floor };
+                let yields = self.given(survey, cell)
+                    - if survey.is_large(standing.given) { 0.0 } else { cell.floor };
                 let real = !crowded[cell.site] || entitled == 0.0;
                 if surplus > 0.0
                     && yields > 0.0
@@ -272,7 +291,12 @@ impl Search {
 }
 
 /// A tenant's cells, in the order in which it would give them up.
-fn vacating(survey: &Survey, books: &Books, tenant: usize, may_follow_cost: bool) -> Vec<usize> {
+pub fn vacating(
+    survey: &Survey,
+    books: &Books,
+    tenant: usize,
+    may_follow_cost: bool,
+) -> Vec<usize> {
     let retreat = &books.tenants[&survey.tenants[tenant].id].retreat;
     let mut machines =
         retreat.holdings(survey, tenant, may_follow_cost && !is_warm(survey, tenant));
@@ -290,7 +314,12 @@ impl Found {
                 let fit = found.fit_at(survey, cell.site);
                 found.put(
                     cell.site,
-                    Berth { cpus: cell.given, demand: cell.appetite, fit, ..Berth::default() },
+                    Berth {
+                        cpus: search.given(survey, cell),
+                        demand: cell.demand,
+                        fit,
+                        ..Berth::default()
+                    },
                 );
             }
         }
@@ -313,7 +342,8 @@ impl Found {
     /// Adds room on a site to what the tenant is given there, in place of any room added before.
     pub fn raise(&mut self, survey: &Survey, site: usize, room: f64) {
         let own = survey.cells_at(site).iter().find(|cell| cell.tenant == self.search.tenant);
-        let (given, demand) = own.map_or((0.0, 0.0), |cell| (cell.given, cell.appetite));
+        let (given, demand) =
+            own.map_or((0.0, 0.0), |cell| (self.search.given(survey, cell), cell.demand));
         let berth = Berth {
             cpus: given + room,
             demand,

@@ -19,6 +19,9 @@ use std::time::Duration;
 /// After a jump, a tenant keeps to one spare machine if that gives it this part of its share.
 const BEARABLE: f64 = 0.92;
 
+/// Its entitlement may yet turn out to be only this part of what it seems.
+const SURE: f64 = 0.9;
+
 struct Loose {
     tenant: usize,
     /// The one to keep longest first.
@@ -49,18 +52,21 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
         let unseen = tenant.entitled - tenant.reported_demand;
         unseen <= (1.5 * survey.machine_cpus).max(tenant.entitled / 2.0)
     });
+    let is_handover = books.tenants.values().any(|book| book.patience.is_yielding());
     let mut packings = pack_all(now, survey, books, after_jump);
     let unsettled = orders.unsettled_tenants();
     for at in 0..survey.tenants.len() {
         let (id, cpus) = (survey.tenants[at].id, survey.tenants[at].steady);
+        let packing = packings.remove(&at);
+        let spare = Loose::find(survey, books, at).map_or(0, |it| it.machines.len() - it.fewest);
+        let loose = packing.as_ref().map_or(spare > 0, |it| it.machines_after < it.machines_before);
         let Some(book) = books.tenants.get_mut(&id) else { continue };
-        let packing = packings.remove(&at).filter(|_| !book.roaming.is_on(now));
         let seen = Sighting {
             cpus,
             node_cpus: survey.cells_of(at).map(|cell| survey.sites[cell.site].cpus).sum(),
-
             woke: book.account.has_jumped(now),
-            loose: packing.as_ref().is_some_and(|p| p.machines_after < p.machines_before),
+            in_the_way: is_handover && spare > 2 && survey.is_large(cpus),
+            loose: loose && !book.roaming.is_on(now),
             move_time: packing.as_ref().map_or(Duration::ZERO, |p| p.move_time),
             after_jump,
         };
@@ -136,7 +142,7 @@ fn issue(
     }
 }
 
-/// Loose tenants choose in turn, the one with the least to spare first.
+/// Squeezed tenants choose in turn, the one with the least to spare first. The rest will stay put.
 fn pack_all(
     now: Duration,
     survey: &Survey,
@@ -147,7 +153,7 @@ fn pack_all(
     let mut needs = Needs { firm: zeros.clone(), hoped: zeros };
     let mut loose = Vec::new();
     for (at, book) in books.tenants.values().enumerate() {
-        match Loose::find(survey, books, at) {
+        match Loose::find(survey, books, at).filter(|_| book.patience.is_squeezed()) {
             Some(tenant) => loose.push(tenant),
             None => needs.add_in_place(survey, at, book.account.has_jumped(now)),
         }
@@ -231,30 +237,47 @@ impl Loose {
         let is_useful = |held: &Holding| left(held) > 0.05 * held.cpus.min(steady);
         keep = keep.min(self.machines.iter().rposition(is_useful).map_or(1, |last| last + 1));
         let pinned = self.machines.iter().filter(|held| held.pinned).count();
-        let (kept, vacated) =
+        let (kept, mut vacated) =
             self.machines.split_at(keep.max(pinned).max(self.to_hold_memory(survey)));
 
         let cells =
             |held: &Holding| held.cells.iter().map(|&at| &survey.cells[at]).collect::<Vec<_>>();
         let left_cpus: f64 = kept.iter().map(left).sum();
+        let berth = |cell: &Cell, cpus| Berth {
+            cpus,
+            demand: cell.demand,
+            least_demand: 0.0,
+            fit: MOST_THREADS_OF_A_JOB.saturating_sub(cell.largest_job_threads),
+        };
         let mut berths = BTreeMap::new();
         for cell in kept.iter().flat_map(cells) {
             let cpus = needs.left_at(survey, cell.site);
             needs.firm[cell.site] += cpus * (steady / left_cpus).min(1.0);
-            let cpus = cpus.max(0.01 * survey.sites[cell.site].cpus);
-            berths.insert(
-                cell.site,
-                Berth {
-                    cpus,
-                    demand: cell.appetite,
-                    least_demand: 0.0,
-                    fit: MOST_THREADS_OF_A_JOB.saturating_sub(cell.largest_job_threads),
-                },
+            berths.insert(cell.site, berth(cell, cpus.max(0.01 * survey.sites[cell.site].cpus)));
+        }
+        // One machine that it shares with the owner lets weights trade between the two. Its threads
+        // there stay as they are. A large job may be in lockstep, and could not afford them.
+        let standing = &survey.tenants[self.tenant];
+        let may_share = sudden
+            && standing.has_threads_to_spare()
+            && kept.len()
+                <= count_to_hold(SURE * steady, self.machines.iter().map(|held| held.cpus));
+        let is_in_the_way =
+            |cell: &Cell| cell.tenant != self.tenant && cell.has_large_job && cell.demand > 0.5;
+        if let [shared, rest @ ..] = vacated
+            && may_share
+            && !sites(survey, shared).flat_map(|site| survey.cells_at(site)).any(is_in_the_way)
+        {
+            let rate = steady / standing.demand;
+            berths.extend(
+                cells(shared).into_iter().map(|cell| (cell.site, berth(cell, rate * cell.demand))),
             );
+            vacated = rest;
         }
         let leaving: Vec<&Cell> = vacated.iter().flat_map(cells).collect();
         let move_time = move_time(survey, &leaving, &berths);
-        let (machines_before, machines_after) = (self.machines.len(), kept.len());
+        let (machines_before, machines_after) =
+            (self.machines.len(), self.machines.len() - vacated.len());
         Packing { kept: berths, machines_before, machines_after, move_time }
     }
 

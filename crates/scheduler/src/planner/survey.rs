@@ -1,13 +1,15 @@
 //! The cluster at one instant, laid out for arithmetic: sites (nodes) by standings (tenants), with
 //! a cell wherever a tenant has threads. All refer to one another by index.
 
-use super::books::{Books, Load, NodeBook};
+use super::balance::SMALL_JOB;
+use super::books::{Books, NodeBook};
+use super::lockstep;
 use super::orders::Orders;
 use crate::{Claim, MaxMin};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
-use tidewater_model::{Cpu, CpuNeed, JobId, NodeId, TenantId};
+use tidewater_model::{Cpu, CpuNeed, NodeId, TenantId};
 
 /// One worker holds a job's threads on a node, and the kernel limits its mappings.
 pub const MOST_THREADS_OF_A_JOB: u64 = 15_000;
@@ -40,8 +42,6 @@ pub struct Survey {
     pub machine_cpus: f64,
     /// Somebody's call on the cluster has just changed by a lot.
     pub after_jump: bool,
-    /// For each job, the greatest part of its threads that is runnable on a node that holds it back.
-    held_back: BTreeMap<JobId, f64>,
 }
 
 #[derive(Debug)]
@@ -68,9 +68,13 @@ pub struct Standing {
     pub weight: f64,
     pub cells: Vec<usize>,
     pub threads: u64,
-    /// The CPUs that it could use.
+    /// How many of its threads want a CPU.
     pub demand: f64,
+    /// The most that each can have: one, unless every node has less.
+    pub thread_cpus: f64,
     pub jobs: usize,
+    /// The threads of its jobs that are on several nodes.
+    pub split_threads: u64,
     /// How much of its demand is of threads that are waiting for slower ones.
     pub held_demand: f64,
     /// Its threads have lately been seen to wait for one another.
@@ -117,17 +121,21 @@ pub struct Cell {
     pub tenant: usize,
     pub threads: u64,
     pub largest_job_threads: u64,
+    /// Some job here is too large to be kept on one node.
+    pub has_large_job: bool,
     pub bytes: u64,
-    /// How many of the threads want a CPU.
+    /// How many of the threads want a CPU, or would if no other node held them back.
     pub demand: f64,
-    /// How many would, if no other node held them back.
-    pub appetite: f64,
+    /// How many do as things are.
+    pub runnable: f64,
     /// The least CPU that it is given, and the most that would do its tenant any good.
     pub floor: f64,
     pub ceiling: f64,
     /// Its part of what its tenant would be entitled to if all its threads woke.
     pub rightful: f64,
     pub given: f64,
+    /// What it would be given once the short jobs here have ended.
+    pub lasting: f64,
     /// How many of the threads have a checkpoint on another node.
     pub warm: u64,
     /// Some job here is established.
@@ -140,16 +148,19 @@ pub struct Cell {
 impl Survey {
     /// Fills in all but what `account::aim` and `fit::fit` do.
     pub fn take(now: Duration, books: &Books, orders: &Orders, aim: Aim) -> Self {
+        let thread_cpus =
+            books.nodes.values().map(|node| node.spec.cpus).fold(0.0, f64::max).min(1.0);
         let standing = |(&id, book): (&TenantId, &super::books::TenantBook)| Standing {
             id,
             weight: book.weight,
+            thread_cpus,
+            coupled: book.account.temper.is_coupled(now),
             slowest_pace: f64::INFINITY,
             quota: book.max_threads.map_or(f64::INFINITY, |threads| threads as f64),
             ..Standing::default()
         };
         let mut survey =
             Self { tenants: books.tenants.iter().map(standing).collect(), aim, ..Self::default() };
-        survey.held_back = held_back(books);
         let mut demands = BTreeMap::new();
         for (&id, node) in &books.nodes {
             survey.add_site(now, books, id, node, &mut demands);
@@ -184,7 +195,9 @@ impl Survey {
                 Aim::Placing => load.demand(now),
                 Aim::Planning => books.likely_demand(now, *job, load),
             };
-            let appetite = (demand * self.stretch(*job, load)).min(load.threads() as f64);
+            let is_coupled = self.tenants[tenant].coupled;
+            let appetite = demand
+                .max(load.reported.threads as f64 * lockstep::appetite(book, load, is_coupled));
             *demands.entry(book.need).or_default().entry(tenant).or_default() += appetite;
             let standing = &mut self.tenants[tenant];
             let at =
@@ -198,12 +211,15 @@ impl Survey {
             cell.threads += load.threads();
             cell.largest_job_threads = cell.largest_job_threads.max(load.threads());
             cell.bytes += load.reported.memory_bytes;
-            cell.demand += demand;
-            cell.appetite += appetite;
+            cell.demand += appetite;
+            cell.has_large_job |= book.threads > SMALL_JOB;
+            cell.runnable += demand;
             cell.warm += warm.min(load.reported.threads);
             cell.established |= book.is_established(now);
             cell.pinned |= book.is_pinned(now);
             standing.threads += load.threads();
+            standing.split_threads +=
+                if load.threads() < book.threads { load.threads() } else { 0 };
             standing.held_demand += appetite - demand;
             standing.reported_demand += load.reported.runnable;
         }
@@ -213,10 +229,6 @@ impl Survey {
             let Some(meter) = node.meters.get(&tenant.id) else { continue };
             tenant.fastest_pace = tenant.fastest_pace.max(meter.cpus / cell.threads as f64);
             tenant.slowest_pace = tenant.slowest_pace.min(meter.cpus / cell.threads as f64);
-            // Threads that wait for slower nodes will not use much more than they do.
-            if cell.appetite > 1.1 * cell.demand {
-                cell.demand = (1.1 * meter.cpus).clamp(cell.demand / 2.0, cell.demand);
-            }
         }
         let cpus = if node.draining { 0.0 } else { node.spec.cpus };
         self.cpus += cpus;
@@ -266,18 +278,6 @@ impl Survey {
         }
     }
 
-    /// Threads in lockstep sleep while they wait for the ones on their slowest node, so counting
-    /// runnable threads understates what a job could use. The slowest node shows the truth. Returns
-    /// the factor by which a load is understated: at most two, as the job may just have idle threads.
-    pub fn stretch(&self, job: JobId, load: &Load) -> f64 {
-        match self.held_back.get(&job) {
-            Some(busiest) if load.busy() > 0.0 && !load.reported.saturated => {
-                (busiest / load.busy()).clamp(1.0, 2.0)
-            }
-            _ => 1.0,
-        }
-    }
-
     fn entitle(&mut self) {
         let split = MaxMin::new(self.cpus, self.tenants.iter().map(Standing::claim));
         for tenant in &mut self.tenants {
@@ -289,7 +289,7 @@ impl Survey {
     /// Every tenant's entitlement if one had this demand instead of its own.
     pub fn entitlements_if(&self, tenant: usize, demand: f64) -> Vec<f64> {
         let mut claims: Vec<Claim> = self.tenants.iter().map(Standing::claim).collect();
-        claims[tenant].demand = demand;
+        claims[tenant].demand = demand * self.tenants[tenant].thread_cpus;
         shares(self.cpus, &claims)
     }
 
@@ -297,18 +297,22 @@ impl Survey {
     /// ones, since it will be due their CPUs too before it could move there.
     pub fn outlook(&self, tenant: usize, demand: f64) -> Vec<f64> {
         let mut claims: Vec<Claim> = self.tenants.iter().map(Standing::claim).collect();
-        claims[tenant].demand = demand;
+        claims[tenant].demand = demand * self.tenants[tenant].thread_cpus;
         let now = shares(self.cpus, &claims);
         if !self.is_large(now[tenant]) || now[tenant] >= demand {
             return now;
         }
-        for (at, claim) in claims.iter_mut().enumerate() {
-            let met = claim.demand <= now[at].min(self.machine_cpus.max(1.0));
-            if met && self.cells_of(at).all(|cell| !cell.established) {
-                claim.demand = 0.0;
-            }
+        for at in (0..claims.len()).filter(|&at| at != tenant && self.is_passing(at)) {
+            claims[at].demand = 0.0;
         }
         shares(self.cpus, &claims)
+    }
+
+    /// Whether a tenant has only a small job or two, which have just begun and may soon be over.
+    pub fn is_passing(&self, tenant: usize) -> bool {
+        let standing = &self.tenants[tenant];
+        !standing.established
+            && standing.demand <= standing.entitled.min(self.machine_cpus.max(1.0))
     }
 
     /// Whether a tenant with these CPUs is one that is dealt whole machines.
@@ -357,7 +361,7 @@ impl Site {
 
 impl Standing {
     pub fn claim(&self) -> Claim {
-        Claim { weight: self.weight, demand: self.demand }
+        Claim { weight: self.weight, demand: self.demand * self.thread_cpus }
     }
 
     /// Whether it wants more than it is entitled to.
@@ -365,10 +369,13 @@ impl Standing {
         self.demand > self.entitled
     }
 
-    /// Whether it is one job whose threads can run only as fast as the slowest, which is throttled.
+    /// Whether nearly all its threads can run only as fast as the slowest, which is throttled.
     /// While it makes way for another, that cannot be allowed for.
     pub fn is_in_step(&self) -> bool {
-        self.coupled && self.jobs == 1 && self.contends() && !self.yielding
+        self.coupled
+            && 5 * self.split_threads >= 4 * self.threads
+            && self.contends()
+            && !self.yielding
     }
 
     /// Whether all its threads are ready to run, and so wait for nothing but CPU, of which each gets
@@ -382,18 +389,4 @@ impl Standing {
     pub fn has_threads_to_spare(&self) -> bool {
         self.is_fluid() && self.demand >= 4.0 * self.entitled
     }
-}
-
-fn held_back(books: &Books) -> BTreeMap<JobId, f64> {
-    let mut jobs = BTreeMap::new();
-    for node in books.nodes.values() {
-        for (job, load) in node.loads.iter().filter(|(_, load)| load.busy() > 0.5) {
-            let used = node.meters.get(&books.jobs[job].tenant).map_or(0.0, |meter| meter.cpus);
-            if load.reported.runnable > 1.2 * used {
-                let busiest = jobs.entry(*job).or_insert(0.0);
-                *busiest = load.busy().max(*busiest);
-            }
-        }
-    }
-    jobs
 }

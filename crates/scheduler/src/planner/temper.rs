@@ -6,7 +6,9 @@ use std::time::Duration;
 const MEMORY: Duration = Duration::from_secs(30);
 /// Threads wait for one another if this part of their demand is held back, for this long.
 const HELD_BACK: f64 = 0.12;
-const HELD_BACK_FOR: Duration = Duration::from_secs(1);
+const HELD_BACK_FOR: Duration = Duration::from_millis(300);
+/// Once they are served evenly, this much shows that they still do.
+const STILL_HELD_BACK: f64 = 0.01;
 /// They do not if hardly any is, while some of them run this many times as fast as others.
 const HARDLY_HELD_BACK: f64 = 0.04;
 const UNEVEN_PACE: f64 = 1.5;
@@ -38,13 +40,18 @@ pub struct Temper {
 }
 
 impl Temper {
+    pub fn is_coupled(&self, now: Duration) -> bool {
+        now < self.coupled_until
+    }
+
     /// Fills in `coupled`, `volatile`, `collapsed`, `subsiding` and `stirring`.
     pub fn observe(&mut self, now: Duration, tenant: &mut Standing) {
         // Lockstep shows only while nodes serve a job unevenly, so it is remembered. A job that
         // merely starts with a barrier, or whose threads are frozen to move, soon proves otherwise.
         let held_back = tenant.held_demand / tenant.demand.max(1e-9);
         self.held_back_since = (held_back > HELD_BACK).then(|| self.held_back_since.unwrap_or(now));
-        if self.held_back_since.is_some_and(|since| now >= since + HELD_BACK_FOR) {
+        let still_waits = self.is_coupled(now) && held_back > STILL_HELD_BACK;
+        if still_waits || self.held_back_since.is_some_and(|since| now >= since + HELD_BACK_FOR) {
             self.coupled_until = now + MEMORY;
         }
         let runs_free = tenant.fastest_pace > UNEVEN_PACE * tenant.slowest_pace
@@ -52,7 +59,7 @@ impl Temper {
         if runs_free || tenant.threads == 0 {
             self.coupled_until = now;
         }
-        tenant.coupled = now < self.coupled_until;
+        tenant.coupled = self.is_coupled(now);
 
         self.low_cpus = self.low_cpus.min(tenant.entitled);
         if tenant.contends() && tenant.entitled > REBOUND * self.low_cpus {

@@ -26,7 +26,9 @@ pub fn advise(survey: &Survey) -> Vec<Vec<(TenantId, f64)>> {
             } else if is_short(cell) {
                 cell.given.max(1e-6 * site.cpus)
             } else {
-                let wish = cell.rightful.max(HEADROOM * cell.demand).max(FLOOR * site.cpus);
+                let wish = (HEADROOM * cell.demand.ceil().min(cell.rightful).max(cell.demand))
+                    .max(cell.rightful)
+                    .max(FLOOR * site.cpus);
                 let wish = wish.min((1.0 - FLOOR) * site.cpus);
                 (wish * contested / (site.cpus - wish)).max(wish).max(cell.demand)
             };

@@ -78,6 +78,16 @@ impl Ledger {
         (0.25 * (first + 1) as f64, lapses as f64 / short.len() as f64)
     }
 
+    /// The least part of its entitlement that the tenant has had in any 250 ms since then, and when.
+    pub fn worst_moment(&self, tenant: usize, since_s: f64) -> (f64, f64) {
+        let (totals, window) = (&self.tenants[tenant], ticks(0.25));
+        let ends = ticks(since_s) + window..totals.used.len();
+        let parts = ends.filter_map(|end| {
+            Some((totals.part(end - window, end)?, end as f64 * TICK.as_secs_f64() - since_s))
+        });
+        parts.min_by(|a, b| a.0.total_cmp(&b.0)).unwrap()
+    }
+
     /// The tenant's mean CPUs lately.
     pub fn used(&self, tenant: usize, seconds: f64) -> f64 {
         let used = &self.tenants[tenant].used;

@@ -236,6 +236,7 @@ impl Node {
             job,
             threads: worker.threads.len() as u64,
             runnable: self.governor.runnable(job),
+            saturated: self.governor.is_saturated(job),
             memory_bytes: worker.threads.iter().map(|thread| thread.bytes).sum(),
             largest_thread_bytes: worker
                 .threads

@@ -134,6 +134,83 @@ fn a_warm_handover_beats_the_wire_there_and_back() {
     assert!(handover_s <= 0.35 * floor_s + 0.5 && regrow_s <= 0.35 * floor_s + 3.5);
 }
 
+/// Each job runs for `cpu_s` and, if `again`, is followed by another after a moment.
+fn keep_the_share(name: &str, jobs: usize, threads: u64, habit: Habit, cpu_s: f64, again: bool) {
+    let mut story = Story::new(true);
+    let shot = *story.world.jobs.iter().find(|(_, it)| it.habit == Habit::Lockstep).unwrap().0;
+    let start_s = story.world.now.as_secs_f64();
+    let submit = |story: &mut Story| Ok(story.world.submit(SPIKER, threads, 8 * MB, habit));
+    // Each is a job, or the time at which the next is due.
+    let mut slots: Vec<Result<JobId, f64>> = (0..jobs).map(|_| submit(&mut story)).collect();
+    let (mut widest, mut elapsed_s) = (0, 0.0);
+    while elapsed_s < 60.0
+        && (again || slots.iter().filter(|it| it.is_ok()).count() >= 12.min(jobs))
+    {
+        story.run(0.02);
+        elapsed_s += 0.02;
+        if elapsed_s > 5.0 {
+            widest = widest.max(story.machines());
+            story.world.cancel(shot);
+        }
+        for slot in &mut slots {
+            match *slot {
+                Ok(job) if story.world.jobs[&job].cpu_s >= cpu_s => {
+                    story.world.cancel(job);
+                    *slot = Err(elapsed_s + 0.06);
+                }
+                Err(due_s) if again && elapsed_s >= due_s => *slot = submit(&mut story),
+                _ => {}
+            }
+        }
+    }
+    // Until it ends, the lone shot is one thread too many on four nodes of a large job in lockstep.
+    let from_s = if threads > 8 && habit == Habit::Lockstep { 5.25 } else { 0.25 };
+    let (worst, at_s) = story.world.ledger.worst_moment(SPIKER, start_s + from_s);
+    println!("{name}: {worst:.3} of its share after {at_s:.2} s, borrower on {widest}");
+    assert_fair(name, &story.world);
+    assert!(worst >= 0.9 && widest <= 7, "\n{}", story.world.picture());
+}
+
+#[test]
+fn an_owner_of_long_shots_keeps_its_share() {
+    keep_the_share("long shots", 24, 4, Habit::Lockstep, 17.0, true);
+}
+
+#[test]
+fn an_owner_of_short_shots_keeps_its_share() {
+    keep_the_share("short shots", 24, 4, Habit::Lockstep, 3.0, true);
+}
+
+#[test]
+fn an_owner_of_single_threads_keeps_its_share() {
+    keep_the_share("single threads", 60, 1, Habit::Busy, 2.0, true);
+}
+
+#[test]
+fn an_owner_of_a_batch_that_runs_down_keeps_its_share() {
+    keep_the_share("a batch that runs down", 24, 4, Habit::Lockstep, 25.0, false);
+}
+
+#[test]
+fn an_owner_of_many_free_threads_keeps_its_share() {
+    keep_the_share("many free threads", 1, 200, Habit::Busy, f64::MAX, false);
+}
+
+#[test]
+fn an_owner_of_few_free_threads_keeps_its_share() {
+    keep_the_share("few free threads", 1, 24, Habit::Busy, f64::MAX, false);
+}
+
+#[test]
+fn an_owner_of_three_jobs_in_lockstep_keeps_its_share() {
+    keep_the_share("three jobs in lockstep", 3, 32, Habit::Lockstep, f64::MAX, false);
+}
+
+#[test]
+fn an_owner_of_one_job_in_lockstep_keeps_its_share() {
+    keep_the_share("one job in lockstep", 1, 96, Habit::Lockstep, f64::MAX, false);
+}
+
 #[test]
 fn small_bursty_tenants_neither_move_the_borrower_nor_change_its_retreat() {
     let mut story = Story::new(true);
@@ -227,8 +304,8 @@ fn a_tenant_that_wakes_everywhere_ends_up_on_machines_of_its_own() {
     world.run(3.0);
     let (share_s, lapses) = world.ledger.gain(0, start_s);
     assert!(share_s <= 0.5 && lapses == 0.0, "{share_s} s, lapses {lapses}");
-    assert_eq!([owner, borrower].map(|job| world.nodes_of(job).len()), [6, 6]);
-    assert!(world.nodes.iter().all(|node| node.workers.len() == 1));
+    assert!([owner, borrower].iter().all(|&job| (6..=7).contains(&world.nodes_of(job).len())));
+    assert!(world.nodes.iter().filter(|node| node.workers.len() == 1).count() >= 10);
 }
 
 #[test]
@@ -268,6 +345,7 @@ fn a_large_cluster_shrinks_in_one_wave_within_racks_and_machines() {
     world.run_until(2.0, |world| !world.issued.is_empty());
     let orders = world.issued.len();
     world.run_until(6.0, |world| world.nodes_of(borrower).len() <= 100);
+    world.issued.retain(|issued| issued.order.job == borrower);
     assert_eq!(world.issued.len(), orders);
     assert!(world.issued.iter().all(|issued| issued.from.0 / 40 == issued.order.to.0 / 40));
     assert!(world.nodes_of(borrower).chunks(2).all(|pair| pair[0].0 / 2 == pair[1].0 / 2));

@@ -25,6 +25,8 @@ pub enum Habit {
 pub struct Running {
     pub job: Job,
     pub habit: Habit,
+    /// The CPU time that it has had.
+    pub cpu_s: f64,
 }
 
 pub struct World {
@@ -114,7 +116,7 @@ impl World {
         let (tenant, birth_bytes) = (TenantId(tenant as u32), BIRTH_BYTES);
         let job = Job { id, tenant, spec, seed: [0; 32], cpu, birth_bytes, home_bytes: 0 };
         self.planner.add_job(&job);
-        self.jobs.insert(id, Running { job, habit });
+        self.jobs.insert(id, Running { job, habit, cpu_s: 0.0 });
         let placed =
             self.planner.place_ranks(self.now, id, ranks).inspect_err(|_| self.cancel(id))?;
         for (node, threads) in placed {
@@ -228,8 +230,10 @@ impl World {
         let mut used = vec![0.0; self.weights.len()];
         for node in &mut self.nodes {
             for (job, worker) in &mut node.workers {
-                let Running { job: Job { tenant, .. }, habit } = &self.jobs[job];
+                let Running { job: Job { tenant, .. }, habit, cpu_s } =
+                    self.jobs.get_mut(job).unwrap();
                 let cpus = worker.run(*habit, slowest[job]);
+                *cpu_s += cpus * TICK.as_secs_f64();
                 used[tenant.0 as usize] += cpus;
                 *node.cpu_used.entry(*tenant).or_default() += TICK.mul_f64(cpus);
             }

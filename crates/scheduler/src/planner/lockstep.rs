@@ -1,0 +1,61 @@
+//! What a job could use, when its threads wait for one another.
+//!
+//! Such threads sleep on every node but the slowest, so a count of runnable threads says more about
+//! the last plan than about the job. Planning from it swings wildly: whichever node is slowest looks
+//! the only hungry one. So the slowest node's appetite is taken for the whole job's, and is kept for
+//! some seconds. Then demand depends only on where the threads are.
+
+use super::books::{Books, JobBook, Load};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A node holds a job back if this many times more of it is runnable than runs.
+const BACKLOG: f64 = 1.2;
+/// An appetite fades over this time while the job is held back somewhere, and over this otherwise.
+const LASTING_S: f64 = 10.0;
+const PASSING_S: f64 = 0.5;
+/// Threads that run at less than this part of the slowest node's pace are idle, not waiting.
+const IN_STEP: f64 = 0.4;
+
+#[derive(Debug, Default)]
+pub struct Appetite {
+    /// The part of its threads that has lately been runnable on a node that holds it back.
+    busy: f64,
+    /// The CPU that each thread got there.
+    pace: f64,
+}
+
+pub fn learn(books: &mut Books, elapsed: Duration) {
+    let mut held = BTreeMap::new();
+    for node in books.nodes.values() {
+        for (job, load) in &node.loads {
+            let Some(meter) = node.meters.get(&books.jobs[job].tenant) else { continue };
+            let fellows =
+                node.loads.iter().filter(|(it, _)| books.jobs[it].tenant == books.jobs[job].tenant);
+            let runnable: f64 = fellows.map(|(_, load)| load.reported.runnable).sum();
+            if runnable > (BACKLOG * meter.cpus).max(0.5) {
+                let seen = (load.busy(), load.busy() * meter.cpus / runnable);
+                let known = held.entry(*job).or_insert(seen);
+                *known = (seen.0.max(known.0), if seen.0 > known.0 { seen.1 } else { known.1 });
+            }
+        }
+    }
+    for (id, job) in &mut books.jobs {
+        let over_s = if held.contains_key(id) { LASTING_S } else { PASSING_S };
+        job.appetite.busy *= (-elapsed.as_secs_f64() / over_s).exp();
+        if let Some(&(busy, pace)) = held.get(id) {
+            job.appetite = Appetite { busy: job.appetite.busy.max(busy), pace };
+        }
+    }
+}
+
+/// The part of the load's threads that would be runnable if no other node held them back.
+pub fn appetite(job: &JobBook, load: &Load, is_coupled: bool) -> f64 {
+    let is_split = load.reported.threads < job.threads;
+    let waits = !load.reported.saturated && load.busy() >= IN_STEP * job.appetite.pace;
+    if is_split && load.busy() > 0.0 && (is_coupled || waits) {
+        load.busy().max(job.appetite.busy)
+    } else {
+        load.busy()
+    }
+}
