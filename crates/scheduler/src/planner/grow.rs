@@ -9,7 +9,7 @@ use super::books::Books;
 use super::orders::{Orders, Purpose};
 use super::room::{Housing, Search, tolerance};
 use super::routes::Convoy;
-use super::survey::{Standing, Survey};
+use super::survey::{Cell, Standing, Survey};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::TenantId;
@@ -36,6 +36,10 @@ const HIGH_S: f64 = 5.0;
 const STOPPED_RISING: Duration = Duration::from_millis(500);
 /// A growth is planned afresh if the tenant comes to be due this many times what it was for.
 const OUTGROWN: f64 = 1.25;
+/// A node with this part more or fewer of a tenant's threads than is even needs putting right.
+const LOPSIDED: f64 = 0.35;
+/// A younger job that is mostly asleep is taken to be starting up.
+const STARTING: Duration = Duration::from_secs(15);
 /// The pause between one attempt and the next doubles while the shortfall lasts.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -130,6 +134,7 @@ pub fn review(
     let after_jump = survey.after_jump;
     let mut unsettled = orders.unsettled_tenants();
 
+    let is_handover = books.tenants.values().any(|book| book.patience.is_yielding());
     let bursts = books.tenants.values().any(|book| book.patience.remembers_a_burst());
     for at in 0..survey.tenants.len() {
         let standing = &survey.tenants[at];
@@ -138,6 +143,8 @@ pub fn review(
         let in_step = standing.is_in_step();
         let own = shortfall(survey, at, lasting) - if in_step { BEARABLE } else { 0.0 };
         let pressure = &mut book.pressure;
+        pressure.uneven |=
+            is_lopsided(survey, at) && !is_handover && !unsettled.contains(&standing.id);
         let moving = unsettled.contains(&standing.id);
         let lack = if moving || in_step { 0.0 } else { passing * shortfall(survey, at, passing) };
         pressure.add(elapsed, own, lack, passing);
@@ -200,6 +207,19 @@ pub fn review(
         }
     }
     relieve_glut(now, survey, books, orders, &unsettled);
+}
+
+/// Whether a tenant that has its share gives some of its threads far more of it than others.
+fn is_lopsided(survey: &Survey, tenant: usize) -> bool {
+    let standing = &survey.tenants[tenant];
+    let cpus: f64 = survey.cells_of(tenant).map(|cell| survey.sites[cell.site].cpus).sum();
+    let is_far_out = |cell: &Cell| {
+        let even = standing.threads as f64 * survey.sites[cell.site].cpus / cpus;
+        even >= 16.0 && (cell.threads as f64 / even - 1.0).abs() > LOPSIDED
+    };
+    standing.has_threads_to_spare()
+        && survey.is_large(standing.entitled)
+        && survey.cells_of(tenant).any(is_far_out)
 }
 
 /// The CPUs that a tenant should have wherever others' bursts may go.
@@ -288,13 +308,18 @@ fn spread(
     let Aim { goal, tolerance, .. } = aim;
     let standing = &survey.tenants[tenant];
     let (demand, even) = (standing.demand, standing.has_threads_to_spare());
+    let mostly_asleep = survey.is_large(goal) && 2.0 * demand < standing.threads as f64;
     let (fluid, peak) = (standing.is_fluid(), standing.peak);
     let reason = format!(
         "{} is entitled to {goal:.1} CPUs and can get {:.1} where its threads are, so it spreads out",
         books.tenants[&standing.id].name, standing.given,
     );
     let groups = parts(survey, books, tenant, |site, job| {
-        !survey.sites[site].draining && job.is_established(now) && !job.is_pinned(now)
+        let is_starting = mostly_asleep && !job.is_older_than(now, STARTING);
+        !survey.sites[site].draining
+            && job.is_established(now)
+            && !is_starting
+            && !job.is_pinned(now)
     });
 
     for (need, parts) in groups {

@@ -15,6 +15,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const DRIFT_WAIT: Duration = Duration::from_secs(15);
 /// A spike arrives job by job. It must stop deepening for this long, so that one plan serves it all.
 const STOPPED_DEEPENING: Duration = Duration::from_millis(120);
+/// Once orders are out, a slightly deeper squeeze must last this long before they are replaced.
+const PROVED_DEEPER: Duration = Duration::from_secs(3);
 /// A squeeze must be gone for this long to be over. One job may be ending as the next begins.
 const OVER: Duration = Duration::from_millis(300);
 /// A squeeze pays for the moves there and back if it lasts as long as they do, and this much more.
@@ -92,6 +94,8 @@ struct Squeeze {
     /// It has had a good part of its fall back, which is more than small jobs coming and going.
     rebounded: bool,
     attempts: u32,
+    /// The entitlement for which orders last went out.
+    acted_on_cpus: f64,
     retry_at: Duration,
 }
 
@@ -126,7 +130,7 @@ impl Patience {
         self.squeeze.take_if(|old| {
             let paid_for = now > old.deepened_at + old.payback() + old.move_time;
             let overtaken = sudden && old.deepens(seen) && (paid_for || !old.sudden);
-            overtaken || (paid_for && !seen.loose)
+            overtaken || (paid_for && !seen.loose) || (old.is_own && old.attempts > 0)
         });
 
         if self.squeeze.is_none() && seen.loose && (sudden || sparse) {
@@ -150,7 +154,7 @@ impl Patience {
         if let Some(squeeze) = &mut self.squeeze {
             let pause = SHORTEST_WAIT * (1 << squeeze.attempts.min(8));
             squeeze.retry_at = now + pause.min(LONGEST_RETRY);
-            squeeze.attempts += 1;
+            (squeeze.attempts, squeeze.acted_on_cpus) = (squeeze.attempts + 1, squeeze.cpus);
             self.shrunk_for_cpus = (squeeze.sudden && !squeeze.is_own).then_some(squeeze.cpus);
         }
     }
@@ -241,6 +245,7 @@ impl Squeeze {
             easing_since: None,
             rebounded: false,
             attempts: 0,
+            acted_on_cpus: cpus,
             retry_at: now,
         }
     }
@@ -276,6 +281,7 @@ impl Squeeze {
         };
         let steady_for = match burst.filter(|burst| burst.resembles(self)) {
             Some(burst) => (2 * burst.lasted + OVER).min(self.payback()),
+            None if self.attempts > 0 && self.cpus > DEEPER * self.acted_on_cpus => PROVED_DEEPER,
             None => STOPPED_DEEPENING,
         };
         (self.since + usual).max(self.deepened_at + steady_for).max(self.retry_at)

@@ -24,6 +24,8 @@ const SURE: f64 = 0.9;
 
 struct Loose {
     tenant: usize,
+    /// The CPUs to keep room for.
+    share: f64,
     /// The one to keep longest first.
     machines: Vec<Holding>,
     /// How many would hold it if it had them to itself.
@@ -65,7 +67,7 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
             cpus,
             node_cpus: survey.cells_of(at).map(|cell| survey.sites[cell.site].cpus).sum(),
             woke: book.account.has_jumped(now),
-            in_the_way: is_handover && spare > 2 && survey.is_large(cpus),
+            in_the_way: is_handover && spare > 1 && survey.is_large(cpus),
             loose: loose && !book.roaming.is_on(now),
             move_time: packing.as_ref().map_or(Duration::ZERO, |p| p.move_time),
             after_jump,
@@ -201,10 +203,19 @@ impl Loose {
         let memory =
             |held: &Holding| sites(survey, held).map(|s| survey.sites[s].memory_bytes).sum::<u64>();
         let bytes: u64 = machines.iter().map(|held| held.bytes).sum();
-        let cpus = standing.steady - tolerance(survey, standing.steady) / 2.0;
+        // An owner keeps room for the lulls in small tenants' jobs. A borrower has no such claim.
+        let is_owner = survey.is_large(standing.steady)
+            && !books.tenants[&standing.id].patience.is_yielding()
+            && books.tenants.values().any(|book| book.patience.is_yielding());
+        let share = if is_owner {
+            survey.outlook(tenant, standing.demand)[tenant]
+        } else {
+            standing.steady
+        };
+        let cpus = share - tolerance(survey, share) / 2.0;
         let fewest = count_to_hold(cpus, machines.iter().map(|held| held.cpus))
             .max(count_to_hold(bytes as f64, machines.iter().map(|held| memory(held) as f64)));
-        (machines.len() > fewest + 1).then_some(Self { tenant, machines, fewest })
+        (machines.len() > fewest + 1).then_some(Self { tenant, share, machines, fewest })
     }
 
     fn hope(&self, survey: &Survey, needs: &mut Needs, sign: f64) {
@@ -214,7 +225,7 @@ impl Loose {
     }
 
     fn pack(mut self, survey: &Survey, needs: &mut Needs, sudden: bool) -> Packing {
-        let steady = survey.tenants[self.tenant].steady;
+        let steady = self.share;
         let left =
             |held: &Holding| sites(survey, held).map(|s| needs.left_at(survey, s)).sum::<f64>();
         // Checkpoints are worth keeping a machine for, even one that must be shared.
