@@ -66,16 +66,27 @@ const THREAD_COMPONENTS: u64 = 0b1110_0111 | 1 << 19;
 const X87: Range<usize> = 0..160;
 const SSE: Range<usize> = 160..416;
 pub(super) const MXCSR: Range<usize> = 24..28;
-const IN_USE: Range<usize> = 512..520;
+pub(super) const IN_USE: Range<usize> = 512..520;
 const HEADER_END: usize = 576;
-const DEFAULT_X87_CONTROL: [u8; 2] = 0x037f_u16.to_le_bytes();
+pub(super) const DEFAULT_X87_CONTROL: u16 = 0x037f;
 pub(super) const DEFAULT_MXCSR: u32 = 0x1f80;
 
 /// Where this processor keeps each component.
 pub(super) struct Format {
     pub mask: u64,
     pub bytes: usize,
+    pub zeroing: Zeroing,
     components: Vec<(u8, Range<usize>)>,
+}
+
+/// How all the vector registers are zeroed, for a thread that has none in use.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(super) enum Zeroing {
+    /// It is right on any processor, but takes far longer than the plain instructions.
+    Xrstor,
+    Avx,
+    Avx512,
 }
 
 pub(super) static FORMAT: LazyLock<Format> = LazyLock::new(|| {
@@ -87,7 +98,12 @@ pub(super) static FORMAT: LazyLock<Format> = LazyLock::new(|| {
     });
     let components: Vec<_> = [(0, X87), (1, SSE)].into_iter().chain(extended).collect();
     let bytes = components.iter().map(|(_, place)| place.end).fold(HEADER_END, usize::max);
-    Format { mask, bytes, components }
+    let zeroing = match mask {
+        0b111 => Zeroing::Avx,
+        0b1110_0111 if is_x86_feature_detected!("avx512vl") => Zeroing::Avx512,
+        _ => Zeroing::Xrstor,
+    };
+    Format { mask, bytes, zeroing, components }
 });
 
 #[repr(C, align(64))]
@@ -131,7 +147,7 @@ impl Vectors {
     /// outlives a function call, so they all go back to zero.
     pub fn keep_control_words(&mut self) {
         let bytes = self.bytes_mut();
-        let x87_is_default = bytes[..2] == DEFAULT_X87_CONTROL;
+        let x87_is_default = bytes[..2] == DEFAULT_X87_CONTROL.to_le_bytes();
         if !x87_is_default {
             bytes[2..MXCSR.start].fill(0);
             bytes[MXCSR.end..X87.end].fill(0);

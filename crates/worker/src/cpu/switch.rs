@@ -1,7 +1,7 @@
 //! Switches a runner into a thread, and back out of it.
 //!
 //! ```text
-//!            enter: XRSTOR, FS base, registers, IRETQ or a jump
+//!            enter: vectors, FS base, registers, IRETQ or a jump
 //!   runner ─────────────────────────────────────────────▶ thread
 //!      ▲        the gate: saves what a call must keep       │ call GATE_ADDRESS
 //!      └─ leave ◀───────────────────────────────────────────┤
@@ -16,7 +16,9 @@
 //! A thread owns the FS base, so the way back finds its [`Station`] through GS. The handler leaves
 //! by a jump, not by `sigreturn`, which is sound because no signal is ever blocked.
 
-use super::registers::{DEFAULT_MXCSR, FORMAT, GENERAL_COUNT, MXCSR, PLAIN_FLAGS};
+use super::registers::{
+    DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS, Zeroing,
+};
 use super::{Reg, Registers};
 use crate::kernel::check;
 use crate::probe::{ARCH_SET_CPUID, PR_SET_SYSCALL_USER_DISPATCH};
@@ -66,6 +68,8 @@ pub struct Station {
     registers: Cell<*mut Registers>,
     vectors: Cell<*mut u8>,
     default_mxcsr: u32,
+    x87_control: Cell<u16>,
+    zeroing: Zeroing,
     interrupted: AtomicBool,
     came_by_gate: Cell<bool>,
     /// Set by the handler, if it is what ends an entry.
@@ -86,6 +90,8 @@ impl Station {
             registers: Cell::new(ptr::null_mut()),
             vectors: Cell::new(ptr::null_mut()),
             default_mxcsr: DEFAULT_MXCSR,
+            x87_control: Cell::new(0),
+            zeroing: FORMAT.zeroing,
             interrupted: AtomicBool::new(false),
             came_by_gate: Cell::new(false),
             trap: Cell::new(None),
@@ -252,9 +258,24 @@ global_asm!(
     "tidewater_entering:",
     "cmp byte ptr gs:[{interrupted}], 0",
     "jne .Lleave",
-    "mov eax, esi; xor edx, edx",
-    "mov rsi, gs:[{vectors}]",
-    "xrstor64 [rsi]",
+    "mov rcx, gs:[{vectors}]",
+    // After the gate no vector register is in use. The x87 unit must be as new already.
+    "cmp qword ptr [rcx + {in_use}], 0; jne .Lrestore_vectors",
+    "fnstsw ax; test ax, ax; jnz .Lrestore_vectors",
+    "fnstcw gs:[{x87_control}]",
+    "cmp word ptr gs:[{x87_control}], {default_x87_control}; jne .Lrestore_vectors",
+    "cmp byte ptr gs:[{zeroing}], {avx}; jb .Lrestore_vectors; je .Lzero_avx",
+    ".irp n, 16,17,18,19,20,21,22,23,24,25,26,27,28,29,30,31",
+    "vpxord xmm\\n, xmm\\n, xmm\\n",
+    ".endr",
+    ".irp n, 0,1,2,3,4,5,6,7",
+    "kxorw k\\n, k\\n, k\\n",
+    ".endr",
+    ".Lzero_avx:",
+    "vzeroall; ldmxcsr [rcx + {mxcsr}]; jmp .Lvectors_done",
+    ".Lrestore_vectors:",
+    "mov eax, esi; xor edx, edx; xrstor64 [rcx]",
+    ".Lvectors_done:",
     "mov rax, [rdi + {fs_base}]; wrfsbase rax",
     "mov rax, [rdi + 16*8]; cmp rax, gs:[{gate_return}]; je .Lregisters",
     // IRETQ sets the stack, the flags and the instruction pointer at once, with no scratch.
@@ -311,6 +332,11 @@ global_asm!(
     came_by_gate = const offset_of!(Station, came_by_gate),
     interrupted = const offset_of!(Station, interrupted),
     default_mxcsr = const offset_of!(Station, default_mxcsr),
+    x87_control = const offset_of!(Station, x87_control),
+    zeroing = const offset_of!(Station, zeroing),
+    avx = const Zeroing::Avx as u8,
+    in_use = const IN_USE.start,
+    default_x87_control = const DEFAULT_X87_CONTROL,
     fs_base = const offset_of!(Registers, fs_base),
     mxcsr = const MXCSR.start,
     plain_flags = const PLAIN_FLAGS,
