@@ -48,7 +48,12 @@ fn churn(bench: &Bench, rig: &Rig, threads: u64, args: &str) -> Result<JobId> {
     let launch = bench.launch(threads, &command)?;
     rig.avoiding(OUTER, || {
         let job = rig.hold(&launch)?;
-        deal(rig, job, threads, CORE).map(|()| job)
+        deal(rig, job, threads, CORE)?;
+        let whole = |node| Ok(rig.client().arrivals(rig.testbed.node_name(node), 0)?.len() as u64);
+        rig.until("the threads to have all their pages", || {
+            Ok(CORE.map(whole).sum::<Result<u64>>()? >= rig.client().job(job)?.moves)
+        })?;
+        Ok(job)
     })
 }
 
