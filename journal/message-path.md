@@ -42,6 +42,13 @@ Allocation had become a quarter of the profile before the fourth step. What is l
 passes through the gate and six through a mailbox. Handing a message straight to a waiting thread, past the
 run queue, is the next thing to try.
 
+A later profile, on an idle AMD VM, had a fifth of the time at an address with no name: the `XRSTOR` that enters a thread.
+After the gate it has nothing to restore, and only zeroes the vector registers, so that no run differs from its replay.
+Plain instructions now do that, if the x87 unit is as new. Three runs in turn: 3.04, 3.08 and 3.09 µs before, and
+**2.46, 2.41 and 2.35** after. Whole-program optimisation on top gave 2.76, 2.40 and 2.43 against 3.23, 2.64 and 2.51 in
+noisier runs, for a build of five minutes, and was not kept. The largest parts left are reading the clock, and the atomic
+instructions of the locks that a message passes.
+
 ## What robustness costs `seismic` and the aligner: met for the aligner only
 
 The aligner's nodes took 0.22 CPU-seconds beside its workers' 8.5, or 2.6%, with one checkpoint of each rank.

@@ -24,10 +24,59 @@ thread otherwise. It is within a few ms of the best method in every row, for at 
 
 - **Hot pages are skipped, not resent.** Classic pre-copy sends everything and then what changed, so a fully hot
   heap costs twice its size before anyone learns that it is hot. Here the kernel is asked between slices, a page
-  written during a pass is left for later, and copying stops once a fifth of the thread has been sent in vain.
+  written during a pass is left for later, and copying stops once a sixth of the thread has been sent in vain.
   A fully hot heap wastes one slice.
 - **Post-copy is a last resort.** If its stream breaks, the thread has no whole copy anywhere and goes back to its
   checkpoint. For a small remainder that risk buys nothing: see the second row.
+
+## Many hot threads at once
+
+In `spike-hot`, 500 MB threads stalled for up to 20 s, though a link carries one in 4.2. A scaled copy showed why: four
+left one node together, each by post-copy at a quarter of its link, and each stalled for the time of all four. The
+"11 GiB sent to displace 4" was mostly other moves: in that copy 4.3 of 13 GiB were the handover, and the rest was
+the planner levelling before the spike and regrowing after it.
+
+A thread with over 16 MiB left now waits for a *turn* on both links, running meanwhile, and its stream then takes most
+of its tenant's part of each. `cargo xtask bench micro-hot`, eight such threads between two nodes and four, three
+alternating runs on an idle VM. The floor is 16.0 s.
+
+| | all at once | in turns |
+|---|---|---|
+| longest stall, s | 16.8, 16.7, 16.7 | **4.05, 4.05, 4.02** |
+| until all are whole, going out, s | 18.7, 18.8, 18.7 | 19.3, 19.3, 19.3 |
+| and coming back | 18.3, 18.3, 18.3 | 18.6, 18.6, 18.6 |
+| most sent, over a thread's size | 1.08 | 1.08 |
+
+- **Turns can leave a link idle.** They go to whoever asks first, so the last two threads may be for one link, and the wave
+  then takes one thread's time longer. With four threads of 250 MB laid out to provoke that, it took 7.0 s instead of 5.
+  A version in which threads held back briefly for those between busier links took 7.1 to 7.2, and was dropped: the
+  threads that should have gone first were still being pre-copied, and had not asked. The planner, which sees the whole wave, could order them.
+- **Waste is seen too late.** A page counted as wasted only once it had been written again. A thread that sweeps at
+  twice the link's rate gets there long after, and such threads were sent 1.26 to 1.42 times. A slice now also
+  counts against the budget if the thread meanwhile dirtied half as many fresh pages.
+- **Waiting can undo a copy.** One thread was sent 1.74 times, most likely because it slept for a partner in lockstep,
+  looked cold, and then rewrote everything while it waited for its turn. A thread with over a quarter of itself at
+  stake now goes without one. A thread that wakes and rewrites everything between two scans can still cost up to twice its size.
+- **Hurrying every pause was worse.** It cut the longest pause of a warm wave from 458 to 186 ms, but raised the p99 of
+  small threads from 52 to 107 (one run each). A socket filled at the hurried rate drains at the slow one.
+
+## One thread alone: not met
+
+The aim for 8 MiB is 1.2 times a plain TCP copy, which takes 7 ms on the VM used. Of a move's 16.7 ms there, the
+request takes 1.2, opening a lane 1.3, starting a worker 3.6, the copy 8.2, the pause 1.1 and the commit 1.3.
+Medians of nine, three times in turn:
+
+| | 8 MiB, ms | 64 KiB, ms |
+|---|---|---|
+| as it is | 19.0, 18.6, 17.0 | 8.4, 8.4, 8.2 |
+| one thread receives and another fills (not kept) | 19.2, 20.0, 20.0 | 9.9, 8.8, 9.1 |
+| the job's worker is there already | 14.1, 12.9, 12.3 | 5.1, 5.1, 4.1 |
+| both | 13.4, 12.8, 12.8 | 4.5, 4.8, 4.9 |
+
+The second thread bought nothing, for a wave at 10 Gbit/s either, so it is the sender that bounds a lane. The third row
+is the most that a spare worker could buy: 1.7 to 1.8 times TCP, for an idle process on every node, and nothing for
+any thread of a wave but the first. It was not built. What is left is the copy itself, and 4 to 5 ms of round trips
+and of commits that P1 needs.
 
 ## Wrong guesses
 
