@@ -50,6 +50,10 @@ pub fn fit(survey: &mut Survey) {
         let of_node = if tenant.yielding { YIELDING_FLOOR_OF_NODE } else { FLOOR_OF_NODE };
         let of_node = of_node * survey.sites[cell.site].cpus;
         cell.floor = of_node.min(FLOOR_OF_EVEN * even).min(cell.ceiling);
+        // Squeezing a tenant that wants little would give it a backlog, and then it would want much.
+        if !tenant.contends() {
+            cell.floor = cell.floor.max(cell.demand.min(cell.rightful / 2.0).min(cell.ceiling));
+        }
     }
     let pull = |cell: &Cell| cell.demand * if cell.leaving { LEAVING } else { 1.0 };
     let mut pulls: Vec<f64> = survey.cells.iter().map(pull).collect();
