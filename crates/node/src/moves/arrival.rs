@@ -32,6 +32,10 @@ impl Landing {
     }
 }
 
+/// A thread this large has its checkpoint follow it at once. After a retreat it would otherwise go
+/// back to the node that it was moved from to even things out.
+const LARGE_BYTES: u64 = 64 << 20;
+
 impl Session {
     /// Reserves room for an offered thread. A refusal has a reason if trying again will not help.
     pub(super) fn consider(
@@ -84,12 +88,18 @@ impl Session {
         let Release { record, present, missing, effects, sent_bytes, frozen_at, frozen_for } =
             release;
         self.bring_charge(key, effects.charge_bytes, effects.tickets);
+        let (here, may_retreat) = (self.seat.node, !self.hosted(key.job).retreat.is_empty());
         let thread = self.thread(key);
         let commit = thread.custody.land();
         let (epoch, copy) = (thread.custody.epoch(), &mut thread.copy);
         copy.keeper = Keeper::new(effects.history);
         copy.tracker.lock().unsaved = effects.unsaved;
         copy.saving.begin(effects.checkpoint_age);
+        let is_far_from_its_checkpoint =
+            copy.warm_nodes().count() > 0 && copy.warm_nodes().all(|it| it != here);
+        if may_retreat && is_far_from_its_checkpoint && present.bytes() >= LARGE_BYTES {
+            copy.saving.want(false);
+        }
         copy.wishes.extents.told.clone_from(&copy.extents);
         let arrival = Arrival {
             serial: 0,

@@ -234,7 +234,7 @@ fn shortfall(survey: &Survey, at: usize, goal: f64) -> f64 {
     let is_held_back = survey.cells_of(at).any(|cell| cell.given < (1.0 - BEARABLE) * cell.demand);
     let goal = goal.min(tenant.target);
     let is_awake = tenant.demand > (survey.machine_cpus / 10.0).min(0.2)
-        && (tenant.contends() || tenant.demand > tenant.peak / 4.0);
+        && (tenant.contends() || tenant.demand > (tenant.peak / 4.0).min(survey.machine_cpus));
     if is_awake && is_held_back && goal > 0.0 { 1.0 - tenant.given / goal } else { 0.0 }
 }
 

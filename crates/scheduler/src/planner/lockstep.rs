@@ -5,6 +5,7 @@
 //! the only hungry one. So the slowest node's appetite is taken for the whole job's, and is kept for
 //! some seconds. Then demand depends only on where the threads are.
 
+use super::balance::SMALL_JOB;
 use super::books::{Books, JobBook, Load};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,9 @@ const LASTING_S: f64 = 10.0;
 const PASSING_S: f64 = 0.5;
 /// Threads that run at less than this part of the slowest node's pace are idle, not waiting.
 const IN_STEP: f64 = 0.4;
+
+/// A small job that is held back with this part of its threads runnable is taken to want them all run.
+const HALF_AWAKE: f64 = 0.45;
 
 #[derive(Debug, Default)]
 pub struct Appetite {
@@ -51,6 +55,10 @@ pub fn learn(books: &mut Books, elapsed: Duration) {
 
 /// The part of the load's threads that would be runnable if no other node held them back.
 pub fn appetite(job: &JobBook, load: &Load, is_coupled: bool) -> f64 {
+    // A few threads that share a node wait for one another there too.
+    if job.threads <= SMALL_JOB && job.appetite.busy > HALF_AWAKE && load.busy() > 0.0 {
+        return 1.0;
+    }
     let is_split = load.reported.threads < job.threads;
     let waits = !load.reported.saturated && load.busy() >= IN_STEP * job.appetite.pace;
     if is_split && load.busy() > 0.0 && (is_coupled || waits) {
