@@ -110,6 +110,11 @@ impl Stack {
         head.map_err(|why| self.store.blame(self.key, &self.image.head, why))
     }
 
+    pub fn present(&self) -> Result<PageSet, Refusal> {
+        let present = self.image.read_present(&self.store.heap);
+        present.map_err(|why| self.store.blame(self.key, &self.image.head, why))
+    }
+
     /// The last copy of each page of `present` that is in the layers from `first`, by address.
     pub fn live_places(&self, present: &PageSet, first: usize) -> Result<Vec<Place>, Refusal> {
         let mut places = Vec::new();

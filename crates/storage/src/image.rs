@@ -1,7 +1,7 @@
 //! How a checkpoint lies in the heap: a head, and a stack of immutable layers.
 //!
 //! ```text
-//! head    postcard(present, record)
+//! head    the record's whole pages │ postcard(present, their checksum, the rest of the record)
 //! layer   page │ page │ … │ index: (address: u64, checksum: u64) for each page, little-endian
 //! ```
 //!
@@ -36,7 +36,23 @@ impl Image {
         self.layers.iter().chain([&self.head])
     }
 
+    /// Reads no more than a page of the record, which can hold far more mail than there are pages.
+    pub fn read_present(&self, heap: &Heap) -> Result<PageSet, Refusal> {
+        self.read_head_trailer(heap).map(|(present, ..)| present)
+    }
+
     pub fn read_head(&self, heap: &Heap) -> Result<(PageSet, Bytes), Refusal> {
+        let (present, checksum, rest) = self.read_head_trailer(heap)?;
+        let mut record = Vec::with_capacity(self.head.pages as usize * PAGE + rest.len());
+        read_slots(heap, self.head.span.slots().take(self.head.pages as usize), &mut record)?;
+        if xxh3_64(&record) != checksum {
+            return Err(Refusal::Corrupt);
+        }
+        record.extend_from_slice(&rest);
+        Ok((present, record.into()))
+    }
+
+    fn read_head_trailer(&self, heap: &Heap) -> Result<(PageSet, u64, Bytes), Refusal> {
         postcard::from_bytes(&self.head.read_trailer(heap)?).map_err(|_| Refusal::Corrupt)
     }
 }
@@ -65,9 +81,12 @@ impl Piece {
         present: &PageSet,
         record: &Bytes,
     ) -> Result<Arc<Self>, Refusal> {
-        let trailer = encode(&(present, record));
-        let mut writer = LayerWriter::new(heap, trailer.len().div_ceil(PAGE) as u64);
-        writer.trailer = trailer;
+        let (pages, rest) = record.as_chunks::<PAGE>();
+        let trailer = encode(&(present, xxh3_64(pages.as_flattened()), record.slice_ref(rest)));
+        let slots = pages.len() + trailer.len().div_ceil(PAGE);
+        let mut writer = LayerWriter::new(heap, slots as u64);
+        pages.iter().try_for_each(|page| writer.put(page))?;
+        (writer.pages, writer.trailer) = (pages.len() as u64, trailer);
         writer.close()
     }
 
@@ -83,18 +102,29 @@ impl Piece {
     }
 
     fn read_trailer(&self, heap: &Heap) -> Result<Vec<u8>, Refusal> {
-        let slots: Vec<u64> = self.span.slots().skip(self.pages as usize).collect();
-        let mut block = Block::new(slots.len() as u64);
-        let mut trailer = Vec::with_capacity(slots.len() * PAGE);
-        let extents = slots.chunk_by(|slot, next| slot + 1 == *next);
-        for request in extents.flat_map(|extent| extent.chunks(BLOCK_SLOTS as usize)) {
-            let pages = &mut block[..request.len() * PAGE];
-            heap.read(request[0], pages)?;
-            trailer.extend_from_slice(pages);
-        }
+        let mut trailer = Vec::new();
+        read_slots(heap, self.span.slots().skip(self.pages as usize), &mut trailer)?;
         trailer.truncate(self.trailer_bytes as usize);
         (xxh3_64(&trailer) == self.trailer_checksum).then_some(trailer).ok_or(Refusal::Corrupt)
     }
+}
+
+/// Appends the slots' bytes, unchecked.
+fn read_slots(
+    heap: &Heap,
+    slots: impl Iterator<Item = u64>,
+    into: &mut Vec<u8>,
+) -> Result<(), Refusal> {
+    let slots = Vec::from_iter(slots);
+    let mut block = Block::new(slots.len() as u64);
+    into.reserve(slots.len() * PAGE);
+    let extents = slots.chunk_by(|slot, next| slot + 1 == *next);
+    for request in extents.flat_map(|extent| extent.chunks(BLOCK_SLOTS as usize)) {
+        let pages = &mut block[..request.len() * PAGE];
+        heap.read(request[0], pages)?;
+        into.extend_from_slice(pages);
+    }
+    Ok(())
 }
 
 /// Writes a layer, a block at a time. After an error it can only be dropped.

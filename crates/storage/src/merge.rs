@@ -46,7 +46,7 @@ fn merge(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) -> Result
     let sizes = sizes(&image);
     let Some(first) = first_to_examine(&sizes, image.present_pages) else { return Ok(()) };
     let stack = Stack { store: store.clone(), key, image };
-    let mut places = stack.live_places(&stack.head()?.0, first)?;
+    let mut places = stack.live_places(&stack.present()?, first)?;
     let mut live = vec![0; sizes.len()];
     places.iter().for_each(|place| live[place.layer] += 1);
     let victims = choose_victims(&sizes, &live, first);

@@ -83,7 +83,7 @@ impl Written {
             None => (None, PageSet::default()),
             Some(_) => {
                 let (stamp, _, image) = store.image(self.key)?.ok_or(Refusal::Gap)?;
-                (Some(stamp), Stack { store: store.clone(), key: self.key, image }.head()?.0)
+                (Some(stamp), Stack { store: store.clone(), key: self.key, image }.present()?)
             }
         };
         if self.inherited.difference(&held).is_empty() { Ok(over) } else { Err(Refusal::Gap) }

@@ -4,7 +4,8 @@ use crate::kit::*;
 use proptest::{prelude::any, sample::Index};
 use std::{fs, path::Path, sync::LazyLock};
 use tempfile::tempdir;
-use tidewater_protocol::chain::Refusal;
+use tidewater_model::PageSet;
+use tidewater_protocol::chain::{Refusal, Save};
 use tidewater_storage::Chains;
 
 /// A store with a checkpoint of two layers and a log, as bytes.
@@ -74,6 +75,30 @@ fn a_flipped_bit_in_any_live_slot_of_the_heap_loses_the_thread() {
 }
 
 #[test]
+fn a_long_record_comes_back_whole_or_not_at_all() {
+    for len in [4095, 4096, 4097, 70 * 4096 + 5] {
+        let (dir, record) =
+            (tempdir().unwrap(), Vec::from_iter((0..len).map(|at| (at % 251) as u8)));
+        let chains = Chains::open(&dir).unwrap();
+        let save = Save { epoch: EPOCH, stamp: stamp(1), base: None, log_from: 0 };
+        let saving = chains.begin(KEY, save).unwrap();
+        let finished = saving.finish(record.clone().into(), PageSet::default(), 0);
+        chains.commit(vec![finished]).remove(0).unwrap();
+        drop(chains);
+        let [heap, journal] = ["heap", "journal"].map(|it| fs::read(dir.path().join(it)).unwrap());
+        let read = |heap: &[u8]| {
+            let checkpoint = Sample::open(dir.path(), heap, &journal).open_checkpoint(KEY)?;
+            Ok(checkpoint.unwrap().record().to_vec())
+        };
+
+        assert_eq!(read(&heap), Ok(record));
+        for at in (0..len).step_by(4096) {
+            assert_eq!(read(&flipped(&heap, at)), Err(Refusal::Corrupt));
+        }
+    }
+}
+
+#[test]
 fn a_heap_that_is_cut_short_loses_the_thread() {
     let sample = Sample::new();
     for len in (0..sample.heap.len()).step_by(3000) {
@@ -133,11 +158,11 @@ fn a_torn_append_is_dropped_and_leaves_nothing_to_confuse_later_ones() {
 
 /// If this fails, the format has changed: raise its version, and say how old stores are handled.
 #[test]
-fn the_format_is_still_version_1() {
+fn the_format_is_still_version_2() {
     let Sample { heap, journal, .. } = Sample::new();
     let payloads = journal[512..6 * 512].chunks(512).flat_map(|sector| &sector[..504]);
     let bytes: Vec<u8> = payloads.chain(&heap).copied().collect();
-    assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (1, 16882450874279083550));
+    assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (2, 10550763491911536254));
 }
 
 proptest::proptest! {
