@@ -6,7 +6,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | about | entries |
 |---|---|
 | threads | [the thread model](thread-model.md), [addresses](address-scheme.md), [isolation](isolation.md), [MPI](mpi.md) |
-| the promises | [ownership](ownership.md), [holders](holders.md), [the checkpoint store](checkpoint-store.md), [mail](mail.md), [logging](logging.md) |
+| the promises | [ownership](ownership.md), [holders](holders.md), [the checkpoint store](checkpoint-store.md), [mail](mail.md), [logging](logging.md), [recovery](recovery.md) |
 | control | [the controller](controller.md), [the catalog](catalog.md), [etcd's lost write](etcd-lost-write.md), [rebuilding etcd](etcd-rebuild.md), [the user's side](the-users-side.md), [scale](scale.md) |
 | the spike | [its workload](spike-workload.md), [the baseline](baseline.md), [fair share](fair-share.md), [shrinking](shrinking.md) |
 | speed | [storm control](storm-control.md), [ways of moving](move-methods.md), [warm moves](warm-moves.md), [a message's path](message-path.md), [the peers](peers.md) |

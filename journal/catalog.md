@@ -85,3 +85,19 @@ on a shared machine at a load of 40 to 90: 3.5.1 lost a chunk once in 96 crashes
 That is too few to prove the cause, but it fits. `cargo xtask` now unpacks Debian's package, which needs no
 root either, and `tidewater etcd` warns about the bad releases. Both times the check for gaps stopped the
 catalog from serving what was left; a lost *last* chunk would leave no gap.
+
+## Flipped bits
+
+etcd checksums its Raft log but not its database, and redb checksums its pages but looks only when it repairs. Either
+would have handed a controller a wrong owner or epoch.
+
+On etcd each value now ends in a CRC of its key and itself, and one more key counts the log's chunks, so a lost *last*
+chunk shows too. A reader that finds damage asks the other members in turn. The test flips a bit in a running member's
+file. Its first version failed, apparently because etcd wrote a sound copy of the page from memory over the flip, so it
+now flips until that member shows the damage. A rotten member that leads etcd still hands its database to a learner.
+
+The embedded store checks its whole file at the start of each term. Its test flips each byte of the header and a sample
+of the rest, in a file as a crash leaves it. **The wrong guess** was that redb's two-phase commit would do: of some 250
+flips that mattered it caught all but one, the bit that says which of two commits is current, and that one silently
+undid a confirmed commit. Plain commits survive that bit, but take a damaged last commit for a torn one. So each is
+followed by an empty commit. That is the same two syncs, and both of redb's roots then hold every confirmed write.

@@ -64,8 +64,21 @@ clients for some seconds, probably because a snapshot had swallowed its announce
 The supervisors looked for a quorum only on the public ports, saw none, and stopped everything after 3 s. They
 now ask the rebuilding member too, and the same seed then showed the new voter taking 5 to 7 s, undisturbed.
 
+## Real power loss
+
+Everything above killed processes, which loses no write. So eight clusters of three controllers and three members ran
+side by side on two virtual machines, each split two and one. A client on each machine added tenants and noted each
+confirmation. Both machines then lost power together, and with it all unsynced writes, 15 times. Each cluster had been
+frozen just before at a moment of its own: within 1.5 s of a member's restart, or in the first seconds of a cold start.
+From the fourth time on its members froze 150 ms apart, so that their logs differed. Four times one member of each cluster
+came back with an empty or an old disk.
+
+Of 46 rebuilds that began, 38 ended, and power was cut 9 times while the rebuilder was still alone. No confirmed write of
+over 12,000 was lost, and every cluster that was given the time answered within 10.5 s. The machines' file system saves all
+renames with any sync, so a missing sync of a *folder* could have gone unseen. One machine never lost power without the other.
+
 ## Limits
 
 - A rebuild needs all three machines, though one may have an empty disk.
-- Corruption that etcd starts from without complaint is not seen: our values carry no checksum.
+- Corruption that etcd starts from without complaint is [found by the reader](catalog.md#flipped-bits), not by the rebuild.
 - If two members have no log, nothing is rebuilt, even when the third's would do.

@@ -52,6 +52,12 @@ leaves `core` out unless something is linked too, and the precompiled `alloc` st
 handles are `int`s to make that possible. The survey program agreed with Open MPI at once but for two
 mistakes of its own: it digested an unset word on one rank, and let a wildcard race with a later send.
 
+Both mends came before the program's first commit, so a second reader could judge only the result. It is as strict as a
+right test can be. Rank 0's result of `MPI_Exscan` is undefined by the standard and is the only result left out; `matching`
+starts from zeroed words. The barrier comes after the wildcards have matched and been digested, and sends a collective's
+traffic past slower ranks' pending wildcards, which tests more. No wildcard in the survey now has two possible *senders*;
+`farm.cpp` has that case.
+
 ## Threads
 
 bwa and minimap2 start pthreads even with `-t 1`, so refusing `clone` refused every aligner. Running them as
