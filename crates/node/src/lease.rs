@@ -93,7 +93,10 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
             tokio::task::spawn_blocking(trim_heap);
         }
         unanswered.push(async move { (sent, node.controllers.heartbeat(heartbeat, lease).await) });
-        let pause = match tokio::time::timeout(lease / 6, unanswered.next()).await {
+        // A successor to a silent leader takes over about now, and is found only by asking again.
+        let is_running_out = deadline.is_some_and(|end| sent < end && end < sent + lease * 2 / 3);
+        let patience = if is_running_out { lease / 15 } else { lease / 6 };
+        let pause = match tokio::time::timeout(patience, unanswered.next()).await {
             Ok(Some((sent, Some(Reply::Renewed { lease: granted, advice })))) => {
                 let until = deadline.max(Some(sent + granted)).expect("there is one");
                 session.post(move |session| session.on_renewal(until));
