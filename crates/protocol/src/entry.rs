@@ -36,8 +36,8 @@ pub struct Entry {
     pub moves: u64,
     /// An exited thread keeps its entry while it holds mail that a receiver may yet need.
     pub exited: bool,
-    /// The thread was given up for lost while it had holders, so its charge may be in nobody's
-    /// lease. Quota is held back for it until the owner says `Restored`.
+    /// The thread was given up for lost while it had holders or was moving, so its charge may be in
+    /// nobody's lease. Quota is held back for it until the owner says `Restored`.
     pub restoring: bool,
 }
 

@@ -287,12 +287,13 @@ impl Directory {
     /// The other party to an intent alone knows whether it has a live copy, so it gets the thread.
     fn give_up(&mut self, key: ThreadKey, lost: Seat) {
         let entry = self.entry(key).expect("the index lists only entries").clone();
+        let owner = seats(&entry).find(|&seat| seat != lost);
         let entry = Entry {
-            owner: seats(&entry).find(|&seat| seat != lost),
+            owner,
             epoch: entry.epoch.settled(),
             intent: None,
             unbroken_since: None,
-            restoring: !entry.exited && !entry.holders.is_empty(),
+            restoring: !entry.exited && (owner.is_some() || !entry.holders.is_empty()),
             ..entry
         };
         self.threads(key.job).tally.recoveries += 1;

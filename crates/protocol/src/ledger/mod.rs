@@ -22,6 +22,7 @@ use tidewater_model::{Amount, JobId, SessionId, TenantId};
 const HEADROOM_DIVISOR: u64 = 16;
 /// For this long a finished recall stands. An asker that is still waiting then needs another.
 const TICKET_LIFE: Duration = Duration::from_secs(5);
+const ANYTHING: Amount = Amount { threads: u64::MAX, bytes: u64::MAX };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ledger {
@@ -98,7 +99,7 @@ impl Ledger {
                 (account.lost_bytes, account.owed) = (0, Amount::ZERO);
             } else if known.is_none() && restoring > 0 {
                 // They were lost under an earlier leader, which alone knew what they had.
-                account.owed = Amount { threads: u64::MAX, bytes: u64::MAX };
+                account.owed = ANYTHING;
             }
         }
     }
@@ -124,7 +125,10 @@ impl Ledger {
                 account.note_fall(amount);
             }
         }
-        self.unreported.remove(&session);
+        if self.unreported.remove(&session) {
+            // Only an earlier leader knew what it had.
+            self.accounts.values_mut().for_each(|account| account.note_fall(ANYTHING));
+        }
         self.recall.forget(session);
         self.start_recall();
     }

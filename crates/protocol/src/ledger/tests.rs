@@ -156,3 +156,17 @@ fn children_that_a_lost_threads_log_may_name_are_not_granted_again() {
     assert_eq!(ask(&mut ledger, B, 2), Grant::Later);
     assert_eq!(ask(&mut ledger, B, 1), Grant::Granted(threads(1)));
 }
+
+#[test]
+fn what_a_node_that_died_unheard_may_have_held_is_not_granted_again_by_a_new_leader() {
+    let mut ledger = ledger();
+    let born = Amount { threads: 3, bytes: 30 };
+    ledger.set_job(JobId(1), TENANT, born, 0);
+    ledger.inherit(A);
+    ledger.set_job(JobId(1), TENANT, born, 1);
+    ledger.end_session(A);
+    assert_eq!(ask(&mut ledger, B, 0, 1), Grant::Later);
+
+    ledger.set_job(JobId(1), TENANT, born, 0);
+    assert_eq!(ask(&mut ledger, B, 0, 1), Grant::Granted(Amount::bytes(1)));
+}
