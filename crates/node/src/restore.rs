@@ -32,8 +32,6 @@ const BATCH: usize = 16;
 const BATCHES: usize = 6;
 const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(250);
-/// Threads are short of a copy meanwhile, so checkpoints give way for no longer than this.
-const RIGHT_OF_WAY: Duration = Duration::from_secs(2);
 /// How long room may take to be made, before the controller is asked for another node.
 const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -41,15 +39,6 @@ const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 pub struct State {
     waiting: Vec<Patient>,
     batches: usize,
-    /// When the batches that are under way, or those that they followed at once, began.
-    busy_since: Option<Instant>,
-}
-
-impl State {
-    /// Whether the checkpoints that a failure calls for should leave the disks to the restores.
-    pub fn has_right_of_way(&self) -> bool {
-        self.busy_since.is_some_and(|since| since.elapsed() < RIGHT_OF_WAY)
-    }
 }
 
 struct Patient {
@@ -139,7 +128,6 @@ impl Session {
             let addresses = holders.iter().filter_map(address).collect();
             let (node, handle) = (self.node.clone(), self.handle.clone());
             self.restores.batches += 1;
-            self.restores.busy_since.get_or_insert_with(Instant::now);
             tokio::spawn(async move {
                 let decisions = consult(&node, &batch, &addresses).await;
                 reach(Step::Sealed);
@@ -148,7 +136,6 @@ impl Session {
                 handle.post(|session| session.restores.batches -= 1);
             });
         }
-        self.restores.busy_since.take_if(|_| self.restores.batches == 0);
     }
 
     fn retry_restore(&mut self, key: ThreadKey) {

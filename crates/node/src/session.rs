@@ -173,13 +173,13 @@ impl Session {
                 self.advance(key, now);
             }
             self.load_convoys();
-            self.start_restores();
             self.start_saves();
             if self.stirred.is_empty() {
                 break;
             }
         }
         self.send_appends();
+        self.start_restores();
         self.send_output();
         self.send_lookups();
         self.send_sync();

@@ -192,8 +192,7 @@ impl Session {
     }
 
     pub fn start_saves(&mut self) {
-        let least_urgency =
-            usize::from(self.moves.has_right_of_way() || self.restores.has_right_of_way());
+        let least_urgency = usize::from(self.moves.has_right_of_way());
         for urgency in (least_urgency..=1).rev() {
             while let Some(tenant) = self.saves.lines[urgency].next(CREWS[urgency], Instant::now())
             {
