@@ -64,6 +64,11 @@ clients for some seconds, probably because a snapshot had swallowed its announce
 The supervisors looked for a quorum only on the public ports, saw none, and stopped everything after 3 s. They
 now ask the rebuilding member too, and the same seed then showed the new voter taking 5 to 7 s, undisturbed.
 
+Much later `a_crash_during_the_rebuild_loses_nothing` hung once. The rebuilder had been killed, and a member that it had
+just promoted took over. As we read the log, the third was still enrolling with the first, reached the second instead
+(on one host both use the same private port), and then waited for ever for word from the first. As etcd's one learner, it
+kept the first out too. A joining member now stops and starts again when it hears that anyone else is rebuilding. No test forces that order.
+
 ## Real power loss
 
 Everything above killed processes, which loses no write. So eight clusters of three controllers and three members ran

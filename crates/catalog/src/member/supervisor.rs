@@ -159,7 +159,7 @@ impl Supervisor {
         let mut child: Child = process::start(&self.args, &self.disk, cluster)?;
         let come_to_vote = async {
             if let Admission::Join { member, .. } = admission {
-                self.until_its_log_counts(member).await;
+                self.until_its_log_counts(member).await?;
             }
             if let Some(id) = learner {
                 self.promote(others, id).await?;
@@ -237,12 +237,23 @@ impl Supervisor {
     }
 
     /// A write must not be confirmed on a log that would then not be counted.
-    async fn until_its_log_counts(&self, rebuilder: usize) {
-        let counts = |report: Report| {
-            let rebuilt = matches!(report.holding, Holding::Log(_));
-            rebuilt || (report.rebuilding_port.is_some() && !report.alone)
-        };
-        while !self.report_of(&self.args.members[rebuilder]).await.is_some_and(counts) {
+    ///
+    /// Fails if another member has taken over the rebuilding. This one may be its learner by now, and
+    /// etcd admits no second learner while the first waits.
+    async fn until_its_log_counts(&self, rebuilder: usize) -> Result<()> {
+        loop {
+            let mut reports = self.reports().await;
+            let theirs = reports.remove(rebuilder);
+            anyhow::ensure!(
+                reports.iter().flatten().all(|other| other.rebuilding_port.is_none()),
+                "stopping etcd: another member is now rebuilding the cluster"
+            );
+            if theirs.is_some_and(|report| {
+                let rebuilt = matches!(report.holding, Holding::Log(_));
+                rebuilt || (report.rebuilding_port.is_some() && !report.alone)
+            }) {
+                return Ok(());
+            }
             sleep(POLL).await;
         }
     }
