@@ -42,6 +42,20 @@ conditional on the revision.
 A leader whose beats stall is invalid, but does not lose its term unless someone takes over. So losing
 only etcd's leader costs no reload.
 
+### How much slack is left
+
+The test that loses each controller and member in turn had once let a lease of 6 s lapse, on a badly overloaded host. Spinners
+do not cause that: it passed 12 times with 40 of them on its two cores, and 4 times with 130. With the default lease, under 40
+spinners or under 10 and four streams of synced writes, 96 failures of a head left at least 0.99 s of it.
+
+A slow *disk* does cause it. With eight clusters sharing 500 requests a second, leases lapsed. A term is valid only while etcd
+answers a beat within 1.3 s, and a longer `--lease`, the remedy that we gave operators, did not lengthen that. The takeover
+time is now 7/15 of the lease. Each beat states it, so controllers that are set up differently stay safe. That disk is too slow
+for 2.6 s as well, so the gain is by argument and has not been measured. Threads still freeze, and lose nothing, while etcd cannot write.
+
+The 0.99 s is after a leader is *paused*: a node's question to it hangs, and the node asked again only every 0.5 s. With a third
+of its lease gone it now asks every 0.2 s.
+
 ## An old disk looks like a restart
 
 A member that has forgotten an entry that it acknowledged can help to elect a leader that lacks it. The

@@ -131,9 +131,17 @@ forgotten when the leader changes.
 Both of the open findings above were fixed: see [rebuilding etcd](etcd-rebuild.md) and [fair share](fair-share.md).
 
 A cluster test then caught a node holding 258 MiB of its 256. A thread may allocate while it is being copied, and its
-destination took the larger charge on trust. It now declines a release that no longer fits. A *restored* thread is still
-charged in full after room has been found only for its pages, so a recovery can leave a node charged past its memory.
+destination took the larger charge on trust. It now declines a release that no longer fits. A *restored* thread could do the
+same, until [room was found for its whole charge](recovery.md#memory).
 
 After P4 first failed, the check had been changed to leave out seconds in which workers queued for a core. The second audit
-judged that less strict, so those seconds count again. A campaign with under 20 s to judge still passes without judging
-shares; its line for P4 then has no "worst windows".
+judged that less strict, so those seconds count again. A campaign with under 20 s to judge used to pass all the same. It now
+goes on striking until it has enough, and fails if ten more minutes do not bring that. Every second round used to spare the
+controllers and etcd. They are now struck in those rounds too, one fault at a time, on top of the nodes' three.
+
+**The stricter campaign broke the quota** (seed 107: 10 threads under a quota of 8), in a round that lost both a node and
+the leader. A new leader grants nothing until every node has said what it holds, and holds back what a dead node had said.
+A node that died *before it had said anything* counted as holding nothing, so the children in its threads' logs were granted
+again. That is inferred from the faults' order and the code, since a run cannot be replayed. Such a node now counts as holding
+anything, until the tenant's threads are restored. Test: `what_a_node_that_died_unheard_may_have_held_is_not_granted_again_by_a_new_leader`.
+Reading for it showed a like gap for a thread with no holders that loses one end of its move, which is closed too.

@@ -71,6 +71,28 @@ runs the nodes' CPU fell from 3.7 to 3.3 and from 5.2 to 4.1 seconds, and the ti
   them. I expected 30% fewer bytes on disk, and got **7%** (313 MB to 291).
 - Each halo still wakes two nodes. Neighbours in one worker would avoid that, and so would little else.
 
+### Checkpoints read their own mail back
+
+A later profile had the threads that write checkpoints at 5.6% of the solver, a fifth of it in the *merger*, which should
+have had nothing to copy. A checkpoint's list of pages and its record were one checksummed piece. Each save read the last
+list to check its base, and each merge read it again, so both read the record too, and with it some 10 MB of kept mail. The
+record's pages now lie beside the list and go to disk without being encoded first.
+
+Four ranks of 8 MB on four nodes, 13,200 steps, a checkpoint every 5 s; three runs of each in turn. The virtual machine was
+idle but its host was not: the same run had taken 16.7 s shortly before.
+
+| | before | record apart | and senders keep twice the mail (not kept) |
+|---|---|---|---|
+| CPU-s of the nodes' other threads, which write checkpoints | 3.66, 3.52, 4.10 | **1.82, 1.89, 1.95** | 1.64, 1.87, 1.61 |
+| that, over the workers' | 3.6% | **1.8%** | 1.6% |
+| CPU-s of the nodes' main threads, mostly routing halos | 13.0, 10.8, 14.3 | 12.3, 14.6, 14.8 | 11.3, 14.6, 12.6 |
+| seconds | 30.0, 29.2, 31.2 | 29.8, 31.4, 31.8 | 28.7, 30.5, 30.9 |
+
+Keeping more mail would make senders heavier to move, and had little to show, though at this pace the timer and not the mail
+set off most checkpoints. The time taken cannot tell the builds apart. `micro-overhead` understates the cost, since its runs
+"without" checkpoints still take those that kept mail forces: 28 of them. A throwaway build that keeps all mail and so takes
+none until the end needed 16.4 s on the quiet host, against 16.2 and 16.7 with them, one run each.
+
 ## Room for mail
 
 **The problem.** Each stream was bounded, but not their sum. A tenant with a quota of 128 MiB broadcast

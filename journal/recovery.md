@@ -1,7 +1,6 @@
 # What a restored thread brings with it
 
-Three things were wrong with a restore: it took back time, it took memory that the node did not have, and it was
-slow on a shared disk.
+A restore took back time, and took memory that the node did not have. It also has little time to spare.
 
 ## Sleep
 
@@ -46,3 +45,21 @@ node can make room only by sending others away. So:
 The size is kept in the leader's memory only; a new leader learns it from one more refusal. The three tests in
 `quota.rs` (fits nowhere, fits on one node, fits once others move) all fail on the old code. Mail in a record is
 still not charged before it lands.
+
+## Time
+
+The aim is the lease, 3 s, plus 2 s and the wire. `micro-recovery` restores 100 threads of 8 MiB, and had taken 4.5 to
+5.1 s in a sandbox. On a virtual machine of eight cores whose host was quiet it took **3.77, 4.00 and 3.93 s**, with nothing
+changed for speed. About 3.3 s of that is the lease and its margin for clocks.
+
+The guess was that the rest goes to the 3 GB of checkpoints that a failure calls for, which compete with 0.8 GB of reads. So
+*Let restores have the disks before the checkpoints that a failure calls for* held back those that nobody waits for.
+
+| seconds, in turn | before | with right of way |
+|---|---|---|
+| the host was busy by then | 4.04, 4.47, 4.51 | 4.43, 4.80, 4.27 |
+| the disk capped at 4,000 requests a second | 4.25, 4.35, 4.33 | 4.34, 4.47, 4.30 |
+
+It gained nothing, and leaves threads short of a copy for longer, so *Retire the restores' right of way, which gained nothing*
+removes it. Under that cap the reads alone need 0.8 s, so little was left to gain. Real slack on a slow disk would come from
+reading checkpoints *during* the lease of a node that has gone silent. That is not built.
