@@ -16,7 +16,7 @@ mod term;
 
 pub use term::Term;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 
 /// A key, and its new value or `None` to delete it. The last change to a key wins.
 pub type Change = (Vec<u8>, Option<Vec<u8>>);
@@ -51,16 +51,9 @@ impl Catalog {
     }
 
     /// A catalog in the etcd cluster whose members are at `endpoints`. They need not be up yet.
-    ///
-    /// A leader is replaced after `takeover` of silence, or 1.4 s if that is longer. No term is ever
-    /// valid while etcd takes about that long over a write.
-    pub async fn etcd(
-        endpoints: Vec<String>,
-        tls: rustls::ClientConfig,
-        takeover: Duration,
-    ) -> Result<Self, Error> {
+    pub async fn etcd(endpoints: Vec<String>, tls: rustls::ClientConfig) -> Result<Self, Error> {
         let client = etcd::Client::new(&endpoints, tls)?;
-        Ok(Self(Backend::Etcd(Arc::new(etcd::Election::new(client, takeover)))))
+        Ok(Self(Backend::Etcd(Arc::new(etcd::Election::new(client)))))
     }
 
     /// Waits until this controller leads. The others will know it as `name`.

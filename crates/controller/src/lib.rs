@@ -84,11 +84,7 @@ async fn run(args: Args) -> anyhow::Result<()> {
         .with_context(|| format!("cannot open the store in {}", args.dir.display()))?;
     let catalog = match args.etcd.as_slice() {
         [] => Catalog::embedded(args.dir.join("catalog"))?,
-        urls => {
-            // A longer lease is asked for on slow machines, where etcd is slow too.
-            let takeover = args.lease * 7 / 15;
-            Catalog::etcd(urls.to_vec(), credentials.controller_client_config(), takeover).await?
-        }
+        urls => Catalog::etcd(urls.to_vec(), credentials.controller_client_config()).await?,
     };
     tracing::info!("listening for nodes on {address}, and for clients on {}", https.local_addr()?);
 

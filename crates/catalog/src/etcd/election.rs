@@ -1,10 +1,9 @@
 //! Who leads, and the task that keeps a term alive.
 //!
-//! The leader keeps rewriting one key. A rival that has seen the same revision of it for the
-//! *takeover* time, by its own clock, may take over, provided that the revision is still the same.
-//! The leader counts itself valid for a little less from when it *sent* a beat, which is before any
-//! rival can have seen it. No clocks are compared. Each beat says its leader's takeover time, so
-//! controllers need not agree on one.
+//! The leader keeps rewriting one key. A rival that has seen the same revision of it for
+//! [`TAKEOVER`], by its own clock, may take over, provided that the revision is still the same.
+//! The leader counts itself valid for the shorter [`VALIDITY`] from when it *sent* a beat, which is
+//! before any rival can have seen it. No clocks are compared.
 //!
 //! etcd's own leases are not used, because a new etcd leader starts them all afresh: losing the one
 //! machine that leads both etcd and the controllers would cost two timeouts in a row.
@@ -24,9 +23,9 @@ const BEAT: &str = "tidewater/beat";
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// The shortest outlasts one of etcd's elections.
-const TAKEOVERS: (Duration, Duration) = (Duration::from_millis(1400), Duration::from_secs(60));
-const HINT_DEADLINE: Duration = Duration::from_millis(1300);
+const TAKEOVER: Duration = Duration::from_millis(1400);
+/// Allows for clocks whose rates differ by 7%.
+const VALIDITY: Duration = Duration::from_millis(1300);
 /// A leader that has been invalid for this long gives up its term.
 const GIVE_UP: Duration = Duration::from_secs(5);
 const COMPACT_EVERY: Duration = Duration::from_secs(10);
@@ -36,25 +35,16 @@ pub(crate) struct Election {
     /// Held from the start of a campaign to the end of its term.
     candidacy: Arc<Mutex<()>>,
     /// What our beats say. Finding it during a campaign means that the last term was our own.
-    /// Sixteen random bytes, and then the takeover time in milliseconds.
-    mark: Vec<u8>,
-    takeover: Duration,
+    mark: [u8; 16],
 }
 
 impl Election {
-    pub fn new(client: Client, takeover: Duration) -> Self {
-        let ms = takeover.clamp(TAKEOVERS.0, TAKEOVERS.1).as_millis() as u16;
-        let mark = [&rand::random::<[u8; 16]>()[..], &ms.to_le_bytes()].concat();
-        Self { client, candidacy: Arc::default(), mark, takeover: Duration::from_millis(ms.into()) }
-    }
-
-    /// Allows for clocks whose rates differ by 7%.
-    fn validity(&self) -> Duration {
-        self.takeover * 13 / 14
+    pub fn new(client: Client) -> Self {
+        Self { client, candidacy: Arc::default(), mark: rand::random() }
     }
 
     pub async fn leader(&self) -> Option<String> {
-        let found = timeout(HINT_DEADLINE, self.client.call(&Range::key(LEADER))).await.ok()?;
+        let found = timeout(VALIDITY, self.client.call(&Range::key(LEADER))).await.ok()?;
         String::from_utf8(found.pairs.first()?.value.to_vec()).ok()
     }
 
@@ -62,12 +52,11 @@ impl Election {
         let candidacy = self.candidacy.clone().lock_owned().await;
         loop {
             let beat = self.await_vacancy().await;
-            let ops = vec![Op::put(LEADER, name.to_owned()), Op::put(BEAT, self.mark.clone())];
+            let ops = vec![Op::put(LEADER, name.to_owned()), Op::put(BEAT, self.mark.to_vec())];
             let sent = now();
             let reply = self.client.call(&Txn::if_written_at(BEAT, beat, ops)).await;
             if reply.succeeded {
-                let (term, office) =
-                    Term::begin(reply.header.revision as u64, sent + self.validity());
+                let (term, office) = Term::begin(reply.header.revision as u64, sent + VALIDITY);
                 tokio::spawn(self.lead(reply.header.revision, office, candidacy));
                 return term;
             }
@@ -87,9 +76,7 @@ impl Election {
                 first_seen = (beat.mod_revision, now());
             }
             let resigned = beat.value.is_empty();
-            let theirs = beat.value.last_chunk().map_or(0, |ms| u16::from_le_bytes(*ms));
-            let takeover = self.takeover.max(Duration::from_millis(theirs.into()));
-            if resigned || beat.value == self.mark || now() - first_seen.1 >= takeover {
+            if resigned || beat.value == self.mark[..] || now() - first_seen.1 >= TAKEOVER {
                 return beat.mod_revision;
             }
             sleep(LOOK_EVERY).await;
@@ -107,21 +94,21 @@ impl Election {
         }
         drop(office);
         // Now that the term can never be valid again, its successor need not wait.
-        let _ = timeout(self.validity(), fence.apply(vec![Op::put(BEAT, "")])).await;
+        let _ = timeout(VALIDITY, fence.apply(vec![Op::put(BEAT, "")])).await;
     }
 
     /// Returns when the term is lost.
     async fn keep_beating(&self, fence: Fence<'_>, validity: &Validity) {
-        let beat = async || (now(), fence.apply(vec![Op::put(BEAT, self.mark.clone())]).await);
+        let beat = async || (now(), fence.apply(vec![Op::put(BEAT, self.mark.to_vec())]).await);
         // Beats overlap, so that the first answer after a stall is to a recent one.
         let mut beats = FuturesUnordered::new();
         let mut ticks = tokio::time::interval(BEAT_EVERY);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         while now() < validity.until() + GIVE_UP {
             tokio::select! {
-                _ = ticks.tick() => beats.push(timeout(self.validity(), beat())),
+                _ = ticks.tick() => beats.push(timeout(VALIDITY, beat())),
                 Some(answered) = beats.next() => match answered {
-                    Ok((sent, Ok(_))) => validity.extend_to(sent + self.validity()),
+                    Ok((sent, Ok(_))) => validity.extend_to(sent + VALIDITY),
                     Ok((_, Err(_))) => return,
                     Err(_too_late_to_help) => {}
                 },

@@ -5,7 +5,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::{fs, future::poll_fn, pin::pin, process::Command, task::Poll, thread, time::Duration};
+use std::{fs, future::poll_fn, pin::pin, process::Command, task::Poll, thread};
 use tempfile::TempDir;
 use tidewater_catalog::Catalog;
 use tidewater_catalog::member::{Address, Args, find_etcd, supervise};
@@ -67,14 +67,7 @@ impl Cluster {
 
     pub async fn catalog_as(&self, credentials: &Credentials, members: &[usize]) -> Catalog {
         let urls = members.iter().map(|&member| self.addresses[member].client_url()).collect();
-        Catalog::etcd(urls, credentials.controller_client_config(), Duration::ZERO).await.unwrap()
-    }
-
-    pub async fn patient_catalog(&self, members: &[usize], takeover: Duration) -> Catalog {
-        let tls =
-            Credentials::load(self.dir.path().join("keys")).unwrap().controller_client_config();
-        let urls = members.iter().map(|&member| self.addresses[member].client_url()).collect();
-        Catalog::etcd(urls, tls, takeover).await.unwrap()
+        Catalog::etcd(urls, credentials.controller_client_config()).await.unwrap()
     }
 
     pub fn revive(&mut self, member: usize) {

@@ -159,13 +159,3 @@ async fn a_node_cannot_read_the_catalog() {
 
     assert_eq!(cluster.catalog_as(&node, &[0]).await.leader().await, None);
 }
-
-#[tokio::test]
-async fn a_hasty_rival_waits_out_a_patient_leaders_term() {
-    let cluster = Cluster::start(3).await;
-    let first = lead(&cluster.patient_catalog(&[0], 2 * A_WHILE).await, "patient").await;
-    cluster.signal(0, Signal::STOP);
-
-    let _second = lead(&cluster.catalog_through(&[1, 2]).await, "hasty").await;
-    assert!(!first.is_valid());
-}
