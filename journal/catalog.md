@@ -48,10 +48,19 @@ The test that loses each controller and member in turn had once let a lease of 6
 do not cause that: it passed 12 times with 40 of them on its two cores, and 4 times with 130. With the default lease, under 40
 spinners or under 10 and four streams of synced writes, 96 failures of a head left at least 0.99 s of it.
 
-A slow *disk* does cause it. With eight clusters sharing 500 requests a second, leases lapsed. A term is valid only while etcd
-answers a beat within 1.3 s, and a longer `--lease`, the remedy that we gave operators, did not lengthen that. The takeover
-time is now 7/15 of the lease. Each beat states it, so controllers that are set up differently stay safe. That disk is too slow
-for 2.6 s as well, so the gain is by argument and has not been measured. Threads still freeze, and lose nothing, while etcd cannot write.
+A slow *disk* does cause it. Four clusters, two of each build, ran that test side by side on a disk capped at 500 requests a second.
+
+| | the test | left of the 6 s at a failover |
+|---|---|---|
+| before | failed 1 of 8 | seven times 0.4 to 2.5 s, in one look at the logs |
+| a takeover time that grows with the lease, and the read that checksums added | **failed 4 of 4** | lapsed by up to 1 s |
+| **the first takeover time, and a load by local reads** | passed 4 of 4 | once 2.9 s, and otherwise over 3, in the same look |
+
+**The wrong guess** was that terms were being lost to slow beats, so that a longer lease should buy a longer term. It was landed on
+that argument, measured afterwards, and taken out again (*Retire the takeover time that grew with the lease*). The time went to the new
+leader's *load*, whose reads each waited for a quorum, and so for a sync. They need not: a member that knows of the new term has all that
+earlier terms wrote, and the fence tests just that. With twice the clusters on that disk, before this mend, leases lapsed again and again.
+Threads freeze, and lose nothing, for as long as etcd cannot write.
 
 The 0.99 s is after a leader is *paused*: a node's question to it hangs, and the node asked again only every 0.5 s. With a third
 of its lease gone it now asks every 0.2 s.

@@ -67,7 +67,8 @@ now ask the rebuilding member too, and the same seed then showed the new voter t
 Much later `a_crash_during_the_rebuild_loses_nothing` hung once. The rebuilder had been killed, and a member that it had
 just promoted took over. As we read the log, the third was still enrolling with the first, reached the second instead
 (on one host both use the same private port), and then waited for ever for word from the first. As etcd's one learner, it
-kept the first out too. A joining member now stops and starts again when it hears that anyone else is rebuilding. No test forces that order.
+kept the first out too. A joining member now stops and starts again when it hears that anyone else is rebuilding. No test forces
+that order, but in 24 more runs of this one it came about once, and all passed.
 
 ## Real power loss
 

@@ -145,3 +145,7 @@ A node that died *before it had said anything* counted as holding nothing, so th
 again. That is inferred from the faults' order and the code, since a run cannot be replayed. Such a node now counts as holding
 anything, until the tenant's threads are restored. Test: `what_a_node_that_died_unheard_may_have_held_is_not_granted_again_by_a_new_leader`.
 Reading for it showed a like gap for a thread with no holders that loses one end of its move, which is closed too.
+
+Seeds 101 to 108 ran for five minutes each on a virtual machine of their own, the last six with the stricter rounds. They broke
+nothing else, and their worst shares were off by 1.9 to 4.8%. Seed 107 after the mend kept the quota, but **a share was off by 10.6%**
+(`light`, over its due), while the machine's host was busy.

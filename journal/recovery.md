@@ -21,7 +21,7 @@ of the last began the 125 s again, and losses that kept coming would have held i
 The entry is sent to the holders though nothing waits for it. So is the log before a long sleep to an absolute time,
 which was probably worked out from a reading of the clock. Ten seconds is a guess: it keeps 200,000 threads that nap
 for 5 s at a time from writing on every nap. Two tests in `replay.rs` crash a sleeper's node every 14 s; on the old code
-neither job ended in twelve crashes. A receive's timeout still starts again from the last checkpoint.
+neither job ended in twelve crashes. The audit's case then passed four runs of four. A receive's timeout still starts again from the last checkpoint.
 
 ## Memory
 

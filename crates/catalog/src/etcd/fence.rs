@@ -19,8 +19,14 @@ impl Fence<'_> {
         if reply.succeeded { Ok(reply) } else { Err(Error::NotLeader) }
     }
 
+    /// A `local` read sees all that earlier terms wrote, since a member that lacks any of it has yet
+    /// to hear of this term, and fails the fence. A quorum is then asked after all.
     pub async fn read(self, range: Range) -> Result<Vec<KeyValue>, Error> {
-        let mut reply = self.apply(vec![Op::range(range)]).await?;
+        let mut reply = self.apply(vec![Op::range(range.clone())]).await;
+        if reply.is_err() && range.local {
+            reply = self.apply(vec![Op::range(Range { local: false, ..range })]).await;
+        }
+        let mut reply = reply?;
         let range = reply.replies.pop().and_then(|reply| reply.range);
         Ok(range.ok_or_else(|| Error::Damaged("etcd left a read unanswered".into()))?.pairs)
     }

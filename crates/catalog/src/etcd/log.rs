@@ -21,7 +21,7 @@ use crate::{Change, Contents, Error};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops};
 use tokio::sync::Notify;
 
 const BASE: &str = "tidewater/base/";
@@ -167,14 +167,21 @@ impl<'a> Log<'a> {
         fence: Fence<'_>,
         end: u64,
     ) -> Result<(BTreeMap<Bytes, Bytes>, Tail), Error> {
+        // Until this term has written, one member's copy will do. On a slow disk each read through a
+        // quorum waits for a sync, and leases are running out meanwhile.
+        let local = self.tail.lock().is_none();
         let (least_end, base, snapshot, log) = {
             let _no_deletions = self.reading.lock().await;
-            let least_end: u64 = read_last(fence, Range::key(END)).await?;
-            let bases =
-                Range { key: BASE.into(), end: chunk_key(BASE, u64::MAX), ..Range::default() };
+            let least_end: u64 = read_last(fence, Range { local, ..Range::key(END) }).await?;
+            let bases = Range {
+                key: BASE.into(),
+                end: chunk_key(BASE, u64::MAX),
+                local,
+                ..Range::default()
+            };
             let base: Base = read_last(fence, bases).await?;
-            let snapshot = read_run(fence, &base.prefix(), 0, base.chunks).await?;
-            let log = read_run(fence, LOG, base.log_from, end).await?;
+            let snapshot = read_run(fence, &base.prefix(), 0..base.chunks, local).await?;
+            let log = read_run(fence, LOG, base.log_from..end, local).await?;
             (least_end, base, snapshot, log)
         };
         let next = base.log_from + log.len() as u64;
@@ -203,14 +210,14 @@ async fn read_last<T: Default + DeserializeOwned>(
 async fn read_run(
     fence: Fence<'_>,
     prefix: &str,
-    first: u64,
-    end: u64,
+    ops::Range { start: first, end }: ops::Range<u64>,
+    local: bool,
 ) -> Result<Vec<Bytes>, Error> {
     let mut chunks = Vec::new();
     loop {
         let next_key = |chunks: &[Bytes]| chunk_key(prefix, first + chunks.len() as u64);
         let (key, end) = (next_key(&chunks), chunk_key(prefix, end));
-        let page = fence.read(Range { key, end, limit: CHUNKS_PER_READ, local: false }).await?;
+        let page = fence.read(Range { key, end, limit: CHUNKS_PER_READ, local }).await?;
         let last_page = (page.len() as i64) < CHUNKS_PER_READ;
         for pair in page {
             if pair.key != next_key(&chunks) {
