@@ -54,11 +54,19 @@ alternating runs on an idle VM. The floor is 16.0 s.
 - **Waste is seen too late.** A page counted as wasted only once it had been written again. A thread that sweeps at
   twice the link's rate gets there long after, and such threads were sent 1.26 to 1.42 times. A slice now also
   counts against the budget if the thread meanwhile dirtied half as many fresh pages.
-- **Waiting can undo a copy.** One thread was sent 1.74 times, most likely because it slept for a partner in lockstep,
-  looked cold, and then rewrote everything while it waited for its turn. A thread with over a quarter of itself at
-  stake now goes without one. A thread that wakes and rewrites everything between two scans can still cost up to twice its size.
+- **Waiting can undo a copy.** At first a thread took its turn only after pre-copying. One was sent 1.74 times, most likely
+  because it rewrote everything while it waited. Letting those with over a quarter of themselves at stake go without a turn
+  brought the long stalls back: threads short of CPU, pre-copied side by side, were sent up to 1.42 times and stalled for 14 s.
+  So a thread now takes its turn as soon as it has dirtied 16 MiB, and is pre-copied at the link's full rate. For such
+  threads (0.15 CPUs a node, one run each) the longest stall fell from 3.9 s to 0.9, and the bytes sent from 1.17 to 1.07.
+  The table above is from before this. One that sleeps through a quarter of its copy still goes without a turn, and
+  may cost up to twice its size.
 - **Hurrying every pause was worse.** It cut the longest pause of a warm wave from 458 to 186 ms, but raised the p99 of
   small threads from 52 to 107 (one run each). A socket filled at the hurried rate drains at the slow one.
+
+In one run of `spike-hot` at half size, no hot thread was then sent more than 1.22 times or stalled for over 3.7 s, and the
+2 GB thread paused for 123 ms. The borrower was packed after 26.3 s against an aim of 24.6: five of the six hot threads
+were ordered to one node, whose link was full from the first to the last.
 
 ## One thread alone: not met
 

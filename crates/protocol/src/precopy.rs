@@ -74,9 +74,14 @@ impl Precopy {
         Some(slice)
     }
 
-    /// Whether the thread should be stopped without delay, since it is undoing much that was copied.
+    /// What has been written during this pass, and so is left for later.
+    pub fn hot_bytes(&self) -> u64 {
+        self.hot.bytes()
+    }
+
+    /// Whether so much has been copied that a wait, in which the thread could undo it, costs too much.
     pub fn has_much_to_lose(&self, present: &PageSet) -> bool {
-        self.is_outrun(present) && self.wasted_bytes + self.copied.bytes() > present.bytes() / 4
+        self.wasted_bytes + self.copied.bytes() > present.bytes() / 4
     }
 
     fn is_outrun(&self, present: &PageSet) -> bool {
@@ -146,8 +151,8 @@ mod tests {
     fn a_thread_that_wakes_when_half_copied_is_not_left_to_undo_the_rest() {
         let first = |bytes| PageSet::from_iter(std::iter::once(0..bytes));
         let (present, mut precopy) = (first(SIZE), Precopy::new(PageSet::default(), 0));
-        (0..SIZE / 2 / SLICE_BYTES).for_each(|_| drop(precopy.next(&present, &first(0))));
         assert!(!precopy.has_much_to_lose(&present));
+        (0..SIZE / 2 / SLICE_BYTES).for_each(|_| drop(precopy.next(&present, &first(0))));
         assert_eq!(precopy.next(&present, &first(SIZE / 4)), None);
         assert!(precopy.has_much_to_lose(&present));
     }

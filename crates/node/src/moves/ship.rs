@@ -32,10 +32,15 @@ impl<'a> Lane<'a> {
         let Berth { held, mut sent_bytes, post_copy, .. } = berth;
         sent_bytes += self.send_luggage(errand)?;
         let mut precopy = Precopy::new(held, self.node.method.enough_bytes());
-        let mut scan = errand.scan()?;
+        let (mut scan, mut turn) = (errand.scan()?, None);
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {
             sent_bytes += self.copy(errand, &slice)?;
             self.catch_up()?;
+            // It is likely to stall, so it waits now, before there is much for it to undo.
+            let is_hot = precopy.hot_bytes() > PAUSE_BYTES;
+            if is_hot && turn.is_none() && !precopy.has_much_to_lose(&scan.present) {
+                turn = Some(self.await_turn(errand)?);
+            }
             scan = errand.scan()?;
         }
         self.writer.flush()?;
@@ -43,8 +48,9 @@ impl<'a> Lane<'a> {
         reach(Step::IntentRecorded);
 
         let is_long = precopy.missing(&scan.present, &PageSet::default()).bytes() > PAUSE_BYTES;
-        let may_wait = is_long && !precopy.has_much_to_lose(&scan.present);
-        let _turn = if may_wait { self.await_turn(errand)? } else { None };
+        if is_long && turn.is_none() && !precopy.has_much_to_lose(&scan.present) {
+            turn = Some(self.await_turn(errand)?);
+        }
         self.urge.hurried = is_long;
         let outcome = self.stop_and_release(errand, precopy, sent_bytes, post_copy);
         if is_long && self.node.spec.link_bits_per_s.is_some() {
@@ -52,6 +58,7 @@ impl<'a> Lane<'a> {
         }
         self.urge.hurried = false;
         self.writer.set_urge(self.urge);
+        drop(turn);
         outcome
     }
 
