@@ -49,6 +49,38 @@ The last row misses the target. The machine had no cores to give, with or withou
 show a real weakness: a receiver grants a newcomer its rate without waiting for the others to slow down,
 so a sender whose background thread is starved overruns the link for that long.
 
+## What it buys in a spike
+
+`spike-cold` cut down to fit an idle 8-core VM: six nodes of one CPU at 1 Gbit/s, and a borrower of 500 threads that goes
+down to two of them. Three seeds, with and without `--node-arg=--no-storm-control` in turn.
+
+| | on | off |
+|---|---|---|
+| bystander p99 in the handover, ms | **4.5, 6.0, 5.2** | 122, 64, 15 |
+| the same for logged sends | **16, 17, 13** | 34, 31, 38 |
+| pauses of threads up to 8 MiB, p99 ms | **17, 17, 16** | 97, 57, 61 |
+| borrower packed, s | 11.4, 12.2, 9.6 | 10.5, 9.2, 8.8 |
+| first thread landed, s | 4.0, 3.9, 1.3 | 1.8, 1.3, 1.0 |
+
+It buys short queues, and costs some time. In the first two pairs the wave also began over 2 s later with it on, which was not
+traced; from the first landing to the last it was no slower. The third pair, which began alike, moved 3% more bytes in 9% more time.
+The bystander's figure *before* the spike was 113 to 243 ms in all six runs, with the links idle, so the worst figures
+on the right may not be all the links' doing.
+
+## Finishing together
+
+A link was divided equally among a tenant's streams, so in a full cold spike the small lots ended after 10 to 12 s and the
+largest after 15.3, when its destination had had 13.4 s of bytes. A stream now tells the pacer how much it has left, and is weighed by that, within
+a factor of three so that no small thread's pause grows long. `micro-wave` has only two busy links, which were full already:
+16.3, 15.6 and 16.4 s against 16.6, 15.7 and 16.5, or 1.09 times the floor. **Its gain on many links has not been measured alone.**
+
+## Does the node keep mail waiting?
+
+Every task of the session's thread was timed through a scaled spike. About a thousand took over 0.7 ms, and up to 11, but they
+had used only a twentieth of that time as CPU, and tasks that take no lock were among them: the thread had lost its core.
+So nothing was moved off it. The one long call is starting a worker, 0.55 ms. In a full *warm* spike the bystander's p99 was
+still 12.6 ms, on sources as on destinations, while the nodes themselves took eight cores beside the tenants' 24, of 32.
+
 ## Wrong guesses
 
 - **"A flow that sends less than its rate should be held to what it sends."** That frees its share for
