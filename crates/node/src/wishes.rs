@@ -33,6 +33,7 @@ pub struct Wishes {
 enum End {
     #[default]
     Nothing,
+    Finish,
     Exit,
     Final,
 }
@@ -178,6 +179,10 @@ impl Session {
                 }
             } else {
                 thread.copy.saving.want_exit_saved();
+                if wishes.end_sent < End::Finish && key.thread.rank().is_some() {
+                    wishes.end_sent = End::Finish;
+                    ops.push(Op::Finish);
+                }
             }
             if wishes.drained && wishes.end_sent < End::Final {
                 wishes.end_sent = End::Final;

@@ -434,6 +434,7 @@ impl World {
                 .filter(|_| !entry.exited && (wishes.drained || copy.writes.exit_saved))
                 .map(Op::Exit),
         );
+        ops.extend(wishes.exit.as_ref().filter(|exit| exit.status == 0).map(|_| Op::Finish));
         ops.extend(wishes.drained.then_some(Op::Retire));
         let (chunks, serial) = (wishes.output.clone(), copy.writes.serial);
         ops.into_iter().for_each(|op| self.session(at).petition(thread, (epoch, op)));

@@ -44,6 +44,8 @@ struct Threads {
     entries: BTreeMap<ThreadId, Entry>,
     addresses: Addresses,
     tally: Tally,
+    /// Living ranks whose present copies have sent [`Op::Finish`](crate::entry::Op::Finish).
+    finished: BTreeSet<ThreadId>,
 }
 
 /// A job's counts. All but `recoveries` follow from its entries.
@@ -307,6 +309,11 @@ impl Directory {
         let before = threads.tally;
         if let Some(old) = threads.entries.remove(&key.thread) {
             threads.tally.count(key.thread, &old, -1);
+            // Another copy may go another way, and say more before it ends.
+            let copy = |entry: &Entry| (entry.owner, entry.epoch, entry.exited);
+            if new.as_ref().map(copy) != Some(copy(&old)) {
+                threads.finished.remove(&key.thread);
+            }
             self.unplaced.remove(&key);
             for seat in seats(&old) {
                 let session = self.sessions.get_mut(&seat).expect("entries name live sessions");

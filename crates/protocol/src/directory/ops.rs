@@ -2,7 +2,7 @@
 
 use super::{Directory, Outcome};
 use crate::entry::{Entry, MOST_EXTENTS, Op, Seat};
-use tidewater_model::{Epoch, Exit, ThreadId, ThreadKey};
+use tidewater_model::{Epoch, Exit, JobId, ThreadId, ThreadKey};
 
 /// A thread whose worker has died this often, less what has been forgiven, fails its job.
 pub(super) const MOST_LOSSES: u32 = 25;
@@ -78,6 +78,10 @@ impl Directory {
             Op::Spawn { ordinal, child } if *ordinal == entry.spawned && !entry.exited => {
                 return self.spawn(key, entry, *child);
             }
+            Op::Finish if !entry.exited && key.thread.rank().is_some() => {
+                self.threads(key.job).finished.insert(key.thread);
+                return self.end_if_finished(key.job);
+            }
             Op::Exit(exit) if !entry.exited => return self.exit(key, entry, exit),
             Op::Lost => return self.lose(key, asker),
             Op::Unhoused { bytes } => {
@@ -118,8 +122,15 @@ impl Directory {
         let Some(rank) = key.thread.rank() else { return };
         if exit.status != 0 {
             self.end_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
-        } else if self.threads(key.job).tally.living_ranks == 0 {
-            self.end_job(key.job, Outcome::Succeeded);
+        } else {
+            self.end_if_finished(key.job);
+        }
+    }
+
+    fn end_if_finished(&mut self, job: JobId) {
+        let threads = self.threads(job);
+        if threads.tally.living_ranks == threads.finished.len() as u64 {
+            self.end_job(job, Outcome::Succeeded);
         }
     }
 

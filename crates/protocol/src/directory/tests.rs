@@ -118,6 +118,18 @@ fn a_job_ends_with_its_last_rank_or_its_first_failure() {
 }
 
 #[test]
+fn a_job_ends_once_every_ranks_present_copy_has_finished() {
+    let (mut directory, other) = (directory(2), ThreadKey { thread: ThreadId(1), ..KEY });
+    directory.sync(A, &[(KEY, BORN, Op::Finish), (KEY, BORN, Op::Finish)], false);
+    directory.apply(A, KEY, BORN, &Op::Lost);
+    directory.place(KEY, A);
+    directory.sync(A, &[(other, BORN, Op::Finish), (KEY, BORN, Op::Finish)], false);
+    assert_eq!(directory.take_changes().ended, []);
+    directory.apply(A, KEY, directory.entry(KEY).unwrap().epoch, &Op::Finish);
+    assert_eq!(directory.take_changes().ended, [(JOB, Outcome::Succeeded)]);
+}
+
+#[test]
 fn a_thread_that_keeps_killing_its_worker_fails_its_job() {
     let mut directory = directory(1);
     for death in 0..=ops::MOST_LOSSES {
