@@ -63,12 +63,6 @@ impl Pacer {
         Some(Hold { changes, time })
     }
 
-    /// Whether the worker has lately used less than its rate.
-    pub fn has_slack(&self) -> bool {
-        let bucket = self.bucket.lock();
-        bucket.tokens_s > depth_s(bucket.rate) / 2.0
-    }
-
     /// Sleeps until the hold may have lifted.
     pub fn wait(&self, hold: Hold) {
         futex_wait(&self.page.changes, hold.changes, hold.time);

@@ -11,12 +11,8 @@ use std::time::Duration;
 
 /// More than a round trip to a close node whose runner sleeps, or neither end would ever start.
 const SPIN: Duration = Duration::from_micros(300);
-/// Mail goes quickly back and forth if there is no more work than this between two waits.
+/// After working longer than this between two waits, a wake-up is small beside the work.
 const SHORT_WORK: Duration = Duration::from_micros(80);
-/// A thread that waits for its neighbours after every short step would lose its core each time, and
-/// hold them all up while it got one back. It keeps the core for a part of a step, if its rate allows.
-const LONGEST_STEP: Duration = Duration::from_millis(50);
-const STEP_SPIN: Duration = Duration::from_micros(700);
 const MOST_MISSES: u32 = 10;
 
 /// The runner that has the part.
@@ -35,7 +31,7 @@ impl Porter {
         let chute = &world.page.chute;
         let is_wanted = || !chute.is_empty() || world.queue.is_called_for(PORTER);
         chute.set_door(Door::Watched);
-        if !self.spin(world, is_wanted) {
+        if !self.spin(is_wanted) {
             chute.set_door(Door::Asleep);
             if !is_wanted() {
                 chute.sleep();
@@ -47,13 +43,11 @@ impl Porter {
         wanted
     }
 
-    fn spin(&mut self, world: &World, is_wanted: impl Fn() -> bool) -> bool {
+    fn spin(&mut self, is_wanted: impl Fn() -> bool) -> bool {
         let began = lease_clock();
-        let longest = match began.saturating_sub(self.woke_at) {
-            work if work <= SHORT_WORK => SPIN,
-            work if work <= LONGEST_STEP && world.pacer.has_slack() => (work / 2).min(STEP_SPIN),
-            _ => return false,
-        };
+        if began.saturating_sub(self.woke_at) > SHORT_WORK {
+            return false;
+        }
         if let Some(left) = self.waits_to_skip.checked_sub(1) {
             self.waits_to_skip = left;
             return false;
@@ -61,7 +55,7 @@ impl Porter {
         while !is_wanted() {
             // The node may have been woken on this very processor.
             std::thread::yield_now();
-            if lease_clock() > began + longest {
+            if lease_clock() > began + SPIN {
                 self.misses = (self.misses + 1).min(MOST_MISSES);
                 self.waits_to_skip = (1 << self.misses) - 2;
                 return false;
