@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 const GRAIN: f64 = 0.005;
 
 /// A shrunk borrower lends until it is this much shorter than the owner, who keeps the slack.
-const BORROWER_FIRST: f64 = 0.06;
+const BORROWER_FIRST: f64 = 0.1;
 
 /// `None` if there is idle CPU for the threads, or nobody who can lend them enough in one place.
 pub fn choose(survey: &Survey, books: &Books, new: Newcomers) -> Option<usize> {
