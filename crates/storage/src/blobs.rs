@@ -18,6 +18,8 @@ const PARTIAL_PREFIX: &str = "partial-";
 /// A writer syncs this often, so that a large file never builds a backlog of dirty pages for
 /// other syncs on the disk to wait behind.
 const SYNC_EVERY_BYTES: usize = 32 << 20;
+/// Written in these pieces, a file is cached in huge pages, which speeds up threads that map it.
+const PIECE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Blobs {
@@ -53,6 +55,7 @@ impl Blobs {
     pub fn writer(&self, digest: Digest) -> io::Result<BlobWriter> {
         Ok(BlobWriter {
             file: NamedTempFile::with_prefix_in(PARTIAL_PREFIX, &self.dir)?,
+            piece: Vec::new(),
             blobs: self.clone(),
             digest,
             hasher: blake3::Hasher::new(),
@@ -104,6 +107,8 @@ impl Blobs {
 #[derive(Debug)]
 pub struct BlobWriter {
     file: NamedTempFile,
+    /// At most `PIECE_BYTES`, and not written yet.
+    piece: Vec<u8>,
     blobs: Blobs,
     digest: Digest,
     hasher: blake3::Hasher,
@@ -122,6 +127,7 @@ impl BlobWriter {
             let text = format!("{len} bytes hash to {found}, not {wanted}; send the file again");
             return Err(io::Error::new(io::ErrorKind::InvalidData, text));
         }
+        self.file.write_all(&self.piece)?;
         self.file.as_file().set_permissions(Permissions::from_mode(0o444))?;
         self.sync()?;
         self.file.persist(self.blobs.path(self.digest))?;
@@ -142,7 +148,13 @@ impl Write for BlobWriter {
         if self.unsynced_bytes >= SYNC_EVERY_BYTES {
             self.sync()?;
         }
-        let written = self.file.write(bytes)?;
+        if self.piece.len() == PIECE_BYTES {
+            // Part of it may have been written, so the file is spoilt.
+            self.file.write_all(&self.piece).inspect_err(|_| self.sync_failed = true)?;
+            self.piece.clear();
+        }
+        let written = bytes.len().min(PIECE_BYTES - self.piece.len());
+        self.piece.extend_from_slice(&bytes[..written]);
         self.hasher.update(&bytes[..written]);
         self.unsynced_bytes += written;
         Ok(written)

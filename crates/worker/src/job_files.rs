@@ -126,6 +126,8 @@ fn map(file: &File, address: u64, len: u64) -> io::Result<&'static [u8]> {
     // that it has stored under its hash.
     unsafe {
         let start = mm::mmap(address as _, len as usize, ProtFlags::READ, flags, file, 0)?;
+        // Only advice, for when the file must be read in again.
+        let _ = mm::madvise(start, len as usize, mm::Advice::LinuxHugepage);
         Ok(slice::from_raw_parts(start.cast(), len as usize))
     }
 }

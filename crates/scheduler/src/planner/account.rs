@@ -234,8 +234,7 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
 
         // A steady contender's entitlement moves because of what others do, not what it does.
         let steady = was_steady && tenant.contends();
-        // Sleepers that merely queue for a moment look like a jump, but do not outlast the stir.
-        if !steady && !tenant.stirring && (tenant.entitled - account.usual_cpus).abs() > jump_cpus {
+        if !steady && (tenant.entitled - account.usual_cpus).abs() > jump_cpus {
             account.note_jump(now);
         }
         let believed = steady || account.has_jumped(now);

@@ -18,10 +18,13 @@ const BORROWER_FIRST: f64 = 0.1;
 
 /// `None` if there is idle CPU for the threads, or nobody who can lend them enough in one place.
 pub fn choose(survey: &Survey, books: &Books, new: Newcomers) -> Option<usize> {
-    let wanted = new.threads as f64;
-    let demand = survey.tenants[new.tenant].demand + wanted;
+    let thread_cpus = survey.tenants[new.tenant].thread_cpus;
+    let wanted = new.threads as f64 * thread_cpus;
+    let demand = survey.tenants[new.tenant].demand + new.threads as f64;
     let entitlements = survey.entitlements_if(new.tenant, demand);
-    if wanted > survey.machine_cpus.max(1.0) || entitlements[new.tenant] < demand {
+    if wanted > survey.machine_cpus.max(thread_cpus)
+        || entitlements[new.tenant] < demand * thread_cpus
+    {
         return None;
     }
     let lends = |cell: &&Cell| cell.tenant != new.tenant && survey.tenants[cell.tenant].contends();
@@ -57,12 +60,12 @@ pub fn choose(survey: &Survey, books: &Books, new: Newcomers) -> Option<usize> {
             continue;
         }
         let lacking = wanted - survey.idle_cpus(at);
-        if lacking <= SQUEEZE {
+        if lacking <= SQUEEZE * thread_cpus {
             return None;
         }
         let lenders = || survey.cells_at(at).iter().filter(lends);
         let lent: f64 = lenders().map(|cell| cell.given).sum();
-        let enough = lent >= lacking - SQUEEZE;
+        let enough = lent >= lacking - SQUEEZE * thread_cpus;
         if lent > 0.0 && (enough || any_lockstep) {
             let left = lenders().map(|cell| {
                 part_left(

@@ -366,7 +366,7 @@ impl Standing {
 
     /// Whether it wants more than it is entitled to.
     pub fn contends(&self) -> bool {
-        self.demand > self.entitled
+        self.claim().demand > self.entitled
     }
 
     /// Whether nearly all its threads can run only as fast as the slowest, which is throttled.
