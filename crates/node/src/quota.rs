@@ -45,6 +45,11 @@ impl State {
         self.cramped.values().fold(0, |sum, bytes| sum.saturating_add(*bytes))
     }
 
+    /// What the thread is waiting for that this node has no room for.
+    pub fn wanted_by(&self, key: ThreadKey) -> u64 {
+        self.cramped.get(&key).copied().unwrap_or(0)
+    }
+
     pub fn is_short(&self) -> bool {
         !self.short.is_empty() || !self.short_of_mail_room.is_empty()
     }

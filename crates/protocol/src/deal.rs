@@ -10,6 +10,8 @@ use tidewater_model::{NodeId, ThreadId};
 pub struct Candidate {
     pub thread: ThreadId,
     pub bytes: u64,
+    /// It waits for memory that its node lacks, which `bytes` includes.
+    pub is_cramped: bool,
     /// The nodes that hold a checkpoint of it.
     pub warm: Vec<NodeId>,
 }
@@ -17,7 +19,12 @@ pub struct Candidate {
 /// The threads for each order, largest first. The orders are all for one job.
 pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadId>> {
     let places = orders.iter().fold(0u64, |sum, order| sum.saturating_add(order.threads));
-    if places < candidates.len() as u64 {
+    // These make the most room for the fewest bytes, since they have yet to fill what they ask for.
+    let cramped = candidates.iter().filter(|candidate| candidate.is_cramped).count() as u64;
+    if cramped > 0 && places < candidates.len() as u64 {
+        candidates.sort_by_key(|candidate| !candidate.is_cramped);
+        candidates.truncate(places as usize);
+    } else if places < candidates.len() as u64 {
         let (warm, cold): (Vec<_>, Vec<_>) = candidates
             .into_iter()
             .partition(|candidate| orders.iter().any(|order| candidate.warm.contains(&order.to)));
@@ -25,7 +32,7 @@ pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadI
         candidates.extend(sample(cold, places as usize - candidates.len()));
     }
     let smallest_bytes = candidates.iter().map(|candidate| candidate.bytes).min().unwrap_or(0);
-    candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.bytes));
+    candidates.sort_by_key(|candidate| (!candidate.is_cramped, std::cmp::Reverse(candidate.bytes)));
 
     let mut hands: Vec<(u64, Vec<(u64, ThreadId)>)> = vec![Default::default(); orders.len()];
     let mut warm_counts = Vec::new();
@@ -94,6 +101,7 @@ mod tests {
         let candidates = threads.iter().zip(0..).map(|(&(bytes, warm), id)| Candidate {
             thread: ThreadId(id),
             bytes,
+            is_cramped: false,
             warm: warm.map(NodeId).into_iter().collect(),
         });
         let orders: Vec<_> = orders

@@ -97,7 +97,8 @@ impl Session {
                     .filter(|thread| thread.is_living() && thread.copy.convoy.is_none())?;
                 Some(Candidate {
                     thread: key.thread,
-                    bytes: thread.copy.charge_bytes,
+                    bytes: thread.copy.charge_bytes.saturating_add(self.quota.wanted_by(key)),
+                    is_cramped: self.quota.wanted_by(key) > 0,
                     warm: thread.copy.warm_nodes().collect(),
                 })
             };

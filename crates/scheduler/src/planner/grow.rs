@@ -40,6 +40,8 @@ const OUTGROWN: f64 = 1.25;
 const LOPSIDED: f64 = 0.35;
 /// A younger job that is mostly asleep is taken to be starting up.
 const STARTING: Duration = Duration::from_secs(15);
+/// Threads that take this long to move are treated like a job in lockstep.
+const DEAR_S: f64 = 1.0;
 /// The pause between one attempt and the next doubles while the shortfall lasts.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -57,6 +59,7 @@ pub struct Pressure {
     risen: (f64, Duration),
     /// The CPUs that the moves under way are to bring it.
     growing_to: Option<f64>,
+    outgrown_since: Option<Duration>,
     attempts: u32,
     next_attempt: Duration,
 }
@@ -107,6 +110,14 @@ impl Pressure {
         *high -= (*high - entitled).max(0.0) * (1.0 - (-elapsed.as_secs_f64() / HIGH_S).exp());
     }
 
+    /// Whether the growth under way has for a while been too small for what it is now due.
+    fn is_outgrown(&mut self, now: Duration, moving: bool, cpus: f64) -> bool {
+        self.growing_to.take_if(|_| !moving);
+        let outgrown = self.growing_to.is_some_and(|goal| cpus > OUTGROWN * goal);
+        self.outgrown_since = outgrown.then(|| self.outgrown_since.unwrap_or(now));
+        self.outgrown_since.is_some_and(|since| now >= since + SHORTEST_PAUSE)
+    }
+
     fn may_attempt(&mut self, now: Duration, after_jump: bool) -> bool {
         if after_jump {
             self.next_attempt = self.next_attempt.min(now + SHORTEST_PAUSE);
@@ -136,17 +147,25 @@ pub fn review(
 
     let is_handover = books.tenants.values().any(|book| book.patience.is_yielding());
     let bursts = books.tenants.values().any(|book| book.patience.remembers_a_burst());
-    for at in 0..survey.tenants.len() {
+    // Those who need whole CPUs choose first. A contender can use whatever they leave.
+    let mut turns = Vec::from_iter(0..survey.tenants.len());
+    turns.sort_by_key(|&at| survey.tenants[at].contends());
+    for at in turns {
         let standing = &survey.tenants[at];
         let Some(book) = books.tenants.get_mut(&standing.id) else { continue };
         let (lasting, passing) = (goal(standing), standing.entitled);
         let in_step = standing.is_in_step();
-        let own = shortfall(survey, at, lasting) - if in_step { BEARABLE } else { 0.0 };
+        let is_dear = is_dear_to_move(survey, at);
+        let own = shortfall(survey, at, lasting) - if in_step || is_dear { BEARABLE } else { 0.0 };
         let pressure = &mut book.pressure;
         pressure.uneven |=
             is_lopsided(survey, at) && !is_handover && !unsettled.contains(&standing.id);
         let moving = unsettled.contains(&standing.id);
-        let lack = if moving || in_step { 0.0 } else { passing * shortfall(survey, at, passing) };
+        let lack = if moving || in_step || is_dear {
+            0.0
+        } else {
+            passing * shortfall(survey, at, passing)
+        };
         pressure.add(elapsed, own, lack, passing);
         let acute = pressure.summed_s >= TRIGGER_S;
         // A shortfall that looks like lasting is left to prove it.
@@ -157,9 +176,7 @@ pub fn review(
         let caught_out = standing.volatile && standing.is_fluid() && lack > SEVERE * passing;
         pressure.watch_for_a_rise(now, elapsed, passing);
         let rising = pressure.is_rising(now) && survey.is_large(passing);
-        if pressure.growing_to.take_if(|goal| !moving || lasting > OUTGROWN * *goal).is_some()
-            && moving
-        {
+        if pressure.is_outgrown(now, moving, lasting) {
             orders.cancel(now, |open| open.tenant == standing.id && open.purpose == Purpose::Grow);
             pressure.note_unevenness();
         }
@@ -207,6 +224,13 @@ pub fn review(
         }
     }
     relieve_glut(now, survey, books, orders, &unsettled);
+}
+
+/// Whether one of its threads, on average, would keep a link busy for seconds.
+fn is_dear_to_move(survey: &Survey, tenant: usize) -> bool {
+    let link_s = |cell: &Cell| cell.bytes as f64 / survey.sites[cell.site].link_bytes_per_s;
+    survey.cells_of(tenant).map(link_s).sum::<f64>()
+        > DEAR_S * survey.tenants[tenant].threads as f64
 }
 
 /// Whether a tenant that has its share gives some of its threads far more of it than others.

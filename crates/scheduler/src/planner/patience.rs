@@ -83,7 +83,7 @@ pub enum Verdict {
 struct Squeeze {
     since: Duration,
     sudden: bool,
-    /// Nobody took anything from it. It came, or woke, on too many machines.
+    /// Nobody took anything from it. It is only in the way of a tenant that is shrinking.
     is_own: bool,
     cpus_before: f64,
     /// The entitlement when it last fell by much, and when that was.
@@ -136,7 +136,7 @@ impl Patience {
         if self.squeeze.is_none() && seen.loose && (sudden || sparse) {
             let before = if fell { self.recent_cpus } else { seen.node_cpus };
             self.squeeze = Some(Squeeze {
-                is_own: sudden && !fell,
+                is_own: sudden && !fell && !sparse,
                 ..Squeeze::new(now, seen.cpus, before, sudden)
             });
         }

@@ -67,7 +67,10 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
             cpus,
             node_cpus: survey.cells_of(at).map(|cell| survey.sites[cell.site].cpus).sum(),
             woke: book.account.has_jumped(now),
-            in_the_way: is_handover && spare > 1 && survey.is_large(cpus),
+            in_the_way: is_handover
+                && spare > 1
+                && !survey.tenants[at].volatile
+                && survey.is_large(cpus),
             loose: loose && !book.roaming.is_on(now),
             move_time: packing.as_ref().map_or(Duration::ZERO, |p| p.move_time),
             after_jump,

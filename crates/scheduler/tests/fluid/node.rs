@@ -261,7 +261,8 @@ impl Node {
             let free = (0..).zip(&worker.threads).filter(|(_, thread)| thread.bound_for.is_none());
             let candidate = |(at, thread): (u64, &Thread)| Candidate {
                 thread: ThreadId(at),
-                bytes: thread.bytes,
+                bytes: thread.bytes + thread.wanted_bytes,
+                is_cramped: thread.wanted_bytes > 0,
                 warm: thread.holders.clone(),
             };
             for (order, hand) in orders.iter().zip(deal(free.map(candidate).collect(), &orders)) {
