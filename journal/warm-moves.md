@@ -32,7 +32,7 @@ cross at low priority while it is frozen.
 ## Third design (chosen): whichever is free, page by page
 
 The trace of a full `spike` showed 9.3 GiB displaced in 4.7 s, of which the disk gave only 1.4 GB/s. The links
-carried a third, much of it as whole threads. Three things held it back:
+carried a third, much of it as whole threads. Three things seemed to hold it back:
 
 - A lane that was sending a whole thread, at a sixth of a link, made no offers meanwhile. A large thread filled the
   window, so the "smallest" one beside it might be the second largest of all, and take seconds.
@@ -60,6 +60,16 @@ of the destinations. Seconds, and the part of the bytes that crossed the links:
 With the disk uncapped (3.6 GB/s) one run of each took 2.21 and 2.01 s at 1 Gbit/s: the link then carries little but
 the changed pages, which take 1.5 s. The price is in pauses, since the links are now always full. For threads up to
 8 MiB the p99 went from 36 to 52 ms in one pair of runs.
+
+**The full `spike` did not gain, and still misses its aim.** One run, with a changed planner too, had the borrower packed after
+6.2 s against a floor of 12.9 and an aim of 5.0: 0.48 of the floor, where it had been 0.52. The destinations' links were full
+throughout, but the disk gave only about 1.1 GB/s, and every destination took about 320 MB/s, so the one that was sent most
+(1.7 GB, against 1.1 for the least) ended last. The machine had no idle core, and its disk was also syncing every node's log and the catalog. Which of
+those bounds the reads has not been measured. Evening out the destinations' bytes would save up to a second.
+
+A second attack, on the cost of a byte, was not kept: reads of 512 KiB instead of 256, and a receiver that is woken for 48 KiB
+at a time (`SO_RCVLOWAT`). In three alternating runs of the whole benchmark, uncapped, the kernel used 4 to 13% less CPU, but the warm
+wave at 1 Gbit/s took 2.11, 1.90 and 2.27 s against 1.98, 1.90 and 2.07, and nothing was steadily faster at 10.
 
 **Wrong guesses.**
 
