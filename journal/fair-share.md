@@ -145,8 +145,7 @@ with no credit while it subsides. At full length, the first two together gave 0.
 a payback 2.5 times as quick, 0.111; forgetting what it is owed at each nap instead, 0.102. The first and third, which are
 kept, gave 0.099, and 0.090 with the quicker payback, which is left out until it has been tried on the spike. One run each.
 
-**Still open.** Nappers have no slack, and the lone thread little.
-None of this section was run on a real spike; the model's is unchanged.
+None of this section was run on a real spike. [Exact books](#exact-books) replaced its two debts and its ceilings.
 
 ## Whole threads on fractional nodes
 
@@ -154,3 +153,54 @@ The second audit found a steady miss. On four nodes of 1.5 CPUs, a tenant due th
 nodes, where they could use 2.5. No other node had a whole CPU to spare, since the halves that it wasted had made its
 neighbours look no better off than they should be. Such a tenant may now move in with contenders who have a whole CPU between
 them, and they spread onto the halves. In the model the error went from 0.255 to between 0.014 and 0.080, by order of arrival.
+
+## Exact books
+
+After the work on the spike, P4 was broken again with no spike at all: `share-fifty` gave 0.095, 0.126, 0.134, 0.140, 0.135
+and 0.083, and `share-sleepers` 0.121 and 0.120. I logged every plan and every step of every governor, and set them beside
+the kernel's samples. Share errors are from otherwise idle virtual machines of 8 cores, in release builds. The logs
+were taken beside other work.
+
+**The books paid the wrong tenant.** The quickest napper had 12% too much and the steady tenant 9% too little, yet the
+planner gave the napper 2.11 of its 2 CPUs and the other 0.90 of its 1. A report's use, which covers a quarter of a second,
+was set against the entitlement of the one plan in which it arrived. Pokes had put all nodes' reports in step with the naps,
+so the error never averaged out. No gain or limit could have mended that.
+
+Now time is cut into slices of 25 ms, which are closed 0.75 s later. Use is spread over the time that it covers, and a node
+says how long ago a job's threads woke or began to sleep, so that a change of demand is dated too.
+
+| a tenant is awake | `share-sleepers` |
+|---|---|
+| while any node says so, with changes dated | 0.125, 0.152. One node's backlog claims a whole share, so each waking ran from the earliest node's date to the latest's. |
+| while half of its demand within 0.2 s either way is seen | 0.100, 0.084. A node that gave it next to no CPU kept some threads runnable for longer than that, and they counted as a second waking. |
+| the same, within 0.5 s | 0.054, 0.076. Most wakings of 40 slices are now booked as 39 to 42. |
+| and a napper is not packed onto fewer machines when it wakes | 0.037, 0.034, with 400 threads moved instead of 1,400 |
+
+I first blamed the stronger feedback for those moves. With none at all the model still made up to 3,000.
+
+**One debt instead of two.** A minute's error is the running excess at its end less that at its start. Each tenant keeps the
+range of its excess for each of the last 60 seconds, and owes the amount that leaves the worst unfinished minute least out:
+half of a lone excess, and next to nothing of one that arose under a far larger share. Nothing fades. The second debt had existed because
+flickering neighbours put every steady tenant at the limit of the first. Instead, a tenant that is owed 2 s of its share drops
+out of the comparison. What contenders lack between them is shared out over 3 s, not at once, so that the first
+comers of a crowd are paid for the time that their jobs took to start. A new leader starts with no debts. They are
+paid in seconds, so little is lost, and I did not make them durable.
+
+**Ceilings had holes.** The lightest of fifty tenants is due 19 ms a second, so 70 ms is 6% of its minute. One took 200 ms in
+the first 0.3 s, on nodes whose other jobs were waiting at their first barrier. It had no ceiling, since on paper it was getting
+just its share. Another took 40 ms on a node that it had just been moved to, which had been sent its weight and not its ceiling.
+One rule replaces the two that there were: while jobs that have just begun are due a quarter of the cluster, every light
+contender is held to its target, wherever its threads are or are going. A ceiling is never below the job's even pace, or one rank would hold up the
+rest. Together with the new books, that took `share-fifty` to 0.034 and 0.041, and the model from 0.17 to 0.01.
+
+The next two runs gave 0.036 and 0.066. In the second, the first tenant to be placed had been alone for a moment, and so due
+3 CPUs, before any thread of its could run. The books paid it 4 s of its share for that. A newcomer's first 60 ms are now left out.
+
+I had suspected the pacer's grain, which turned out to be a few milliseconds either way. A worker's start, 6 ms, does go unpaced, and a tenant that
+is spread onto four more nodes gains over a second of its share by it. I left that to the books: charging it in the pacer
+would stall a light tenant's thread for two seconds after each move.
+
+**The governor settles its balance over 1.5 s, not 1.** In the model's eight spikes, over eight draws, the owner's worst quarter
+second fell under 90% in about as many with the new books as with the old, and often while nodes paid back the overdraft of its
+arrival. Over 1.5 s that dip is one point shallower, and over 2 s two, but then a node with flickering tenants overdraws by more than 1% over 14 s.
+Those stories still fail on most draws other than the first, as they did before.

@@ -3,7 +3,7 @@
 use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
-use tidewater_model::TenantId;
+use tidewater_model::{JobId, TenantId};
 use tidewater_scheduler::{Governor, Sample};
 use tidewater_worker::{Slice, host::Worker, lease_clock};
 
@@ -59,6 +59,10 @@ impl State {
         if !ceilings.is_empty() {
             self.step_now();
         }
+    }
+
+    pub fn turned_ago(&self, job: JobId) -> Duration {
+        self.governor.turned_ago(self.began.elapsed(), job)
     }
 
     pub fn on_worker_ended(&mut self, tenant: TenantId, worker: &Worker) {

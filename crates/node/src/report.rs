@@ -49,6 +49,7 @@ impl Session {
         let mut load = JobLoad {
             job,
             runnable: self.cpu.governor.runnable(job),
+            turned_ago: self.cpu.turned_ago(job),
             saturated: self.cpu.governor.is_saturated(job),
             progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
             ..JobLoad::default()

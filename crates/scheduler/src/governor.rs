@@ -7,6 +7,7 @@
 //! before the next step is paid back in the following ones, so the node keeps to its CPUs.
 
 mod crowding;
+mod turning;
 
 use crate::{Claim, MaxMin};
 use crowding::Crowding;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tidewater_model::{JobId, TenantId};
+use turning::Turning;
 
 /// The step while the division is changing. It doubles once the division is steady.
 const BRISK_STEP: Duration = Duration::from_millis(20);
@@ -42,7 +44,7 @@ const STAGGER: [f64; 3] = [1.0, 0.92, 0.84];
 /// Ceilings are renewed several times in this time. They must not outlast the planner that set them.
 const CEILING_LIFE: Duration = Duration::from_secs(1);
 /// The node's balance is settled over this time: slowly, so that paying back goes unnoticed.
-const SETTLE_S: f64 = 1.0;
+const SETTLE_S: f64 = 1.5;
 /// Bounds on the node's balance, in seconds of the whole node.
 const MOST_CREDIT_S: f64 = 0.05;
 const MOST_DEBT_S: f64 = 1.0;
@@ -116,6 +118,7 @@ struct Worker {
     mean_used: f64,
     mean_rate: f64,
     crowding: Crowding,
+    turning: Turning,
     idle_s: f64,
     /// For how long it has had more threads to run than CPUs to run them on.
     saturated_s: f64,
@@ -153,6 +156,11 @@ impl Governor {
     /// How many of the job's threads have wanted a CPU lately.
     pub fn runnable(&self, job: JobId) -> f64 {
         self.workers.get(&job).map_or(0.0, Worker::lasting_demand)
+    }
+
+    /// How long ago the job's threads last woke, or began to go to sleep.
+    pub fn turned_ago(&self, now: Duration, job: JobId) -> Duration {
+        now.saturating_sub(self.workers.get(&job).map_or(now, |worker| worker.turning.turned_at))
     }
 
     /// Whether the job has lately never lacked threads to spend its rate on.
@@ -213,7 +221,7 @@ impl Governor {
                     used_s += worker.observe(now, elapsed_s, sample);
                     worker
                 }
-                _ => Worker::new(sample),
+                _ => Worker::new(now, sample),
             };
             self.workers.insert(sample.job, worker);
         }
@@ -257,7 +265,7 @@ impl Governor {
 }
 
 impl Worker {
-    fn new(sample: Sample) -> Self {
+    fn new(now: Duration, sample: Sample) -> Self {
         Self {
             last: sample,
             rate: 0.0,
@@ -268,6 +276,7 @@ impl Worker {
             mean_used: 0.0,
             mean_rate: 0.0,
             crowding: Crowding::default(),
+            turning: Turning::new(now),
             idle_s: 0.0,
             saturated_s: SATURATED_S,
             overrun_s: 0.0,
@@ -318,6 +327,7 @@ impl Worker {
         if let Some(queued_time) = sample.queued_time {
             self.crowding.read(now, queued_time);
         }
+        self.turning.observe(now, elapsed_s, sample.runnable_now);
         // A lasting backlog is believed at once, so that an owner who returns is not kept waiting.
         self.runnable = self.runnable.max((throughout as f64).min(runnable_s / elapsed_s));
         // So is a sleep, or a thousand threads would take most of a second to fade.

@@ -115,6 +115,8 @@ pub struct JobLoad {
     pub threads: u64,
     /// How many of them wanted a CPU, on average, lately.
     pub runnable: f64,
+    /// How long ago they last woke, or began to go to sleep, which dates a change in `runnable`.
+    pub turned_ago: Duration,
     /// There were always enough of them to use all that the node gave.
     pub saturated: bool,
     /// Their charge.

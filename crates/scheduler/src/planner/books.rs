@@ -38,6 +38,8 @@ pub struct Books {
     pub jobs: BTreeMap<JobId, JobBook>,
     /// When a node was last lost, or much of the cluster was silent.
     pub disturbed_at: Option<Duration>,
+    /// CPU seconds that contenders have lacked between them, and that are yet to be shared out.
+    pub lacking_s: f64,
     /// Numbers the names of machines and racks, in the order first seen.
     places: BTreeMap<String, u32>,
 }
@@ -166,7 +168,14 @@ impl Books {
         let mut before = std::mem::take(&mut node.loads);
         for reported in report.jobs.iter().filter(|load| self.jobs.contains_key(&load.job)) {
             let mut load = before.remove(&reported.job).unwrap_or_default();
+            let was = load.reported.runnable;
             load.update(reported);
+            let tenant = self.tenants.get_mut(&self.jobs[&reported.job].tenant);
+            // Threads in lockstep are taken to want CPU whether or not they are waiting.
+            if let Some(tenant) = tenant.filter(|it| !it.account.temper.is_coupled(now)) {
+                let turned_at = now.saturating_sub(reported.turned_ago);
+                tenant.account.debt.tally.backdate(turned_at, now, load.reported.runnable - was);
+            }
             node.loads.insert(reported.job, load);
         }
         for (job, mut load) in before {
@@ -184,7 +193,7 @@ impl Books {
             });
             let used = meter.read(now, total);
             if let Some(tenant) = self.tenants.get_mut(&tenant) {
-                tenant.account.add_use(used);
+                tenant.account.debt.tally.add_use(node.reported_at.unwrap_or(now)..now, used);
             }
         }
         node.reported_at = Some(now);

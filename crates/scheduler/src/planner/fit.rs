@@ -38,6 +38,7 @@ const STEP_OF_NODE: f64 = 0.03;
 /// Fills in `given`, for each cell and each tenant.
 pub fn fit(survey: &mut Survey) {
     find_rightful_parts(survey);
+    let light = Vec::from_iter(survey.tenants.iter().map(|tenant| survey.is_light(tenant)));
     for cell in &mut survey.cells {
         let tenant = &survey.tenants[cell.tenant];
 
@@ -47,7 +48,8 @@ pub fn fit(survey: &mut Survey) {
             // Nodes that have yet to report are giving it their parts too.
             cell.ceiling = cell.ceiling.min(cell.rightful);
         }
-        let of_node = if tenant.yielding { YIELDING_FLOOR_OF_NODE } else { FLOOR_OF_NODE };
+        let makes_way = tenant.yielding && (cell.leaving || !light[cell.tenant]);
+        let of_node = if makes_way { YIELDING_FLOOR_OF_NODE } else { FLOOR_OF_NODE };
         let of_node = of_node * survey.sites[cell.site].cpus;
         cell.floor = of_node.min(FLOOR_OF_EVEN * even).min(cell.ceiling);
         // Squeezing a tenant that wants little would give it a backlog, and then it would want much.

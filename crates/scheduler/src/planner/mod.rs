@@ -14,6 +14,7 @@ mod account;
 mod balance;
 mod books;
 mod bridge;
+mod debts;
 mod fill;
 mod fit;
 mod gather;
@@ -21,6 +22,7 @@ mod grow;
 mod level;
 mod lockstep;
 mod lodging;
+mod minute;
 mod orders;
 mod patience;
 mod placement;
@@ -32,6 +34,7 @@ mod room;
 mod routes;
 mod shrink;
 mod survey;
+mod tally;
 mod temper;
 mod unhoused;
 mod weights;
@@ -312,7 +315,8 @@ impl Planner {
     /// Revises weights and orders. Call it at `Plan::next`, and after any change but a report.
     pub fn plan(&mut self, now: Duration) -> Plan {
         let elapsed = now.saturating_sub(self.planned_at);
-        account::settle(now, elapsed, &self.planned, &mut self.books);
+        debts::settle(self.planned_at, now, &self.planned, &mut self.books);
+        account::remember(elapsed, &self.planned, &mut self.books);
         self.books.learn_habits(elapsed);
         lockstep::learn(&mut self.books, elapsed);
         let mut survey = self.survey(now, Aim::Planning);
@@ -351,7 +355,7 @@ impl Planner {
                 poke.insert(*node);
             }
         }
-        let ceilings = weights::ceilings(&survey);
+        let ceilings = weights::ceilings(&survey, orders);
         for (node, new) in &ceilings {
             if weights::are_lower(self.ceilings.get(node).map_or(&[], Vec::as_slice), new) {
                 poke.insert(*node);
@@ -399,7 +403,7 @@ impl Planner {
 
     pub fn shares(&self) -> Vec<Share> {
         let share = |(&tenant, book): (&TenantId, &books::TenantBook)| {
-            let (entitled_cpus, used_cpus) = book.account.means();
+            let (entitled_cpus, used_cpus) = book.account.debt.minute.means();
             let now = self.planned.tenant(tenant).map(|at| &self.planned.tenants[at]);
             Share {
                 tenant,

@@ -66,7 +66,8 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
         let seen = Sighting {
             cpus,
             node_cpus: survey.cells_of(at).map(|cell| survey.sites[cell.site].cpus).sum(),
-            woke: book.account.has_jumped(now),
+            // One that naps would be packed at each waking, and spread again at its neighbours' next.
+            woke: book.account.has_jumped(now) && !survey.tenants[at].naps,
             in_the_way: is_handover
                 && spare > 1
                 && !survey.tenants[at].volatile

@@ -68,6 +68,8 @@ pub struct Standing {
     pub weight: f64,
     pub cells: Vec<usize>,
     pub threads: u64,
+    /// Those of its jobs that are not yet established.
+    pub young_threads: u64,
     /// How many of its threads want a CPU.
     pub demand: f64,
     /// The most that each can have: one, unless every node has less.
@@ -81,12 +83,10 @@ pub struct Standing {
     pub coupled: bool,
     /// Its entitlement keeps falling and rebounding.
     pub volatile: bool,
+    /// It does so because its own threads all sleep and wake.
+    pub naps: bool,
     /// Many of its threads have just woken or gone to sleep, and some nodes may not have said so yet.
     pub stirring: bool,
-    /// The last such change was that they went to sleep.
-    pub subsiding: bool,
-    /// Its entitlement is a small part of what it was a moment ago, because others have come.
-    pub collapsed: bool,
     /// It is leaving machines, or may be about to.
     pub yielding: bool,
     /// Some job of its is established.
@@ -218,6 +218,7 @@ impl Survey {
             cell.established |= book.is_established(now);
             cell.pinned |= book.is_pinned(now);
             standing.threads += load.threads();
+            standing.young_threads += if book.is_established(now) { 0 } else { load.threads() };
             standing.split_threads +=
                 if load.threads() < book.threads { load.threads() } else { 0 };
             standing.held_demand += appetite - demand;
@@ -318,6 +319,11 @@ impl Survey {
     /// Whether a tenant with these CPUs is one that is dealt whole machines.
     pub fn is_large(&self, cpus: f64) -> bool {
         cpus > 2.0 * self.machine_cpus
+    }
+
+    /// Whether a tenant wants more than it is due, and is due so little that a moment counts.
+    pub fn is_light(&self, tenant: &Standing) -> bool {
+        tenant.contends() && !self.is_large(tenant.entitled) && tenant.entitled < self.cpus / 5.0
     }
 
     pub fn site(&self, id: NodeId) -> Option<usize> {

@@ -16,10 +16,8 @@ const UNEVEN_PACE: f64 = 1.5;
 const REBOUND: f64 = 1.4;
 /// Rises this close together are one.
 const ONE_RISE: Duration = Duration::from_secs(1);
-/// An entitlement has collapsed if it was this many times as much, this recently, and is not one
-/// that keeps rebounding.
-const COLLAPSE: f64 = 2.5;
-const A_MOMENT: Duration = Duration::from_millis(600);
+/// A tenant is asleep if less than this part of its threads wants a CPU.
+const ASLEEP: f64 = 0.01;
 
 /// Every busy node reports within this time.
 const ALL_REPORT: Duration = Duration::from_millis(400);
@@ -31,12 +29,9 @@ pub struct Temper {
     low_cpus: f64,
     rose_at: Option<Duration>,
     volatile_until: Duration,
-    /// The greatest entitlement lately, and when it last fell by much or stood that high.
-    high: (f64, Duration),
-    entitled: f64,
+    slept_at: Option<Duration>,
     demand: f64,
     stirring_until: Duration,
-    subsiding: bool,
 }
 
 impl Temper {
@@ -44,7 +39,7 @@ impl Temper {
         now < self.coupled_until
     }
 
-    /// Fills in `coupled`, `volatile`, `collapsed`, `subsiding` and `stirring`.
+    /// Fills in `coupled`, `volatile`, `naps` and `stirring`.
     pub fn observe(&mut self, now: Duration, tenant: &mut Standing) {
         // Lockstep shows only while nodes serve a job unevenly, so it is remembered. A job that
         // merely starts with a barrier, or whose threads are frozen to move, soon proves otherwise.
@@ -71,23 +66,16 @@ impl Temper {
             self.low_cpus = tenant.entitled;
         }
         tenant.volatile = now < self.volatile_until;
-
-        if tenant.entitled >= self.high.0 || now >= self.high.1 + A_MOMENT {
-            self.high = (tenant.entitled, now);
-        } else if tenant.entitled < 0.95 * self.entitled && self.entitled < self.high.0 {
-            self.high.1 = now;
+        if tenant.demand < ASLEEP * tenant.threads as f64 {
+            self.slept_at = Some(now);
         }
-        self.entitled = tenant.entitled;
-        tenant.collapsed =
-            tenant.contends() && !tenant.volatile && COLLAPSE * tenant.entitled < self.high.0;
+        tenant.naps = tenant.volatile && self.slept_at.is_some_and(|at| now < at + MEMORY);
 
         let change = (tenant.demand - self.demand).abs();
         if change > 0.2 * self.demand + 0.5 && now >= self.stirring_until {
             self.stirring_until = now + ALL_REPORT;
-            self.subsiding = tenant.demand < self.demand;
         }
         self.demand = tenant.demand;
-        tenant.subsiding = self.subsiding;
         tenant.stirring = now < self.stirring_until
             && !tenant.coupled
             && tenant.demand < 0.9 * tenant.threads as f64;

@@ -1,7 +1,7 @@
 //! The fast lever: the weights that make each node's governor divide its CPUs as planned.
 
 use super::orders::Orders;
-use super::survey::{Cell, Site, Survey};
+use super::survey::{Cell, Site, Standing, Survey};
 use std::collections::BTreeMap;
 use tidewater_model::{NodeId, TenantId};
 
@@ -9,8 +9,10 @@ use tidewater_model::{NodeId, TenantId};
 const HEADROOM: f64 = 1.25;
 /// A tenant that is asleep can have at least this part of a node when it wakes, and all but this.
 const FLOOR: f64 = 0.015;
-/// A new tenant that would get this many times its entitlement is held to it.
-const LUCKY: f64 = 1.25;
+/// Light tenants have ceilings while jobs that have just begun are due this part of the cluster.
+const AN_INFLUX: f64 = 0.25;
+/// A node is told at once of a ceiling that has come down to this part of itself.
+const MUCH_LOWER: f64 = 0.75;
 
 /// The weights for each site, in CPUs. A tenant that wants more than it is given there weighs what
 /// it is given. Any other weighs enough to take its rightful part the moment that it wakes.
@@ -55,18 +57,30 @@ pub fn expect(survey: &Survey, orders: &Orders, weights: &mut [Vec<(TenantId, f6
     }
 }
 
-/// Holds a small tenant whose entitlement has just collapsed to what is left of it. Otherwise it
-/// would be lent the newcomers' CPUs while they start, and a fraction of a second of those is more
-/// than a tenth of its whole next minute. The same goes for one that has just landed on empty nodes.
-pub fn ceilings(survey: &Survey) -> BTreeMap<NodeId, Vec<(TenantId, f64)>> {
-    let mut ceilings: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for cell in &survey.cells {
-        let (tenant, site) = (&survey.tenants[cell.tenant], &survey.sites[cell.site]);
-        let is_lucky =
-            !tenant.established && tenant.contends() && tenant.given > LUCKY * tenant.entitled;
-        if (tenant.collapsed || is_lucky) && !site.draining && !survey.is_large(tenant.entitled) {
-            let cpus = cell.given * (tenant.entitled / tenant.given).min(1.0);
-            ceilings.entry(site.id).or_default().push((tenant.id, cpus.max(1e-3 * site.cpus)));
+/// Holds light tenants to their targets while many jobs are starting, wherever their threads are or
+/// are going. They would otherwise be lent the newcomers' CPUs while those load and wait for one
+/// another, and a fraction of a second of that is more than a tenth of their whole next minute.
+pub fn ceilings(survey: &Survey, orders: &Orders) -> BTreeMap<NodeId, Vec<(TenantId, f64)>> {
+    let part = |tenant: &Standing, threads: u64| threads as f64 / tenant.threads.max(1) as f64;
+    let young = survey.tenants.iter().map(|it| it.entitled * part(it, it.young_threads));
+    let mut ceilings: BTreeMap<_, Vec<(TenantId, f64)>> = BTreeMap::new();
+    if young.sum::<f64>() < AN_INFLUX * survey.cpus {
+        return ceilings;
+    }
+    let present = survey.cells.iter().map(|it| (it.site, it.tenant, it.threads, it.given));
+    let expected = orders.all().filter_map(|open| {
+        Some((survey.site(open.order.to)?, survey.tenant(open.tenant)?, open.order.threads, 0.0))
+    });
+    for (site, tenant, threads, given) in present.chain(expected) {
+        let (site, tenant) = (&survey.sites[site], &survey.tenants[tenant]);
+        if survey.is_light(tenant) && !site.draining {
+            // A thread that is held below its job's even pace would keep the others waiting.
+            let even = tenant.target * part(tenant, threads).min(1.0);
+            let cpus = (given * (tenant.target / tenant.given).min(1.0)).max(even);
+            let listed = ceilings.entry(site.id).or_default();
+            if listed.iter().all(|(id, _)| *id != tenant.id) {
+                listed.push((tenant.id, cpus));
+            }
         }
     }
     ceilings
@@ -75,7 +89,9 @@ pub fn ceilings(survey: &Survey) -> BTreeMap<NodeId, Vec<(TenantId, f64)>> {
 /// Whether any ceiling has come down by enough that the node should be told now.
 pub fn are_lower(old: &[(TenantId, f64)], new: &[(TenantId, f64)]) -> bool {
     new.iter().any(|&(tenant, cpus)| {
-        old.iter().find(|(other, _)| *other == tenant).is_none_or(|(_, was)| cpus < 0.9 * was)
+        old.iter()
+            .find(|(other, _)| *other == tenant)
+            .is_none_or(|(_, was)| cpus < MUCH_LOWER * was)
     })
 }
 

@@ -2,6 +2,10 @@
 
 use crate::node::Node;
 use crate::world::{Habit, MB, World};
+use std::time::Duration;
+
+/// Stories that turn on chance are told this many times.
+const DRAWS: u64 = 4;
 
 #[track_caller]
 pub fn assert_fair(story: &str, world: &World) {
@@ -16,6 +20,10 @@ fn assert_at_rest(world: &mut World, seconds: f64) {
     let before = world.issued.len();
     world.run(seconds);
     assert_eq!(world.issued[before..].first(), None, "\n{}", world.picture());
+}
+
+fn with_draws<T: Copy, const N: usize>(cases: [T; N]) -> impl Iterator<Item = (u64, T)> {
+    (0..DRAWS).flat_map(move |draw| cases.map(|case| (draw, case)))
 }
 
 #[test]
@@ -38,21 +46,37 @@ fn fifty_unequal_tenants_each_get_their_share() {
 
 #[test]
 fn tenants_that_all_arrive_at_once_are_served_fairly_from_the_first_minute() {
+    (0..DRAWS).for_each(|draw| all_arrive("50 tenants at once", draw, 0.0, 0.0));
+}
+
+#[test]
+fn what_newcomers_leave_idle_while_they_start_puts_no_light_tenant_out() {
+    (0..DRAWS).for_each(|draw| all_arrive("50 tenants that start slowly", draw, 0.0, 0.2));
+}
+
+#[test]
+fn light_tenants_that_had_the_cluster_to_themselves_keep_their_share_when_heavy_ones_come() {
+    (0..DRAWS).for_each(|draw| all_arrive("40 tenants join 10", draw, 20.0, 0.2));
+}
+
+/// Five groups of ten tenants arrive, the lightest first and with a `lead_s` on the rest.
+fn all_arrive(story: &str, draw: u64, lead_s: f64, starting_s: f64) {
     let weights: Vec<f64> = [1.0, 2.0, 3.0, 5.0, 10.0].iter().flat_map(|&w| [w; 10]).collect();
-    let mut world = World::uniform(8, 0.5, &weights);
+    let mut world = World::uniform(8, 0.5, &weights).redrawn(draw);
     for tenant in 0..50 {
-        world.submit(tenant, 6, MB, Habit::Busy);
+        let habit = Habit::BusyFrom(world.now + Duration::from_secs_f64(starting_s));
+        world.submit(tenant, 6, MB, habit);
         let gap_s = if tenant % 10 == 9 { 0.4 } else { 0.0 } * world.random();
-        world.run(gap_s);
+        world.run(gap_s + if tenant == 9 { lead_s } else { 0.0 });
     }
     world.run(70.0);
-    assert_fair("50 tenants at once", &world);
+    assert_fair(story, &world);
 }
 
 #[test]
 fn a_hundred_times_the_threads_earn_no_more_cpu() {
-    for threads in [[6, 60, 600], [600, 60, 6]] {
-        let mut world = World::uniform(8, 1.5, &[1.0; 3]);
+    for (draw, threads) in with_draws([[6, 60, 600], [600, 60, 6]]) {
+        let mut world = World::uniform(8, 1.5, &[1.0; 3]).redrawn(draw);
         for (tenant, threads) in threads.into_iter().enumerate() {
             world.submit(tenant, threads, MB, Habit::Busy);
             world.run(0.5);
@@ -65,8 +89,8 @@ fn a_hundred_times_the_threads_earn_no_more_cpu() {
 
 #[test]
 fn tenants_that_sleep_and_wake_get_their_share_while_awake() {
-    for scale in [1, 4, 12] {
-        let mut world = World::uniform(8, 1.5, &[1.0, 2.0, 1.0, 1.0]);
+    for (draw, scale) in with_draws([1, 4, 12]) {
+        let mut world = World::uniform(8, 1.5, &[1.0, 2.0, 1.0, 1.0]).redrawn(draw);
         let submit = |tenant| {
             let gap_s = world.random();
             world.run(gap_s);

@@ -74,9 +74,10 @@ impl Worker {
     }
 
     /// Returns the CPUs used.
-    pub fn run(&mut self, habit: Habit, slowest_pace: f64) -> f64 {
+    pub fn run(&mut self, now: Duration, habit: Habit, slowest_pace: f64) -> f64 {
         let busy = match habit {
             Habit::Busy => 1.0,
+            Habit::BusyFrom(start) => f64::from(now >= start),
             Habit::Lockstep if self.pace() > slowest_pace => slowest_pace / self.pace(),
             Habit::Lockstep => 1.0,
             Habit::Asleep => 0.0,
@@ -206,7 +207,7 @@ impl Node {
         self.report_at = now + REPORT_PERIOD;
         let done = self.transfers.iter().filter(|transfer| transfer.done);
         let report = Report {
-            jobs: self.workers.iter().map(|(&job, worker)| self.load(job, worker)).collect(),
+            jobs: self.workers.iter().map(|(&job, worker)| self.load(now, job, worker)).collect(),
             cpu_used: self.cpu_used.iter().map(|(&tenant, &used)| (tenant, used)).collect(),
             memory_bytes: self.used_bytes(),
             memory_wanted_bytes: self.wanted_bytes(),
@@ -226,7 +227,7 @@ impl Node {
         );
     }
 
-    fn load(&self, job: JobId, worker: &Worker) -> JobLoad {
+    fn load(&self, now: Duration, job: JobId, worker: &Worker) -> JobLoad {
         let mut warm: BTreeMap<NodeId, u64> = BTreeMap::new();
         let holders = worker.threads.iter().flat_map(|thread| &thread.holders);
         holders
@@ -236,6 +237,7 @@ impl Node {
             job,
             threads: worker.threads.len() as u64,
             runnable: self.governor.runnable(job),
+            turned_ago: self.governor.turned_ago(now, job),
             saturated: self.governor.is_saturated(job),
             memory_bytes: worker.threads.iter().map(|thread| thread.bytes).sum(),
             largest_thread_bytes: worker

@@ -17,6 +17,8 @@ pub const BIRTH_BYTES: u64 = 100_000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Habit {
     Busy,
+    /// Until then it is starting up, and is entitled to CPU that it does not use.
+    BusyFrom(Duration),
     /// Every thread runs at the pace of the slowest.
     Lockstep,
     Asleep,
@@ -70,6 +72,11 @@ impl World {
     /// Nodes of 4 GB, on links of 1 Gbit/s.
     pub fn uniform(nodes: u32, cpus: f64, weights: &[f64]) -> Self {
         Self::new((0..nodes).map(|id| Node::new(id, cpus, 4000 * MB)), weights)
+    }
+
+    /// The same world with other luck. The first draw is the usual one.
+    pub fn redrawn(self, draw: u64) -> Self {
+        Self { seed: self.seed + draw, ..self }
     }
 
     /// Replaces the planner with one that knows only what is durable.
@@ -232,7 +239,7 @@ impl World {
             for (job, worker) in &mut node.workers {
                 let Running { job: Job { tenant, .. }, habit, cpu_s } =
                     self.jobs.get_mut(job).unwrap();
-                let cpus = worker.run(*habit, slowest[job]);
+                let cpus = worker.run(self.now, *habit, slowest[job]);
                 *cpu_s += cpus * TICK.as_secs_f64();
                 used[tenant.0 as usize] += cpus;
                 *node.cpu_used.entry(*tenant).or_default() += TICK.mul_f64(cpus);
