@@ -77,7 +77,8 @@ pub(super) fn server_name(reserved: &'static str) -> ServerName<'static> {
     ServerName::try_from(reserved).expect("the reserved names are valid DNS names")
 }
 
-/// AES-128-GCM comes first because it costs the least for each byte.
+/// AES-128-GCM comes first because it costs the least for each byte. The library would exchange keys
+/// by P-384, which has no fast code in `ring`, and so would be most of a handshake.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with gcc alone")]
 fn provider() -> Arc<CryptoProvider> {
     use ring::cipher_suite as suite;
@@ -86,7 +87,8 @@ fn provider() -> Arc<CryptoProvider> {
         suite::TLS13_AES_256_GCM_SHA384,
         suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn roots(authority: CertificateDer<'static>) -> Result<Arc<RootCertStore>, Error> {
