@@ -104,7 +104,7 @@ impl Figures {
                 ),
             ),
         ];
-        rows.extend(self.cost_rows().into_iter().filter(|_| self.costs.up_s.is_some()));
+        rows.extend(self.cost_rows().into_iter().filter(|_| self.costs.node_cpus.is_some()));
         for &seconds in &self.recovery_s {
             rows.push(("recovery_s", shown(Some(seconds), 2), "left out of the shares".into()));
         }
