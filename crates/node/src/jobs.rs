@@ -5,6 +5,7 @@
 
 use crate::blobs::Files;
 use crate::mail_room;
+use crate::recoveries::Recoveries;
 use crate::session::Session;
 use crate::warden::{Dropping, Scales};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -22,7 +23,7 @@ const UNREAD_BYTES: u64 = 64 << 20;
 pub struct Hosted {
     pub job: Arc<Job>,
     pub threads: BTreeSet<ThreadId>,
-    pub recoveries: u64,
+    pub recoveries: Recoveries,
     /// The tenant's, or 1 until a controller has said.
     pub weight: f64,
     /// What its threads here are charged, and the most that its tenant's quota could allow.
@@ -88,7 +89,7 @@ impl Session {
             Hosted {
                 job,
                 threads: BTreeSet::new(),
-                recoveries: 0,
+                recoveries: Recoveries::default(),
                 weight: 1.0,
                 charged_bytes: 0,
                 most_bytes: u64::MAX,
@@ -166,7 +167,7 @@ impl Session {
         })?;
         process.set_lease(deadline);
         process.set_mail_room(mail_room::FREE_BYTES);
-        sender.send(ToWorker::Recoveries(hosted.recoveries));
+        sender.send(ToWorker::Recoveries(hosted.recoveries.count));
         let (answers, (dropping, scales)) = (sender.clone(), Default::default());
         hosted.worker = Some(Running {
             process,

@@ -22,6 +22,7 @@ mod mail_room;
 mod moves;
 mod output;
 mod quota;
+mod recoveries;
 mod report;
 mod resident;
 mod restore;

@@ -9,7 +9,6 @@ use tidewater_model::{JobId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::wire::control::{Advice, Heartbeat, JobAdvice, JobLoad, Report};
 use tidewater_protocol::wire::peer::{ThreadState, ThreadStatus};
-use tidewater_protocol::wire::worker::ToWorker;
 use tidewater_sabotage::{Bug, planted};
 
 impl Session {
@@ -112,9 +111,7 @@ impl Session {
         let JobAdvice { job, recoveries, weight, most_bytes, retreat } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
-        if std::mem::replace(&mut hosted.recoveries, recoveries) != recoveries {
-            self.tell_worker(job, ToWorker::Recoveries(recoveries));
-        }
+        self.on_recoveries(job, recoveries);
     }
 
     pub fn inspect(&self, job: JobId) -> Vec<ThreadStatus> {

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use tidewater_model::api::Decision;
 use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_protocol::entry::Entry;
 use tidewater_protocol::wire::control::Order;
 use tidewater_scheduler::{Issued, Wait};
 
@@ -75,6 +76,8 @@ impl State {
             } else if let Some(bytes) = self.directory.unhoused_bytes(first) {
                 let node = self.planner.place_unhoused(self.now, job, bytes, entry.epoch)?;
                 self.give(first, node);
+            } else if entry.holders.is_empty() && !unborn {
+                self.place_reborn(first)?;
             } else {
                 let holders = Vec::from_iter(entry.holders.iter().map(|holder| holder.node));
                 let node = self.planner.place_recovered(self.now, job, &holders)?;
@@ -83,6 +86,28 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Places the run of threads from `first` that will start again from their birth. They are all
+    /// alike, so neighbours are kept together. Scattered, each would need connections of its own.
+    fn place_reborn(&mut self, first: ThreadKey) -> Result<(), Wait> {
+        let is_alike = |key: &ThreadKey| {
+            let is_reborn = |it: &Entry| it.holders.is_empty() && it.epoch != Epoch::default();
+            key.job == first.job
+                && self.directory.entry(*key).is_some_and(is_reborn)
+                && self.directory.unhoused_bytes(*key).is_none()
+        };
+        let keys = self.directory.unplaced().range(first..).copied().take_while(is_alike);
+        let (keys, mut nodes) = (Vec::from_iter(keys), Vec::new());
+        let outcome = keys.iter().try_for_each(|_| {
+            self.planner.place_recovered(self.now, first.job, &[]).map(|node| nodes.push(node))
+        });
+        nodes.sort();
+        if !nodes.is_empty() {
+            self.plan_soon();
+        }
+        keys.into_iter().zip(nodes).for_each(|(key, node)| self.give(key, node));
+        outcome
     }
 
     fn give(&mut self, key: ThreadKey, node: NodeId) {
