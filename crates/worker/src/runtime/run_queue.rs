@@ -4,6 +4,7 @@
 //! those that are merely ready, so one that mostly waits is served at once. Its slice is renewed
 //! only once the others have had theirs, so threads that keep waking each other starve nobody.
 
+use super::pacer::TICK;
 use super::porter::PORTER;
 use super::slot::Slot;
 use crate::cpu::INTERRUPT_SIGNAL;
@@ -101,6 +102,9 @@ impl RunQueue {
         let mut lines = self.lines.lock();
         if turn.used >= SLICE || yielded {
             lines.send_to_back(slot, turn)
+        } else if turn.woke && turn.used < TICK {
+            // The tick just happened to fall in its turn.
+            lines.woken.push_back(slot)
         } else if turn.woke {
             lines.cut_short.push_back(slot)
         } else {

@@ -214,7 +214,8 @@ impl Runner {
                 now - before
             };
             thread.add_cpu_time(time);
-            seat.turn.used += time;
+            // Any more than a tick was time for which the kernel had taken the core away.
+            seat.turn.used += time.min(TICK);
         };
         if let Some(woke_at) = woke_at {
             let prompt = now.saturating_sub(woke_at) < HANDOFF;
