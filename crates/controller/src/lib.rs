@@ -36,11 +36,14 @@ use controller::Controller;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use state::Settings;
 use std::sync::Arc;
+use std::time::Duration;
 use store::Store;
 use tidewater_catalog::Catalog;
 use tidewater_transport::{Credentials, Endpoint, Options, Role};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+
+const TRIM_EVERY: Duration = Duration::from_secs(20);
 
 /// Runs a controller until SIGINT or SIGTERM.
 pub fn main(args: Args) -> anyhow::Result<()> {
@@ -52,6 +55,8 @@ pub fn main(args: Args) -> anyhow::Result<()> {
     }));
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+
+    tidewater_worker::keep_heap_lean();
 
     let cores = std::thread::available_parallelism().map_or(2, usize::from);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -90,11 +95,20 @@ async fn run(args: Args) -> anyhow::Result<()> {
 
     let settings = Settings { address, lease: args.lease, cell_nodes: args.cell_nodes };
     let controller = Arc::new(Controller::new(settings, admin_token, endpoint, catalog, store));
+    tokio::spawn(keep_trimming());
     tokio::spawn(port::serve(controller.clone(), incoming));
     tokio::spawn(api::serve(controller.clone(), https, credentials.https_server_config()));
     tokio::select! {
         outcome = controller.take_turns() => outcome,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
+    }
+}
+
+/// Or the process would stay as large as its busiest moment had made it.
+async fn keep_trimming() {
+    loop {
+        tokio::time::sleep(TRIM_EVERY).await;
+        tokio::task::spawn_blocking(tidewater_worker::trim_heap);
     }
 }

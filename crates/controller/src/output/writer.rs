@@ -17,6 +17,7 @@ use tidewater_protocol::wire::control::{Mark, OutputChunk, Stream};
 use tidewater_sabotage::{Bug, Step, planted, reach};
 use tokio::sync::{mpsc, oneshot};
 
+const SPARE_ENDS: usize = 1024;
 /// Each node has few requests in flight. When the queue is full they are told to ask again.
 const QUEUED_DELIVERIES: usize = 2048;
 const LONGEST_FILE_NAME_BYTES: usize = 4096;
@@ -64,6 +65,8 @@ struct Open {
     segment: Segment,
     confirmed_len: u64,
     ends: Ends,
+    /// How many of them were left when those of ended threads were last dropped.
+    ends_kept: usize,
 }
 
 impl Writer {
@@ -101,6 +104,13 @@ impl Writer {
             }
             open.ends.extend(&ends);
         }
+        if open.ends.len() > 2 * open.ends_kept + SPARE_ENDS {
+            // A thread that is gone for good can write no more, and a job may spawn without end.
+            leader.decide_at_once(|state| {
+                open.ends.retain(|&thread, _| state.has_thread(ThreadKey { job, thread }));
+            });
+            open.ends_kept = open.ends.len();
+        }
         if open.confirmed_len < open.segment.len {
             let segment = open.segment;
             if let Err(error) = leader.store.secure(Item::Output(segment)).await {
@@ -136,7 +146,12 @@ impl Open {
                 *end = end.after(&chunk.bytes);
             }
         }
-        Ok(Self { segment: Segment { id: rand::random(), len: 0 }, confirmed_len: 0, ends })
+        Ok(Self {
+            segment: Segment { id: rand::random(), len: 0 },
+            confirmed_len: 0,
+            ends,
+            ends_kept: 0,
+        })
     }
 }
 

@@ -109,6 +109,10 @@ impl State {
         Reply::Located(keys.iter().map(|&key| self.directory.locate(key)).collect())
     }
 
+    pub fn has_thread(&self, key: ThreadKey) -> bool {
+        self.directory.entry(key).is_some()
+    }
+
     /// Whether the copy at `epoch` may be the live one. A destination runs before it commits.
     pub fn is_current(&self, key: ThreadKey, epoch: Epoch) -> bool {
         self.directory.entry(key).is_some_and(|entry| {
