@@ -97,3 +97,24 @@ fn quota_that_the_last_leader_leased_is_not_granted_again() {
         "{answer:?}"
     );
 }
+
+#[test]
+fn a_node_that_missed_its_poke_hears_of_news_with_its_advice() {
+    let (rig, seat, _) = Rig::with_job(1);
+    assert!(!rig.heartbeat(seat, Vec::new()).unwrap().has_news);
+    rig.client.start(&rig.launch(1)).unwrap();
+    assert!(rig.heartbeat(seat, Vec::new()).unwrap().has_news);
+}
+
+#[test]
+fn neighbours_that_start_again_from_their_birth_stay_together() {
+    let (rig, first, _) = Rig::with_job(90);
+    let others = ["a", "b", "c"].map(|name| rig.join(name, 1).unwrap());
+    rig.call(Request::Leave(first));
+    let runs = others.map(|seat| {
+        let entries = rig.sync(seat, Vec::new()).entries;
+        Vec::from_iter(entries.iter().map(|(key, _)| key.thread.0))
+    });
+    assert_eq!(runs.concat(), Vec::from_iter(0..90));
+    assert!(runs.iter().all(|run| !run.is_empty()), "{runs:?}");
+}
