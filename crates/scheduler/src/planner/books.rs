@@ -28,6 +28,8 @@ const SILENCE: Duration = Duration::from_millis(700);
 /// A tenant dozes if less than this part of its threads has been runnable, averaged over this time.
 const DOZING: f64 = 0.25;
 const HABIT_S: f64 = 1.5;
+/// A job may still be filling its memory at this age.
+const FILLING: Duration = Duration::from_secs(30);
 /// More new threads than this on one node are presumed busy whoever they belong to.
 const A_FEW_THREADS: u64 = 8;
 
@@ -114,6 +116,8 @@ pub struct JobBook {
     pub thread_bytes: u64,
     pub placed_at: Option<Duration>,
     pub pinned_until: Duration,
+    /// It is new, and some of its threads may be waiting for memory, and the rest for them.
+    pub cramped_until: Duration,
 }
 
 impl Books {
@@ -183,6 +187,13 @@ impl Books {
             node.loads.insert(job, load);
         }
 
+        for job in node.loads.keys().filter(|_| node.wanted_bytes > 0) {
+            if let Some(job) = self.jobs.get_mut(job).filter(|job| !job.is_older_than(now, FILLING))
+            {
+                job.cramped_until = now + SILENCE;
+            }
+        }
+
         for &(tenant, total) in &report.cpu_used {
             // The first report may hold hours of use from before this planner's time.
             let start = if node.reported_at.is_some() { Duration::ZERO } else { total };
@@ -243,6 +254,10 @@ impl Books {
     /// How many of a load's threads to plan for. Presuming a dozing tenant's every new thread busy
     /// would skew all its neighbours' weights, and its own let it have its share if it does wake.
     pub fn likely_demand(&self, now: Duration, job: JobId, load: &Load) -> f64 {
+        // Or the borrower that is in its way would seem free to stay.
+        if now < self.jobs[&job].cramped_until {
+            return load.threads() as f64;
+        }
         let busy = self.tenants.get(&self.jobs[&job].tenant).and_then(|tenant| tenant.busy);
         match busy.filter(|busy| *busy < DOZING && load.threads() <= A_FEW_THREADS) {
             Some(busy) => load.reported.runnable + busy * load.unseen() as f64,

@@ -170,6 +170,7 @@ impl Planner {
             thread_bytes: job.birth_bytes,
             placed_at: None,
             pinned_until: Duration::ZERO,
+            cramped_until: Duration::ZERO,
         });
     }
 

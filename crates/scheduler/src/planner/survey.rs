@@ -222,7 +222,8 @@ impl Survey {
             standing.split_threads +=
                 if load.threads() < book.threads { load.threads() } else { 0 };
             standing.held_demand += appetite - demand;
-            standing.reported_demand += load.reported.runnable;
+            standing.reported_demand +=
+                if now < book.cramped_until { demand } else { load.reported.runnable };
         }
         for cell in &mut self.cells[first..] {
             let tenant = &mut self.tenants[cell.tenant];
