@@ -11,6 +11,8 @@ const HEADROOM: f64 = 1.25;
 const FLOOR: f64 = 0.015;
 /// Light tenants have ceilings while jobs that have just begun are due this part of the cluster.
 const AN_INFLUX: f64 = 0.25;
+/// No ceiling holds threads to less than this part of their tenant's even pace.
+const LEAST_PACE: f64 = 0.6;
 /// A node is told at once of a ceiling that has come down to this part of itself.
 const MUCH_LOWER: f64 = 0.75;
 
@@ -74,9 +76,9 @@ pub fn ceilings(survey: &Survey, orders: &Orders) -> BTreeMap<NodeId, Vec<(Tenan
     for (site, tenant, threads, given) in present.chain(expected) {
         let (site, tenant) = (&survey.sites[site], &survey.tenants[tenant]);
         if survey.is_light(tenant) && !site.draining {
-            // A thread that is held below its job's even pace would keep the others waiting.
+            // A thread that is held far below its job's even pace would keep the others waiting.
             let even = tenant.target * part(tenant, threads).min(1.0);
-            let cpus = (given * (tenant.target / tenant.given).min(1.0)).max(even);
+            let cpus = (given * (tenant.target / tenant.given).min(1.0)).max(LEAST_PACE * even);
             let listed = ceilings.entry(site.id).or_default();
             if listed.iter().all(|(id, _)| *id != tenant.id) {
                 listed.push((tenant.id, cpus));
