@@ -190,15 +190,22 @@ paid in seconds, so little is lost, and I did not make them durable.
 the first 0.3 s, on nodes whose other jobs were waiting at their first barrier. It had no ceiling, since on paper it was getting
 just its share. Another took 40 ms on a node that it had just been moved to, which had been sent its weight and not its ceiling.
 One rule replaces the two that there were: while jobs that have just begun are due a quarter of the cluster, every light
-contender is held to its target, wherever its threads are or are going. A ceiling is never below the job's even pace, or one rank would hold up the
+contender is held to its target, wherever its threads are or are going. A ceiling was never below the job's even pace, or one rank would hold up the
 rest. Together with the new books, that took `share-fifty` to 0.034 and 0.041, and the model from 0.17 to 0.01.
 
 The next two runs gave 0.036 and 0.066. In the second, the first tenant to be placed had been alone for a moment, and so due
 3 CPUs, before any thread of its could run. The books paid it 4 s of its share for that. A newcomer's first 60 ms are now left out.
+Six runs then gave 0.038 to 0.068, all too much and all in the minute that begins as the first jobs leave their barrier. A lopsided
+tenant's ceilings added up to more than its target, so a ceiling may now be as low as 0.6 of the even pace.
 
 I had suspected the pacer's grain, which turned out to be a few milliseconds either way. A worker's start, 6 ms, does go unpaced, and a tenant that
 is spread onto four more nodes gains over a second of its share by it. I left that to the books: charging it in the pacer
 would stall a light tenant's thread for two seconds after each move.
+
+**Weights cannot stop a tenant that has a node to itself,** as after a fault or a move by hand. A light tenant that is 2 s of its
+share ahead, and that the plan would still give too much, is now held to its entitlement, even if CPU stands idle. I built this on
+seeing such a tenant in one fault campaign, and have tested it only in the model. It does nothing for a node that is cut
+off, whose ceilings lapse after a second: that was the cause of a 6.9% in seed 103.
 
 **The governor settles its balance over 1.5 s, not 1.** In the model's eight spikes, over eight draws, the owner's worst quarter
 second fell under 90% in about as many with the new books as with the old, and often while nodes paid back the overdraft of its

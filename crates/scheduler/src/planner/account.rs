@@ -81,6 +81,7 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
         if tenant.contends() {
             account.debt.note_contention(now, tenant);
         }
+        tenant.overdrawn = account.debt.is_overdrawn();
         let weight = tenant.weight * account.debt.correction();
         corrected.push(Claim { weight, ..tenant.claim() });
 

@@ -18,6 +18,8 @@ const PAYBACK_S: f64 = 2.5;
 /// one who is owed and cannot use more would otherwise put all the others deep in debt.
 const MOST_OWING_S: f64 = 3.5;
 const MOST_OWED_S: f64 = 2.0;
+/// One that owes this many has had twice as many too much, and news of more is on its way.
+const OVERDRAWN_S: f64 = 1.0;
 /// Use is still judged for this long after contention ends, so threads that queue to go to sleep pay.
 const AFTERMATH: Duration = Duration::from_millis(500);
 /// A newcomer is not judged for this long. The first of a crowd to be placed is due the whole cluster
@@ -51,6 +53,10 @@ impl Debt {
     /// The factor on its weight by which the debt is paid.
     pub fn correction(&self) -> f64 {
         (-self.in_seconds_of_share().clamp(-MOST_OWED_S, MOST_OWING_S) / PAYBACK_S).exp()
+    }
+
+    pub fn is_overdrawn(&self) -> bool {
+        self.in_seconds_of_share() > OVERDRAWN_S
     }
 
     fn in_seconds_of_share(&self) -> f64 {

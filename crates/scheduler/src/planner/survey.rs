@@ -87,6 +87,8 @@ pub struct Standing {
     pub naps: bool,
     /// Many of its threads have just woken or gone to sleep, and some nodes may not have said so yet.
     pub stirring: bool,
+    /// It has had so much more than its share that it must have no more.
+    pub overdrawn: bool,
     /// It is leaving machines, or may be about to.
     pub yielding: bool,
     /// Some job of its is established.

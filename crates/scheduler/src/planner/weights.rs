@@ -62,23 +62,28 @@ pub fn expect(survey: &Survey, orders: &Orders, weights: &mut [Vec<(TenantId, f6
 /// Holds light tenants to their targets while many jobs are starting, wherever their threads are or
 /// are going. They would otherwise be lent the newcomers' CPUs while those load and wait for one
 /// another, and a fraction of a second of that is more than a tenth of their whole next minute.
+///
+/// One that is overdrawn, and sits where weights cannot stop it, is held to its entitlement.
 pub fn ceilings(survey: &Survey, orders: &Orders) -> BTreeMap<NodeId, Vec<(TenantId, f64)>> {
     let part = |tenant: &Standing, threads: u64| threads as f64 / tenant.threads.max(1) as f64;
     let young = survey.tenants.iter().map(|it| it.entitled * part(it, it.young_threads));
+    let is_influx = young.sum::<f64>() >= AN_INFLUX * survey.cpus;
+    let most = |tenant: &Standing| match tenant.overdrawn && tenant.given > tenant.entitled {
+        _ if !survey.is_light(tenant) => None,
+        _ if is_influx => Some(tenant.target),
+        is_glutted => is_glutted.then_some(tenant.entitled),
+    };
     let mut ceilings: BTreeMap<_, Vec<(TenantId, f64)>> = BTreeMap::new();
-    if young.sum::<f64>() < AN_INFLUX * survey.cpus {
-        return ceilings;
-    }
     let present = survey.cells.iter().map(|it| (it.site, it.tenant, it.threads, it.given));
     let expected = orders.all().filter_map(|open| {
         Some((survey.site(open.order.to)?, survey.tenant(open.tenant)?, open.order.threads, 0.0))
     });
     for (site, tenant, threads, given) in present.chain(expected) {
         let (site, tenant) = (&survey.sites[site], &survey.tenants[tenant]);
-        if survey.is_light(tenant) && !site.draining {
+        if let Some(most) = most(tenant).filter(|_| !site.draining) {
             // A thread that is held far below its job's even pace would keep the others waiting.
-            let even = tenant.target * part(tenant, threads).min(1.0);
-            let cpus = (given * (tenant.target / tenant.given).min(1.0)).max(LEAST_PACE * even);
+            let even = most * part(tenant, threads).min(1.0);
+            let cpus = (given * (most / tenant.given).min(1.0)).max(LEAST_PACE * even);
             let listed = ceilings.entry(site.id).or_default();
             if listed.iter().all(|(id, _)| *id != tenant.id) {
                 listed.push((tenant.id, cpus));
