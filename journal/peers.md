@@ -41,9 +41,13 @@ row: the sender's node, the receiver's node and its runner. On this machine each
 | both, on nodes of 1.5 CPUs, so that pacing cannot bind | 1,094 | 955 | 1.15 |
 
 **None was kept.** The best still misses, and it burns a core on every node that no tenant pays for, and the tenant's
-idle time too, which a borrower could have had. With no messages at all one rank takes 942 µs against 922. That should be the
-2 ms tick, and in lockstep each rank pays for its neighbours' ticks too. A longer tick for a runner with
-one thread is the next thing to try. Meeting the target at 1 ms would take workers that reach the network themselves,
+idle time too, which a borrower could have had.
+
+With no messages at all one rank takes 942 µs against 922, so we next blamed the 2 ms tick. A tick of 10 ms gave 1,463 µs against 1,514
+(medians of nine, and Open MPI 1,045), which is too little to lengthen every lease's margin for. Those runs had only six cores, with tests
+on the other two, and that alone doubled the cost of an exchange: each node wants a free core to wake on.
+
+Meeting the target at 1 ms would take workers that reach the network themselves,
 and the sandbox exists to forbid that.
 
 ### Large messages and wildcards are not the disk's fault
@@ -80,5 +84,8 @@ either started then or kept on standby. Two nodes on loopback; here Ray's three 
 | 64 KiB | 7.7 | 366 | **2.8** |
 | 8 MiB | **16.7** | 422 | 31.8 |
 | 500 MiB | **291** | 1,219 | 815 |
+
+Three more such rounds in turn, on six cores with tests on the other two, gave medians of 9.6, 19.7 and 375 for Tidewater; 452, 483 and 1,396 for a
+new actor; and 4.0, 44 and 939 on standby.
 
 The first try hung: Ray swaps `127.0.0.1` for the machine's own address, where nothing was listening.
