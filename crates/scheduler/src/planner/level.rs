@@ -19,6 +19,7 @@ const LEAST_S: f64 = 0.4;
 const AFTER_SPREAD: Duration = Duration::from_secs(20);
 /// Memory must have held still for this long. The time doubles whenever levelling is needed again.
 const STILL: Duration = Duration::from_secs(2);
+const STILL_AFTER_SPREAD: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub struct Leveller {
@@ -35,11 +36,16 @@ impl Leveller {
         (self.attempts, self.spread_at) = (0, Some(now));
     }
 
+    fn is_regrown(&self, now: Duration) -> bool {
+        self.spread_at.is_some_and(|at| now < at + AFTER_SPREAD)
+    }
+
     fn is_due(&mut self, now: Duration, bytes: f64) -> bool {
         if (bytes - self.bytes).abs() > 0.02 * self.bytes {
             (self.bytes, self.still_since) = (bytes, now);
         }
-        now >= self.still_since + STILL * (1 << self.attempts.min(12))
+        let still = if self.is_regrown(now) { STILL_AFTER_SPREAD } else { STILL };
+        now >= self.still_since + still * (1 << self.attempts.min(12))
     }
 }
 
@@ -53,9 +59,9 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
         let Some(book) = books.tenants.get_mut(&standing.id) else { continue };
         let bytes = survey.cells_of(at).map(|cell| cell.bytes as f64).sum();
         let at_rest = !unsettled.contains(&standing.id) && !book.retreat.is_frozen(now);
-        if at_rest && book.leveller.is_due(now, bytes) && is_evenly_spread(survey, at) {
+        if book.leveller.is_due(now, bytes) && at_rest && is_evenly_spread(survey, at) {
             let excesses = excesses(survey, at, bytes);
-            let regrown = book.leveller.spread_at.is_some_and(|at| now < at + AFTER_SPREAD);
+            let regrown = book.leveller.is_regrown(now);
             let is_uneven = |&(site, bytes, part): &(usize, f64, f64)| {
                 part.abs() > UNEVEN
                     && (regrown || bytes.abs() > LEAST_S * survey.sites[site].link_bytes_per_s)
