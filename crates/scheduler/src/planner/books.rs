@@ -251,6 +251,10 @@ impl Books {
         }
     }
 
+    pub fn is_dozing(&self, tenant: TenantId) -> bool {
+        self.tenants.get(&tenant).and_then(|tenant| tenant.busy).is_some_and(|busy| busy < DOZING)
+    }
+
     /// How many of a load's threads to plan for. Presuming a dozing tenant's every new thread busy
     /// would skew all its neighbours' weights, and its own let it have its share if it does wake.
     pub fn likely_demand(&self, now: Duration, job: JobId, load: &Load) -> f64 {

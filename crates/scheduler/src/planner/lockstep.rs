@@ -29,6 +29,8 @@ pub struct Appetite {
     pace: f64,
 }
 
+/// A dozing tenant only queues now and then. CPU set aside for its appetite would go to whoever
+/// happened to be beside it.
 pub fn learn(books: &mut Books, elapsed: Duration) {
     let mut held = BTreeMap::new();
     for node in books.nodes.values() {
@@ -37,7 +39,9 @@ pub fn learn(books: &mut Books, elapsed: Duration) {
             let fellows =
                 node.loads.iter().filter(|(it, _)| books.jobs[it].tenant == books.jobs[job].tenant);
             let runnable: f64 = fellows.map(|(_, load)| load.reported.runnable).sum();
-            if runnable > (BACKLOG * meter.cpus).max(0.5) {
+            if runnable > (BACKLOG * meter.cpus).max(0.5)
+                && !books.is_dozing(books.jobs[job].tenant)
+            {
                 let seen = (load.busy(), load.busy() * meter.cpus / runnable);
                 let known = held.entry(*job).or_insert(seen);
                 *known = (seen.0.max(known.0), if seen.0 > known.0 { seen.1 } else { known.1 });

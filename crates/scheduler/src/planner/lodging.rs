@@ -23,7 +23,7 @@ pub fn choose(survey: &Survey, books: &Books, new: Newcomers) -> Option<usize> {
     let demand = survey.tenants[new.tenant].demand + new.threads as f64;
     let entitlements = survey.entitlements_if(new.tenant, demand);
     if wanted > survey.machine_cpus.max(thread_cpus)
-        || entitlements[new.tenant] < demand * thread_cpus
+        || entitlements[new.tenant] < survey.tenants[new.tenant].usable_cpus(demand)
     {
         return None;
     }

@@ -293,7 +293,7 @@ impl Survey {
     /// Every tenant's entitlement if one had this demand instead of its own.
     pub fn entitlements_if(&self, tenant: usize, demand: f64) -> Vec<f64> {
         let mut claims: Vec<Claim> = self.tenants.iter().map(Standing::claim).collect();
-        claims[tenant].demand = demand * self.tenants[tenant].thread_cpus;
+        claims[tenant].demand = self.tenants[tenant].usable_cpus(demand);
         shares(self.cpus, &claims)
     }
 
@@ -301,7 +301,7 @@ impl Survey {
     /// ones, since it will be due their CPUs too before it could move there.
     pub fn outlook(&self, tenant: usize, demand: f64) -> Vec<f64> {
         let mut claims: Vec<Claim> = self.tenants.iter().map(Standing::claim).collect();
-        claims[tenant].demand = demand * self.tenants[tenant].thread_cpus;
+        claims[tenant].demand = self.tenants[tenant].usable_cpus(demand);
         let now = shares(self.cpus, &claims);
         if !self.is_large(now[tenant]) || now[tenant] >= demand {
             return now;
@@ -370,7 +370,12 @@ impl Site {
 
 impl Standing {
     pub fn claim(&self) -> Claim {
-        Claim { weight: self.weight, demand: self.demand * self.thread_cpus }
+        Claim { weight: self.weight, demand: self.usable_cpus(self.demand) }
+    }
+
+    /// The CPUs that it could use if it had this demand.
+    pub fn usable_cpus(&self, demand: f64) -> f64 {
+        demand.min(demand.max(self.threads as f64) * self.thread_cpus)
     }
 
     /// Whether it wants more than it is entitled to.
