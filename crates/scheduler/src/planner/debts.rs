@@ -78,7 +78,7 @@ impl Debt {
 pub fn settle(then: Duration, now: Duration, past: &Survey, books: &mut Books) {
     let counts = !is_disturbed(now, past, books);
     for (&id, book) in &mut books.tenants {
-        let demand = past.tenant(id).map_or(0.0, |at| past.tenants[at].claim().demand);
+        let demand = past.tenant(id).map_or(0.0, |at| past.tenants[at].demand);
         book.account.debt.tally.add_demand(slice_at(then)..slice_at(now), demand);
     }
     let closed_by = |time: Duration| slice_at(time.saturating_sub(OPEN_FOR));
@@ -93,9 +93,10 @@ pub fn settle(then: Duration, now: Duration, past: &Survey, books: &mut Books) {
 fn close(number: u64, counts: bool, past: &Survey, books: &mut Books) {
     let (at, slice_s) = (SLICE.mul_f64(number as f64), SLICE.as_secs_f64());
     let (mut claims, mut used) = (Vec::new(), Vec::new());
-    for book in books.tenants.values_mut() {
+    for (&id, book) in &mut books.tenants {
         let slice = book.account.debt.tally.close(number);
-        claims.push(Claim { weight: book.weight, demand: slice.demand });
+        let demand = past.tenant(id).map_or(0.0, |at| past.tenants[at].usable_cpus(slice.demand));
+        claims.push(Claim { weight: book.weight, demand });
         used.push(slice.used_s);
     }
     let entitled = Vec::from_iter(shares(past.cpus, &claims).iter().map(|cpus| cpus * slice_s));
