@@ -11,8 +11,8 @@ const WORKER_SLACK_PARTS: u64 = 50;
 const WORKER_SLACK_BYTES: u64 = 4 << 20;
 
 /// From outside, what a node holds for other tenants cannot be told from the borrower's remains.
-/// So it may have grown by a tenth of what the borrower had there, or by 64 MiB.
-const SLACK_PARTS: u64 = 10;
+/// So it may have grown by a fiftieth of what the borrower had there, or by 64 MiB.
+const SLACK_PARTS: u64 = 50;
 const SLACK_BYTES: u64 = 64 << 20;
 
 /// The first moment at which a borrower is whole, has left nothing behind, and is on few enough

@@ -149,3 +149,16 @@ fn lost_threads_are_restored_where_their_checkpoints_are() {
     world.run(3.0);
     assert!((world.ledger.used(0, 1.0) - 7.0).abs() < 0.2);
 }
+
+#[test]
+fn a_small_job_in_lockstep_spreads_out_again_after_rolling_drains() {
+    let mut world = World::uniform(4, 2.0, &[1.0]);
+    let job = world.submit(0, 4, MB, Habit::Lockstep);
+    world.run(5.0);
+    for nodes in [0..1, 1..2, 2..3, 3..4, 0..3] {
+        nodes.clone().for_each(|node| world.set_draining(node, true));
+        world.run(2.0);
+        nodes.for_each(|node| world.set_draining(node, false));
+    }
+    world.run_until(10.0, |world| world.counts(job).iter().all(|&threads| threads <= 2));
+}
