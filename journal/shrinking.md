@@ -86,12 +86,6 @@ Now a fall is sudden only if it goes below the tenant's recent *low*, and a burs
 not by how much it took. With the gaps added to the model, the old rule moves 763 of the borrower's threads in 33 quiet
 seconds, and the new one under 100.
 
-## What is left: the share is gained at once, and not quite kept
+## Afterwards
 
-`handover_s` waits for the last 250 ms window in which the owner has under 90% of its entitlement, so one lapse late in
-the spike sets it, however soon the borrower was packed. In traces the lapses are narrow, 88 to 90%, and mostly have one
-cause. A small tenant's thread lands on one of the owner's nodes and takes a whole CPU from it, while the owner's
-entitlement falls by only 0.6. The rest should come from the borrower, but the owner has no thread on the borrower's
-machines, so no weight can collect it. With every small job on the borrower's machines instead, the owner's split
-lockstep jobs still lapsed under crowding. Untried: placing short jobs by who is furthest above their entitlement,
-leaving the owner a few threads on the borrower's machines, and never splitting a lockstep job that fits on one node.
+Packing the borrower is half of the handover. [Keeping the owner's share](keeping-the-share.md) in every window is the other.

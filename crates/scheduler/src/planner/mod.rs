@@ -3,8 +3,19 @@
 //! ```text
 //! reports ─▶ books ─▶ survey ─▶ account ───▶ fit ───┬─▶ room ─▶ placement
 //!                  entitlements   debts   what each │
-//!                                      tenant gets  └─▶ shrink, grow, relief ─▶ balance ─▶ routes
+//!                                      tenant gets  └─▶ reasons to move ─▶ balance ─▶ routes
 //! ```
+//!
+//! | reason | moves threads when |
+//! |---|---|
+//! | `shrink` | a tenant's entitlement has fallen, and it is on more machines than it needs |
+//! | `grow` | no weights can give a tenant its share where its threads are |
+//! | `fill` | a node has run dry while others have threads waiting |
+//! | `bridge` | an owner and a shrunk borrower have no node in common |
+//! | `gather` | a small job is split, and one node could now serve it |
+//! | `roam` | a tenant with few threads is in a crowd |
+//! | `level` | a large tenant's memory is uneven |
+//! | `relief` | a node drains, or lacks memory |
 //!
 //! CPU comes first and bytes second: weights give each tenant its share wherever its threads are,
 //! and threads move only to make possible what weights cannot do. Nothing here is durable. A new

@@ -1,0 +1,77 @@
+# Keeping an owner's share through a spike
+
+`handover_s` waits for the last 250 ms window in which the owner has under 90% of its entitlement. The owner had its share
+within 0.3 s and the borrower was packed in 6 to 15 s, yet the figure was 35 to 59 s, because a few windows fell short
+all through the spike. Averages were no help. What worked was printing every short window beside where each tenant's
+threads were, and then what the planner believed at that moment. Figures are from single runs of `spike-cold` with a
+shorter timeline, on one machine of 32 cores whose host was often busy, unless marked *model*.
+
+## The steps
+
+| change | windows short | worst window | `handover_s` (packed) |
+|---|---|---|---|
+| before | 1.5% | 0.86 | 58.7 (15.6) |
+| small jobs go to whoever has the greatest part of its share left *after* the loss | 3.0% | 0.86 | 45.1 (15.6) |
+| judged *halfway* through the loss; the borrower keeps one machine in common with the owner | 1.3% | 0.86 | 36.4 (12.8) |
+| a node that runs dry is refilled; only squeezed tenants choose machines | 0.5% | 0.86 | 37.3 (13.4) |
+| split jobs are gathered; a node's jobs are staggered; the owner is aimed 2% high | 0.3% | 0.89 | 13.9 (13.9) |
+
+[The results](../docs/RESULTS.md) have the full runs that followed.
+
+## Whose CPU a small job takes (`lodging.rs`)
+
+A small job takes a whole CPU from one tenant, while that tenant's entitlement falls by only its part of one. My first
+rule made things worse. One CPU is 11% of the borrower and 7% of the owner, so comparing what would be left always chose
+the owner, three times running. It is the bias towards large parties that apportioning seats has, and has the same cure:
+compare at the midpoint.
+
+One lapse still came after bursts of six or seven small jobs. The borrower had lent first, so its lodgers also ended
+first, and left three on the owner. The owner now takes only as many as it could bear if all the others ended.
+
+## One node in common (`shrink.rs`, `bridge.rs`)
+
+Packed tightly, owner and borrower share no node, and weights can mend nothing. So the borrower keeps one of the owner's
+machines, if that would still be within one of the fewest were its entitlement 10% lower. Its threads there neither leave
+nor are joined by others, which also saves a tenth of the bytes. Sending that machine an even part would have used a
+seventh link, but left a seventh of the threads on a fraction of a CPU for the whole spike. I did not build it.
+
+## Nodes that run dry (`fill.rs`, `gather.rs`)
+
+A resubmitted job was placed on nodes that already had twelve threads while another stood empty, since the search stopped
+once the tenant's own nodes had room on paper. And growing takes over a second to be sure of itself. Now a dry node is
+sent a job after 60 ms, and so is one that is down to its last job while another has three.
+
+The first nine jobs of a spike are split, since each thread is then due a whole CPU, and a node left with only their
+fragments idles. They are gathered later. Doing that all at once, during the handover, froze 8 MB threads for 361 ms and
+caused a lapse of its own; now one job in eight moves one thread at a time, afterwards. Whole jobs that began together
+would end together, so a node gives its jobs 100, 92 and 84% in turn.
+
+A job also took 0.55 s to end after its last step, saving 7 MB of mail for each rank that nobody would ever read. Ranks now
+tell the directory when they have finished, and the job ends when all have. The gap went from 0.6 s to under 0.1 s.
+
+## One large job in lockstep (`lockstep.rs`)
+
+I tried other owners in the model, and one job of 96 threads in lockstep broke P4 outright: 0.347, with the borrower back on
+all 16 nodes. Its runnable threads follow whichever node was slowest last, the planner fed that node and starved the
+others, and so on for ever. Demand is now the slowest node's appetite, for the whole job, fading over 10 s. Such a job
+starts on whole nodes, takes no lodgers, and is not moved for under 8%. *Model*: 0.03 to 0.04. One real run: 0.085.
+
+**Its `share_s` is still missed.** In that run 19% of windows were short, down to 0.81. Nine nodes are 13.5 CPUs, it uses 12.6, and
+it is due 14.4 whenever no small job runs. A tenth node would leave the borrower 16% short all the time, and P4 comes first.
+
+## What I broke on the way
+
+- **The fault campaign's shares** went from 2 to 5% out to between 8 and 46%. To stop a thread counting for more than its node has, I
+  had scaled *all* demand by the node's CPUs, a quarter there, instead of capping it. The new appetite also inflated tenants
+  that mostly doze. With both mended together, six campaigns gave 0.1 to 7.6%.
+- **A tenant that wanted 0.02 CPUs a node was squeezed to nothing** whenever the borrower was far short. That was there before.
+  It then had a real backlog, claimed six CPUs, and made the borrower shrink too far or regrow too little. Non-contenders now have a floor.
+- **A moment's dip deepened a shrink** from seven machines to five, and the owner was shrunk five times over. A slightly deeper
+  squeeze must now last 3 s.
+
+## When memory binds
+
+In `spike-hot` the owner's threads waited for memory, and the rest at a barrier for them. Its demand vanished, the shrink
+was called off, and room was made by moving threads that had already filled their heaps. Moving those that wait, which
+are still empty, and not moving 500 MB threads for gains under 8%, took `share_error` from 0.29 to 0.13 and the bytes
+moved from 22 to 11 GiB. A new job on a cramped node is now also counted as busy.
