@@ -82,7 +82,9 @@ fn assert_near(got: &[f64], wanted: &[f64], tolerance: f64) {
 #[test]
 fn tenants_get_their_weights_whatever_their_threads_and_jobs() {
     let mut node = Node::new(1.5, &[1.0, 2.0], &[(0, 500), (0, 5), (1, 2)]);
-    assert_near(&node.run(2000), &[0.26, 0.24, 1.0], 0.02);
+    let cpus = node.run(2000);
+    assert_near(&[cpus[0] + cpus[1], cpus[2]], &[0.5, 1.0], 0.02);
+    assert_near(&[cpus[1] / cpus[0]], &[STAGGER[1]], 0.02);
 }
 
 #[test]

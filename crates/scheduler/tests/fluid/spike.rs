@@ -304,6 +304,7 @@ fn a_tenant_that_wakes_everywhere_ends_up_on_machines_of_its_own() {
     world.run(3.0);
     let (share_s, lapses) = world.ledger.gain(0, start_s);
     assert!(share_s <= 0.5 && lapses == 0.0, "{share_s} s, lapses {lapses}");
+    // Each may keep one spare machine, which it shares with the other.
     assert!([owner, borrower].iter().all(|&job| (6..=7).contains(&world.nodes_of(job).len())));
     assert!(world.nodes.iter().filter(|node| node.workers.len() == 1).count() >= 10);
 }
@@ -345,7 +346,9 @@ fn a_large_cluster_shrinks_in_one_wave_within_racks_and_machines() {
     world.run_until(2.0, |world| !world.issued.is_empty());
     let orders = world.issued.len();
     world.run_until(6.0, |world| world.nodes_of(borrower).len() <= 100);
-    world.issued.retain(|issued| issued.order.job == borrower);
+    // One more order gives the owner a node in common with the borrower.
+    let bridges = world.issued.extract_if(.., |issued| issued.order.job != borrower);
+    assert!(bridges.map(|issued| issued.order.threads).sum::<u64>() <= 1);
     assert_eq!(world.issued.len(), orders);
     assert!(world.issued.iter().all(|issued| issued.from.0 / 40 == issued.order.to.0 / 40));
     assert!(world.nodes_of(borrower).chunks(2).all(|pair| pair[0].0 / 2 == pair[1].0 / 2));
