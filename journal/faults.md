@@ -148,4 +148,5 @@ Reading for it showed a like gap for a thread with no holders that loses one end
 
 Seeds 101 to 108 ran for five minutes each on a virtual machine of their own, the last six with the stricter rounds. They broke
 nothing else, and their worst shares were off by 1.9 to 4.8%. Seed 107 after the mend kept the quota, but **a share was off by 10.6%**
-(`light`, over its due), and in seed 109 by **25.4%**. That is open.
+(`light`, over its due), and in seed 109 by **25.4%**. With [exact books](fair-share.md#exact-books) both gave 2.4%. The planner
+changed in other ways meanwhile, so which change mended them is not known.
