@@ -56,6 +56,9 @@ does not wait for warrants.
   still has time to look for the leader itself. A new leader announces itself to the stewards, and dials only its own cell.
   The members' versions are now in the catalog, so nobody is sent the list again.
 
+At 1,000 nodes the busiest controller went from 0.72 to 0.37 cores, and two renewals were late through the loss of the leader
+and a steward: see [SCALE.md](../docs/SCALE.md). The simulator ran 200,000 seeds with stewards, and found no violation.
+
 ## Advice must stay in step
 
 The obvious steward answers each heartbeat at once, with the advice that it last fetched. But a recall of quota takes a

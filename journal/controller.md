@@ -21,6 +21,7 @@ catalog, one client asking in turn, on a shared machine at a load of about 5 of 
 The restart is far inside a 3 s lease, which was the worry. So there are no shards. These nodes were only
 names and sent no load reports: what 1,000 real nodes' heartbeats cost is not yet measured. The known
 weak spot is the one lock. Admitting 20,000 ranks holds it for some part of 94 ms, and heartbeats wait.
+[Cells](cells.md) later took most nodes off the leader, and left it the deciding.
 
 ## Nothing is shown early
 

@@ -1,8 +1,8 @@
 # Growing to 1,000 nodes
 
-All on one shared 32-core VM, with load averages of 60 to 300 from other work. Each figure is from one run, and
-changes were often made several at a time, so only large differences mean anything. [SCALE.md](../docs/SCALE.md)
-has the final table.
+Up to item 7, all on one shared 32-core VM, with load averages of 60 to 300 from other work; after that on 8-core VMs, as
+crowded. Each figure is from one run, and changes were often made several at a time, so only large differences mean anything.
+[SCALE.md](../docs/SCALE.md) has the final table.
 
 ## The workload
 
@@ -64,14 +64,68 @@ An earlier run of `spike-10`, starved beside a run of 1,000 nodes, had a `share_
 The last run in the table is not like for like. Its spike is smaller, and ends by the clock; before, the job's ten seconds of
 winding down counted as a lapse of its share.
 
-## What did not work, and what is left
+## On seven machines
 
-- **Threads that hardly run.** We guessed that newborns cut short by a tick were stuck behind long runners, and gave
-  them a line of their own. The last thread still started after about 113 s. What fits the numbers is the planner's
-  floor: on a node that it shares, a tenant may get 1.5%, here 0.00018 CPUs, and a start costs about 2 ms. That
-  holds up the whole job through its mail. A floor in absolute terms is the next thing to try.
-- **Tenants that arrive together** are each placed for their share at that instant and shrunk at once, so 82,000
-  threads move before the spike. The spike moves 43,700 where about 26,000 would do.
-- **Mail** is one system call for each packet on each hop. The nodes spend 11 cores, and the workers have only 12.
+**8. One leader heard everything.** [Cells](cells.md) halved the busiest controller's CPU, from 0.72 to 0.37 cores, and left
+the total the same. Late renewals after the leader's death fell from 716 to 2.
+
+**9. Recovery was a storm.** When one machine's 163 nodes were killed, the others' load went from about 60 to as much as 240, and 16 healthy
+nodes lost their leases one after another. We found three causes, two by reading and one by profile, and mended them together:
+
+- Each loss raises its jobs' count of recoveries, at which *every* thread asks each receiver whether it has rolled back.
+  All nodes did so at once, and again for each node that this overloaded. Now a node waits a random while, in proportion
+  to its threads over its CPUs, and merges the news. On a node of real size that is milliseconds.
+- Lost threads were placed one by one, so neighbours were parted, and sockets on a node went from 60 to 250 within half a minute.
+  Those that start again from their birth now go in runs. Threads with checkpoints follow those, as before.
+- `bn_mul_mont_nohw` again, at 11% of a machine. Item 5 had changed the certificates, but the *key exchange* was still P-384.
+  It is X25519 now.
+
+In the next run no healthy node was lost after a fault, though five on one slow machine had been before any. We cut that run
+short by mistake. In the one after, one was lost, and the jobs took longer; the scheduler had changed too.
+
+**10. Threads that hardly run.** We had blamed the cost of a start, put at 2 ms. By profile it is nearer 0.6 ms, most of it in
+the traps for `cpuid` that glibc's start-up causes. Directory commits are not it: the threads are in the directory and on their nodes within
+seconds. With one tenant on ten nodes and no moves at all, nearly all had run in 30 s, but in three runs the last took 52 s or never came.
+
+- The control thread's mail and timers take a third of a node's 12 ms a second, so little is left for the line of long runners, and one
+  round of that line takes a minute or more. A newborn or a talker that lands in it holds up the whole job.
+- It landed there because a slice was charged in *wall* time, including what the kernel gave to others, or because a tick happened to fall in its
+  turn. A run now counts for one tick at most, and a thread cut short in its first tick stays among the woken. In two runs the last thread then
+  started after 34 and 35 s, though one of the two jobs still overran its 60 s.
+- **At 1,000 nodes that made no difference.** There the tail seems to be the planner's: on a node that it shares, a tenant may get 1.5%, here
+  0.00018 CPUs. The 1,092 threads of a quarter-size spike that never ran were nine nodes' worth.
+
+| run at 1,000 nodes | `handover_s` | `share_error` | jobs past the limit | leases lost, late |
+|---|---|---|---|---|
+| cells | 9.8 | 0.053 | 0 | 0, 0 |
+| the same, `--cell-nodes 100000` | 10.6 | 0.082 | 0 | 1, 21 |
+| after 9, with short kernel slices and a changed planner | 11.0 | 0.059 | 46 | 0, 7 or more |
+| the same, a little later, without the short slices | 9.0 | 0.096 | 20 | 1, 1 |
+| after 10, with them | never | 0.070 | 45 | 2, 18 |
+
+@@QUARTER
+
+## The soak
+
+Its first quarter of an hour showed six nodes' memory rising from 96 to 235 MiB. Only 18 of one node's 41 MiB were in use.
+
+| what grew | how we knew | now |
+|---|---|---|
+| glibc's arenas: one for each kernel thread of a burst, each keeping a megabyte | `malloc_stats` | at most four |
+| tombstones of ended threads, up to 65,536 a node | reading | 1,024 for those; the rest are kept for threads that live |
+| cached locations of ended threads | reading | checked against the directory once a minute |
+| a parent's memory of whom it has joined, since parents on one node took ids in turn | reading | each gets ids in runs that double |
+| etcd's log, to five files a member | the gauge | two |
+| the leader's heap, 37 to 41 MiB; this **failed** the first full hour | the gauge | trimmed every 20 s, and 13 MiB |
+| how far each ended thread had written, in a running job | reading | dropped once the thread is gone |
+
+The soak's spawned threads print nothing, so it does not exercise the last.
+
+## What is left
+
+- **Tenants that arrive together** are each placed for their share at that instant and shrunk at once, so 80,000
+  threads move before the spike. The spike moves about 40,000 where 26,000 would do.
+- **Mail** is one system call for each packet on each hop. The nodes spend 13 cores, and the workers have only 12.
   Sockets for each node still grow as jobs are reshuffled, since an idle connection lasts two minutes.
-- **One leader** hears every heartbeat. After it was killed at the peak, most nodes renewed too late.
+- **A crowded machine feeds the planner.** A tenant that gets less than its due is spread, and the moves cost the machine more.
+  After the faults that ran at about 4,000 moves a second until the jobs ended.
