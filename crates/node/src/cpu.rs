@@ -11,6 +11,12 @@ use tidewater_worker::{Slice, host::Worker, lease_clock};
 /// spares it one if the renewal is only a little late.
 const FENCE_AFTER: Duration = Duration::from_millis(100);
 
+/// A node of a sliver of a CPU is one of dozens on its core. If they all asked to go first, none
+/// would, and the switching would cost them time that they cannot spare.
+pub fn wants_short_slices(cpus: f64) -> bool {
+    cpus >= 0.1
+}
+
 pub struct State {
     pub governor: Governor,
     pub next_step: Instant,
@@ -103,7 +109,9 @@ impl Session {
         let was_hungry = std::mem::take(&mut self.cpu.hungry);
         for ((_, worker), rate) in workers.iter().zip(decision.rates) {
             self.cpu.hungry.extend(rate.hungry.then_some(worker.serial));
-            if rate.hungry != was_hungry.contains(&worker.serial) {
+            if rate.hungry != was_hungry.contains(&worker.serial)
+                && wants_short_slices(self.node.spec.cpus)
+            {
                 worker.process.set_slice(if rate.hungry { Slice::Usual } else { Slice::Short });
             }
             worker.process.set_rate(rate.cpus);

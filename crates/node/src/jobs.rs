@@ -156,6 +156,7 @@ impl Session {
     fn start_worker(&mut self, job: JobId) -> std::io::Result<()> {
         let (serial, handle, deadline) = (self.serial(), self.handle.clone(), self.deadline);
         let runners = self.node.spec.cpus.ceil() as usize;
+        let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().expect("threads wait for their files");
         let (process, sender, mut receiver) = Worker::spawn(Setup {
@@ -164,6 +165,7 @@ impl Session {
             program: &files.program,
             inputs: &files.inputs,
             runners,
+            short_slices,
         })?;
         process.set_lease(deadline);
         process.set_mail_room(mail_room::FREE_BYTES);

@@ -70,8 +70,10 @@ pub fn main(args: Args) -> anyhow::Result<()> {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     tidewater_worker::keep_heap_lean();
-    // All mail passes through this thread.
-    tidewater_worker::set_slice(0, tidewater_worker::Slice::ShortAlone);
+    if args.cpus.is_none_or(cpu::wants_short_slices) {
+        // All mail passes through this thread.
+        tidewater_worker::set_slice(0, tidewater_worker::Slice::ShortAlone);
+    }
     let runtime = tokio::runtime::Builder::new_current_thread()
         .thread_keep_alive(SPARE_THREADS_KEPT)
         .enable_all()

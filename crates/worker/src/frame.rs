@@ -14,6 +14,7 @@ pub struct Greeting {
     pub program: PathBuf,
     pub inputs: Vec<PathBuf>,
     pub runners: usize,
+    pub short_slices: bool,
     pub dirty_tracking: bool,
 }
 

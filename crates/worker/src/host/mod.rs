@@ -36,6 +36,8 @@ pub struct Setup<'a> {
     pub inputs: &'a [PathBuf],
     /// How many threads can run at once.
     pub runners: usize,
+    /// Whether its kernel threads start with [`Slice::Short`].
+    pub short_slices: bool,
 }
 
 /// What a worker claims about itself.
@@ -102,6 +104,7 @@ impl Worker {
             program: setup.program.into(),
             inputs: setup.inputs.into(),
             runners: setup.runners.max(1),
+            short_slices: setup.short_slices,
             dirty_tracking,
         };
         let (sender, receiver) = channel::open(channel, pid, &greeting, page.clone())?;

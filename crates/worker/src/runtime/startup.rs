@@ -47,6 +47,10 @@ fn start() -> Result<Infallible> {
         node_is_gone();
     }
     tune_process()?;
+    if greeting.short_slices {
+        // Runners start with it too. The node takes it from those that never wait.
+        set_slice(0, Slice::Short);
+    }
     let tracker = Tracker::new().filter(|_| greeting.dirty_tracking);
     send_handles(hatch, tracker.as_ref())?;
     let files = JobFiles::open(&greeting.program, &greeting.job.spec.inputs, &greeting.inputs)?;
@@ -111,8 +115,6 @@ fn tune_process() -> Result<()> {
     // If the machine runs out of memory, a worker's death costs less than its node's. Where this
     // is not allowed, the kernel's own choice stands.
     let _ = std::fs::write("/proc/self/oom_score_adj", "500");
-    // Runners start with it too. The node takes it from those that never wait.
-    set_slice(0, Slice::Short);
     // SAFETY: these take no pointer, and no other kernel thread exists yet.
     unsafe {
         // Ctrl-C is for the node, which ends its workers itself.

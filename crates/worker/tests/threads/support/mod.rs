@@ -74,6 +74,7 @@ impl Plan {
                 program: &self.program,
                 inputs: &self.inputs,
                 runners: self.runners,
+                short_slices: true,
             };
             let spawn = if self.tracked { Worker::spawn } else { Worker::spawn_untracked };
             let (worker, sender, mut receiver) = spawn(setup).unwrap();
