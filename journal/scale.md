@@ -103,7 +103,18 @@ seconds. With one tenant on ten nodes and no moves at all, nearly all had run in
 | the same, a little later, without the short slices | 9.0 | 0.096 | 20 | 1, 1 |
 | after 10, with them | never | 0.070 | 45 | 2, 18 |
 
-@@QUARTER
+**11. Short kernel slices.** They let a waking thread go first, which is worth having on a real node. With thirty nodes to a core everyone
+asks, and presumably only the switching is left. The hosts had also grown slower, so we ran a quarter of the size on one VM, in this order.
+Nodes of under a tenth of a CPU no longer ask.
+
+| 250 nodes | jobs past the limit | leases lost, late | last thread, s |
+|---|---|---|---|
+| short slices | 7 | 2, 77 | 137 |
+| the commit before them | 0 | 0, 8 | 124 |
+| switched off | 0 | 0, 0 | 114 |
+| short slices | 4 | 1, 97 | 118 |
+| short slices | 1 | 2, 56 | 129 |
+| only from a tenth of a CPU | 0 | 0, 0 | 115 |
 
 ## The soak
 
