@@ -26,7 +26,7 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How long to go on. In under 15, much is still warming up.
+    /// How long to go on. In much under an hour, etcd's log is still growing to its limit.
     #[arg(long, default_value_t = 60)]
     minutes: u64,
 }
