@@ -22,7 +22,7 @@ pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadI
     // These make the most room for the fewest bytes, since they have yet to fill what they ask for.
     let cramped = candidates.iter().filter(|candidate| candidate.is_cramped).count() as u64;
     if cramped > 0 && places < candidates.len() as u64 {
-        candidates.sort_by_key(|candidate| !candidate.is_cramped);
+        candidates.retain(|candidate| candidate.is_cramped);
         candidates.truncate(places as usize);
     } else if places < candidates.len() as u64 {
         let (warm, cold): (Vec<_>, Vec<_>) = candidates

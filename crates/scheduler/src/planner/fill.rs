@@ -18,6 +18,8 @@ const DRY: f64 = 0.5;
 const LEAST_WAIT: Duration = Duration::from_millis(60);
 /// and for this part of the time that the move will take.
 const WAIT_PART: f64 = 0.25;
+/// A longer move is left to growing.
+const LONGEST_S: f64 = 1.0;
 /// A tenant that lacks more than this many machines is left to grow.
 const MOST_MACHINES: f64 = 3.0;
 /// A node is given this many runnable threads for each idle CPU.
@@ -60,6 +62,9 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
             continue;
         };
         let move_s = (threads * part.thread_bytes) as f64 / survey.sites[site].link_bytes_per_s;
+        if move_s > LONGEST_S {
+            continue;
+        }
         if now < since + LEAST_WAIT.max(Duration::from_secs_f64(WAIT_PART * move_s)) {
             waiting = true;
             continue;

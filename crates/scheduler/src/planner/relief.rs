@@ -17,6 +17,8 @@ use tidewater_protocol::wire::control::Order;
 /// A full node is cleared of this part of its memory beyond what is wanted, so that the next
 /// allocation does not have to wait as well.
 const HEADROOM: f64 = 0.05;
+/// Threads that wait for memory are not kept waiting longer than this for other moves to free it.
+const SOON_S: f64 = 0.5;
 const FEW: u64 = 4;
 
 /// Orders everything off draining nodes, to wherever new threads of the same tenant would go.
@@ -61,7 +63,9 @@ pub fn make_room(now: Duration, survey: &mut Survey, books: &mut Books, orders: 
         if node.wanted_bytes == 0 {
             node.reliefs = 0;
         }
+        // Room that other moves will make counts only if it will be made soon.
         let on_the_way: u64 = orders.from(id).iter().map(|open| open.bytes).sum();
+        let on_the_way = on_the_way.min((SOON_S * survey.sites[site].link_bytes_per_s) as u64);
         let relieving = orders.from(id).iter().any(|open| open.purpose == Purpose::MakeRoom);
         if node.wanted_bytes <= on_the_way || relieving {
             continue;
@@ -76,14 +80,15 @@ pub fn make_room(now: Duration, survey: &mut Survey, books: &mut Books, orders: 
     }
 }
 
-/// The jobs on a site, those with the most memory there first, and those placed by hand last.
+/// The jobs on a site, new ones first, then those with the most memory there, and pinned ones last.
 /// Each attempt starts one further along, in case the last job's threads could not be moved.
 fn evictable(now: Duration, survey: &Survey, books: &Books, site: usize) -> Vec<JobId> {
     let node = &books.nodes[&survey.sites[site].id];
     let mut jobs: Vec<(&JobId, &Load)> = node.loads.iter().collect();
     jobs.retain(|(_, load)| load.reported.threads > 0);
     jobs.sort_by_key(|(job, load)| {
-        (books.jobs[job].is_pinned(now), Reverse(load.reported.memory_bytes))
+        let book = &books.jobs[job];
+        (book.is_pinned(now), now >= book.cramped_until, Reverse(load.reported.memory_bytes))
     });
     let turn = (node.reliefs / 3).checked_rem(jobs.len()).unwrap_or(0);
     jobs.rotate_left(turn);

@@ -101,10 +101,9 @@ fn supersedes(survey: &Survey, orders: &Orders, tenant: usize, packing: &Packing
     let id = survey.tenants[tenant].id;
     let staying = survey.cells_of(tenant).filter(|cell| !cell.leaving);
     let staying: BTreeSet<u32> = staying.map(|cell| survey.sites[cell.site].machine).collect();
-    let under_way = orders.all().any(|open| {
-        let reshapes = matches!(open.purpose, Purpose::Shrink | Purpose::Grow | Purpose::Level);
-        open.tenant == id && reshapes && !open.is_done()
-    });
+    let under_way = orders
+        .all()
+        .any(|open| open.tenant == id && open.purpose != Purpose::Drain && !open.is_done());
     under_way && staying.len() > packing.machines_after + 1 + packing.machines_after / 20
 }
 
