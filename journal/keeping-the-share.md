@@ -14,7 +14,7 @@ shorter timeline, on one machine of 32 cores whose host was often busy, unless m
 | small jobs go to whoever has the greatest part of its share left *after* the loss | 3.0% | 0.86 | 45.1 (15.6) |
 | judged *halfway* through the loss; the borrower keeps one machine in common with the owner | 1.3% | 0.86 | 36.4 (12.8) |
 | a node that runs dry is refilled; only squeezed tenants choose machines | 0.5% | 0.86 | 37.3 (13.4) |
-| split jobs are gathered; a node's jobs are staggered; the owner is aimed 2% high | 0.3% | 0.89 | 13.9 (13.9) |
+| split jobs are gathered; a node's jobs are staggered; the owner is aimed 2% high (now 5%) | 0.3% | 0.89 | 13.9 (13.9) |
 
 [The results](../docs/RESULTS.md) have the full runs that followed.
 

@@ -13,7 +13,7 @@ const MOST_WITHHELD: f64 = 0.03;
 const MOST_MADE_UP: f64 = 1.1;
 /// While a borrower is shrunk, an owner is given this much of its share, for what it loses in the
 /// moments before weights catch up. The borrower has the whole minute to make do in.
-const OWNERS_PART: f64 = 1.02;
+const OWNERS_PART: f64 = 1.05;
 /// After this much unbroken contention a tenant is taken to be hungry for good.
 const CONTENTION_SETTLES: Duration = Duration::from_secs(1);
 
