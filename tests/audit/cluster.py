@@ -25,6 +25,8 @@ class Cluster:
             self.commands[f"head{i}"] = [
                 binary, "controller", *common, "--admin-token-file", keys / "admin.token",
                 "--listen", each_head("127.0.0.1:{0}")[i], "--http", each_head("127.0.0.1:{1}")[i]]
+            if "AUDIT_CELL_NODES" in os.environ:
+                self.commands[f"head{i}"] += ["--cell-nodes", os.environ["AUDIT_CELL_NODES"]]
             if heads > 1:
                 self.commands[f"head{i}"] += ["--peers", peers, "--etcd", ",".join(each_head("https://127.0.0.1:{2}"))]
                 self.commands[f"etcd{i}"] = [binary, "etcd", *common, "--index", str(i),

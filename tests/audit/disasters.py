@@ -1,7 +1,8 @@
 """Faults in a chosen order, each on a cluster of its own: disasters.py BINARY FOLDER PORT [CASE]..."""
-import random, signal, subprocess, sys, time
+import os, random, re, signal, subprocess, sys, time
 from pathlib import Path
 
+import check
 from audit import HERE, build, wait_until_up
 from cluster import Cluster
 from record import Client
@@ -208,8 +209,143 @@ def full_node(cluster):
     succeeds("the second is unharmed", second)
 
 
+def restored_sleep(cluster):
+    """A crash repeats less than 10 s of a sleep, and never cuts one short."""
+    job = detach("-n", 8, "--checkpoint-every", "never", PROBE, "--", "nap", 60)
+    time.sleep(40)
+    cluster.kill(*cluster.nodes[:2])
+    cluster.start(*cluster.nodes[:2])
+    succeeds("the sleepers wake", job)
+    slept = list(map(int, lines(job)))
+    expect("after 60 s, and at most 10 more and 10 to recover", len(slept) == 8 and 60 <= min(slept) <= max(slept) <= 80, slept)
+
+
+def restore_with_no_room(cluster):
+    """Every node is full when one dies. Its thread waits, says why, and harms no other."""
+    jobs = []
+    for _ in cluster.nodes:
+        jobs.append(detach(PROBE, "--", "hold", 1400))
+        while not lines(jobs[-1]) and client.call("wait", jobs[-1], limit=1)[0] is None:
+            pass
+    cluster.kill(client.listing("threads", jobs[-1])[0]["node"])
+    time.sleep(15)
+    state = next(j for j in client.listing("jobs") if j["id"] == jobs[-1])
+    expect("it says why it waits", state["waiting"], state)
+    held = [n["memory_bytes"] >> 20 for n in client.listing("nodes")]
+    expect("no node is overcommitted", max(held) <= 2048, held)
+    for job in jobs:
+        succeeds("it finishes", job, limit=150)
+        expect("and printed once", lines(job) == ["full"], lines(job))
+
+
+def hot_threads_in_turn(cluster):
+    """Threads that rewrite their memory queue for one link, and an end of it dies."""
+    job, rng = detach("-n", 6, PROBE, "--", "hot", 100), random.Random(1)
+    for _ in range(8):
+        time.sleep(4)
+        to = rng.choice(cluster.nodes)
+        client.call("move", job, "--to", to, limit=rng.uniform(0.2, 1.5))
+        name = rng.choice([to, rng.choice(cluster.nodes)])
+        cluster.kill(name)
+        cluster.start(name)
+    succeeds("every word is right", job, limit=200)
+
+
+def warm_moves_onto_a_rotting_disk(cluster):
+    """One node's checkpoints are damaged under it, again and again, while threads move there."""
+    job = detach("-n", 4, "--checkpoint-every", "2s", build("ledger", FOLDER), "--", 50, 65536, 0)
+    rng, end, damaged = random.Random(1), time.time() + 45, 0
+    while time.time() < end:
+        client.call("move", job, "--to", rng.choice(cluster.nodes[1:]), limit=20)
+        time.sleep(3)
+        for path in (cluster.folder / "node0").rglob("*"):
+            try:
+                if path.is_file() and path.stat().st_size > 16 << 20 and path.name != "ledger":
+                    with open(path, "r+b") as file:
+                        for _ in range(20):
+                            os.pwrite(file.fileno(), b"\xa5" * 8, rng.randrange(path.stat().st_size - 8))
+                    damaged += 1
+            except OSError:
+                pass
+        client.call("move", job, "--to", "node0", limit=20)
+    expect("there was something to damage", damaged, damaged)
+    succeeds("every heap is right", job)
+    faults = list(check.check_threads(check.parse(client.call("logs", job)[1]), 4))
+    expect("and so is the record", not faults, faults)
+
+
+def rotting_catalog(cluster):
+    """A name is altered on one etcd member's disk while it runs, and each controller in turn must read it."""
+    client.call("tenant", "add", "canary-aaaa")
+    time.sleep(2)
+    damaged = 0
+    for path in (cluster.folder / "etcd0").rglob("db"):
+        with open(path, "r+b") as file:
+            for found in re.finditer(b"canary-aaaa", path.read_bytes()):
+                damaged += os.pwrite(file.fileno(), b"b", found.end() - 1)
+    expect("there was something to damage", damaged, damaged)
+    for name in [f"head{i}" for i in range(3)] * 2:
+        cluster.kill(name)
+        time.sleep(4)
+        tenants = client.call("tenant", "list", "--json", limit=30)[1]
+        expect(f"the name is right without {name}", "canary-aaaa" in tenants and "canary-aaab" not in tenants, tenants[-80:])
+        cluster.start(name)
+        time.sleep(2)
+
+
+def backup_and_restore(cluster):
+    """The steps of docs/OPERATIONS.md."""
+    def stop(*names):
+        for name in names:
+            cluster.running[name].terminate()
+        for name in names:
+            cluster.running.pop(name).wait()
+
+    heads = [[f"head{i}", f"etcd{i}"] for i in range(3)]
+    client.call("tenant", "add", "kept")
+    (cluster.folder / "kept.toml").write_text(client.call("tenant", "token", "kept", "--config")[1])
+    tenant = Client(BINARY, cluster.folder / "kept.toml", client.folder)
+    finished = detach("--tenant", "kept", "-n", 3, build("ledger", FOLDER), "--", 2, 64, 10)
+    succeeds("a job ends", finished)
+    output, running, before = lines(finished), detach("-n", 4, PROBE, "--", "save", 400), lapses(cluster)
+    for names in heads:
+        log = cluster.folder / f"{names[1]}.log"
+        stop(*names)
+        votes = log.read_text().count("votes again")
+        for name in names:
+            cluster.back_up(name)
+        cluster.start(*names)
+        for _ in range(120):
+            time.sleep(1)
+            if log.read_text().count("votes again") > votes:
+                break
+        else:
+            expect(f"{names[1]} votes again within 120 s", False)
+    expect("no thread noticed", lapses(cluster) == before, lapses(cluster) - before)
+    succeeds("the job that ran meanwhile ends", running)
+    stop(*list(cluster.running))
+    for name in cluster.commands:
+        (cluster.wipe if name in cluster.nodes else cluster.restore)(name)
+    cluster.start(*sum(heads, []))
+    for _ in range(10):
+        jobs = client.listing("jobs")
+        if jobs:
+            break
+    for job in jobs:
+        if job["ended_at"] is None:
+            expect("an unfinished job can be cancelled", client.call("cancel", job["id"])[0] == 0)
+    cluster.start(*cluster.nodes)
+    wait_until_up(client, 4)
+    expect("the old token reads the old output", output and tenant.call("logs", finished)[1].split() == output)
+    client.call("fetch", finished, "--output-dir", cluster.folder / "fetched")
+    expect("the old files are there", len(list((cluster.folder / "fetched").glob("end-*"))) == 3)
+    expect("new jobs run", tenant.call("run", "-n", 2, PROBE, "--", "save", 2)[1].split().count("2") == 2)
+
+
 for case in (lose_every_disk_in_turn, lose_nodes_for_good, lose_one_for_good_in_a_blackout, no_second_machine,
-             lose_each_head, long_outage, silent_controller, churn, bounded_logs, crowd, full_node):
+             lose_each_head, long_outage, silent_controller, churn, bounded_logs, crowd, full_node,
+             restored_sleep, restore_with_no_room, hot_threads_in_turn, warm_moves_onto_a_rotting_disk,
+             rotting_catalog, backup_and_restore):
     if case.__name__ in sys.argv[4:] or not sys.argv[4:]:
         print("==", case.__name__, flush=True)
         with Cluster(BINARY, FOLDER / case.__name__, PORT, cpus=0.5) as cluster:

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <stdio.h>
 #include <sys/socket.h>
+#include <time.h>
 #include <unistd.h>
 #include <x86intrin.h>
 
@@ -91,6 +92,11 @@ int main(int argc, char **argv) {
         memset(bytes = malloc(n << 20), 7, n << 20), puts("full"), fflush(stdout), sleep(30);
         return !all_are(bytes, n << 20, 7);
     }
+    MODE("hold") {
+        memset(bytes = malloc(n << 20), 7, n << 20), tw_checkpoint(), puts("full"), fflush(stdout), sleep(90);
+        return !all_are(bytes, n << 20, 7);
+    }
+    MODE("nap") count = time(0), sleep(n), printf("%ld\n", time(0) - count);
     MODE("stray") { /* Values that escape the log, and then their sum. Rank 0 hears them, or prints its own. */
         long sum = 0, value;
         for (int i = 0; i <= 60; i++, sum += value, usleep(100000)) {
