@@ -1,6 +1,8 @@
 # The independent audit
 
-The auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
+Three audits are recorded here; [the third](#a-third-independent-audit) is the latest.
+
+The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
 README, `docs/`, the SDK's documentation, `tidewater.h` and `--help`. The tools are in
 [`tests/audit`](../tests/audit). Builds are named by commit, since the code changed during the audit.
 
@@ -129,3 +131,92 @@ Judged by reading.
 | `…still_catching_up…` forces its overlap | Stricter: it proves the overlap, adds a lost disk, and checks that no thread was restored. The old test is kept beside it. |
 | `escape` expects OS threads to work | Yes. Sockets, `fork` and the host's files must still be refused. |
 | `hostile.c` finds libc another way | Yes. The attacks and assertions are the same, and a miss ends the program. It now depends on how glibc lays out thread-locals. |
+
+## A third independent audit
+
+A third auditor, who wrote none of Tidewater and read only its documents, journal, tests and the campaign's harness,
+made two rounds: at fefd086, and again at **f08b12c, after the last fixes**. Neither found a broken promise. The second counted
+3,467 faults, besides those of the disasters and edges.
+
+### What the documents now promise besides
+
+The first table still stands, and all its checks were run again. Findings 8 and 10 are fixed, and seen to be.
+
+| promise | check | result |
+|---|---|---|
+| Cells change no promise, and losing a steward stops no thread | Every disaster, and about half of all other runs, again with `--cell-nodes 1`. Not `edges.py`. | held |
+| A job that has ended has all its output and files, once | `endings.py`: six jobs end 40 ms apart, with mail unread or on the way, and a crash, pause or lost disk falls among them. | held, but see 14 |
+| A crash repeats less than 10 s of sleep | `restored_sleep`: two nodes die 40 s into a sleep of 60. | held |
+| A restore waits for room, says so, and overcommits nothing | `restore_with_no_room` | held |
+| Hot threads take turns on a link | `hot_threads_in_turn` kills nodes under them. It checks answers, not turns. | held |
+| A warm move believes no damaged page | `warm_moves_onto_a_rotting_disk`. It cannot see whether a damaged page was read. | held |
+| The catalog's values are checksummed | `rotting_catalog` alters a name under a running etcd member, and changes leaders. | held |
+| No job notices a backup, which restores tenants, tokens and finished output | `backup_and_restore`, by the steps in `docs/OPERATIONS.md`, with three heads. | held |
+
+Not checked: more than five nodes, and so cells of their real size; P4 through a spike or with tenants that sleep; a single
+controller's checksums and backup; upgrades; the systemd units; MPI; clock skew; attacks on the sandbox; speed.
+
+### The record
+
+Clusters ran up to three at a time on virtual machines of eight cores, and `share.py` alone on one. "Separate" is eight
+machines of two cores: three heads, four nodes and a client. They lost power singly, in groups, and once all within three seconds.
+
+| build | check | runs | faults | jobs | messages | result |
+|---|---|---|---|---|---|---|
+| fefd086 | `cargo xtask faults`, seeds 3101 to 3108 | 8 | 2,045 | | | all kept; worst shares 1.7 to 4.4% |
+| | `audit.py`, seeds 31 to 35 | 5 | 173 | 164 | 922,209 | no violation |
+| | `endings.py` | 11 | 579 | 2,814 | 2,769,257 | no violation; one **failed**: 13 |
+| | separate, in cells | 1 | 15 power losses, 6 partitions | 131 | 203,457 | no violation |
+| | `lose_every_disk_in_turn` | 4 | | | | all passed, in 126 to 128 s |
+| | other disasters, in cells and not; `edges.py` | 1 or 2 each | | | | passed; one **aborted**: 15 |
+| | `share.py`: few, many, and both in cells | 4 | | | | 0.7, 1.3, 1.3, 6.4% |
+| 70dc265 | `cargo xtask faults`, seeds 3223, 3226, 3323, 3326 | 4 | 1,495 | | | all kept; 2.4 to 4.2% |
+| **f08b12c** | `cargo xtask faults`, seeds 4101 to 4108 | 8 | 2,031 | | 244,620 | all kept; see below |
+| | the same, seeds 107, 109, 110 and 111, which once broke shares | 4 | 1,053 | | | all kept; 2.4, 7.0, 7.6, 1.9% |
+| | `audit.py`, seeds 51 to 55 | 5 | 145 | 172 | 967,716 | no violation |
+| | `endings.py`, seeds 41 to 44 | 4 | 217 | 1,056 | 1,024,405 | no violation |
+| | separate, in cells and then not; one disk wiped | 1 | 17 power losses, 4 partitions | 143 | 235,636 | no violation |
+| | `lose_every_disk_in_turn` | 6 | | | | all passed, in 127 to 129 s |
+| | the 16 other disasters, in cells and not | 2 each | | | | all passed |
+| | `edges.py` | 1 | | | | all 116 checks passed |
+| | `share.py`, as above | 4 | | | | 0.8, 4.1, 1.4, 3.2% |
+
+| seed at f08b12c | 4101 | 4102 | 4105 | 4106 | 4103, cells | 4104, cells | 4107, cells | 4108, cells |
+|---|---|---|---|---|---|---|---|---|
+| faults | 305 | 230 | 200 | 251 | 323 | 255 | 252 | 215 |
+| worst share, % | 2.0 | 2.4 | 3.7 | 6.0 | 1.5 | 5.5 | 2.7 | 4.3 |
+
+Four more campaigns never began, since the auditor had not told them where etcd was. Their seeds were used at 70dc265.
+
+### Doubts and failures
+
+13. **`endings.py` failed in its first run, and was wrong.** It says that a job has 90 s, but gave its last `wait` only 10.
+    Two etcd members and a controller had been killed, and the catalog took 11.6 s to be rebuilt. Both jobs had succeeded
+    before that, and their records were right. The `wait` now gets what is left of the 90 s. Someone who did not write that change
+    read it, and found it as strict.
+14. **`endings.py` does not catch the planted `skip-log`**: three runs, 64 faults. Why is not known. It caught `skip-mail-dedup`
+    and `skip-output-dedup` at once, and `audit.py` caught `skip-log`. So it is weak evidence about the log at a job's end.
+    After the first miss its faults were moved 100 ms earlier, so that more of them meet running jobs; five runs at fefd086 had the later timing.
+15. **`restore_with_no_room` aborted once**, when it filled the machine's disk and the recorder could not write. It needs about 15 GB,
+    and passed all four times that it had them.
+16. **P4 is shown for less than it promises.** The eight fresh campaigns at f08b12c left out 51 to 62% of their time, because some spinner was
+    lost or held up, and joined their minutes across the gaps. And [SCALE.md](../docs/SCALE.md) itself reports a `share_error` of 0.72
+    through faults at 1,000 nodes, and of 0.94 in `spike-one-job`. This audit ran neither, and does not clear them.
+
+### Changed tests since 83720a1: are they as strict?
+
+Judged by reading.
+
+| change | verdict |
+|---|---|
+| `lose_every_disk_in_turn` asserts the vote, and that the jobs still run | Stricter, as the second audit asked. Its limits are the same. |
+| The campaign's judging of P4 | Stricter. Starved time counts again, and shares that cannot be judged mean overtime, and then failure. The 10% is unchanged. But see 16. |
+| The campaign strikes controllers in every round | Stricter: those faults come on top. Old seeds draw other faults. |
+| The CPU cheat's neighbour: 0.097 for the tenant's two jobs, not 0.085 for one | Yes, and stricter about the tenant, which is what P4 is about. It followed a failure, but the old test was wrong. The cheat's bound is the same. It no longer bounds the split between the two jobs, and as before one good 15 s passes it. |
+| The governor: a tenant's two jobs need not get the same | Yes for tenants, at the same 2%. **No** for jobs: their ratio is compared with the governor's own `STAGGER`, so any value of that would pass. |
+| `a_tenant_that_wakes_everywhere…`: 6 or 7 nodes each, and two may be shared | **No.** It was exactly 6 each, and none shared. The design changed on purpose, but the documents speak of one common node, and this allows two. Its checks on shares are the same. |
+| `a_large_cluster_shrinks…` | Yes for the borrower. At first it ignored every order for the owner. Once the audit had said so, that was cut to one thread, which may cross racks. |
+| The fluid tests of fairness take four draws | Stricter: the first is the old one. |
+| The simulator has stewards, and `Finish` | Stricter: it also fails when a session ends inside its lease. Whether the seeds kept as regressions still reach their old bug was not checked. |
+| The catalog's tests share one writer | Yes. One now checks every commit confirmed until the writer stopped. |
+| The storage format's pinned hash; `fuzz.rs`; `leave` | Yes: a new version, a renamed request, and one more check. |
