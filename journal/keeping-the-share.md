@@ -75,3 +75,13 @@ In `spike-hot` the owner's threads waited for memory, and the rest at a barrier 
 was called off, and room was made by moving threads that had already filled their heaps. Moving those that wait, which
 are still empty, and not moving 500 MB threads for gains under 8%, took `share_error` from 0.29 to 0.13 and the bytes
 moved from 22 to 11 GiB. A new job on a cramped node is now also counted as busy.
+Two later runs gave 0.15 and 0.22, so **P4 is not kept there**. In the second, it was the borrower that fell short, while it grew back.
+
+## What is left
+
+- **Moves crowd out tenants when the machine has no cores to spare.** On 32 AMD cores 16 to 22% of a cold spike's windows were
+  short, about as long as its moves last. Running the movers under `nice` is the obvious attack, and is untried. It would
+  slow the handover on a machine whose cores are all declared. Charging a node's own CPU to the tenant that is moved is the other.
+- **Aiming the owner 5% high instead of 2% changed nothing** on real nodes: it gets 0.98 of its share either way. My guess is that the
+  borrower's debt raises its own target as much.
+- **The model's tests of the worst window pass on their default draw, and some fail on each of three others.**

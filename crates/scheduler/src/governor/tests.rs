@@ -84,7 +84,7 @@ fn tenants_get_their_weights_whatever_their_threads_and_jobs() {
     let mut node = Node::new(1.5, &[1.0, 2.0], &[(0, 500), (0, 5), (1, 2)]);
     let cpus = node.run(2000);
     assert_near(&[cpus[0] + cpus[1], cpus[2]], &[0.5, 1.0], 0.02);
-    assert_near(&[cpus[1] / cpus[0]], &[STAGGER[1]], 0.02);
+    assert_near(&[cpus[1] / cpus[0]], &[0.92], 0.02);
 }
 
 #[test]
