@@ -22,7 +22,7 @@ between 3 and 4.
 
 ## A job in lockstep uses 2.8 of 4 CPUs
 
-My first hour's explanation was wrong: my own rig ran both jobs as one tenant. A real cause was a rate of 0.97 for a thread
+I chased kernel queueing for too long: my own rig ran both jobs as one tenant, so they shared each node equally. A real cause was a rate of 0.97 for a thread
 that was due a whole CPU, which now has a quarter in hand. The rest is the hardware. In one trace the four ranks did the
 same work in 331, 368, 381 and 495 ms, so three of them wait for the fourth.
 

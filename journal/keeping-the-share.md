@@ -63,7 +63,8 @@ it is due 14.4 whenever no small job runs. A tenth node would leave the borrower
 
 - **The fault campaign's shares** went from 2 to 5% out to between 8 and 46%. To stop a thread counting for more than its node has, I
   had scaled *all* demand by the node's CPUs, a quarter there, instead of capping it. The new appetite also inflated tenants
-  that mostly doze. With both mended together, six campaigns gave 0.1 to 7.6%.
+  that mostly doze. With both mended, nine campaigns gave 0.1 to 7.6%. But [new ceilings](fair-share.md) came at the same time and
+  gave 2 to 4% without my mends, so which of them was the cure is not proved.
 - **A tenant that wanted 0.02 CPUs a node was squeezed to nothing** whenever the borrower was far short. That was there before.
   It then had a real backlog, claimed six CPUs, and made the borrower shrink too far or regrow too little. Non-contenders now have a floor.
 - **A moment's dip deepened a shrink** from seven machines to five, and the owner was shrunk five times over. A slightly deeper
