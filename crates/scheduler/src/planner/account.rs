@@ -113,7 +113,7 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
     }
     let large_cpus = 2.0 * survey.machine_cpus;
     let split = MaxMin::new(survey.cpus, corrected.iter().copied());
-    let is_handover = books.tenants.values().any(|book| book.patience.is_yielding());
+    let is_handover = books.anyone_is_yielding();
     for ((tenant, steady), claim) in survey.tenants.iter_mut().zip(steady).zip(corrected) {
         let squeezed = books.tenants[&tenant.id].patience.is_yielding();
         tenant.steady = steady;

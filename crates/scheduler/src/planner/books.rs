@@ -251,6 +251,14 @@ impl Books {
         }
     }
 
+    pub fn anyone_is_shrunk(&self) -> bool {
+        self.tenants.values().any(|book| book.patience.is_shrunk())
+    }
+
+    pub fn anyone_is_yielding(&self) -> bool {
+        self.tenants.values().any(|book| book.patience.is_yielding())
+    }
+
     pub fn is_dozing(&self, tenant: TenantId) -> bool {
         self.tenants.get(&tenant).and_then(|tenant| tenant.busy).is_some_and(|busy| busy < DOZING)
     }

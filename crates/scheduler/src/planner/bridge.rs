@@ -4,12 +4,11 @@
 //! either way at once. An owner in lockstep would only be slowed to that node's pace, so this waits
 //! until its threads have been seen to run freely.
 
-use super::balance::{Flow, parts};
+use super::balance::parts;
 use super::books::Books;
 use super::orders::{Orders, Purpose};
 use super::routes::Convoy;
 use super::survey::{Cell, Survey};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// By this age a job in lockstep has shown it.
@@ -53,8 +52,7 @@ pub fn review(now: Duration, survey: &mut Survey, books: &Books, orders: &mut Or
             name(owner),
             name(borrower)
         );
-        let flow = Flow { out: [(part.site, threads)].into(), into: [(site, threads)].into() };
         let convoy = Convoy { tenant: owner, purpose: Purpose::Fill, reason: &reason };
-        convoy.dispatch(survey, books, orders, BTreeMap::from([(part.job, flow)]));
+        convoy.send(survey, books, orders, part, threads, site);
     }
 }

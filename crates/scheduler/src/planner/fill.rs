@@ -3,12 +3,12 @@
 //! Growing waits for a shortfall to prove itself, since it moves a great deal. But when a few jobs
 //! end and leave one node dry, a few threads mend that, at nobody's cost, and so need not wait.
 
-use super::balance::{Flow, Part, SMALL_JOB, parts};
+use super::balance::{Part, SMALL_JOB, parts};
 use super::books::Books;
 use super::orders::{Open, Orders, Purpose};
 use super::routes::Convoy;
 use super::survey::{Cell, Survey};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::NodeId;
 
@@ -78,9 +78,8 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
             survey.tenants[tenant].given += cpus;
         }
         let reason = format!("{} has threads waiting, and this node is running dry", book.name);
-        let flow = Flow { out: [(part.site, threads)].into(), into: [(site, threads)].into() };
         let convoy = Convoy { tenant, purpose: Purpose::Fill, reason: &reason };
-        convoy.dispatch(survey, books, orders, BTreeMap::from([(part.job, flow)]));
+        convoy.send(survey, books, orders, part, threads, site);
     }
     waiting
 }

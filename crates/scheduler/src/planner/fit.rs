@@ -92,9 +92,14 @@ pub fn fit(survey: &mut Survey) {
         }
     }
     look_past_short_jobs(survey);
-    for at in
-        (0..survey.tenants.len()).filter(|&at| survey.tenants[at].is_in_step()).collect::<Vec<_>>()
-    {
+    hold_lockstep_to_its_slowest(survey);
+}
+
+fn hold_lockstep_to_its_slowest(survey: &mut Survey) {
+    for at in 0..survey.tenants.len() {
+        if !survey.tenants[at].is_in_step() {
+            continue;
+        }
         let busy = || survey.cells_of(at).filter(|cell| cell.demand > 0.0);
         let slowest = busy().map(|cell| cell.given / cell.demand).fold(1.0, f64::min);
         survey.tenants[at].given = slowest * busy().map(|cell| cell.demand).sum::<f64>();

@@ -4,7 +4,7 @@
 //! threads finish unevenly, and parts tenants that have woken on the same node. The shortfall is
 //! summed over time, so a large one is acted on in a second or so, and a small one only if it lasts.
 
-use super::balance::{balance, parts, typical};
+use super::balance::{balance, parts};
 use super::books::Books;
 use super::orders::{Orders, Purpose};
 use super::room::{Housing, Search, tolerance};
@@ -67,7 +67,6 @@ pub struct Pressure {
 #[derive(Clone, Copy)]
 struct Aim {
     goal: f64,
-    tolerance: f64,
     /// Its room comes and goes faster than threads can follow.
     volatile: bool,
     most_machines: usize,
@@ -145,7 +144,7 @@ pub fn review(
     let after_jump = survey.after_jump;
     let mut unsettled = orders.unsettled_tenants();
 
-    let is_handover = books.tenants.values().any(|book| book.patience.is_yielding());
+    let is_handover = books.anyone_is_yielding();
     let bursts = books.tenants.values().any(|book| book.patience.remembers_a_burst());
     // Those who need whole CPUs choose first. A contender can use whatever they leave.
     let mut turns = Vec::from_iter(0..survey.tenants.len());
@@ -158,9 +157,8 @@ pub fn review(
         let is_dear = is_dear_to_move(survey, at);
         let own = shortfall(survey, at, lasting) - if in_step || is_dear { BEARABLE } else { 0.0 };
         let pressure = &mut book.pressure;
-        pressure.uneven |=
-            is_lopsided(survey, at) && !is_handover && !unsettled.contains(&standing.id);
         let moving = unsettled.contains(&standing.id);
+        pressure.uneven |= !is_handover && !moving && is_lopsided(survey, at);
         let lack = if moving || in_step || is_dear {
             0.0
         } else {
@@ -204,16 +202,9 @@ pub fn review(
         } else {
             survey.outlook(at, standing.demand)[at]
         };
-        let (id, tolerance, issued) = (standing.id, tolerance(survey, goal), orders.all().count());
+        let (id, issued) = (standing.id, orders.all().count());
         unsettled.insert(id);
-        spread(
-            now,
-            survey,
-            books,
-            orders,
-            at,
-            Aim { goal, tolerance, volatile, most_machines, also: None },
-        );
+        spread(now, survey, books, orders, at, Aim { goal, volatile, most_machines, also: None });
         // A tenant that is everywhere already has not grown, and may still have to shrink.
         if let Some(book) = books.tenants.get_mut(&id).filter(|_| orders.all().count() > issued) {
             book.patience.note_growth(lasting);
@@ -310,13 +301,7 @@ fn relieve_glut(
             books,
             orders,
             at,
-            Aim {
-                goal,
-                tolerance: tolerance(survey, goal),
-                volatile: false,
-                most_machines: usize::MAX,
-                also,
-            },
+            Aim { goal, volatile: false, most_machines: usize::MAX, also },
         );
     }
 }
@@ -329,7 +314,7 @@ fn spread(
     tenant: usize,
     aim: Aim,
 ) {
-    let Aim { goal, tolerance, .. } = aim;
+    let goal = aim.goal;
     let standing = &survey.tenants[tenant];
     let (demand, even) = (standing.demand, standing.has_threads_to_spare());
     let mostly_asleep = survey.is_large(goal) && 2.0 * demand < standing.threads as f64;
@@ -347,21 +332,7 @@ fn spread(
     });
 
     for (need, parts) in groups {
-        let (thread_demand, thread_bytes, _) = typical(&parts);
-
-        let housing = Housing::Crowded;
-        let search = Search {
-            tenant,
-            need,
-            demand,
-            goal,
-            tolerance,
-            thread_demand,
-            thread_bytes,
-            housing,
-            fluid,
-            new_job: false,
-        };
+        let search = Search::for_parts(survey, tenant, need, &parts, goal, Housing::Crowded);
         let mut found = search.run(survey, books);
         found.confine(survey, aim.most_machines);
         if let Some((site, room)) = aim.also.filter(|&(site, _)| survey.sites[site].accepts(need)) {

@@ -50,7 +50,7 @@ impl Leveller {
 }
 
 pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mut Orders) {
-    if books.tenants.values().any(|book| book.patience.is_shrunk()) {
+    if books.anyone_is_shrunk() {
         return;
     }
     let unsettled = orders.unsettled_tenants();

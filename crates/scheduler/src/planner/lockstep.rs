@@ -44,7 +44,9 @@ pub fn learn(books: &mut Books, elapsed: Duration) {
             {
                 let seen = (load.busy(), load.busy() * meter.cpus / runnable);
                 let known = held.entry(*job).or_insert(seen);
-                *known = (seen.0.max(known.0), if seen.0 > known.0 { seen.1 } else { known.1 });
+                if seen.0 > known.0 {
+                    *known = seen;
+                }
             }
         }
     }

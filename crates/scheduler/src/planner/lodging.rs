@@ -84,7 +84,7 @@ fn lenders(survey: &Survey, books: &Books, entitlements: &[f64]) -> Vec<Option<L
         cells.iter().filter(|cell| survey.is_passing(cell.tenant)).map(|cell| cell.given).sum()
     };
     let all_passing = passing(&survey.cells);
-    let is_handover = books.tenants.values().any(|book| book.patience.is_shrunk());
+    let is_handover = books.anyone_is_shrunk();
     let lender = |at: usize, tenant: &Standing| {
         let most = |cell: &Cell| {
             let rivals = survey.cells_at(cell.site).iter().filter(contends);

@@ -108,10 +108,10 @@ fn whole_nodes(survey: &Survey, tenant: usize, demand: f64, most: f64) -> f64 {
 fn one_site(survey: &Survey, search: &Search, found: &Found, new: Newcomers) -> Option<usize> {
     let threads = new.threads as f64;
     let roomy = || found.berths.iter().filter(|(_, berth)| berth.fit >= new.threads);
-    // Where threads must share CPUs, the emptiest site is the last to run dry.
-    let emptiest =
-        roomy().max_by(|(_, a), (_, b)| rate_with(a, threads).total_cmp(&rate_with(b, threads)));
     if new.first && search.goal < search.demand {
+        // Where threads must share CPUs, the emptiest site is the last to run dry.
+        let emptiest = roomy()
+            .max_by(|(_, a), (_, b)| rate_with(a, threads).total_cmp(&rate_with(b, threads)));
         let due = search.goal / search.demand;
         return emptiest
             .filter(|(_, berth)| {

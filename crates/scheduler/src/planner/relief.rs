@@ -1,10 +1,10 @@
 //! Moves that a node needs, whatever its tenants' shares: it is draining, or out of memory.
 
-use super::balance::{balance, parts, typical};
+use super::balance::{balance, parts};
 use super::books::{Books, Load};
 use super::orders::{Open, Orders, Purpose};
 use super::retreat::FAN_OUT;
-use super::room::{Housing, Search, tolerance};
+use super::room::{Housing, Search};
 use super::routes::Convoy;
 use super::survey::Survey;
 use std::cmp::Reverse;
@@ -28,26 +28,14 @@ pub fn drain(survey: &mut Survey, books: &Books, orders: &mut Orders) {
         draining.filter(|c| !c.leaving).map(|cell| cell.tenant).collect();
     for tenant in tenants {
         let standing = &survey.tenants[tenant];
-        let (id, goal, demand) = (standing.id, standing.entitled, standing.demand);
+        let (id, goal) = (standing.id, standing.entitled);
         let groups = parts(survey, books, tenant, |site, _| {
             let site = &survey.sites[site];
             site.draining && orders.from(site.id).iter().all(|open| open.tenant != id)
         });
         for (need, parts) in groups {
-            let (thread_demand, thread_bytes, threads) = typical(&parts);
-            let (tolerance, housing) = (tolerance(survey, goal), Housing::Evicted(threads));
-            let search = Search {
-                tenant,
-                need,
-                demand,
-                goal,
-                tolerance,
-                thread_demand,
-                thread_bytes,
-                housing,
-                new_job: false,
-                fluid: survey.tenants[tenant].is_fluid(),
-            };
+            let housing = Housing::Evicted(parts.iter().map(|part| part.threads).sum());
+            let search = Search::for_parts(survey, tenant, need, &parts, goal, housing);
             let flows = balance(survey, parts, search.run(survey, books).berths);
             let convoy = Convoy { tenant, purpose: Purpose::Drain, reason: "the node is draining" };
             convoy.dispatch(survey, books, orders, flows);

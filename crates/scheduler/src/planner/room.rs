@@ -4,6 +4,7 @@
 //! tenant's machines in the order in which it will give them up. So a tenant that spikes starts its
 //! threads on the very machines that the borrower is about to leave, and they never have to move.
 
+use super::balance::{Part, typical};
 use super::books::Books;
 use super::retreat::is_warm;
 use super::survey::{Cell, MOST_THREADS_OF_A_JOB, Survey};
@@ -69,6 +70,31 @@ pub struct Found {
 }
 
 impl Search {
+    /// For threads like these parts', which have nodes already.
+    pub fn for_parts(
+        survey: &Survey,
+        tenant: usize,
+        need: CpuNeed,
+        parts: &[Part],
+        goal: f64,
+        housing: Housing,
+    ) -> Self {
+        let (standing, (thread_demand, thread_bytes, _)) =
+            (&survey.tenants[tenant], typical(parts));
+        Self {
+            tenant,
+            need,
+            demand: standing.demand,
+            goal,
+            tolerance: tolerance(survey, goal),
+            thread_demand,
+            thread_bytes,
+            housing,
+            fluid: standing.is_fluid(),
+            new_job: false,
+        }
+    }
+
     /// The part of a CPU that each runnable thread is due.
     fn rate(&self) -> f64 {
         if self.goal < self.demand { (self.goal / self.demand).max(1e-9) } else { 1.0 }

@@ -3,7 +3,7 @@
 //! Threads go first to where their checkpoints are. The rest go in a few lots from each source,
 //! each lot to the link that would otherwise finish soonest, so that all links finish together.
 
-use super::balance::Flow;
+use super::balance::{Flow, Part};
 use super::books::Books;
 use super::orders::{Open, Orders, Purpose};
 use super::retreat::FAN_OUT;
@@ -45,6 +45,20 @@ struct Source {
 }
 
 impl Convoy<'_> {
+    /// Orders so many of one part's threads to one site.
+    pub fn send(
+        &self,
+        survey: &mut Survey,
+        books: &Books,
+        orders: &mut Orders,
+        part: Part,
+        threads: u64,
+        to: usize,
+    ) {
+        let flow = Flow { out: [(part.site, threads)].into(), into: [(to, threads)].into() };
+        self.dispatch(survey, books, orders, BTreeMap::from([(part.job, flow)]));
+    }
+
     pub fn dispatch(
         &self,
         survey: &mut Survey,

@@ -54,7 +54,7 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
         let unseen = tenant.entitled - tenant.reported_demand;
         unseen <= (1.5 * survey.machine_cpus).max(tenant.entitled / 2.0)
     });
-    let is_handover = books.tenants.values().any(|book| book.patience.is_yielding());
+    let is_handover = books.anyone_is_yielding();
     let mut packings = pack_all(now, survey, books, after_jump);
     let unsettled = orders.unsettled_tenants();
     for at in 0..survey.tenants.len() {
@@ -209,7 +209,7 @@ impl Loose {
         // An owner keeps room for the lulls in small tenants' jobs. A borrower has no such claim.
         let is_owner = survey.is_large(standing.steady)
             && !books.tenants[&standing.id].patience.is_yielding()
-            && books.tenants.values().any(|book| book.patience.is_yielding());
+            && books.anyone_is_yielding();
         let share = if is_owner {
             survey.outlook(tenant, standing.demand)[tenant]
         } else {
