@@ -69,6 +69,13 @@ it is due 14.4 whenever no small job runs. A tenth node would leave the borrower
   It then had a real backlog, claimed six CPUs, and made the borrower shrink too far or regrow too little. Non-contenders now have a floor.
 - **A moment's dip deepened a shrink** from seven machines to five, and the owner was shrunk five times over. A slightly deeper
   squeeze must now last 3 s.
+- **Ignoring a jump while a tenant stirs** was my first answer to that false claim. It doubled the moves in `share-sleepers`, from about
+  500 to 1,050, and was taken out once the floor had removed the cause.
+- **Capping demand before it was tallied** mixed CPUs with threads in the books. The model's test of nodes that come and go went from
+  about 0.015 to between 0.04 and 0.13, and failed. The cap is now applied when a slice is closed.
+
+The model's tests of large jobs in lockstep judge from 5.25 s on. Until then the lone shot makes a twelfth thread on some of their nodes,
+and the worst windows are 0.80 and 0.86.
 
 ## When memory binds
 
