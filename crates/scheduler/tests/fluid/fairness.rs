@@ -1,8 +1,7 @@
 //! Promise P4, and that keeping it does not keep threads on the move.
 
-use crate::node::Node;
-use crate::world::{Habit, MB, World};
 use std::time::Duration;
+use tidewater_fluid::{Habit, MB, Node, World};
 
 /// Stories that turn on chance are told this many times.
 const DRAWS: u64 = 4;

@@ -4,8 +4,5 @@
 //! and `SEED=N` draws other thread sizes and arrivals.
 
 mod fairness;
-mod ledger;
-mod node;
 mod placing;
 mod spike;
-mod world;

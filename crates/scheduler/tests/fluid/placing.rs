@@ -1,8 +1,7 @@
 //! Where threads start, and the moves that memory, drains and users call for.
 
-use crate::node::{Node, Thread};
-use crate::world::{BIRTH_BYTES, Habit, MB, World};
 use std::collections::BTreeMap;
+use tidewater_fluid::{BIRTH_BYTES, Habit, MB, Node, Thread, World};
 use tidewater_model::{CpuNeed, NodeId};
 use tidewater_scheduler::Wait;
 

@@ -1,8 +1,7 @@
 //! The main job: a borrower is shrunk for a tenant that spikes, and grown back.
 
 use crate::fairness::assert_fair;
-use crate::node::Node;
-use crate::world::{Habit, MB, World};
+use tidewater_fluid::{Habit, MB, Node, World};
 use tidewater_model::JobId;
 
 const BORROWER: usize = 0;
