@@ -110,6 +110,7 @@ pub struct JobBook {
     pub tenant: TenantId,
     pub need: CpuNeed,
     pub birth_bytes: u64,
+    /// Those that no node has reported yet count too, or a large job would begin as a small one.
     pub threads: u64,
     pub appetite: Appetite,
     /// The mean size of its threads, when any were last seen.
@@ -277,21 +278,23 @@ impl Books {
         }
     }
 
-    /// Drops old bookings and empty loads, and notes how large each job's threads are.
+    /// Drops old bookings and empty loads, and notes how many threads each job has, and how large.
     pub fn tidy(&mut self, now: Duration) {
-        let mut totals: BTreeMap<JobId, (u64, u64)> = BTreeMap::new();
+        let mut totals: BTreeMap<JobId, (u64, u64, u64)> = BTreeMap::new();
         for node in self.nodes.values_mut() {
             node.loads.retain(|&job, load| {
                 load.bookings.retain(|booking| now < booking.at + BOOKING_LIFE);
-                let (threads, bytes) = totals.entry(job).or_default();
-                *threads += load.reported.threads;
+                let (threads, seen, bytes) = totals.entry(job).or_default();
+                *threads += load.threads();
+                *seen += load.reported.threads;
                 *bytes += load.reported.memory_bytes;
                 load.reported.threads > 0 || !load.bookings.is_empty()
             });
         }
-        for (job, (threads, bytes)) in totals {
-            if let (Some(job), Some(mean)) = (self.jobs.get_mut(&job), bytes.checked_div(threads)) {
-                (job.threads, job.thread_bytes) = (threads, mean);
+        for (job, (threads, seen, bytes)) in totals {
+            if let Some(job) = self.jobs.get_mut(&job).filter(|_| threads > 0) {
+                job.threads = threads;
+                job.thread_bytes = bytes.checked_div(seen).unwrap_or(job.thread_bytes);
             }
         }
     }
