@@ -67,8 +67,13 @@ now ask the rebuilding member too, and the same seed then showed the new voter t
 Much later `a_crash_during_the_rebuild_loses_nothing` hung once. The rebuilder had been killed, and a member that it had
 just promoted took over. As we read the log, the third was still enrolling with the first, reached the second instead
 (on one host both use the same private port), and then waited for ever for word from the first. As etcd's one learner, it
-kept the first out too. A joining member now stops and starts again when it hears that anyone else is rebuilding. No test forces
-that order, but in 24 more runs of this one it came about once, and all passed.
+kept the first out too. A joining member now stops and starts again when it hears that anyone else is rebuilding. In 24 more runs of that test
+the order came about once. `a_member_that_enrols_with_another_rebuilder_than_it_chose_does_not_hang` now forces it, by stopping the first
+rebuilder's etcd under the joiner. With the guard taken out it hangs, which confirms that reading of the log.
+
+Another test failed because a new supervisor found its folder locked. A lock belongs to the open file, so any child between its fork and
+its exec holds it too, and in the tests many supervisors share a process. A real one that is killed and restarted at once can meet the
+same. It now waits up to 10 s for its folder and its port.
 
 ## Real power loss
 

@@ -21,6 +21,7 @@ pub(super) const POLL: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_millis(400);
 const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
+const FREE_WITHIN: Duration = Duration::from_secs(10);
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// With every machine there and no quorum for this long, resuming has failed.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
@@ -45,19 +46,31 @@ pub async fn supervise(args: Args) -> Result<()> {
     process::find_etcd()?;
     let credentials = Credentials::load(&args.credentials)?;
     ensure!(credentials.role() == Role::Controller, "etcd needs a controller's credentials");
-    let (disk, _lock) = Disk::open(&args.dir)?;
+    let (disk, _lock) = once_free(async || Disk::open(&args.dir)).await?;
     let urls: Vec<_> = args.members.iter().map(|member| member.client_url()).collect();
     let etcd = Client::new(&urls, credentials.controller_client_config())?;
     let own_etcd = Client::new(&[me.client_url()], credentials.controller_client_config())?;
     let listen = format!("{}:{}", me.listen_ip(), me.supervisor_port).parse()?;
-    let (endpoint, incoming) =
-        Endpoint::bind(listen, credentials.clone(), Options::default()).await?;
+    let bind = async || Ok(Endpoint::bind(listen, credentials.clone(), Options::default()).await?);
+    let (endpoint, incoming) = once_free(bind).await?;
 
     let (running, rebuilding_port) = Default::default();
     let supervisor =
         Supervisor { args, disk, rebuilding_port, credentials, endpoint, etcd, own_etcd, running };
     tokio::join!(supervisor.answer(incoming), supervisor.keep_running());
     Ok(())
+}
+
+/// The last supervisor's folder and port stay taken until it is quite gone, and so is any child of it
+/// that was between its fork and its exec.
+async fn once_free<T>(take: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + FREE_WITHIN;
+    loop {
+        match take().await {
+            Err(_) if Instant::now() < deadline => sleep(POLL).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 impl Supervisor {

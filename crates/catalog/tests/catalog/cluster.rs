@@ -5,12 +5,13 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::{fs, future::poll_fn, pin::pin, process::Command, task::Poll, thread};
+use std::{fs, future::poll_fn, pin::pin, process::Command, sync::Arc, task::Poll, thread};
 use tempfile::TempDir;
 use tidewater_catalog::Catalog;
 use tidewater_catalog::member::{Address, Args, find_etcd, supervise};
 use tidewater_transport::{Authority, Credentials, Role};
 use tokio::sync::oneshot;
+use tracing_subscriber::fmt::{TestWriter, writer::MakeWriterExt};
 
 pub struct Cluster {
     pub authority: Authority,
@@ -75,27 +76,42 @@ impl Cluster {
     }
 
     pub fn revive_with(&mut self, member: usize, trust_disk: bool) {
-        self.launch(member, trust_disk, false);
+        self.launch(member, trust_disk, || false);
     }
 
     /// Its supervisor freezes as soon as it has started etcd, so it stays a learner until killed.
     pub async fn revive_as_learner(&mut self, member: usize) {
-        self.launch(member, false, true);
+        let pid_file = self.disk(member).join("etcd.pid");
+        self.launch(member, false, move || pid_file.exists());
         until(|| self.has_started_etcd(member)).await;
         assert!(self.is_joining(member));
     }
 
-    fn launch(&mut self, index: usize, trust_disk: bool, freeze: bool) {
-        let pid_file = self.disk(index).join("etcd.pid");
+    /// Its supervisor answers the others, and freezes as soon as it sets out to join a rebuild.
+    pub fn revive_as_onlooker(&mut self, member: usize) {
+        let log = self.log_path(member);
+        self.launch(member, false, move || fs::read_to_string(&log).unwrap().contains("Join {"));
+    }
+
+    fn launch(
+        &mut self,
+        index: usize,
+        trust_disk: bool,
+        freeze: impl Fn() -> bool + Send + 'static,
+    ) {
+        let log = Arc::new(fs::File::create(self.log_path(index)).unwrap());
+        let subscriber = tracing_subscriber::fmt().with_writer(TestWriter::new().and(log)).finish();
         let (dir, credentials) = (self.disk(index), self.dir.path().join("keys"));
         let args = Args { dir, credentials, members: self.addresses.clone(), index, trust_disk };
         let (stop, mut stopped) = oneshot::channel();
         let thread = thread::spawn(move || {
+            let _logging = tracing::subscriber::set_default(subscriber);
+            let _member = tracing::info_span!("member", index).entered();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             runtime.unwrap().block_on(async {
                 let mut supervising = pin!(supervise(args));
                 let until_frozen = poll_fn(|context| match supervising.as_mut().poll(context) {
-                    Poll::Pending if freeze && pid_file.exists() => Poll::Ready(Ok(())),
+                    Poll::Pending if freeze() => Poll::Ready(Ok(())),
                     polled => polled,
                 });
                 tokio::select! {
@@ -117,24 +133,49 @@ impl Cluster {
         let _ = fs::remove_file(self.disk(member).join("etcd.pid"));
     }
 
+    /// Takes a dead member's folder and its supervisor's port, as a child of the last supervisor does
+    /// between its fork and its exec.
+    pub async fn linger(&self, member: usize) -> (fs::File, TcpListener) {
+        let folder = fs::File::open(self.disk(member)).unwrap();
+        until(|| folder.try_lock().is_ok()).await;
+        let Address { host, supervisor_port, .. } = &self.addresses[member];
+        let mut port = None;
+        until(|| {
+            port = TcpListener::bind((&**host, *supervisor_port)).ok();
+            port.is_some()
+        })
+        .await;
+        (folder, port.unwrap())
+    }
+
     pub fn is_joining(&self, member: usize) -> bool {
         self.disk(member).join("joining").exists()
     }
 
     pub fn has_started_etcd(&self, member: usize) -> bool {
-        self.disk(member).join("etcd.pid").exists()
+        self.pid(member).is_some()
+    }
+
+    fn pid(&self, member: usize) -> Option<Pid> {
+        Pid::from_raw(fs::read_to_string(self.disk(member).join("etcd.pid")).ok()?.parse().ok()?)
+    }
+
+    /// How its supervisor has set out to start etcd, each time since it was revived.
+    pub fn admissions(&self, member: usize) -> Vec<String> {
+        let log = fs::read_to_string(self.log_path(member)).unwrap();
+        log.lines().filter_map(|line| Some(line.split_once("starting etcd: ")?.1.into())).collect()
     }
 
     /// Waits until the member answers a read that needs a quorum, which a learner refuses.
     pub async fn await_vote(&self, member: usize) {
         let alone = self.catalog_through(&[member]).await;
         crate::soon(async { while alone.leader().await.is_none() {} }).await;
-        until(|| !self.is_joining(member)).await;
+        // On a busy disk etcd can be serving before its supervisor has noted its pid.
+        until(|| self.has_started_etcd(member) && !self.is_joining(member)).await;
     }
 
     pub fn signal(&self, member: usize, signal: Signal) {
-        let pid = fs::read_to_string(self.disk(member).join("etcd.pid")).unwrap();
-        kill_process(Pid::from_raw(pid.parse().unwrap()).unwrap(), signal).unwrap();
+        kill_process(self.pid(member).unwrap(), signal).unwrap();
     }
 
     /// Copies the disk of a member that is paused or dead.
@@ -181,6 +222,10 @@ impl Cluster {
 
     pub fn was_found_damaged(&self, member: usize) -> bool {
         self.disk(member).join("damaged").exists()
+    }
+
+    fn log_path(&self, member: usize) -> PathBuf {
+        self.dir.path().join(format!("{member}.log"))
     }
 
     fn disk(&self, member: usize) -> PathBuf {

@@ -120,6 +120,22 @@ async fn a_crash_at_any_step_of_another_members_replacement_loses_nothing_and_he
 }
 
 #[tokio::test]
+async fn a_supervisor_waits_for_the_last_one_to_let_go_of_its_folder_and_its_port() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.kill(0).await;
+    let (folder, port) = cluster.linger(0).await;
+
+    cluster.revive(0);
+    sleep(Duration::from_millis(500)).await;
+    drop(folder);
+    sleep(Duration::from_millis(500)).await;
+    assert!(!cluster.has_started_etcd(0));
+    drop(port);
+
+    cluster.await_vote(0).await;
+}
+
+#[tokio::test]
 async fn a_paused_leader_is_invalid_before_its_successor_leads_and_can_write_nothing() {
     let cluster = Cluster::start(1).await;
     let (paused, successor) = (cluster.catalog().await, cluster.catalog().await);

@@ -149,6 +149,57 @@ async fn a_crash_during_the_rebuild_loses_nothing() {
     heals(&mut cluster).await;
 }
 
+/// A member sets out to join one rebuilder, and is enrolled by the next, which serves on the same port.
+/// If it then waited for word from the first, it would keep that one out too: etcd admits one learner.
+#[tokio::test]
+async fn a_member_that_enrols_with_another_rebuilder_than_it_chose_does_not_hang() {
+    for _ in 0..10 {
+        let mut cluster = all_dead_with_equal_logs(2).await;
+        let came_about = change_rebuilders_under_a_joiner(&mut cluster).await;
+        for member in 0..3 {
+            cluster.await_vote(member).await;
+        }
+        assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+        if came_about {
+            return;
+        }
+    }
+    panic!("the joiner never reached the second rebuilder in time");
+}
+
+/// Leaves all three supervisors running. Returns false if the machine was too slow for the order: a
+/// joiner that is not enrolled within a few seconds chooses again.
+async fn change_rebuilders_under_a_joiner(cluster: &mut Cluster) -> bool {
+    let (first, second, joiner) = (0, 1, 2);
+    cluster.forbid_resuming(second);
+    cluster.revive(first);
+    for onlooker in [second, joiner] {
+        cluster.revive_as_onlooker(onlooker);
+    }
+    crate::until(|| (0..3).all(|member| !cluster.admissions(member).is_empty())).await;
+    cluster.kill(second).await;
+    cluster.kill(joiner).await;
+    if cluster.admissions(first) != ["Rebuild"] {
+        // An election as they died left the logs unequal.
+        cluster.revive(second);
+        cluster.revive(joiner);
+        return false;
+    }
+
+    cluster.signal(first, Signal::STOP);
+    cluster.revive(joiner);
+    crate::until(|| !cluster.admissions(joiner).is_empty()).await;
+    cluster.kill(first).await;
+    cluster.swap_disk(first, None);
+    cluster.revive_as_onlooker(first);
+    cluster.revive(second);
+    crate::until(|| cluster.has_started_etcd(joiner)).await;
+    let chosen = cluster.admissions(joiner);
+    cluster.kill(first).await;
+    cluster.revive(first);
+    matches!(&chosen[..], [only] if only.starts_with("Join { member: 0,"))
+}
+
 /// A member that rebuilds elects itself, so its terms can run ahead of those that the others go on in.
 #[tokio::test]
 async fn an_old_disk_from_an_abandoned_rebuild_is_not_taken_for_the_best() {
