@@ -101,6 +101,8 @@ pub struct TenantBook {
     pub roaming: Roaming,
     /// Its last job was over before it was established.
     pub is_fleeting: bool,
+    /// The CPU time that it has used since it last had no job.
+    pub used: Duration,
     /// The part of its threads that has lately been runnable, if any have been seen.
     busy: Option<f64>,
 }
@@ -159,6 +161,9 @@ impl Books {
             && let Some(tenant) = self.tenants.get_mut(&job.tenant)
         {
             tenant.is_fleeting = !job.is_established(now);
+            if self.jobs.values().all(|other| other.tenant != job.tenant) {
+                tenant.used = Duration::ZERO;
+            }
         }
         for node in self.nodes.values_mut() {
             node.loads.remove(&job);
@@ -205,6 +210,7 @@ impl Books {
             });
             let used = meter.read(now, total);
             if let Some(tenant) = self.tenants.get_mut(&tenant) {
+                tenant.used += used;
                 tenant.account.debt.tally.add_use(node.reported_at.unwrap_or(now)..now, used);
             }
         }

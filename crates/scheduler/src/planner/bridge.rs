@@ -2,7 +2,7 @@
 //!
 //! Small jobs come and go faster than threads can move. With one node that both use, weights pass CPU
 //! either way at once. An owner in lockstep would only be slowed to that node's pace, so this waits
-//! until its threads have been seen to run freely.
+//! until its threads have been seen to run freely, and there is something to pass.
 
 use super::balance::parts;
 use super::books::Books;
@@ -13,6 +13,8 @@ use std::time::Duration;
 
 /// By this age a job in lockstep has shown it.
 const YOUTH: Duration = Duration::from_millis(1200);
+/// An owner whose machines give it its share to within this part needs no more.
+const CLOSE_ENOUGH: f64 = 0.04;
 
 pub fn review(now: Duration, survey: &mut Survey, books: &Books, orders: &mut Orders) {
     let patience = |at: usize| &books.tenants[&survey.tenants[at].id].patience;
@@ -29,6 +31,7 @@ pub fn review(now: Duration, survey: &mut Survey, books: &Books, orders: &mut Or
     let needs_one = |&at: &usize| {
         let tenant = &survey.tenants[at];
         tenant.reported_demand >= 0.95 * tenant.threads as f64
+            && (tenant.given / tenant.entitled - 1.0).abs() > CLOSE_ENOUGH
             && !tenant.coupled
             && !patience(at).is_yielding()
             && !unsettled.contains(&tenant.id)

@@ -22,6 +22,9 @@ const BEARABLE: f64 = 0.92;
 /// Its entitlement may yet turn out to be only this part of what it seems.
 const SURE: f64 = 0.9;
 
+/// Even sleepers are busy while they start, which on a slow node takes long. This is more than that.
+const MORE_THAN_A_START: Duration = Duration::from_millis(100);
+
 struct Loose {
     tenant: usize,
     /// The CPUs to keep room for.
@@ -51,7 +54,8 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
     let after_jump = survey.after_jump;
     // A new job is presumed busy. Nobody is moved for it until its nodes have seen that it is.
     let confirmed = survey.tenants.iter().all(|tenant| {
-        let unseen = tenant.entitled - tenant.reported_demand;
+        let is_starting = !tenant.established && books.tenants[&tenant.id].used < MORE_THAN_A_START;
+        let unseen = tenant.entitled - if is_starting { 0.0 } else { tenant.reported_demand };
         unseen <= (1.5 * survey.machine_cpus).max(tenant.entitled / 2.0)
     });
     let is_handover = books.anyone_is_yielding();
