@@ -6,6 +6,7 @@
 use crate::blobs::Files;
 use crate::mail_room;
 use crate::recoveries::Recoveries;
+use crate::saves::Billets;
 use crate::session::Session;
 use crate::warden::{Dropping, Scales};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -30,6 +31,7 @@ pub struct Hosted {
     pub charged_bytes: u64,
     pub most_bytes: u64,
     pub retreat: Vec<(NodeId, f64)>,
+    pub billets: Billets,
     /// `None` until the program and inputs are on this disk.
     pub files: Option<Files>,
     fetch: tokio::task::AbortHandle,
@@ -94,6 +96,7 @@ impl Session {
                 charged_bytes: 0,
                 most_bytes: u64::MAX,
                 retreat: Vec::new(),
+                billets: Billets::default(),
                 files: None,
                 fetch: fetch.abort_handle(),
                 worker: None,

@@ -59,11 +59,13 @@ impl Roster {
     }
 
     /// The best holders for a thread owned by `here`, in order of node. `None` if too few are up.
+    /// Without a [billet](crate::billets), lots are drawn among the nodes of the retreat.
     pub fn choose(
         &self,
         key: ThreadKey,
         here: NodeId,
         current: &[Holder],
+        billet: Option<NodeId>,
         retreat: &[(NodeId, f64)],
         usable: impl Fn(NodeId) -> bool,
     ) -> Option<Vec<Holder>> {
@@ -71,6 +73,7 @@ impl Roster {
             retreat.iter().map(|&(node, part)| (affinity(key, node, part), node)).collect();
         retreat.sort_by(|a, b| b.0.total_cmp(&a.0));
         let preferred = std::iter::once(here)
+            .chain(billet)
             .chain(retreat.into_iter().map(|(_, node)| node))
             .chain(current.iter().map(|holder| holder.node));
 
@@ -151,7 +154,7 @@ mod tests {
 
     fn choose(roster: &Roster, thread: u64, retreat: &[(NodeId, f64)]) -> Option<Vec<u32>> {
         let key = ThreadKey { job: JobId(1), thread: ThreadId(thread) };
-        let holders = roster.choose(key, NodeId(0), &[], retreat, |_| true)?;
+        let holders = roster.choose(key, NodeId(0), &[], None, retreat, |_| true)?;
         Some(holders.iter().map(|holder| holder.node.0).collect())
     }
 

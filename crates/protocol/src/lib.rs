@@ -3,6 +3,7 @@
 //! Nothing here touches a socket, a disk or a clock: time and events come in as arguments, and
 //! actions go out as values. The simulator therefore runs the very code that ships.
 
+pub mod billets;
 pub mod cells;
 pub mod chain;
 pub mod custody;

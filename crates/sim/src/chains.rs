@@ -159,7 +159,7 @@ impl World {
             keeper.mark_broken();
         }
         let choose = |current: &[Holder]| {
-            session.roster.choose(key(thread), session.seat.node, current, &retreat, |_| true)
+            session.roster.choose(key(thread), session.seat.node, current, None, &retreat, |_| true)
         };
         if settled && keeper.may_save() && (copy.writes.wanted || keeper.must_save()) {
             let Some(holders) = choose(keeper.holders()) else { return };

@@ -4,8 +4,11 @@
 //! background, a few at a time, and give way to moves.
 
 mod append;
+mod billets;
 mod line;
 mod write;
+
+pub use billets::Billets;
 
 use crate::errand::Kind;
 use crate::resident::Copy;
@@ -156,10 +159,11 @@ impl Session {
     fn choose_holders(&mut self, key: ThreadKey) -> Option<Vec<Holder>> {
         let now = Instant::now();
         self.saves.shunned.retain(|_, until| *until > now);
+        let billet = self.billet(key, now);
         let (current, retreat) =
             (self.threads[&key].copy.keeper.holders(), &self.jobs[&key.job].retreat);
         let choose = |usable: &dyn Fn(NodeId) -> bool| {
-            self.roster.choose(key, self.seat.node, current, retreat, usable)
+            self.roster.choose(key, self.seat.node, current, billet, retreat, usable)
         };
         let holders =
             choose(&|node| !self.saves.shunned.contains_key(&node)).or_else(|| choose(&|_| true));

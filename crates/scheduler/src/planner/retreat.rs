@@ -126,7 +126,8 @@ impl Retreat {
             let chosen = (*next..*next + count).map(|nth| &survey.sites[pool[nth % pool.len()]]);
             let cpus: f64 = chosen.clone().map(|site| site.cpus).sum();
             self.map.insert(source.id, chosen.map(|site| (site.id, site.cpus / cpus)).collect());
-            *next += count;
+            // A node's largest thread goes to the first that is named, so that must differ.
+            *next += count + usize::from(pool.len() == count);
         }
     }
 }
