@@ -2,9 +2,9 @@
 
 use super::{Bench, Results, rig::Rig};
 use crate::figures::percentile;
-use crate::observe::{drop_from_page_cache, unix_now};
+use crate::observe::{drop_from_page_cache, process, unix_now};
 use anyhow::Result;
-use std::{ops::Range, thread};
+use std::{ops::Range, thread, time::Duration};
 use tidewater_model::{JobId, api::ArrivalInfo};
 
 const CORE: Range<usize> = 0..2;
@@ -75,12 +75,20 @@ struct Wave {
     arrivals: Vec<ArrivalInfo>,
     /// The full size of the threads that use the busiest link.
     tightest_bytes: u64,
+    /// What the nodes' own processes used meanwhile.
+    nodes_cpu_s: f64,
+}
+
+fn nodes_cpu_s(rig: &Rig) -> f64 {
+    let cluster = &rig.testbed.cluster;
+    let pids = cluster.layout().nodes.iter().filter_map(|node| cluster.pid(&node.name));
+    pids.filter_map(process::cpu_time).sum::<Duration>().as_secs_f64()
 }
 
 impl Wave {
     /// Returns once every thread has all its pages.
     fn send(rig: &Rig, job: JobId, threads: u64, to: Range<usize>) -> Result<Self> {
-        let (asked_at, mut arrivals) = (unix_now(), Vec::new());
+        let (asked_at, cpu_before_s, mut arrivals) = (unix_now(), nodes_cpu_s(rig), Vec::new());
         deal(rig, job, threads, to.clone())?;
         rig.until("every thread to be whole", || {
             arrivals.clear();
@@ -90,6 +98,7 @@ impl Wave {
             arrivals.retain(|it| it.landed_at > asked_at);
             Ok(arrivals.len() as u64 >= threads)
         })?;
+        let nodes_cpu_s = nodes_cpu_s(rig) - cpu_before_s;
         let on_link = |node: usize| {
             let name = rig.testbed.node_name(node);
             let mut arrived = rig.client().arrivals(name, 0)?;
@@ -99,7 +108,7 @@ impl Wave {
         };
         let tightest_bytes =
             CORE.map(on_link).try_fold(0, |most, it: Result<_>| it.map(|it| it.max(most)))?;
-        Ok(Self { asked_at, arrivals, tightest_bytes })
+        Ok(Self { asked_at, arrivals, tightest_bytes, nodes_cpu_s })
     }
 
     fn report(&self, name: &str, link_mbit: u64, results: &mut Results) {
@@ -112,6 +121,7 @@ impl Wave {
         let longest_ms = self.arrivals.iter().map(|it| it.pause_ms).fold(0.0, f64::max);
         results.compare(name, "s", &[seconds], "floor", &[floor_s]);
         results.add(&format!("{name}_sent"), sum(|it| it.sent_bytes) / bytes);
+        results.add(&format!("{name}_node_cpu_s_per_gb"), self.nodes_cpu_s / (bytes / 1e9));
         results.add(&format!("{name}_pause_max_ms"), longest_ms);
         if let Some(p99_ms) = percentile(small.map(|it| it.pause_ms), 0.99) {
             results.add(&format!("{name}_small_pause_p99_ms"), p99_ms);
