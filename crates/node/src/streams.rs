@@ -9,6 +9,7 @@ use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Save, Stamp};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Seat};
+use tidewater_storage::Block;
 use tidewater_transport::BulkReader;
 
 /// The first frame of every stream.
@@ -116,8 +117,8 @@ pub struct Head {
     pub present: PageSet,
 }
 
-pub fn chunk_buffer() -> Vec<u8> {
-    vec![0; CHUNK_BYTES as usize]
+pub fn chunk_buffer() -> Block {
+    Block::zeroed(CHUNK_BYTES as usize)
 }
 
 /// Reads the bytes that follow a frame into the front of `buffer`.

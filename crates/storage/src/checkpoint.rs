@@ -1,10 +1,9 @@
 //! Reads a checkpoint.
 //!
-//! Invariant: no byte reaches the caller before its checksum has passed.
+//! Invariant: a read succeeds only if the checksum of each of its bytes has passed.
 
 use crate::{
     PAGE,
-    free_list::BLOCK_SLOTS,
     heap::Block,
     image::{Image, Place},
     store::Store,
@@ -17,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Reading through this many unwanted slots costs about as much as another request.
 const BRIDGE_SLOTS: u64 = 16;
+/// The most that is read at once. A request costs much the same CPU whatever its size.
+const READ_SLOTS: u64 = 128;
 
 /// A checkpoint as it was when it was opened. Its space is not reused until this is dropped.
 pub struct Checkpoint {
@@ -59,7 +60,7 @@ impl Checkpoint {
     }
 
     /// Fills `into` with `pages`, in order. A page that is not present is a [`Refusal::Gap`].
-    /// Calls of a megabyte or more reach the disk's full speed.
+    /// The disk fills a [`Block`] directly, and other memory by way of a copy.
     ///
     /// # Panics
     /// If `into` is not exactly the size of `pages`.
@@ -87,7 +88,8 @@ impl Checkpoint {
             rest.split_at(rest.len().min(budget_bytes.div_ceil(PAGE_BYTES) as usize));
         let cost = (now.len() * PAGE + self.record.len() + PAGE) as u64;
         *budget_bytes = budget_bytes.saturating_sub(cost);
-        self.stack.visit(now, |_, _| {})?;
+        let mut block = Block::zeroed(now.len().min(READ_SLOTS as usize) * PAGE);
+        now.chunks(READ_SLOTS as usize).try_for_each(|now| self.stack.read(now, &mut block))?;
         Ok(later.first().map(|place| place.address))
     }
 
@@ -139,34 +141,41 @@ impl Stack {
         Ok(places)
     }
 
+    /// Reads in the order that suits the disk.
     pub fn read(&self, places: &[Place], into: &mut [u8]) -> Result<(), Refusal> {
-        self.visit(places, |at, page| into[at * PAGE..][..PAGE].copy_from_slice(page))
-    }
-
-    /// Shows each page with its position in `places`, in the order that suits the disk.
-    fn visit(&self, places: &[Place], mut show: impl FnMut(usize, &[u8])) -> Result<(), Refusal> {
         let mut order: Vec<(usize, &Place)> = places.iter().enumerate().collect();
         order.sort_by_key(|(_, place)| place.slot);
-        let mut block = Block::new(BLOCK_SLOTS);
         let is_near = |a: &Place, b: &Place| a.layer == b.layer && b.slot - a.slot <= BRIDGE_SLOTS;
         for mut rest in order.chunk_by(|(_, a), (_, b)| is_near(a, b)) {
-            while let Some(&(_, &Place { slot: first, layer, .. })) = rest.first() {
+            while let Some((_, first)) = rest.first() {
                 let request;
-                (request, rest) =
-                    rest.split_at(rest.partition_point(|(_, at)| at.slot < first + BLOCK_SLOTS));
-                let offset = |place: &Place| (place.slot - first) as usize * PAGE;
-                let bytes = &mut block[..offset(request[request.len() - 1].1) + PAGE];
-                self.store.heap.read(first, bytes).map_err(|why| self.blame(layer, why))?;
-                for (at, place) in request {
-                    let page = &bytes[offset(place)..][..PAGE];
-                    if xxh3_64(page) != place.checksum {
-                        return Err(self.blame(layer, Refusal::Corrupt));
-                    }
-                    show(*at, page);
-                }
+                (request, rest) = rest
+                    .split_at(rest.partition_point(|(_, at)| at.slot < first.slot + READ_SLOTS));
+                self.request(request, into).map_err(|why| self.blame(first.layer, why))?;
             }
         }
         Ok(())
+    }
+
+    /// Reads pages of one layer, each to its position in `into`, with one request of the disk.
+    fn request(&self, pages: &[(usize, &Place)], into: &mut [u8]) -> Result<(), Refusal> {
+        let (first_at, first_slot) = (pages[0].0, pages[0].1.slot);
+        let offset = |place: &Place| (place.slot - first_slot) as usize * PAGE;
+        let span_bytes = offset(pages[pages.len() - 1].1) + PAGE;
+        let lies_as_wanted = span_bytes == pages.len() * PAGE
+            && pages.iter().zip(first_at..).all(|((at, _), next)| *at == next);
+        if lies_as_wanted && into.as_ptr().addr().is_multiple_of(PAGE) {
+            self.store.heap.read(first_slot, &mut into[first_at * PAGE..][..span_bytes])?;
+        } else {
+            let mut block = Block::zeroed(span_bytes);
+            self.store.heap.read(first_slot, &mut block)?;
+            for (at, place) in pages {
+                into[at * PAGE..][..PAGE].copy_from_slice(&block[offset(place)..][..PAGE]);
+            }
+        }
+        let is_sound =
+            |(at, place): &(usize, &Place)| xxh3_64(&into[at * PAGE..][..PAGE]) == place.checksum;
+        if pages.iter().all(is_sound) { Ok(()) } else { Err(Refusal::Corrupt) }
     }
 
     fn blame(&self, layer: usize, why: Refusal) -> Refusal {

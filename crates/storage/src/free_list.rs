@@ -7,7 +7,7 @@ use std::{
     ops::Range,
 };
 
-/// The most slots that are allocated, read or written at once. Requests of 256 KiB reach the
+/// The most slots that are allocated or written at once. Requests of 256 KiB reach the
 /// disk's full speed, yet a log sync that queues behind a few of them hardly notices.
 pub const BLOCK_SLOTS: u64 = 64;
 

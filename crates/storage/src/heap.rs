@@ -113,7 +113,7 @@ impl Heap {
         .map_err(disk_failed)
     }
 
-    /// Reads up to a block of whole pages. What is cut off or twice unreadable is corrupt.
+    /// Reads whole pages. What is cut off or twice unreadable is corrupt.
     pub fn read(&self, slot: u64, pages: &mut [u8]) -> Result<(), Refusal> {
         let mut read = || self.reads.pass(|| self.file.read_exact_at(pages, slot * PAGE_BYTES));
         read().or_else(|_| read()).map_err(|error| match Errno::from_io_error(&error) {
@@ -221,8 +221,11 @@ pub struct Block {
 
 impl Block {
     /// Room for `slots` pages, or for a block if that is less.
-    pub fn new(slots: u64) -> Self {
-        let len = slots.min(BLOCK_SLOTS) as usize * PAGE;
+    pub(crate) fn new(slots: u64) -> Self {
+        Self::zeroed(slots.min(BLOCK_SLOTS) as usize * PAGE)
+    }
+
+    pub fn zeroed(len: usize) -> Self {
         let bytes = vec![0; len + PAGE];
         let start = bytes.as_ptr().addr().wrapping_neg() % PAGE;
         Self { bytes, window: start..start + len }

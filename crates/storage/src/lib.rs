@@ -33,6 +33,7 @@ mod turnstile;
 pub use blobs::{BlobWriter, Blobs};
 pub use chains::Chains;
 pub use checkpoint::Checkpoint;
+pub use heap::Block;
 pub use saving::{Finished, Saving};
 pub use sectors::VERSION as DISK_VERSION;
 

@@ -8,6 +8,7 @@ use crate::{
     PAGE,
     checkpoint::Stack,
     free_list::BLOCK_SLOTS,
+    heap::Block,
     image::{Image, LayerWriter, Place},
     store::Store,
     table::{Change, Table},
@@ -54,7 +55,7 @@ fn merge(store: &Arc<Store>, key: ThreadKey, go_on: impl Fn() -> bool) -> Result
 
     let mark = store.heap.mark();
     let mut writer = LayerWriter::new(&store.heap, places.len() as u64 + 1);
-    let mut pages = vec![0; places.len().min(COPY_PAGES) * PAGE];
+    let mut pages = Block::zeroed(places.len().min(COPY_PAGES) * PAGE);
     for places in places.chunks(COPY_PAGES) {
         if !go_on() || !is_still_beneath(&stack, &store.ledger.lock().table) {
             return Ok(());

@@ -16,6 +16,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use tidewater_model::{NodeId, PageSet, TenantId, ThreadId};
 use tidewater_sabotage::{Step, reach};
+use tidewater_storage::Block;
 use tidewater_transport::{BulkReader, BulkStream, BulkWriter, Urge};
 
 /// A link that has waited this long for the destination's disk begins to help it.
@@ -78,7 +79,7 @@ pub(super) struct Lane<'a> {
     pub tenant: TenantId,
     pub writer: BulkWriter,
     pub urge: Urge,
-    pub buffer: Vec<u8>,
+    pub buffer: Block,
     inbox: mpsc::Receiver<Signal>,
     /// Threads that have been offered, and neither sent in full nor withdrawn.
     pub offered: HashMap<ThreadId, Errand>,

@@ -1,6 +1,6 @@
 //! A bulk connection, which outlives the streams that use it.
 
-use crate::pace::Valve;
+use crate::pace::{Valve, await_bytes};
 use crate::tls::{Channel, Opener, Sealer};
 use crate::{Role, Urge};
 use parking_lot::Mutex;
@@ -11,6 +11,9 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::io::AsyncReadExt;
+
+/// With less to come, a reader would hardly be woken more than once anyway.
+const WORTH_AWAITING_BYTES: usize = 32 << 10;
 
 pub(super) struct Connection {
     pub socket: Arc<Socket>,
@@ -76,9 +79,15 @@ impl Socket {
         peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
 
-    /// Blocks until `opener` has been given more bytes.
-    pub fn receive(&self, opener: &mut Opener) -> io::Result<()> {
-        let outcome = (&self.tcp).read(opener.space());
+    /// Blocks until `opener` has been given more bytes. The caller can do nothing with less
+    /// plaintext than `needed_bytes`.
+    pub fn receive(&self, opener: &mut Opener, needed_bytes: usize) -> io::Result<()> {
+        let lacking_bytes = needed_bytes.saturating_sub(opener.unopened_bytes());
+        let space = opener.space();
+        if lacking_bytes.min(space.len()) > WORTH_AWAITING_BYTES {
+            await_bytes(&self.tcp, lacking_bytes.min(space.len()))?;
+        }
+        let outcome = (&self.tcp).read(space);
         self.check()?;
         match outcome {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),

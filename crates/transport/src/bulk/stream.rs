@@ -236,28 +236,41 @@ impl BulkReader {
     }
 
     /// Fails with `UnexpectedEof` if the peer finishes or closes first.
-    pub fn read_exact(&mut self, into: &mut [u8]) -> io::Result<()> {
-        Read::read_exact(self, into)
+    pub fn read_exact(&mut self, mut into: &mut [u8]) -> io::Result<()> {
+        while !into.is_empty() {
+            match self.read_some(into.len(), into)? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                bytes => into = &mut into[bytes..],
+            }
+        }
+        Ok(())
     }
 
     /// Waits for the next byte, and says whether the peer finished instead.
     pub fn at_end(&mut self) -> io::Result<bool> {
-        Ok(self.fill()?.plaintext().is_empty())
+        Ok(self.fill(1)?.plaintext().is_empty())
     }
 
     pub fn abort_handle(&self) -> Abort {
         Abort(Arc::downgrade(&self.shared))
     }
 
+    fn read_some(&mut self, needed_bytes: usize, into: &mut [u8]) -> io::Result<usize> {
+        let opener = self.fill(needed_bytes)?;
+        let bytes = opener.plaintext().read(into)?;
+        opener.consume(bytes);
+        Ok(bytes)
+    }
+
     /// Leaves the opener with no plaintext only if the peer has finished.
-    fn fill(&mut self) -> io::Result<&mut Opener> {
+    fn fill(&mut self, needed_bytes: usize) -> io::Result<&mut Opener> {
         let socket = &self.shared.socket;
         let opener = self.opener.as_mut().expect("taken only on drop");
         socket.check()?;
         if !self.ended && opener.plaintext().is_empty() {
             let forged = |error: &io::Error| socket.break_off(error.kind(), &error.to_string());
             while !opener.open_next().inspect_err(forged)? {
-                socket.receive(opener)?;
+                socket.receive(opener, needed_bytes)?;
             }
             self.ended = opener.plaintext().is_empty();
         }
@@ -267,10 +280,7 @@ impl BulkReader {
 
 impl Read for BulkReader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let opener = self.fill()?;
-        let bytes = opener.plaintext().read(into)?;
-        opener.consume(bytes);
-        Ok(bytes)
+        self.read_some(1, into)
     }
 }
 

@@ -26,4 +26,5 @@ mod valve;
 pub(crate) use ledger::Signal;
 pub(crate) use meter::Meter;
 pub(crate) use pacer::{Pacer, Pacing};
+pub(crate) use socket::await_bytes;
 pub(crate) use valve::Valve;

@@ -21,7 +21,8 @@ const FILL: f64 = 0.995;
 /// Bulk keeps this part of a link, however busy it is with messages.
 const MIN_FOR_BULK: f64 = 0.25;
 /// How soon a flow that has stopped is noticed. The runtime's timer adds up to a millisecond.
-const TICK: Duration = Duration::from_millis(1);
+const TICK: Duration = Duration::from_millis(3);
+const TICK_WHILE_FAST: Duration = Duration::from_millis(1);
 const TICK_WHILE_ONLY_RECEIVING: Duration = Duration::from_millis(10);
 /// Above this rate bursts are so close together that the kernel's timer falls behind.
 const FAST: f64 = 300e6;
@@ -102,6 +103,7 @@ struct Outflow {
     peer: Peer,
     flow: Flow,
     socket: Weak<Socket>,
+    link_bytes_per_s: f64,
     /// What the socket is set to, once there is a grant.
     rate: Option<f64>,
     /// How far a fast flow has fallen behind that rate, because the kernel's timer fired late.
@@ -122,7 +124,8 @@ impl Task {
     async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
         let mut batch = Vec::new();
         loop {
-            let tick = if self.outflows.is_empty() { TICK_WHILE_ONLY_RECEIVING } else { TICK };
+            let tick = self.outflows.values().map(Outflow::tick).min();
+            let tick = tick.unwrap_or(TICK_WHILE_ONLY_RECEIVING);
             tokio::select! {
                 count = events.recv_many(&mut batch, usize::MAX) => if count == 0 {
                     return;
@@ -153,6 +156,7 @@ impl Task {
                     peer,
                     flow,
                     socket,
+                    link_bytes_per_s: self.link_bytes_per_s,
                     rate: None,
                     arrears_bytes: 0.0,
                     appetite,
@@ -205,6 +209,10 @@ impl Task {
 }
 
 impl Outflow {
+    fn tick(&self) -> Duration {
+        if self.rate.is_some_and(|rate| rate > FAST) { TICK_WHILE_FAST } else { TICK }
+    }
+
     /// Returns whether the flow goes on.
     fn observe(&mut self) -> bool {
         let Some(socket) = self.socket.upgrade() else { return false };
@@ -236,7 +244,9 @@ impl Outflow {
     }
 
     fn apply(&self, socket: &Socket, rate: f64) {
-        if let Err(error) = socket.valve.open(&socket.tcp, &self.status, rate) {
+        if let Err(error) =
+            socket.valve.open(&socket.tcp, &self.status, rate, self.link_bytes_per_s)
+        {
             socket.break_off(error.kind(), &format!("cannot pace the stream: {error}"));
         }
     }

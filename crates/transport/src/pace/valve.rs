@@ -20,8 +20,11 @@ const TRICKLE_BYTES_PER_S: f64 = 1e6;
 const BACKLOG: Duration = Duration::from_millis(12);
 const MIN_BACKLOG_BYTES: f64 = 64e3;
 const MAX_BACKLOG_BYTES: f64 = 4e6;
-/// The kernel paces in bursts of up to 64 KiB. At a lower rate they are cut to this much time.
-const BURST: Duration = Duration::from_micros(250);
+/// The kernel paces in bursts of up to 64 KiB, and each costs a timer and a trip through the network
+/// stack whatever its size. They are cut only if a message would wait longer than this behind one,
+const BURST_ON_LINK: Duration = Duration::from_micros(550);
+/// or if the flow's own next bytes would wait longer than this.
+const BURST_IN_FLOW: Duration = Duration::from_millis(6);
 const MIN_BURST_BYTES: f64 = 16e3;
 const KERNEL_BURST_BYTES: f64 = 64e3;
 /// A flow is never paced below this, because the kernel does not reconsider a wait once begun.
@@ -98,12 +101,20 @@ impl Valve {
         self.changed.notify_all();
     }
 
-    pub(super) fn open(&self, tcp: &TcpStream, status: &Status, rate: f64) -> io::Result<()> {
+    pub(super) fn open(
+        &self,
+        tcp: &TcpStream,
+        status: &Status,
+        rate: f64,
+        link_bytes_per_s: f64,
+    ) -> io::Result<()> {
         let rate = rate.max(MIN_RATE) * status.efficiency();
         let backlog = (rate * BACKLOG.as_secs_f64()).clamp(MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES);
         socket::set_pacing_rate(tcp, rate)?;
         SockRef::from(tcp).set_tcp_notsent_lowat(backlog as u32)?;
-        let burst = (rate * BURST.as_secs_f64()).max(MIN_BURST_BYTES);
+        let burst = (link_bytes_per_s * BURST_ON_LINK.as_secs_f64())
+            .min(rate * BURST_IN_FLOW.as_secs_f64())
+            .max(MIN_BURST_BYTES);
         let segments = (burst as usize / status.segment_bytes).max(1);
         let burst_bytes = (burst < KERNEL_BURST_BYTES).then(|| segments * status.segment_bytes);
         let mut state = self.state.lock();

@@ -236,6 +236,10 @@ impl Opener {
         }
     }
 
+    pub fn unopened_bytes(&self) -> usize {
+        self.sealed.len()
+    }
+
     pub fn plaintext(&self) -> &[u8] {
         &self.buffer[self.plain.clone()]
     }
