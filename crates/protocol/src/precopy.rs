@@ -8,11 +8,20 @@
 //! A copied page is known to be wasted only once it is written again, which for a thread that sweeps
 //! its heap may be long after. So a slice also counts as *gambled* if the thread meanwhile wrote
 //! half as many pages that it had not written before.
+//!
+//! A thread that was waiting for a CPU may rewrite all of itself just before it is stopped. So no more
+//! than its size is copied ahead, and the whole costs at most twice that. Only a large thread, which
+//! cannot rewrite itself in a moment, may have a sixth more.
 
+use std::ops::RangeInclusive;
 use tidewater_model::{PAGE_BYTES, PageSet};
 
-/// A slice is at least this, or a 64th of the thread, so that scans cost little beside copying.
-const SLICE_BYTES: u64 = 8 << 20;
+/// A slice is an eighth of the thread, so that one that is all hot wastes little before that is seen.
+const SLICE_BYTES: RangeInclusive<u64> = (512 << 10)..=(8 << 20);
+/// Unless that would take more scans than this, since each costs as much as the thread is large.
+const MOST_SLICES: u64 = 64;
+/// What such a thread writes during one pass would make a long pause, so it may have more passes.
+const LARGE_BYTES: u64 = 64 << 20;
 
 #[derive(Debug)]
 pub struct Precopy {
@@ -23,6 +32,8 @@ pub struct Precopy {
     /// What was missing when this pass began.
     pass_bytes: Option<u64>,
     copied: PageSet,
+    /// All that has been sent ahead, by anyone.
+    spent_bytes: u64,
     /// Bytes copied and then written again.
     wasted_bytes: u64,
     gambled_bytes: u64,
@@ -32,7 +43,8 @@ pub struct Precopy {
 }
 
 impl Precopy {
-    pub fn new(delivered: PageSet, enough_bytes: u64) -> Self {
+    /// Delivering those pages has taken `spent_bytes`.
+    pub fn new(delivered: PageSet, spent_bytes: u64, enough_bytes: u64) -> Self {
         let (hot, pass_bytes, copied) = Default::default();
         let (wasted_bytes, gambled_bytes, last_slice_bytes) = (0, 0, 0);
         Self {
@@ -40,6 +52,7 @@ impl Precopy {
             hot,
             pass_bytes,
             copied,
+            spent_bytes,
             wasted_bytes,
             gambled_bytes,
             last_slice_bytes,
@@ -66,12 +79,20 @@ impl Precopy {
             (self.hot, self.pass_bytes) = (PageSet::default(), Some(missing.bytes()));
             cold = missing;
         }
-        let slice_bytes = SLICE_BYTES.max((present.bytes() / 64).next_multiple_of(PAGE_BYTES));
-        let slice = cold.chunks(slice_bytes).next()?;
+        let slice = cold.chunks(self.slice_bytes(present.bytes())?).next()?;
+        self.spent_bytes += slice.bytes();
         self.delivered = self.delivered.union(&slice);
         self.copied = self.copied.union(&slice);
         self.last_slice_bytes = slice.bytes();
         Some(slice)
+    }
+
+    fn slice_bytes(&self, size_bytes: u64) -> Option<u64> {
+        let usual = (size_bytes / 8).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
+        let usual = usual.max(size_bytes / MOST_SLICES);
+        let allowed = size_bytes.saturating_sub(self.spent_bytes);
+        let bytes = if size_bytes > LARGE_BYTES { usual } else { usual.min(allowed) };
+        Some(bytes / PAGE_BYTES * PAGE_BYTES).filter(|&bytes| bytes > 0)
     }
 
     /// What has been written during this pass, and so is left for later.
@@ -113,7 +134,7 @@ mod tests {
     /// The sweep begins at `at`. One that outruns the link goes all the way round before the pause.
     fn copy_from(mut at: u64, hot: u64, ratio: f64) -> (u64, u64) {
         let present = PageSet::from_iter(std::iter::once(0..SIZE));
-        let mut precopy = Precopy::new(PageSet::default(), 1 << 20);
+        let mut precopy = Precopy::new(PageSet::default(), 0, 1 << 20);
         let (mut written, mut total) = (PageSet::default(), 0);
         while let Some(slice) = precopy.next(&present, &written) {
             total += slice.bytes();
@@ -150,11 +171,43 @@ mod tests {
     #[test]
     fn a_thread_that_wakes_when_half_copied_is_not_left_to_undo_the_rest() {
         let first = |bytes| PageSet::from_iter(std::iter::once(0..bytes));
-        let (present, mut precopy) = (first(SIZE), Precopy::new(PageSet::default(), 0));
+        let (present, mut precopy) = (first(SIZE), Precopy::new(PageSet::default(), 0, 0));
         assert!(!precopy.has_much_to_lose(&present));
-        (0..SIZE / 2 / SLICE_BYTES).for_each(|_| drop(precopy.next(&present, &first(0))));
+        (0..SIZE / 2 / SLICE_BYTES.end()).for_each(|_| drop(precopy.next(&present, &first(0))));
         assert_eq!(precopy.next(&present, &first(SIZE / 4)), None);
         assert!(precopy.has_much_to_lose(&present));
+    }
+
+    /// The bytes sent for a thread that writes `steady_bytes` during each slice, somewhere new, and
+    /// all of itself during the slice `wakes_at` and just before it is stopped.
+    fn sent_for(size: u64, helped_bytes: u64, steady_bytes: u64, wakes_at: u64) -> u64 {
+        let run = |range| PageSet::from_iter(std::iter::once(range));
+        let mut precopy = Precopy::new(run(size - helped_bytes..size), helped_bytes, 0);
+        let (mut written, mut sent, mut slices) = (run(size - helped_bytes..size), helped_bytes, 0);
+        while let Some(slice) = precopy.next(&run(0..size), &written) {
+            let at = slices * steady_bytes % size;
+            written =
+                run(if slices == wakes_at { 0..size } else { at..size.min(at + steady_bytes) });
+            (sent, slices) = (sent + slice.bytes(), slices + 1);
+        }
+        sent + precopy.missing(&run(0..size), &run(0..size)).bytes()
+    }
+
+    #[test]
+    fn a_thread_that_rewrites_itself_at_the_worst_moment_is_sent_at_most_twice() {
+        for size in [1 << 20, 8 << 20, 9 << 20, LARGE_BYTES] {
+            for (helped_bytes, steady_bytes) in [(0, 0), (0, size / 128), (size / 2, size / 256)] {
+                for wakes_at in 0..20 {
+                    let sent = sent_for(size, helped_bytes, steady_bytes, wakes_at);
+                    assert!(sent <= 2 * size, "{sent} for {size}, at {wakes_at}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_small_thread_that_is_all_hot_wastes_one_slice() {
+        assert_eq!(sent_for(8 << 20, 0, 0, 0), 9 << 20);
     }
 
     #[test]

@@ -82,6 +82,7 @@ impl Session {
         key: ThreadKey,
         from: NodeId,
         release: Release,
+        size_bytes: u64,
         released_at: Instant,
         receipts: Receipts,
     ) {
@@ -106,7 +107,7 @@ impl Session {
             key,
             from,
             at: Duration::ZERO,
-            size_bytes: present.bytes(),
+            size_bytes,
             sent_bytes,
             pause: frozen_for,
         };

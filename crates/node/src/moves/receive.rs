@@ -9,6 +9,7 @@ use crate::Node;
 use crate::errand::{CalledOff, Errand, Waiting};
 use crate::session::{Handle, Session};
 use crate::streams::{Offer, Receipt, Release, Shipment, chunk_buffer, read_pages};
+use bytes::Bytes;
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, mpsc};
@@ -37,6 +38,8 @@ struct Arriving<'a> {
     ceiling: Ceiling,
     /// The bytes that it still lacks, if it has landed.
     lacking: Option<u64>,
+    /// The mail that has come ahead of its record.
+    luggage_bytes: u64,
     turn: Option<Turn<'a>>,
 }
 
@@ -151,12 +154,7 @@ impl Lane<'_> {
                     let bytes = read_pages(reader, &pages, &mut buffer)?;
                     (thread, self.on_pages(thread, pages, bytes))
                 }
-                Shipment::Luggage(thread, bytes) => {
-                    let pass_on =
-                        |session: &mut Session, key| session.command(key, Command::Luggage(bytes));
-                    let arriving = self.arriving.get(&thread).ok_or(CalledOff);
-                    (thread, arriving.map(|it| it.errand.post(pass_on)))
-                }
+                Shipment::Luggage(thread, bytes) => (thread, self.on_luggage(thread, bytes)),
                 Shipment::AskTurn(thread) => (thread, self.on_ask_turn(thread)),
                 Shipment::Release(thread, release) => (thread, self.on_release(thread, *release)),
                 Shipment::Withdraw(thread) => (thread, Err(CalledOff)),
@@ -180,6 +178,7 @@ impl Lane<'_> {
                     errand: errand.clone(),
                     ceiling: ceiling.clone(),
                     lacking: None,
+                    luggage_bytes: 0,
                     turn: None,
                 };
                 self.arriving.insert(offer.thread, arriving);
@@ -189,6 +188,13 @@ impl Lane<'_> {
             }
             Err(why) => self.receipts.send(Receipt::Refused(offer.thread, why)),
         }
+    }
+
+    fn on_luggage(&mut self, thread: ThreadId, bytes: Bytes) -> Result<(), CalledOff> {
+        let arriving = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+        arriving.luggage_bytes += bytes.len() as u64;
+        arriving.errand.post(|session, key| session.command(key, Command::Luggage(bytes)));
+        Ok(())
     }
 
     fn on_ask_turn(&mut self, thread: ThreadId) -> Result<(), CalledOff> {
@@ -221,8 +227,9 @@ impl Lane<'_> {
 
     fn on_release(&mut self, thread: ThreadId, release: Release) -> Result<(), CalledOff> {
         let (from, at, receipts) = (self.from, Instant::now(), self.receipts.clone());
-        let Arriving { errand, ceiling, lacking, .. } =
+        let Arriving { errand, ceiling, lacking, luggage_bytes, .. } =
             self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+        let size_bytes = release.present.bytes() + release.record.len() as u64 + *luggage_bytes;
         let missing_bytes = release.missing.bytes();
         *lacking = Some(missing_bytes);
         ceiling.lower(0);
@@ -234,7 +241,7 @@ impl Lane<'_> {
             if release.effects.charge_bytes > reserved_bytes + session.free_bytes() {
                 return;
             }
-            session.land(key, from, release, at, receipts);
+            session.land(key, from, release, size_bytes, at, receipts);
             if missing_bytes == 0 {
                 let _ = answer.send(());
             } else {
