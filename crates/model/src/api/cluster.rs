@@ -128,7 +128,7 @@ pub struct ArrivalInfo {
     pub to: String,
     /// When the thread could run again, by the destination's clock.
     pub landed_at: f64,
-    /// The pages that the thread had.
+    /// The pages that the thread had, and its record and mail.
     pub size_bytes: u64,
     pub sent_bytes: u64,
     /// How long the move kept it from running.

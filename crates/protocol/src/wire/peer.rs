@@ -90,7 +90,7 @@ pub struct Arrival {
     pub from: NodeId,
     /// When the thread could run again, since the Unix epoch.
     pub at: Duration,
-    /// The pages that the thread had.
+    /// The pages that the thread had, and its record and mail.
     pub size_bytes: u64,
     pub sent_bytes: u64,
     /// How long the move kept it from running.

@@ -2,6 +2,10 @@
 //!
 //! A signal always states everything that its sender has to say to that peer, so a later one simply
 //! replaces an earlier. A flow sends nothing until it has been granted a rate.
+//!
+//! Each signal can shift the rates of all its hearer's other flows, and so spread through a cluster.
+//! So a limit that does not bind is not brought up to date, and unless a flow has started or stopped,
+//! nothing is said between the caller's rounds.
 
 use super::share::{Claim, offers};
 use crate::{Flow, Urge};
@@ -10,6 +14,9 @@ use std::collections::BTreeMap;
 
 /// A rate that has changed by less than this fraction is not worth a signal.
 const NEGLIGIBLE: f64 = 0.004;
+
+/// A limit does not bind while it is this many times the other end's.
+const CLEAR: f64 = 1.02;
 
 /// Names one spell of sending. It is never used again, so a late grant cannot be misapplied.
 pub(super) type FlowId = u64;
@@ -89,7 +96,13 @@ impl<Peer: Copy + Ord> Ledger<Peer> {
     }
 
     /// Divides the link's two directions. Either capacity may be infinite.
-    pub fn settle(&mut self, out_capacity: f64, in_capacity: f64) -> Settlement<Peer> {
+    pub fn settle(
+        &mut self,
+        out_capacity: f64,
+        in_capacity: f64,
+        is_round: bool,
+    ) -> Settlement<Peer> {
+        let may_signal = is_round || self.accounts.values().any(Account::has_other_flows);
         let outflows = self.accounts.values().flat_map(|account| account.outflows.values());
         let outgoing = outflows.map(|&Outflow { flow, grant, appetite, urge }| Claim {
             flow,
@@ -110,15 +123,12 @@ impl<Peer: Copy + Ord> Ledger<Peer> {
                 asks.push((id, Claim { flow, limit, appetite, urge }));
                 rates.extend(outflow.grant.map(|grant| (id, grant.min(limit))));
             }
-            let changed = |a: Claim, b: Claim| {
-                differs(a.limit, b.limit) || differs(a.appetite, b.appetite) || a.urge != b.urge
-            };
-            if any_changed(&account.asked, &asks, changed) {
+            let grants = Vec::from_iter(account.inflows.iter().map(|it| it.0).zip(&mut in_offers));
+            if may_signal && account.is_worth_asking(&asks) {
                 signals.push((peer, Signal::Ask(asks.clone())));
                 account.asked = asks;
             }
-            let grants = Vec::from_iter(account.inflows.iter().map(|it| it.0).zip(&mut in_offers));
-            if any_changed(&account.granted, &grants, differs) {
+            if may_signal && account.is_worth_granting(&grants) {
                 signals.extend((!grants.is_empty()).then(|| (peer, Signal::Grant(grants.clone()))));
                 account.granted = grants;
             }
@@ -128,6 +138,33 @@ impl<Peer: Copy + Ord> Ledger<Peer> {
     }
 }
 
+impl Account {
+    /// Whether its flows are no longer those that the peer was last told of.
+    fn has_other_flows(&self) -> bool {
+        !self.outflows.keys().eq(self.asked.iter().map(|it| &it.0))
+            || !self.inflows.iter().map(|it| it.0).eq(self.granted.iter().map(|it| it.0))
+    }
+
+    fn is_worth_asking(&self, asks: &[(FlowId, Claim)]) -> bool {
+        any_changed(&self.asked, asks, |at, old, new| {
+            let grant = self.outflows[&asks[at].0].grant.unwrap_or(f64::INFINITY);
+            matters(old.limit, new.limit, grant)
+                || matters(old.appetite, new.appetite, grant)
+                || old.urge != new.urge
+        })
+    }
+
+    fn is_worth_granting(&self, grants: &[(FlowId, f64)]) -> bool {
+        any_changed(&self.granted, grants, |at, old, new| {
+            matters(old, new, self.inflows[at].1.limit)
+        })
+    }
+}
+
+fn matters(old: f64, new: f64, other_limit: f64) -> bool {
+    differs(old, new) && old.min(new) <= CLEAR * other_limit
+}
+
 pub(super) fn differs(old: f64, new: f64) -> bool {
     old != new && (old - new).abs() > NEGLIGIBLE * old.min(new)
 }
@@ -135,9 +172,10 @@ pub(super) fn differs(old: f64, new: f64) -> bool {
 fn any_changed<T: Copy>(
     old: &[(FlowId, T)],
     new: &[(FlowId, T)],
-    changed: fn(T, T) -> bool,
+    changed: impl Fn(usize, T, T) -> bool,
 ) -> bool {
-    old.len() != new.len() || old.iter().zip(new).any(|(a, b)| a.0 != b.0 || changed(a.1, b.1))
+    let mut pairs = old.iter().zip(new).enumerate();
+    old.len() != new.len() || pairs.any(|(at, (a, b))| a.0 != b.0 || changed(at, a.1, b.1))
 }
 
 #[cfg(test)]
@@ -173,7 +211,7 @@ mod tests {
             let mut quiet = |_: &usize| {
                 let mut signals = 0;
                 for (me, &link) in links.iter().enumerate() {
-                    let settlement = ledgers[me].settle(link, link);
+                    let settlement = ledgers[me].settle(link, link, true);
                     settlement.rates.iter().for_each(|&(id, rate)| flows[id as usize].2 = rate);
                     signals += settlement.signals.len();
                     settlement.signals.into_iter().for_each(|(to, it)| ledgers[to].hear(me, it));

@@ -24,6 +24,8 @@ const MIN_FOR_BULK: f64 = 0.25;
 const TICK: Duration = Duration::from_millis(3);
 const TICK_WHILE_FAST: Duration = Duration::from_millis(1);
 const TICK_WHILE_ONLY_RECEIVING: Duration = Duration::from_millis(10);
+/// How often rates are bargained over again, while the same flows go on.
+const ROUND: Duration = Duration::from_millis(10);
 /// Above this rate bursts are so close together that the kernel's timer falls behind.
 const FAST: f64 = 300e6;
 /// A fast flow may make up for this much lost time, over [`CATCH_UP`].
@@ -97,6 +99,7 @@ struct Task {
     /// The rates of unpaced traffic, out and in.
     messages: (f64, f64),
     ticked_at: Instant,
+    round_at: Instant,
 }
 
 struct Outflow {
@@ -117,8 +120,18 @@ struct Outflow {
 impl Task {
     fn new(link_bytes_per_s: f64, meter: Arc<Meter>) -> Self {
         let (ledger, tethers, outflows, messages) = Default::default();
-        let ticked_at = Instant::now();
-        Self { link_bytes_per_s, ledger, tethers, outflows, next_id: 0, meter, messages, ticked_at }
+        let (ticked_at, round_at) = (Instant::now(), Instant::now());
+        Self {
+            link_bytes_per_s,
+            ledger,
+            tethers,
+            outflows,
+            next_id: 0,
+            meter,
+            messages,
+            ticked_at,
+            round_at,
+        }
     }
 
     async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
@@ -195,7 +208,12 @@ impl Task {
     fn settle(&mut self) {
         let link = self.link_bytes_per_s;
         let for_bulk = |messages: f64| (link * FILL - messages).max(link * MIN_FOR_BULK);
-        let settlement = self.ledger.settle(for_bulk(self.messages.0), for_bulk(self.messages.1));
+        let is_round = self.round_at.elapsed() >= ROUND;
+        if is_round {
+            self.round_at = Instant::now();
+        }
+        let (out_capacity, in_capacity) = (for_bulk(self.messages.0), for_bulk(self.messages.1));
+        let settlement = self.ledger.settle(out_capacity, in_capacity, is_round);
         for (id, rate) in settlement.rates {
             self.outflows.get_mut(&id).expect("the ledger has the same flows").set_rate(rate);
         }
