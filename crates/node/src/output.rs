@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, VecDeque};
 use tidewater_model::ThreadKey;
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::wire::cell::Question;
-use tidewater_protocol::wire::control::{Mark, OutputChunk, Reply, Stream};
+use tidewater_protocol::wire::control::{Mark, OutputChunk, Reply};
 use tidewater_protocol::wire::worker::Command;
 
 const REQUEST_BYTES: usize = 2 << 20;
@@ -28,8 +28,7 @@ pub struct Backlog {
 }
 
 pub fn weight(chunk: &OutputChunk) -> usize {
-    let name_bytes = if let Stream::File(name) = &chunk.stream { name.len() } else { 0 };
-    chunk.bytes.len() + name_bytes + size_of::<OutputChunk>()
+    chunk.bytes.len() + chunk.stream.name_bytes() + size_of::<OutputChunk>()
 }
 
 impl Backlog {

@@ -20,7 +20,6 @@ use tokio::sync::{mpsc, oneshot};
 const SPARE_ENDS: usize = 1024;
 /// Each node has few requests in flight. When the queue is full they are told to ask again.
 const QUEUED_DELIVERIES: usize = 2048;
-const LONGEST_FILE_NAME_BYTES: usize = 4096;
 
 /// How far each thread's output goes.
 type Ends = BTreeMap<ThreadId, Mark>;
@@ -161,8 +160,7 @@ fn take_new(Record { thread, chunk }: Record, end: &mut Mark, frames: &mut Vec<u
         end.offset = chunk.offset;
     }
     let Some(known) = end.offset.checked_sub(chunk.offset) else { return };
-    if matches!(&chunk.stream, Stream::File(name) | Stream::EmptyFile(name) if name.len() > LONGEST_FILE_NAME_BYTES)
-    {
+    if chunk.stream.name_bytes() > Stream::LONGEST_NAME_BYTES {
         return;
     }
     for piece in chunk.bytes.get(known as usize..).unwrap_or_default().chunks(PIECE_BYTES) {

@@ -309,3 +309,16 @@ pub enum Stream {
     /// Output is numbered by byte, so a file with none is told by one byte that means nothing.
     EmptyFile(String),
 }
+
+impl Stream {
+    /// No thread can make a longer name, so one is a hostile worker's.
+    pub const LONGEST_NAME_BYTES: usize = 4096;
+
+    /// The length of the file's name, or 0 for a standard stream.
+    pub fn name_bytes(&self) -> usize {
+        match self {
+            Self::Stdout | Self::Stderr => 0,
+            Self::File(name) | Self::EmptyFile(name) => name.len(),
+        }
+    }
+}

@@ -9,7 +9,6 @@ use crate::entry::MOST_EXTENTS;
 
 const PACKET_BYTES: usize = 64 << 10;
 const OUTPUT_CHUNK_BYTES: usize = 1 << 20;
-const NAME_BYTES: usize = 4096;
 const REASON_BYTES: usize = 2048;
 const LARGEST_NUMBER: u64 = 1 << 62;
 
@@ -32,7 +31,7 @@ impl FromWorker {
             Event::Output(chunk) => {
                 chunk.offset < LARGEST_NUMBER
                     && chunk.bytes.len() <= OUTPUT_CHUNK_BYTES
-                    && !matches!(&chunk.stream, Stream::File(name) if name.len() > NAME_BYTES)
+                    && chunk.stream.name_bytes() <= Stream::LONGEST_NAME_BYTES
             }
             Event::Log { from: number, .. }
             | Event::Need(Need::Memory { charge_bytes: number }) => *number < LARGEST_NUMBER,
@@ -47,4 +46,23 @@ fn shorten(reason: Option<&mut String>) -> bool {
         *reason = reason[..reason.floor_char_boundary(REASON_BYTES)].to_owned();
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::control::OutputChunk;
+    use tidewater_model::ThreadId;
+
+    #[test]
+    fn no_kind_of_file_can_smuggle_a_long_name_into_a_request_that_tenants_share() {
+        for kind in [Stream::File, Stream::EmptyFile] {
+            let passes = |name_bytes| {
+                let stream = kind("x".repeat(name_bytes));
+                let chunk = OutputChunk { offset: 0, stream, bytes: vec![0].into() };
+                FromWorker::Thread(ThreadId(0), Event::Output(chunk)).vet().is_ok()
+            };
+            assert!(passes(Stream::LONGEST_NAME_BYTES) && !passes(Stream::LONGEST_NAME_BYTES + 1));
+        }
+    }
 }

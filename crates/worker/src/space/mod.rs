@@ -199,13 +199,15 @@ impl Space {
 
     pub fn protect(&mut self, range: Range<u64>, access: Access) -> io::Result<()> {
         self.forget(range).into_iter().try_for_each(|(part, old)| {
-            self.record(part, Access { charged: old.charged || access.charged, ..access }, old)
+            let (charged, lasting) = (old.charged || access.charged, old.lasting || access.lasting);
+            self.record(part, Access { charged, lasting, ..access }, old)
         })
     }
 
-    /// Turns whatever is mapped in `range` to zeros.
+    /// Turns the private, anonymous memory in `range` to zeros.
     pub fn discard(&mut self, range: Range<u64>) -> io::Result<()> {
-        self.layout.regions.within(range).try_for_each(|(part, _)| self.backing.discard(part))
+        let mut parts = self.layout.regions.within(range).filter(|(_, access)| !access.lasting);
+        parts.try_for_each(|(part, _)| self.backing.discard(part))
     }
 
     /// Moves the contents of the mapped `from` to the start of the free `to`, and swaps their roles.

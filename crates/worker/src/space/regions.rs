@@ -9,15 +9,19 @@ pub struct Access {
     pub protection: i32,
     /// Whether it counts towards the thread's memory: it does once it could hold anything.
     pub charged: bool,
+    /// It stands for a file or for shared memory. Linux would read such pages again after they were
+    /// discarded, so here they are never discarded.
+    pub lasting: bool,
 }
 
 impl Access {
-    pub const PLAIN: Self = Self { protection: libc::PROT_READ | libc::PROT_WRITE, charged: true };
+    pub const PLAIN: Self =
+        Self { protection: libc::PROT_READ | libc::PROT_WRITE, charged: true, lasting: false };
 
     pub fn new(protection: i32) -> Self {
         let known = protection & (libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC);
         let protection = if known == 0 { 0 } else { known | libc::PROT_READ };
-        Self { protection, charged: protection & libc::PROT_WRITE != 0 }
+        Self { protection, charged: protection & libc::PROT_WRITE != 0, lasting: false }
     }
 
     /// Whether the kernel's mapping can be left as extents are made.

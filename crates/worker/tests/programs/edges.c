@@ -123,6 +123,18 @@ static void files(void) {
     printf("%ld %s %.8s %.8s %d\n", info.st_size, text, shared, own + PAGE, getchar());
 }
 
+/* Gives up pages that Linux would read again. With N, goes on to what a mapping here cannot do. */
+static void reread(void) {
+    int file = fileno(tmpfile());
+    CHECK(write(file, "one", 3) == 3 && pwrite(file, "two", 3, PAGE) == 3);
+    char *maps[] = {mmap(NULL, PAGE, PROT_READ, MAP_SHARED, file, 0), mmap(NULL, PAGE, WRITABLE, MAP_PRIVATE, file, PAGE),
+                    strcpy(mmap(NULL, PAGE, WRITABLE, MAP_SHARED | MAP_ANONYMOUS, -1, 0), "three"),
+                    strcpy(map(NULL, PAGE, WRITABLE), "gone")};
+    CHECK(mprotect(maps[1], PAGE, PROT_READ) == 0);
+    for (int i = 0; i < 4; i++) CHECK(madvise(maps[i], PAGE, MADV_DONTNEED) == 0), printf("[%s]", maps[i]);
+    if (count) CHECK(mremap(maps[0], PAGE, 2 * PAGE, MREMAP_MAYMOVE) == MAP_FAILED && pwrite(file, "new", 3, 0) == 3);
+}
+
 static void pointers(void) {
     char *hidden = map(NULL, 3 * PAGE, WRITABLE), *freed = hidden + 2 * PAGE;
     CHECK(mprotect(hidden + PAGE, PAGE, PROT_NONE) == 0 && munmap(freed, PAGE) == 0);
@@ -226,7 +238,7 @@ static const struct {
     const char *name;
     void (*run)(void);
 } modes[] = {MODE(remap), MODE(vectors), MODE(features), MODE(files), MODE(pointers), MODE(fuzz), MODE(chain), MODE(tally),
-             MODE(deep), MODE(breakout), MODE(illegal), MODE(wild), MODE(divide), MODE(guard), MODE(calls)};
+             MODE(deep), MODE(reread), MODE(breakout), MODE(illegal), MODE(wild), MODE(divide), MODE(guard), MODE(calls)};
 
 int main(int argc, char **argv) {
     count = argc > 2 ? strtoull(argv[2], NULL, 10) : 0;

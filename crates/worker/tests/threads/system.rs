@@ -27,6 +27,17 @@ async fn files_behave_as_on_linux_and_move_with_their_thread() {
 }
 
 #[tokio::test]
+async fn a_mapped_file_never_silently_reads_as_anything_else() {
+    let on_linux = native(&c("edges"), &["reread"], 0, ".".as_ref());
+    assert_eq!(on_linux, "[one][two][three][]");
+    let rig = Plan::new(c("edges"), &["reread", "1"]).start().finish().await;
+    let complaints = rig.first().complaints();
+    assert_eq!(rig.succeed().await, on_linux);
+    assert!(complaints.contains("growing a shared mapping"), "{complaints}");
+    assert!(complaints.contains("a mapping is a copy"), "{complaints}");
+}
+
+#[tokio::test]
 async fn a_thread_sees_its_jobs_environment_and_none_of_its_nodes() {
     let mut plan = Plan::new(c("behave"), &["greet", "TIDE", "PATH"]).ranks(3);
     plan.job.spec.env = vec![("TIDE".into(), "high".repeat(50_000))];

@@ -62,6 +62,7 @@ impl Thread {
             return fail(libc::EINVAL);
         }
         let (len, mut access) = (whole_pages(len)?, Access::new(protection));
+        let is_shared = flags & libc::MAP_SHARED != 0;
         let fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
         let source = match flags & libc::MAP_ANONYMOUS {
             0 => self.open_file(descriptor)?.node.clone(),
@@ -69,9 +70,7 @@ impl Thread {
         };
         match source {
             Node::Zero => {}
-            Node::Input(_) | Node::Written(_)
-                if access.charged && flags & libc::MAP_SHARED != 0 =>
-            {
+            Node::Input(_) | Node::Written(_) if access.charged && is_shared => {
                 return self.unsupported("a shared, writable mapping of a file", libc::ENODEV);
             }
             Node::Input(nth) if access.protection == libc::PROT_READ && !fixed => {
@@ -84,6 +83,7 @@ impl Thread {
             Node::Input(_) | Node::Written(_) => access.charged = true,
             _ => return fail(libc::ENODEV),
         }
+        access.lasting = is_shared || source != Node::Zero;
         let charged_bytes = u64::from(access.charged) * len;
         let range = if fixed {
             self.clear_for_mapping(page_range(address, len)?, flags, charged_bytes, fx)?
@@ -97,6 +97,9 @@ impl Thread {
             self.space.map(range.clone(), Access::PLAIN)?;
             self.read_node(&source, offset, range.start, len)?;
             self.space.protect(range.clone(), access)?;
+        }
+        if let Node::Written(file) = source {
+            self.contents(file).was_mapped_shared |= is_shared;
         }
         Ok(range.start)
     }
@@ -146,6 +149,9 @@ impl Thread {
         let access = self.space.layout().access(old.clone()).ok_or(Stop::Errno(libc::EFAULT))?;
         if new.end <= old.end {
             return self.munmap(new.end, old.end - new.end, fx).and(Ok(address));
+        }
+        if access.lasting {
+            return self.unsupported("growing a shared mapping, or one of a file,", libc::ENOMEM);
         }
         let in_place = self.space.layout().is_free(&(old.end..new.end));
         if !in_place && flags == 0 {

@@ -134,6 +134,12 @@ impl Thread {
         if end > self.contents(file).len && end > start {
             self.resize(file, end, fx)?;
         }
+        if self.contents(file).was_mapped_shared {
+            self.notice("mapped", || {
+                "it writes to a file that it has mapped; a mapping is a copy, and does not change"
+                    .into()
+            });
+        }
         let mut offset = start;
         for [mut address, len] in buffers {
             for (block, piece) in
@@ -216,7 +222,7 @@ impl Thread {
         Ok(())
     }
 
-    fn contents(&mut self, file: u64) -> &mut Contents {
+    pub(super) fn contents(&mut self, file: u64) -> &mut Contents {
         self.state
             .process
             .tree

@@ -56,6 +56,8 @@ pub struct Contents {
     pub blocks: Vec<Block>,
     /// Whether a path leads to it.
     pub named: bool,
+    /// A mapping of it is a copy, so the program must be told if it expects one to follow a write.
+    pub was_mapped_shared: bool,
 }
 
 impl Contents {
