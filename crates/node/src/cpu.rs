@@ -89,7 +89,7 @@ impl Session {
             .filter_map(|hosted| Some((&hosted.job, hosted.worker.as_ref()?)))
             .collect();
         let sample =
-            |(job, worker): &(&std::sync::Arc<tidewater_model::Job>, &crate::jobs::Running)| {
+            |(job, worker): &(&std::sync::Arc<tidewater_model::Job>, &crate::workers::Running)| {
                 let load = worker.process.load();
                 Sample {
                     job: job.id,

@@ -60,7 +60,7 @@ fn on_notice(node: &Node, notice: Notice) {
             post(node, move |session| session.route(job, packets, Some((origin, hops))))
         }
         Notice::Misdirected { key, wrong, better } => {
-            post(node, move |session| session.on_misdirected(key, wrong, better))
+            post(node, move |session| session.locations.correct(key, wrong, better))
         }
         Notice::Holding { holder, sound, corrupt } => {
             post(node, move |session| session.on_holding(holder, &sound, &corrupt))

@@ -5,6 +5,7 @@
 
 use crate::errand::Waiting;
 use crate::output;
+use crate::resident::LocalCopy;
 use crate::session::Session;
 use crate::warden::Dropping;
 use std::time::Instant;
@@ -58,14 +59,7 @@ impl Session {
         let live = thread.custody.is_live();
         let copy = &mut thread.copy;
         match event {
-            Event::Prepared => {
-                self.attach_memory(key);
-                if let Some(Waiting::Prepared(answer)) =
-                    self.take_waiting(key, |it| matches!(it, Waiting::Prepared(_)))
-                {
-                    let _ = answer.send(());
-                }
-            }
+            Event::Prepared => self.on_prepared(key),
             Event::Frozen(capture) => return self.on_frozen(key, capture),
             Event::Broken(reason) if !live => {
                 tracing::warn!("thread {key} cannot be put into its worker: {reason}");
@@ -74,18 +68,7 @@ impl Session {
             _ if !live => {}
             Event::Started { .. } if copy.started => return Err("started a thread twice"),
             Event::Started { charge_bytes, children } => {
-                copy.started = true;
-                let has_moved = copy.arrival.is_some();
-                // Room was found before it started, for all that an honest worker can claim.
-                let charge_bytes = charge_bytes.min(copy.charge_bytes);
-                self.attach_memory(key);
-                if has_moved {
-                    self.on_running(key)
-                } else {
-                    // Children that its log names are born whatever the quota says by now.
-                    let tickets = children.saturating_sub(self.thread(key).entry().spawned);
-                    self.bring_charge(key, charge_bytes, tickets.min(BACKLOG_CHILDREN as u64))
-                }
+                self.on_started(key, charge_bytes, children)
             }
             Event::Fault { address } => {
                 copy.arrival.iter_mut().for_each(|landing| landing.on_fault(address))
@@ -94,16 +77,7 @@ impl Session {
                 return Err("made whole a thread that is not running");
             }
             Event::Whole { stalled } => self.on_whole(key, stalled),
-            Event::Log { from, bytes } => {
-                let logged = copy.logged.get_or_insert(from..from);
-                logged.end = logged.end.max(from + bytes.len() as u64);
-                if logged.end - logged.start > LOG_BYTES
-                    || !copy.keeper.log(from, &bytes)
-                    || copy.keeper.unconfirmed_bytes() > BACKLOG_BYTES
-                {
-                    return Err("sent a log with a gap, or too much of it");
-                }
-            }
+            Event::Log { from, bytes } => return take_log(copy, from, &bytes),
             Event::WantSave { urgent } => copy.saving.want(urgent),
             Event::Need(need) => copy.wishes.need = Some((need, Instant::now())),
             Event::Shrunk { charge_bytes } => self.shrink_charge(key, charge_bytes),
@@ -128,6 +102,29 @@ impl Session {
             Event::Dropped => return Err("dropped a thread unasked"),
         }
         Ok(())
+    }
+
+    fn on_prepared(&mut self, key: ThreadKey) {
+        self.attach_memory(key);
+        if let Some(Waiting::Prepared(answer)) =
+            self.take_waiting(key, |it| matches!(it, Waiting::Prepared(_)))
+        {
+            let _ = answer.send(());
+        }
+    }
+
+    fn on_started(&mut self, key: ThreadKey, charge_bytes: u64, children: u64) {
+        self.attach_memory(key);
+        let thread = self.thread(key);
+        thread.copy.started = true;
+        if thread.copy.arrival.is_some() {
+            return self.on_running(key);
+        }
+        // Room was found before it started, for all that an honest worker can claim.
+        let charge_bytes = charge_bytes.min(thread.copy.charge_bytes);
+        // Children that its log names are born whatever the quota says by now.
+        let tickets = children.saturating_sub(thread.entry().spawned);
+        self.bring_charge(key, charge_bytes, tickets.min(BACKLOG_CHILDREN as u64));
     }
 
     fn attach_memory(&mut self, key: ThreadKey) {
@@ -157,4 +154,13 @@ impl Session {
         }
         Ok(())
     }
+}
+
+fn take_log(copy: &mut LocalCopy, from: u64, bytes: &[u8]) -> Result<(), &'static str> {
+    let logged = copy.logged.get_or_insert(from..from);
+    logged.end = logged.end.max(from + bytes.len() as u64);
+    let fits = logged.end - logged.start <= LOG_BYTES
+        && copy.keeper.log(from, bytes)
+        && copy.keeper.unconfirmed_bytes() <= BACKLOG_BYTES;
+    if fits { Ok(()) } else { Err("sent a log with a gap, or too much of it") }
 }

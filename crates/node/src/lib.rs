@@ -1,14 +1,29 @@
 //! The process on each machine that runs, moves and checkpoints threads.
 //!
-//! A node has two roles. As a *holder* it keeps other threads' checkpoints and logs, lease or no
-//! lease ([`holder`]). As an *owner* it runs threads, and all that it knows in that role belongs
-//! to one [`session`], and is thrown away when the lease is lost.
+//! A node has two roles. As a *holder* it keeps threads' checkpoints and logs, lease or no lease.
+//! As an *owner* it runs threads, and all that it knows in that role belongs to one [`session`],
+//! which is thrown away when the lease is lost.
 //!
-//! One kernel thread runs the session, and never waits. Anything that copies pages is an
-//! [`errand`] on a kernel thread of its own, which the session can call off at any moment.
+//! One kernel thread runs the session, and never waits. Most modules add methods to it, and keep
+//! their own state in one of its fields. Anything that copies pages is an [`errand`] on a kernel
+//! thread of its own, which the session can call off at any moment.
+//!
+//! | about | modules |
+//! |---|---|
+//! | the controllers | [`lease`], [`report`], [`sync`], [`output`]; [`controllers`] finds the leader |
+//! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages |
+//! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`]; [`events`] checks what its worker says |
+//! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`] |
+//! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
+//! | limits | [`cpu`], [`quota`], [`warden`] |
+//! | the disk | [`holder`], [`tending`] |
+//!
+//! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
+//! words.
 
 mod args;
 mod blobs;
+mod claims;
 mod controllers;
 mod cpu;
 mod dispatch;
@@ -17,6 +32,7 @@ mod events;
 mod holder;
 mod jobs;
 mod lease;
+mod locations;
 mod mail;
 mod mail_room;
 mod moves;
@@ -34,6 +50,7 @@ mod tending;
 mod vigil;
 mod warden;
 mod wishes;
+mod workers;
 
 pub use args::Args;
 

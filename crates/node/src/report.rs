@@ -14,22 +14,24 @@ use tidewater_sabotage::{Bug, planted};
 impl Session {
     pub fn heartbeat(&mut self) -> Heartbeat {
         let mut also_jobs = self.node.chains.jobs();
-        also_jobs.extend(self.mail.jobs());
+        also_jobs.extend(self.locations.jobs());
         also_jobs.retain(|job| !self.jobs.contains_key(job));
         let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
         let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
         let workers = self.jobs.values().filter_map(|hosted| hosted.worker.as_ref());
         let mail_bytes = workers.map(|worker| worker.mail_room.lacking_bytes());
         let mail_bytes = mail_bytes.fold(0, u64::saturating_add).min(self.node.spec.memory_bytes);
+        let (loads, exposed): (Vec<_>, Vec<_>) =
+            self.jobs.values().map(|hosted| self.load_of(hosted)).unzip();
         let report = Report {
-            jobs: self.jobs.values().map(|hosted| self.load_of(hosted)).chain(left).collect(),
+            jobs: loads.into_iter().chain(left).collect(),
             cpu_used: self.cpu_used(),
             memory_bytes: self.quota.charged_bytes,
             memory_wanted_bytes: self
                 .quota
                 .wanted_bytes()
                 .saturating_add(mail_bytes.saturating_sub(self.free_bytes())),
-            exposed_threads: self.threads.values().filter(|it| it.is_exposed()).count() as u64,
+            exposed_threads: exposed.into_iter().sum(),
             orders_done: self.moves.orders_done(),
             counters: self.counters,
         };
@@ -42,7 +44,8 @@ impl Session {
         }
     }
 
-    fn load_of(&self, hosted: &Hosted) -> JobLoad {
+    /// Also counts the threads that are exposed, so that a heartbeat looks at each thread once.
+    fn load_of(&self, hosted: &Hosted) -> (JobLoad, u64) {
         let job = hosted.job.id;
         let progress = hosted.worker.as_ref().map_or(0, |worker| worker.process.load().progress);
         let mut load = JobLoad {
@@ -53,10 +56,14 @@ impl Session {
             progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
             ..JobLoad::default()
         };
-        let mut warm = BTreeMap::new();
+        let (mut warm, mut exposed) = (BTreeMap::new(), 0);
         let threads =
             hosted.threads.iter().map(|&thread| &self.threads[&ThreadKey { job, thread }]);
-        for thread in threads.filter(|thread| thread.is_living()) {
+        for thread in threads {
+            exposed += u64::from(thread.is_exposed());
+            if !thread.is_living() {
+                continue;
+            }
             load.threads += 1;
             // Otherwise a job that is slow to start would seem to have come and gone.
             let unborn = !thread.copy.started
@@ -71,7 +78,7 @@ impl Session {
             }
         }
         load.warm = warm.into_iter().collect();
-        load
+        (load, exposed)
     }
 
     pub fn on_renewal(&mut self, deadline: Duration) {
@@ -97,10 +104,7 @@ impl Session {
         self.cpu.set_weights(advice.weights);
         self.cpu.set_ceilings(&advice.ceilings);
         for job in advice.ended {
-            self.mail.note_ended(job);
             self.end_job(job);
-            let chains = self.node.chains.clone();
-            tokio::task::spawn_blocking(move || chains.forget_job(job));
         }
         advice.jobs.into_iter().for_each(|job| self.on_job_advice(job));
         advice.recall.into_iter().for_each(|tenant| self.trim_quota(tenant));

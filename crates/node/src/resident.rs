@@ -23,11 +23,11 @@ pub struct Resident {
     /// shows that someone else accounts for it.
     pub quota: Amount,
     pub alarm: Option<Instant>,
-    pub copy: Copy,
+    pub copy: LocalCopy,
 }
 
 /// What is thrown away when the thread's memory is.
-pub struct Copy {
+pub struct LocalCopy {
     /// The worker has been told of the thread.
     pub in_worker: bool,
     /// The worker has said that it runs.
@@ -66,7 +66,7 @@ pub struct Copy {
     pub not_before: Option<Instant>,
 }
 
-impl Copy {
+impl LocalCopy {
     fn blank() -> Self {
         Self {
             in_worker: false,
@@ -134,7 +134,7 @@ impl Session {
             entry: None,
             quota: Amount::ZERO,
             alarm: None,
-            copy: Copy::blank(),
+            copy: LocalCopy::blank(),
         });
     }
 
@@ -152,7 +152,7 @@ impl Session {
         if let Some(Entry { owner: Some(owner), epoch, .. }) = entry
             && owner != seat
         {
-            self.learn_location(key, owner.node, epoch);
+            self.locations.learn(key, owner.node, epoch);
         }
         match verdict {
             Some(Verdict::Keep) => self.keep(key),
@@ -218,7 +218,7 @@ impl Session {
         self.set_charge(key, 0);
         self.claim_extents(key, Vec::new());
         self.stop_waiting_for_room(key);
-        let copy = std::mem::replace(&mut self.thread(key).copy, Copy::blank());
+        let copy = std::mem::replace(&mut self.thread(key).copy, LocalCopy::blank());
         if copy.in_worker {
             self.drop_from_worker(key, charge_bytes);
         }

@@ -5,9 +5,10 @@
 //! as far as it can go, and then whatever has piled up for the outside is sent together.
 
 use crate::jobs::Hosted;
+use crate::locations::Locations;
 use crate::resident::Resident;
 use crate::{Node, cpu, mail, moves, output, quota, restore, saves, sync, warden};
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_model::{JobId, NodeId, ThreadKey};
@@ -35,7 +36,10 @@ pub struct Session {
     pub past_progress: BTreeMap<JobId, u64>,
 
     pub jobs: BTreeMap<JobId, Hosted>,
+    /// The latest jobs to end, since entries and offers of theirs may still be on their way.
+    pub ended_jobs: VecDeque<JobId>,
     pub threads: HashMap<ThreadKey, Resident>,
+    pub locations: Locations,
     stirred: BTreeSet<ThreadKey>,
     alarms: BTreeSet<(Instant, ThreadKey)>,
     serial: u64,
@@ -115,7 +119,9 @@ impl Session {
             counters: Default::default(),
             past_progress: Default::default(),
             jobs: Default::default(),
+            ended_jobs: Default::default(),
             threads: Default::default(),
+            locations: Default::default(),
             stirred: Default::default(),
             alarms: Default::default(),
             serial: 0,
@@ -145,7 +151,9 @@ impl Session {
             }
             tokio::select! {
                 biased;
-                _ = tasks.recv_many(&mut batch, usize::MAX) => batch.drain(..).for_each(|task| task(&mut self)),
+                _ = tasks.recv_many(&mut batch, usize::MAX) => {
+                    batch.drain(..).for_each(|task| task(&mut self));
+                }
                 () = &mut timer => {}
             }
             self.follow_through();

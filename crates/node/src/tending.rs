@@ -48,12 +48,12 @@ pub async fn tend(node: Arc<Node>) {
 
 async fn forget_ended_threads(node: &Node) -> Option<()> {
     let session = node.session.lock().clone()?;
-    for keys in session.query(|session| session.mail.spawned()).await?.chunks(KEYS_AT_ONCE) {
+    for keys in session.query(|session| session.locations.spawned()).await?.chunks(KEYS_AT_ONCE) {
         let reply = node.controllers.put(&Question::Locate(keys.to_vec())).await?;
         let Reply::Located(locations) = reply else { return None };
         let gone = keys.iter().zip(locations).filter(|(_, location)| *location == Location::Gone);
         let gone = Vec::from_iter(gone.map(|(key, _)| *key));
-        session.post(|session| gone.into_iter().for_each(|key| session.mail.forget(key)));
+        session.post(|session| gone.into_iter().for_each(|key| session.locations.forget(key)));
     }
     Some(())
 }

@@ -62,7 +62,7 @@ impl Session {
         let contested = self
             .jobs
             .get(&job.id)
-            .is_some_and(|hosted| !hosted.rivals(key.thread, &offer.extents).is_empty());
+            .is_some_and(|hosted| !hosted.claims.rivals(key.thread, &offer.extents).is_empty());
         if to != self.seat || contested || self.has_ended(job.id) {
             return Err(None);
         }

@@ -63,7 +63,7 @@ impl Session {
         let custody = &self.thread(key).custody;
         if custody.phase() == Phase::Released {
             let epoch = custody.epoch().moved();
-            self.learn_location(key, to, epoch);
+            self.locations.learn(key, to, epoch);
             // It can never thaw now, and its mail is forwarded instead of parked.
             self.thread(key).copy.frozen = None;
             self.unpark(key);

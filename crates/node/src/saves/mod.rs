@@ -11,7 +11,7 @@ mod write;
 pub use billets::Billets;
 
 use crate::errand::Kind;
-use crate::resident::Copy;
+use crate::resident::LocalCopy;
 use crate::session::Session;
 use line::Line;
 use std::collections::BTreeMap;
@@ -93,7 +93,7 @@ impl Schedule {
     }
 }
 
-impl Copy {
+impl LocalCopy {
     pub fn note_capture(&mut self, capture: &Capture) {
         let (exited, log_end, wanted) =
             (capture.exited, capture.log_end, self.saving.wanted.take());

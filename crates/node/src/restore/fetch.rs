@@ -1,0 +1,213 @@
+//! Gets a batch of threads back from the holders of their checkpoints and logs.
+//!
+//! Invariant: a holder is sealed before it is read. Otherwise a late append could let the old copy
+//! release a message that the restored one goes on to contradict.
+
+use super::{Addresses, Patient};
+use crate::errand::{CHUNK_BYTES, CalledOff};
+use crate::session::Session;
+use crate::streams::{Head, Opening, chunk_buffer, read_pages};
+use crate::{Node, holder};
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{NodeId, PageSet};
+use tidewater_protocol::chain::{Refusal, Stamp};
+use tidewater_protocol::durability::History;
+use tidewater_protocol::entry::Op;
+use tidewater_protocol::recovery::{self, Recovery, Testimony};
+use tidewater_protocol::wire::peer::{Reply, Request};
+use tidewater_protocol::wire::worker::Command;
+use tidewater_sabotage::{Step, reach};
+use tokio::task::spawn_blocking;
+
+const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The batch's threads all have the same holders. Any that is not restored is tried again later.
+pub(super) async fn restore(node: Arc<Node>, batch: Vec<Patient>, addresses: Addresses) {
+    let decisions = consult(&node, &batch, &addresses).await;
+    reach(Step::Sealed);
+    let _ = spawn_blocking(move || carry_out(&node, batch, decisions, &addresses)).await;
+}
+
+/// Seals the batch's holders, and stops listening as soon as every thread's fate is clear.
+async fn consult(node: &Arc<Node>, batch: &[Patient], addresses: &Addresses) -> Vec<Recovery> {
+    let keys: Vec<_> = batch.iter().map(|patient| (patient.errand.key, patient.epoch)).collect();
+    let seal = async |(id, address): (NodeId, Option<String>)| {
+        let (keys, node) = (keys.clone(), node.clone());
+        let reply = match address {
+            Some(address) => {
+                node.endpoint.call(&address, &Request::Seal(keys), SEAL_TIMEOUT).await.ok()
+            }
+            None => spawn_blocking(move || holder::seal(&node, keys)).await.ok(),
+        };
+        (id, reply)
+    };
+    let mut calls: FuturesUnordered<_> = addresses.clone().into_iter().map(seal).collect();
+    let silence: Vec<_> =
+        batch[0].holders.iter().map(|holder| (*holder, Testimony::Silent)).collect();
+    let mut heard = vec![silence; batch.len()];
+    loop {
+        let decisions: Vec<_> = heard.iter().map(|heard| recovery::decide(heard)).collect();
+        if !decisions.contains(&Recovery::Wait) {
+            return decisions;
+        }
+        let Some((id, reply)) = calls.next().await else { return decisions };
+        let Some(Reply::Sealed(now, chains)) = reply else { continue };
+        for (heard, chain) in heard.iter_mut().zip(chains) {
+            let (_, testimony) =
+                heard.iter_mut().find(|(holder, _)| holder.node == id).expect("it was asked");
+            *testimony = match chain {
+                Ok(chain) => Testimony::Sealed(now, chain),
+                Err(Refusal::Corrupt) => Testimony::Corrupt,
+                Err(_) => Testimony::Silent,
+            };
+        }
+    }
+}
+
+/// The checkpoint to load, and the log to replay from it.
+struct Plan {
+    patient: Patient,
+    stamp: Stamp,
+    log: Bytes,
+}
+
+fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, addresses: &Addresses) {
+    let errands: Vec<_> = batch.iter().map(|patient| patient.errand.clone()).collect();
+    let mut by_source: BTreeMap<Option<String>, Vec<Plan>> = BTreeMap::new();
+    for (patient, decision) in batch.into_iter().zip(decisions) {
+        match decision {
+            Recovery::Wait => {}
+            Recovery::Lost => patient.give_up(),
+            Recovery::From { stamp, log, .. } if stamp.is_birth() => {
+                patient.replay_from_birth(stamp, log)
+            }
+            Recovery::From { stamp, sources, log } => {
+                let nearest = sources
+                    .iter()
+                    .map(|source| addresses[source].clone())
+                    .min()
+                    .expect("a holder has it");
+                by_source.entry(nearest).or_default().push(Plan {
+                    patient,
+                    stamp,
+                    log: log.into(),
+                });
+            }
+        }
+    }
+    for (source, plans) in by_source {
+        match source {
+            None => load_from_disk(node, plans),
+            Some(address) => load_from_peer(node, &address, plans)
+                .unwrap_or_else(|error| tracing::info!("cannot restore from {address}: {error}")),
+        }
+    }
+    // A thread that was restored has ended its errand, so this reaches only the others.
+    errands.iter().for_each(|errand| errand.post(Session::retry_restore));
+}
+
+fn load_from_disk(node: &Node, plans: Vec<Plan>) {
+    let mut buffer = chunk_buffer();
+    for plan in plans {
+        let Some(checkpoint) =
+            holder::open(node, plan.patient.errand.key, |held| held == plan.stamp)
+        else {
+            continue;
+        };
+        let head = holder::head(&checkpoint);
+        let mut fill = |pages: PageSet| {
+            plan.patient
+                .errand
+                .fill(&pages, holder::read(&checkpoint, &pages, &mut buffer).ok_or(CalledOff)?)
+        };
+        if plan
+            .prepare(&head)
+            .and_then(|()| head.present.chunks(CHUNK_BYTES).try_for_each(&mut fill))
+            .is_ok()
+        {
+            plan.land(head);
+        }
+    }
+}
+
+fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()> {
+    let flow = plans[0].patient.flow;
+    let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
+    writer.send(&Opening::Fetch(
+        plans.iter().map(|plan| (plan.patient.errand.key, plan.stamp)).collect(),
+    ))?;
+    writer.flush()?;
+    let mut buffer = chunk_buffer();
+    for plan in plans {
+        let Some(head) = reader.recv::<Option<Head>>()? else { continue };
+        let mut whole = plan.prepare(&head).is_ok();
+        for pages in head.present.chunks(CHUNK_BYTES) {
+            if !reader.recv::<bool>()? {
+                whole = false;
+                break;
+            }
+            let bytes = read_pages(&mut reader, &pages, &mut buffer)?;
+            whole = whole && plan.patient.errand.fill(&pages, bytes).is_ok();
+        }
+        if whole {
+            plan.land(head);
+        }
+    }
+    writer.finish()
+}
+
+impl Patient {
+    fn give_up(self) {
+        let Self { errand, epoch, .. } = self;
+        let reason = format!(
+            "both copies of the checkpoint of thread {} are lost or corrupt; run the job again",
+            errand.key.thread
+        );
+        errand.post(move |session, key| session.petition(key, (epoch, Op::FailJob { reason })));
+    }
+
+    fn replay_from_birth(self, stamp: Stamp, log: Vec<u8>) {
+        let (history, bytes) =
+            (History::restored(self.epoch, stamp), recovery::charge_bytes(&[], &log));
+        self.errand.post(move |session, key| {
+            if session.reserve_for_restore(key, bytes) {
+                session.give_birth(key, history, Some(log.into()));
+            }
+        });
+    }
+}
+
+impl Plan {
+    fn prepare(&self, head: &Head) -> Result<(), CalledOff> {
+        let errand = &self.patient.errand;
+        let bytes = recovery::charge_bytes(&head.record, &self.log).max(head.present.bytes());
+        if !errand.query(move |session, key| session.reserve_for_restore(key, bytes))? {
+            return Err(CalledOff);
+        }
+        errand.prepare(self.patient.extents.clone())
+    }
+
+    fn land(self, Head { record, present }: Head) {
+        let Plan { patient: Patient { errand, epoch, extents, .. }, stamp, log } = self;
+        errand.post(move |session, key| {
+            session.command(
+                key,
+                Command::Land {
+                    epoch,
+                    extents,
+                    record,
+                    present,
+                    missing: Default::default(),
+                    replay: Some(log),
+                },
+            );
+            session.begin_life(key, History::restored(epoch, stamp));
+            reach(Step::Restored);
+        });
+    }
+}

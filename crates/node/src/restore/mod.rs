@@ -1,0 +1,163 @@
+//! Starts a thread that the directory has given to this node: from `main`, or from its checkpoint
+//! and log, which [`fetch`] gets from their holders.
+//!
+//! Invariant: a thread starts only when the node has room for all that its replay will be granted.
+//! One that waits for room holds none, and is soon handed back, so recoveries cannot deadlock.
+
+mod fetch;
+
+use crate::errand::{Errand, Kind};
+use crate::session::Session;
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use tidewater_model::{Epoch, Extent, NodeId, ThreadKey};
+use tidewater_protocol::durability::{History, Keeper};
+use tidewater_protocol::entry::Holder;
+use tidewater_protocol::wire::worker::Command;
+use tidewater_transport::{Class, Flow};
+
+/// Threads restored together, and such batches at once. These bound the storm that a failure makes.
+const BATCH: usize = 16;
+const BATCHES: usize = 6;
+const RETRY: Duration = Duration::from_millis(250);
+/// How long room may take to be made, before the controller is asked for another node.
+const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct State {
+    waiting: Vec<Patient>,
+    batches: usize,
+}
+
+/// A thread that waits to be restored.
+struct Patient {
+    errand: Errand,
+    flow: Flow,
+    epoch: Epoch,
+    extents: Vec<Extent>,
+    holders: Vec<Holder>,
+}
+
+/// Each holder's address. `None` for this node.
+type Addresses = BTreeMap<NodeId, Option<String>>;
+
+impl Session {
+    pub fn start(&mut self, key: ThreadKey) {
+        let hosted = self.hosted(key.job);
+        let (flow, birth_bytes, has_files) =
+            (hosted.flow(Class::Recovery), hosted.job.birth_bytes, hosted.files.is_some());
+        if !has_files || self.thread(key).copy.duty.is_some() {
+            return;
+        }
+        let entry = self.thread(key).entry().clone();
+        if entry.holders.is_empty() {
+            if self.has_room(key, birth_bytes) {
+                self.set_charge(key, birth_bytes);
+                self.give_birth(key, History::newborn(entry.epoch), None);
+            }
+            return;
+        }
+        let bytes = self.thread(key).copy.unhoused.map_or(birth_bytes, |(bytes, _)| bytes);
+        if !self.reserve_for_restore(key, bytes) {
+            return self.hand_back_if_hopeless(key);
+        }
+        let errand = self.begin_errand(key, Kind::Restore);
+        self.restores.waiting.push(Patient {
+            errand,
+            flow,
+            epoch: entry.epoch,
+            extents: entry.extents,
+            holders: entry.holders,
+        });
+    }
+
+    fn give_birth(&mut self, key: ThreadKey, history: History, replay: Option<Bytes>) {
+        let entry = self.thread(key).entry().clone();
+        let birth = Command::Birth {
+            epoch: entry.epoch,
+            extents: entry.extents.clone(),
+            parent: entry.parent,
+            replay,
+        };
+        if self.enter_worker(key, entry.extents, birth) {
+            self.begin_life(key, history);
+        }
+    }
+
+    /// The worker has been told to run the thread.
+    fn begin_life(&mut self, key: ThreadKey, history: History) {
+        let thread = self.thread(key);
+        thread.custody.started();
+        let mut keeper = Keeper::new(history);
+        keeper.observe(thread.entry());
+        thread.copy.keeper = keeper;
+        thread.copy.wishes.extents.told.clone_from(&thread.copy.extents);
+        thread.copy.saving.begin(Duration::ZERO);
+        self.counters.threads_restored += u64::from(history != History::newborn(history.lineage));
+        self.end_errand(key);
+        self.unpark(key);
+    }
+
+    pub fn start_restores(&mut self) {
+        while self.restores.batches < BATCHES && !self.restores.waiting.is_empty() {
+            // Threads with the same holders go together, so a silent holder delays no others.
+            let (holders, mut room) = (self.restores.waiting[0].holders.clone(), BATCH);
+            let same = |patient: &mut Patient| {
+                patient.holders == holders
+                    && room.checked_sub(1).inspect(|left| room = *left).is_some()
+            };
+            let batch: Vec<_> = self.restores.waiting.extract_if(.., same).collect();
+            let address = |holder: &Holder| {
+                let member = self.roster.get(holder.node)?;
+                Some((
+                    holder.node,
+                    (holder.node != self.seat.node).then(|| member.spec.address.clone()),
+                ))
+            };
+            let addresses = holders.iter().filter_map(address).collect();
+            let (node, handle) = (self.node.clone(), self.handle.clone());
+            self.restores.batches += 1;
+            tokio::spawn(async move {
+                fetch::restore(node, batch, addresses).await;
+                handle.post(|session| session.restores.batches -= 1);
+            });
+        }
+    }
+
+    fn retry_restore(&mut self, key: ThreadKey) {
+        if self.thread(key).copy.unhoused.is_none() {
+            self.evict(key);
+            self.thread(key).copy.not_before = Some(Instant::now() + RETRY);
+        }
+        self.set_charge(key, 0);
+        self.end_errand(key);
+    }
+
+    fn reserve_for_restore(&mut self, key: ThreadKey, bytes: u64) -> bool {
+        let hosted = self.hosted(key.job);
+        // The size is a worker's word, and must not make others give up more than the job may have.
+        let cap = hosted.job.spec.memory_cap_bytes.unwrap_or(u64::MAX).min(hosted.most_bytes);
+        let (bytes, charged) =
+            (bytes.min(cap).max(hosted.job.birth_bytes), self.thread(key).copy.charge_bytes);
+        let fits = bytes <= self.node.spec.memory_bytes
+            && self.has_room(key, bytes.saturating_sub(charged));
+        let copy = &mut self.thread(key).copy;
+        let since = copy.unhoused.take().map_or_else(Instant::now, |(_, since)| since);
+        if fits {
+            self.set_charge(key, bytes.max(charged));
+        } else {
+            copy.unhoused = Some((bytes, since));
+        }
+        fits
+    }
+
+    fn hand_back_if_hopeless(&mut self, key: ThreadKey) {
+        let (bytes, since) = self.thread(key).copy.unhoused.expect("it has just found no room");
+        if bytes > self.node.spec.memory_bytes || since.elapsed() > ROOM_PATIENCE {
+            let petition = self.thread(key).custody.hand_back(bytes);
+            self.evict(key);
+            self.petition(key, petition);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Starts and ends each job's worker, and puts threads into it.
+//!
+//! A job has a worker for as long as it has threads in memory here. Each worker gets a serial, so
+//! that what an earlier one said is never taken for its successor's.
+
+use crate::mail_room;
+use crate::session::{Handle, Session};
+use crate::warden::{Dropping, Scales};
+use std::collections::HashMap;
+use std::time::Duration;
+use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
+use tidewater_protocol::wire::worker::{Command, ToWorker};
+use tidewater_worker::host::{Receiver, Sender, Setup, Worker};
+
+/// A worker with this much unread is not listened to, since each of its requests earns an answer.
+const UNREAD_BYTES: u64 = 64 << 20;
+
+pub struct Running {
+    pub process: Worker,
+    pub sender: Sender,
+    pub serial: u64,
+    threads: usize,
+    pub mail_room: mail_room::Room,
+    /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
+    pub dropping: HashMap<ThreadId, Dropping>,
+    pub scales: Scales,
+}
+
+impl Session {
+    /// Puts a thread into its job's worker with `command`, starting the worker if need be.
+    /// If that cannot be done, the thread is lost.
+    pub fn enter_worker(&mut self, key: ThreadKey, extents: Vec<Extent>, command: Command) -> bool {
+        self.claim_extents(key, extents);
+        if self.hosted(key.job).worker.is_none()
+            && let Err(error) = self.start_worker(key.job)
+        {
+            tracing::error!("cannot start a worker for job {}: {error}", key.job);
+            self.lose(key);
+            return false;
+        }
+        self.hosted(key.job).worker.as_mut().expect("just started").threads += 1;
+        self.thread(key).copy.in_worker = true;
+        self.command(key, command);
+        true
+    }
+
+    fn start_worker(&mut self, job: JobId) -> std::io::Result<()> {
+        let (serial, handle, deadline) = (self.serial(), self.handle.clone(), self.deadline);
+        let runners = self.node.spec.cpus.ceil() as usize;
+        let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
+        let hosted = self.hosted(job);
+        let files = hosted.files.as_ref().expect("threads wait for their files");
+        let (process, sender, receiver) = Worker::spawn(Setup {
+            exe: "/proc/self/exe".into(),
+            job: &hosted.job,
+            program: &files.program,
+            inputs: &files.inputs,
+            runners,
+            short_slices,
+        })?;
+        process.set_lease(deadline);
+        process.set_mail_room(mail_room::FREE_BYTES);
+        sender.send(ToWorker::Recoveries(hosted.recoveries.count));
+        tokio::spawn(listen(handle, job, serial, receiver, sender.clone()));
+        hosted.worker = Some(Running {
+            process,
+            sender,
+            serial,
+            threads: 0,
+            mail_room: Default::default(),
+            dropping: HashMap::new(),
+            scales: Scales::default(),
+        });
+        self.cpu.step_now();
+        Ok(())
+    }
+
+    pub fn is_current_worker(&self, job: JobId, serial: u64) -> bool {
+        self.worker(job).is_some_and(|worker| worker.serial == serial)
+    }
+
+    pub fn worker(&self, job: JobId) -> Option<&Running> {
+        self.jobs.get(&job)?.worker.as_ref()
+    }
+
+    /// Ends a worker that has failed. Its threads are recovered like a dead node's.
+    pub fn kill_worker(&mut self, job: JobId, what: &str) {
+        tracing::warn!(%job, "the worker of job {job} {what}; its threads will be restored");
+        self.end_worker(job);
+        for key in self.keys_of(job) {
+            if self.thread(key).copy.in_worker {
+                self.lose(key);
+            }
+        }
+    }
+
+    pub fn end_worker(&mut self, job: JobId) {
+        self.shrink_mail_room(job, 0);
+        let Some(hosted) = self.jobs.get_mut(&job) else { return };
+        if let Some(worker) = hosted.worker.take() {
+            self.cpu.on_worker_ended(hosted.job.tenant, &worker.process);
+            let past = self.past_progress.entry(job).or_default();
+            *past = past.saturating_add(worker.process.load().progress);
+            self.urge_heartbeat.notify_one();
+        }
+    }
+
+    pub fn command(&self, key: ThreadKey, command: Command) {
+        self.tell_worker(key.job, ToWorker::Thread(key.thread, command));
+    }
+
+    pub fn tell_worker(&self, job: JobId, message: ToWorker) {
+        if let Some(worker) = self.worker(job) {
+            worker.sender.send(message);
+        }
+    }
+
+    pub fn drop_from_worker(&mut self, key: ThreadKey, charge_bytes: u64) {
+        let Some(worker) = &mut self.hosted(key.job).worker else { return };
+        worker.threads -= 1;
+        if worker.threads == 0 {
+            return self.end_worker(key.job);
+        }
+        let dropping = worker.dropping.entry(key.thread).or_default();
+        dropping.unanswered += 1;
+        dropping.charge_bytes += charge_bytes;
+        self.command(key, Command::Drop);
+    }
+}
+
+/// Hands all that the worker says to the session, and then the news of its death.
+async fn listen(session: Handle, job: JobId, serial: u64, mut worker: Receiver, answers: Sender) {
+    while let Some(message) = worker.recv().await {
+        session.post(move |session| session.on_worker_message(job, serial, message));
+        tokio::task::consume_budget().await;
+        while answers.backlog_bytes() > UNREAD_BYTES && !answers.is_closed() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+    session.post(move |session| {
+        if session.is_current_worker(job, serial) {
+            session.kill_worker(job, "died");
+        }
+    });
+}
