@@ -148,6 +148,14 @@ static void pointers(void) {
     puts("unharmed");
 }
 
+/* An OS thread that this starts has a stack of nonsense, so it exits without touching that. */
+static void clone_and_exit(const uint64_t *args) {
+    register uint64_t r10 asm("r10") = args[3], r8 asm("r8") = args[4];
+    long call = SYS_clone;
+    asm volatile("syscall; test %%rax, %%rax; jnz 1f; mov %[end], %%eax; syscall; 1:" : "+a"(call)
+                 : "D"(args[0]), "S"(args[1]), "d"(args[2]), "r"(r10), "r"(r8), [end] "i"(SYS_exit) : "rcx", "r11", "memory");
+}
+
 /* Makes calls at random, with arguments that are often nearly right. */
 static void fuzz(void) {
     static const int spared[] = {SYS_exit, SYS_exit_group, SYS_kill, SYS_tkill, SYS_tgkill, SYS_arch_prctl, SYS_brk,
@@ -165,7 +173,8 @@ static void fuzz(void) {
         /* An address taken as a length would reach this program's own memory. */
         int ranged = call == SYS_mmap || call == SYS_munmap || call == SYS_mprotect || call == SYS_madvise;
         if (ranged && args[1] >> 40 && !(args[1] >> 47)) continue;
-        syscall(call, args[0], args[1], args[2], args[3], args[4], args[5]);
+        if (call == SYS_clone) clone_and_exit(args);
+        else syscall(call, args[0], args[1], args[2], args[3], args[4], args[5]);
     }
     _exit(0);
 }
