@@ -12,6 +12,7 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use tidewater_catalog::member::die_with_this_thread;
 
 const POLL: Duration = Duration::from_millis(5);
 
@@ -119,32 +120,19 @@ fn send(pid: u32, signal: Signal) {
 
 /// The kernel sends the parent-death signal when the parent *thread* ends, so every child is
 /// started by one thread that never does.
-fn spawn(mut command: Command) -> io::Result<Child> {
+fn spawn(command: Command) -> io::Result<Child> {
     type Order = (Command, mpsc::SyncSender<io::Result<Child>>);
     static PARENT: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {
         let (orders, inbox) = mpsc::sync_channel::<Order>(0);
         thread::spawn(move || {
             for (mut command, reply) in inbox {
+                die_with_this_thread(&mut command);
                 reply.send(command.spawn()).expect("the caller waits for its child");
             }
         });
         orders
     });
 
-    let parent = process::getpid();
-    let die_with_parent = move || {
-        process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        match process::getppid() == Some(parent) {
-            true => Ok(()),
-            false => Err(rustix::io::Errno::SRCH.into()),
-        }
-    };
-    #[allow(unsafe_code)]
-    // SAFETY: after a fork, another thread may have held any lock. The closure makes two system
-    // calls, and neither locks nor allocates.
-    unsafe {
-        command.pre_exec(die_with_parent)
-    };
     let (reply, child) = mpsc::sync_channel(1);
     PARENT.send((command, reply)).expect("the parent thread never ends");
     child.recv().expect("the parent thread always replies")

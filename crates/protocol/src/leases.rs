@@ -19,8 +19,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{NodeId, SessionId};
 
-pub const DEFAULT_LEASE: Duration = Duration::from_secs(3);
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Leases {
     lease: Duration,
@@ -152,6 +150,7 @@ mod tests {
     use super::*;
 
     const NODE: NodeId = NodeId(1);
+    const LEASE: Duration = Duration::from_secs(3);
 
     fn ms(ms: u64) -> Duration {
         Duration::from_millis(ms)
@@ -164,7 +163,7 @@ mod tests {
 
     #[test]
     fn a_session_outlasts_the_lease_of_a_node_with_a_slow_clock_and_then_stays_over() {
-        let mut leases = Leases::new(DEFAULT_LEASE, SessionId(4), ms(0));
+        let mut leases = Leases::new(LEASE, SessionId(4), ms(0));
         let seat = leases.join(NODE, ms(0)).unwrap();
         assert!(leases.renew(seat, ms(200)));
         assert_eq!(leases.join(NODE, ms(200)), Err(StillLive(seat)));
@@ -176,7 +175,7 @@ mod tests {
 
     #[test]
     fn a_new_leader_waits_out_what_the_old_one_may_have_granted() {
-        let mut leases = Leases::new(DEFAULT_LEASE, SessionId(1), ms(50_000));
+        let mut leases = Leases::new(LEASE, SessionId(1), ms(50_000));
         let seat = Seat { node: NODE, session: SessionId(1) };
         leases.inherit(seat, ms(10_000));
         assert!(leases.renew(seat, ms(50_000)));
@@ -185,7 +184,7 @@ mod tests {
 
     #[test]
     fn a_leader_with_a_shorter_lease_goes_on_waiting_for_the_one_that_the_node_was_told() {
-        let mut leases = Leases::new(DEFAULT_LEASE, SessionId(1), ms(0));
+        let mut leases = Leases::new(LEASE, SessionId(1), ms(0));
         let seat = Seat { node: NODE, session: SessionId(1) };
         leases.inherit(seat, ms(10_000));
         assert!((0..60_000).all(|now| leases.renew(seat, ms(now))));
@@ -196,7 +195,7 @@ mod tests {
     fn a_warrant_is_waited_out_unless_it_comes_back_after_it_was_last_asked_for() {
         let round = |steward, number| RoundId { steward, number };
         let end_ms = |returned_in| {
-            let mut leases = Leases::new(DEFAULT_LEASE, SessionId(0), ms(0));
+            let mut leases = Leases::new(LEASE, SessionId(0), ms(0));
             let seat = leases.join(NODE, ms(0)).unwrap();
             leases.warrant(seat, round(1, 5), ms(0));
             leases.warrant(seat, round(1, 3), ms(0));
@@ -209,7 +208,7 @@ mod tests {
 
     #[test]
     fn a_leader_that_was_paused_gives_nodes_time_to_be_heard() {
-        let mut leases = Leases::new(DEFAULT_LEASE, SessionId(0), ms(0));
+        let mut leases = Leases::new(LEASE, SessionId(0), ms(0));
         leases.join(NODE, ms(0)).unwrap();
         assert!(first_end_ms(&mut leases, 60_000) > 62_000);
     }

@@ -155,7 +155,7 @@ impl Store {
         });
     }
 
-    pub fn tend_journal(self: &Arc<Self>) {
+    fn tend_journal(self: &Arc<Self>) {
         let store = self.clone();
         // The ledger logs its failures, and keeps them for the callers whom they concern.
         self.journal_chore.poke(move || {

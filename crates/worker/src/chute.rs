@@ -47,7 +47,7 @@ pub struct Putter {
 }
 
 impl Chute {
-    pub fn door_is(&self, door: Door) -> bool {
+    fn door_is(&self, door: Door) -> bool {
         self.door.load(SeqCst) == door as u32
     }
 

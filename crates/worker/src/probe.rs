@@ -51,7 +51,7 @@ pub(crate) fn missing() -> Option<&'static str> {
     }
 }
 
-pub(crate) fn has_landlock() -> bool {
+fn has_landlock() -> bool {
     const ASK_VERSION: u64 = 1;
     // SAFETY: asking for the version takes no pointer.
     unsafe { libc::syscall(libc::SYS_landlock_create_ruleset, 0u64, 0u64, ASK_VERSION) > 0 }

@@ -15,7 +15,7 @@ mod wal;
 
 pub use address::Address;
 pub use disk::is_voting;
-pub use process::find_etcd;
+pub use process::{die_with_this_thread, find_etcd};
 pub use supervisor::supervise;
 
 use std::path::PathBuf;
@@ -50,7 +50,6 @@ pub struct Args {
 
 /// Runs until SIGINT or SIGTERM.
 pub fn main(args: Args) -> anyhow::Result<()> {
-    process::warn_of_lossy_release()?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {

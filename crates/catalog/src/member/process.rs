@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use rustix::process::{self, Signal};
 use std::{
     env,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Stdio,
 };
@@ -41,18 +42,6 @@ pub fn find_etcd() -> Result<PathBuf> {
         "several controllers need etcd, which is neither on PATH nor beside this program; \
          install it (`apt install etcd-server`), or name it in TIDEWATER_ETCD",
     )
-}
-
-/// These releases can record a write as applied before it is, and so lose it in a crash.
-pub(super) fn warn_of_lossy_release() -> Result<()> {
-    let output = std::process::Command::new(find_etcd()?).arg("--version").output();
-    let text = output.context("cannot run etcd")?.stdout;
-    let text = String::from_utf8_lossy(&text);
-    let lossy = |word: &&str| ["3.5.0", "3.5.1", "3.5.2"].contains(word);
-    if let Some(release) = text.split_whitespace().find(lossy) {
-        tracing::warn!("etcd {release} can lose a confirmed write in a crash; use another release");
-    }
-    Ok(())
 }
 
 /// What etcd is told of its cluster. It listens only if it has no data yet.
@@ -114,7 +103,7 @@ pub(super) fn start(args: &Args, disk: &Disk, cluster: Cluster) -> Result<Child>
     // The role is checked instead. As a flag, this would stop a release that has renamed it.
     command.env("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
     command.stdin(Stdio::null()).kill_on_drop(true);
-    die_with_this_thread(&mut command);
+    die_with_this_thread(command.as_std_mut());
 
     let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
     disk.note_pid(child.id().unwrap_or_default())?;
@@ -132,8 +121,9 @@ fn forgets_writes(program: &Path) -> bool {
     matches!(version, Some("3.5.0" | "3.5.1" | "3.5.2"))
 }
 
+/// Has the kernel kill the child when the kernel thread that spawns it ends.
 #[allow(unsafe_code)]
-fn die_with_this_thread(command: &mut Command) {
+pub fn die_with_this_thread(command: &mut std::process::Command) {
     let parent = process::getpid();
     let arm = move || {
         process::set_parent_process_death_signal(Some(Signal::KILL))?;

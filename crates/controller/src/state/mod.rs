@@ -6,10 +6,12 @@
 //!
 //! A heartbeat's reply does not wait for the catalog, so it reads only from `published`.
 
+mod admission;
 mod gauges;
 mod jobs;
 mod load;
 mod members;
+mod moves;
 mod placement;
 mod published;
 mod rounds;
@@ -18,7 +20,7 @@ mod storage;
 mod tenants;
 mod views;
 
-pub use jobs::Admission;
+pub use admission::Admission;
 pub use published::Batch;
 pub use tenants::{Scope, TokenHash};
 

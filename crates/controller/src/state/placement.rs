@@ -2,12 +2,10 @@
 
 use super::State;
 use crate::clock;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use tidewater_model::api::Decision;
 use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Entry;
-use tidewater_protocol::wire::control::Order;
 use tidewater_scheduler::{Issued, Wait};
 
 const DECISIONS_KEPT: usize = 10_000;
@@ -115,22 +113,7 @@ impl State {
         self.directory.place(key, seat);
     }
 
-    /// Puts a user's own move beside the planner's, so that every move has its reason on show.
-    pub fn remember_move_by_hand(&mut self, job: JobId, to: NodeId, threads: &BTreeSet<ThreadId>) {
-        let mut sources = BTreeMap::new();
-        let entries =
-            threads.iter().filter_map(|&thread| self.directory.entry(ThreadKey { job, thread }));
-        entries
-            .filter_map(|entry| entry.owner)
-            .for_each(|from| *sources.entry(from.node).or_default() += 1);
-        let tenant = self.jobs[&job].submission.job.tenant;
-        for (from, threads) in sources {
-            let order = Order { id: 0, job, to, threads, bytes: u64::MAX };
-            self.remember(Issued { from, tenant, order, reason: "asked for by hand".into() });
-        }
-    }
-
-    fn remember(&mut self, Issued { from, tenant, order, reason }: Issued) {
+    pub(super) fn remember(&mut self, Issued { from, tenant, order, reason }: Issued) {
         let decision = Decision {
             serial: self.decisions.back().map_or(0, |last| last.serial + 1),
             decided_at: clock::unix_s(),

@@ -1,11 +1,13 @@
-//! A tenant's use of the controllers' disks: its jobs' output and files, and its uploads.
+//! What the controllers' disks should hold, and how much of it is each tenant's: its jobs' output
+//! and files, and its uploads.
 //!
-//! Nothing that was confirmed is ever deleted to make room. An upload past the limit is refused,
-//! and a job that writes past it fails.
+//! Nothing that was confirmed is ever deleted to make room. An upload past a tenant's limit is
+//! refused, and a job that writes past it fails.
 
 use super::{Scope, State};
 use crate::error::{Error, Result};
-use std::collections::BTreeMap;
+use crate::store::{Item, Segment};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::units::Size;
 use tidewater_model::{Digest, JobId, TenantId};
@@ -20,6 +22,41 @@ const LEAST_UPLOAD_BYTES: u64 = 4096;
 pub(super) type Uploads = BTreeMap<TenantId, BTreeMap<Digest, (u64, Duration)>>;
 
 impl State {
+    /// The job's confirmed output, and whether the job has ended.
+    pub fn output(&self, job: JobId) -> (Vec<Segment>, bool) {
+        let history = self.jobs.get(&job).map(|job| &job.history);
+        history.map_or((Vec::new(), true), |kept| (kept.output.clone(), kept.end.is_some()))
+    }
+
+    /// Confirms a segment up to its length, unless the job has ended: its output is then final.
+    pub fn extend_output(&mut self, id: JobId, segment: Segment) -> Result<()> {
+        let job = self.jobs.get_mut(&id).filter(|job| job.history.end.is_none());
+        let job = job.ok_or_else(|| Error::Refused(format!("job {id} has ended")))?;
+        job.ring();
+        self.change_history(id, |history| {
+            history.output.pop_if(|last| last.id == segment.id);
+            history.output.push(segment);
+        });
+        Ok(())
+    }
+
+    /// Returns whether all was well until now.
+    pub fn set_output_trouble(&mut self, job: JobId, trouble: Option<String>) -> bool {
+        let Some(job) = self.jobs.get_mut(&job) else { return false };
+        std::mem::replace(&mut job.output_trouble, trouble).is_none()
+    }
+
+    /// All that every controller's store should hold, what running jobs need first.
+    pub fn stored_items(&self) -> Vec<Item> {
+        let running = self.jobs.values().filter(|job| job.history.end.is_none());
+        let blobs = running
+            .map(|job| &job.submission.job.spec)
+            .flat_map(|spec| spec.inputs.iter().map(|input| input.digest).chain([spec.program]));
+        let output = self.jobs.values().flat_map(|job| &job.history.output);
+        let blobs = BTreeSet::from_iter(blobs).into_iter().map(Item::Blob);
+        blobs.chain(output.copied().map(Item::Output)).collect()
+    }
+
     /// Counts a file that the caller is about to upload, or to keep from being deleted.
     pub fn count_upload(&mut self, scope: Scope, digest: Digest, bytes: Option<u64>) -> Result<()> {
         let Scope::Tenant(tenant) = scope else { return Ok(()) };

@@ -19,7 +19,7 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 /// A job's load, summed over the nodes' last reports.
 #[derive(Clone, Copy, Default)]
 struct Load {
-    pub unsaved_threads: u64,
+    unsaved_threads: u64,
     nodes: u64,
     memory_bytes: u64,
 }

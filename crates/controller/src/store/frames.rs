@@ -14,7 +14,7 @@ use std::os::unix::fs::FileExt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const HEADER_BYTES: usize = 12;
-pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 
 /// Adds a frame to `frames`, which will be written at the offset `start`.
 pub fn encode(frames: &mut Vec<u8>, start: u64, payload: &[u8]) {

@@ -28,7 +28,8 @@ use tokio::process::{Child, ChildStderr, Command};
 
 #[derive(Clone, Debug)]
 pub struct Setup<'a> {
-    /// Run with the arguments `worker` and the job's id, which is only for `ps`. On these it must call `tidewater_worker::main`.
+    /// Run with the arguments `worker` and the job's id, which is only for `ps`. On these it must
+    /// call `tidewater_worker::main`.
     pub exe: PathBuf,
     pub job: &'a Job,
     pub program: &'a Path,

@@ -4,7 +4,7 @@
 //! SIGBUS, and the node's `fill` makes a page appear all at once. Pages that are absent because they
 //! are zeros get the kernel's zero page, so only a missing one can fault.
 //!
-//! Invariant: the memory map does not change while a page is missing.
+//! Invariant: while a page is missing the memory map does not change, except that the stack may grow.
 
 use super::regions::Regions;
 use super::{Access, Space};

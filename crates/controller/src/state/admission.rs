@@ -1,0 +1,92 @@
+//! Admits a job: checks it against its tenant's quota, and enters its ranks in the directory.
+//!
+//! Invariant: a job's id follows from its tenant and its client's key, so a request that is sent
+//! again, even to another leader, finds the job that the first one made.
+
+use super::{JobState, State};
+use crate::clock;
+use crate::error::{Error, Result};
+use crate::records::{Key, Submission};
+use std::collections::BTreeSet;
+use tidewater_model::{CpuNeed, Job, JobId, JobSpec, TenantId};
+use tidewater_protocol::wire::control::Grant;
+use tidewater_worker::program::Footprint;
+
+/// A checked request for a job, whose program and inputs are safely stored.
+pub struct Admission {
+    pub tenant: TenantId,
+    pub key: String,
+    pub spec: JobSpec,
+    pub footprint: Footprint,
+    pub seed: [u8; 32],
+}
+
+impl State {
+    /// The job that an earlier request with this key made.
+    pub fn submitted(&self, tenant: TenantId, key: &str) -> Result<Option<JobId>> {
+        let id = job_id(tenant, key);
+        match self.jobs.get(&id).map(|job| &job.submission) {
+            Some(other) if other.key != key || other.job.tenant != tenant => Err(Error::Refused(
+                format!("the job id {id} happens to be taken; submit the job again"),
+            )),
+            found => Ok(found.map(|_| id)),
+        }
+    }
+
+    /// `Unavailable` means that the answer is not known yet.
+    pub fn admit(&mut self, admission: &Admission) -> Result<JobId> {
+        let &Admission { tenant, ref key, ref spec, footprint, seed } = admission;
+        if let Some(id) = self.submitted(tenant, key)? {
+            return Ok(id);
+        }
+        let (id, cpu) = (job_id(tenant, key), self.cpu_need()?);
+        let Footprint { birth_bytes, home_bytes } = footprint;
+        match self.ledger.admit(id, tenant, spec.ranks, birth_bytes, self.now) {
+            Grant::Granted(_) => {}
+            Grant::Refused(reason) => return Err(Error::Refused(reason)),
+            Grant::Later => {
+                let why = "how much quota is free is not known until every node has reported and \
+                           lost threads are restored; see `tidewater nodes`, and try again";
+                return Err(Error::Unavailable(why.into()));
+            }
+        }
+        if let Err(too_many) = self.directory.add_job(id, spec.ranks, home_bytes) {
+            self.ledger.remove_job(id);
+            return Err(Error::Refused(too_many.to_string()));
+        }
+        let job = Job { id, tenant, spec: spec.clone(), seed, cpu, birth_bytes, home_bytes };
+        self.planner.add_job(&job);
+        let (key, tenant_name) = (key.clone(), self.tenant_name(tenant));
+        let (ranks, program) = (spec.ranks, &spec.name);
+        tracing::info!(job = %id, tenant = tenant_name, ranks, program, "job admitted");
+        let submission = Submission { job, key, tenant_name, submitted_at: clock::unix_s() };
+        self.writes.put(Key::Submission(id), &submission);
+        self.jobs.insert(id, JobState::new(submission));
+        let quota = self.tenants[&tenant].quota();
+        self.change_history(id, |history| history.ceiling = quota);
+        Ok(id)
+    }
+
+    /// The need that the most CPUs meet. Masking has a price, so an exact kind wins a tie.
+    fn cpu_need(&self) -> Result<CpuNeed> {
+        let nodes = || {
+            let expected = self.nodes.values().filter(|n| n.is_usable() || n.is_absent(self.now));
+            expected.map(|node| &node.member.spec)
+        };
+        let needs = nodes().flat_map(|n| [CpuNeed::Kind(n.cpu.kind), CpuNeed::Level(n.cpu.level)]);
+        let best = BTreeSet::from_iter(needs).into_iter().max_by_key(|&need| {
+            let cpus: f64 = nodes().filter(|node| node.cpu.meets(need)).map(|node| node.cpus).sum();
+            ((cpus * 1e3) as u64, matches!(need, CpuNeed::Kind(_)))
+        });
+        best.ok_or_else(|| {
+            let why = "no node is up to run the job; start one, or see `tidewater nodes`";
+            Error::Refused(why.into())
+        })
+    }
+}
+
+fn job_id(tenant: TenantId, key: &str) -> JobId {
+    let hash =
+        blake3::Hasher::new().update(&tenant.0.to_le_bytes()).update(key.as_bytes()).finalize();
+    JobId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")) >> 16)
+}

@@ -1,0 +1,105 @@
+//! The only way in which the worker reads or writes a thread's memory.
+//!
+//! Invariant: every address is checked against the thread's layout first, so a bad pointer gets the
+//! thread an error and cannot fault the worker.
+
+use super::{Block, Space};
+use std::{ops::Range, ptr, slice};
+
+/// Why a thread's pointer cannot be followed.
+#[derive(Debug)]
+pub enum BadAddress {
+    /// The thread could not itself use it in that way.
+    Forbidden,
+    /// The page at this address has not arrived yet.
+    Missing(u64),
+}
+
+impl Space {
+    pub fn block_mut(&mut self, block: &Block) -> &mut [u8] {
+        // SAFETY: a block stays mapped and writable until `free_block` consumes it, and the thread
+        // cannot run while `self` is borrowed.
+        unsafe { slice::from_raw_parts_mut(block.0.start as *mut u8, block.len() as usize) }
+    }
+
+    /// Copies `len` bytes from `offset` in a block to `address`.
+    pub fn copy_from_block(
+        &mut self,
+        block: &Block,
+        offset: u64,
+        address: u64,
+        len: u64,
+    ) -> Result<(), BadAddress> {
+        let source = self.block_mut(block)[offset as usize..][..len as usize].as_ptr();
+        let target = self.bytes_mut(address, len)?;
+        // SAFETY: both were checked, and no block is part of a region.
+        unsafe { ptr::copy_nonoverlapping(source, target.as_mut_ptr(), target.len()) };
+        Ok(())
+    }
+
+    /// Copies `len` bytes from `address` to `offset` in a block.
+    pub fn copy_to_block(
+        &mut self,
+        block: &Block,
+        offset: u64,
+        address: u64,
+        len: u64,
+    ) -> Result<(), BadAddress> {
+        let source = self.bytes(address, len)?.as_ptr();
+        let target = &mut self.block_mut(block)[offset as usize..][..len as usize];
+        // SAFETY: both were checked, and no block is part of a region.
+        unsafe { ptr::copy_nonoverlapping(source, target.as_mut_ptr(), target.len()) };
+        Ok(())
+    }
+
+    pub fn bytes(&self, address: u64, len: u64) -> Result<&[u8], BadAddress> {
+        if len == 0 {
+            return Ok(&[]);
+        }
+        self.check(address, len, libc::PROT_READ)?;
+        // SAFETY: it is mapped and readable, and the thread cannot run while `self` is borrowed.
+        Ok(unsafe { slice::from_raw_parts(address as *const u8, len as usize) })
+    }
+
+    pub fn bytes_mut(&mut self, address: u64, len: u64) -> Result<&mut [u8], BadAddress> {
+        if len == 0 {
+            return Ok(&mut []);
+        }
+        self.check(address, len, libc::PROT_WRITE)?;
+        // SAFETY: as above, and it is writable.
+        Ok(unsafe { slice::from_raw_parts_mut(address as *mut u8, len as usize) })
+    }
+
+    pub fn words<const N: usize>(&self, address: u64) -> Result<[u64; N], BadAddress> {
+        let (words, _) = self.bytes(address, N as u64 * 8)?.as_chunks();
+        Ok(std::array::from_fn(|nth| u64::from_le_bytes(words[nth])))
+    }
+
+    pub fn put_words(&mut self, address: u64, words: &[u64]) -> Result<(), BadAddress> {
+        let (places, _) = self.bytes_mut(address, words.len() as u64 * 8)?.as_chunks_mut();
+        places.iter_mut().zip(words).for_each(|(place, word)| *place = word.to_le_bytes());
+        Ok(())
+    }
+
+    pub fn put(&mut self, address: u64, bytes: &[u8]) -> Result<(), BadAddress> {
+        self.bytes_mut(address, bytes.len() as u64)?.copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn check(&self, address: u64, len: u64, need: i32) -> Result<(), BadAddress> {
+        let range = address..address.checked_add(len).ok_or(BadAddress::Forbidden)?;
+        let Range { start, mut end } = self.stack();
+        if need == libc::PROT_READ {
+            end += self.files.image.private_from;
+        }
+        let fixed = range.end.min(end).saturating_sub(range.start.max(start));
+        let allowed = fixed == len
+            || fixed + self.layout.mapped_bytes(range.clone(), |a| a.protection & need != 0) == len
+            || need == libc::PROT_READ && self.files.inputs.hold(&range);
+        match self.missing.first_in(range) {
+            _ if !allowed => Err(BadAddress::Forbidden),
+            Some(address) => Err(BadAddress::Missing(address)),
+            None => Ok(()),
+        }
+    }
+}
