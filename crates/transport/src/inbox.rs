@@ -36,16 +36,9 @@ pub struct Incoming {
 impl Incoming {
     /// `None` once every clone of the endpoint is gone. It is safe to cancel.
     pub async fn recv(&mut self) -> Option<Inbound> {
-        self.queue.recv().await.inspect(|inbound| self.release(inbound))
-    }
-
-    /// What has already arrived, for handling in a batch.
-    pub fn try_recv(&mut self) -> Option<Inbound> {
-        self.queue.try_recv().ok().inspect(|inbound| self.release(inbound))
-    }
-
-    fn release(&self, inbound: &Inbound) {
+        let inbound = self.queue.recv().await?;
         self.queued_bytes.fetch_sub(inbound.cost_bytes(), Relaxed);
+        Some(inbound)
     }
 }
 
