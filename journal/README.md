@@ -1,22 +1,82 @@
 # The journal
 
 One file for each decision: the problem, what was tried with its numbers, what was chosen, and the wrong guesses.
-Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.md](../docs/RESULTS.md) has the rest.
+Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.md](../docs/RESULTS.md) has the rest, and
+[the glossary](../docs/GLOSSARY.md) has the words.
 
-| about | entries |
+## Threads
+
+| entry | what was decided |
 |---|---|
-| threads | [the thread model](thread-model.md), [addresses](address-scheme.md), [isolation](isolation.md), [MPI](mpi.md) |
-| the promises | [ownership](ownership.md), [holders](holders.md), [the checkpoint store](checkpoint-store.md), [mail](mail.md), [logging](logging.md), [recovery](recovery.md) |
-| control | [the controller](controller.md), [the catalog](catalog.md), [etcd's lost write](etcd-lost-write.md), [rebuilding etcd](etcd-rebuild.md), [the user's side](the-users-side.md), [scale](scale.md), [cells](cells.md), [cells](cells.md) |
-| the spike | [its workload](spike-workload.md), [the baseline](baseline.md), [fair share](fair-share.md), [shrinking](shrinking.md), [keeping the share](keeping-the-share.md) |
-| speed | [storm control](storm-control.md), [ways of moving](move-methods.md), [warm moves](warm-moves.md), [a message's path](message-path.md), [sharing cores](cores.md), [the peers](peers.md) |
-| checks | [faults](faults.md), [the audits](audit.md) |
+| [The thread model](thread-model.md) | Each thread is a private instance of a whole static executable, so any program can be moved at any instruction. |
+| [Addresses](address-scheme.md) | Each job has the whole address space, and a thread asks the directory for more of it as it grows. |
+| [Isolation](isolation.md) | A node believes the kernel's accounting, and never what a worker says of itself. |
+| [MPI](mpi.md) | Sends are eager, on one stream for each pair of ranks, so that most receives need no log. |
+
+## The promises
+
+| entry | what was decided |
+|---|---|
+| [Ownership](ownership.md) | A move's intent is recorded before the pause and its commit after, so no frozen thread waits for consensus. |
+| [Holders](holders.md) | Checkpoints lie on two nodes that do not change when the thread moves. One that has restarted is not believed alone. |
+| [The checkpoint store](checkpoint-store.md) | Pages go by direct I/O into one copy-on-write file, and logs into a small journal. |
+| [Mail](mail.md) | Reliability is end to end, between mailboxes that move and roll back with their threads. |
+| [Logging](logging.md) | Logging is synchronous and messages stay with their senders. Two faster designs were built, and lost. |
+| [Recovery](recovery.md) | A restored thread does not repeat a long sleep, and starts only where all that it will need fits. |
+
+## Control
+
+| entry | what was decided |
+|---|---|
+| [The controller](controller.md) | One leader decides in memory and commits in batches. There are no shards. |
+| [The catalog](catalog.md) | etcd holds a log of commits, and not a key for each entry. |
+| [etcd's lost write](etcd-lost-write.md) | Some versions of etcd lose a write when they are killed, and Tidewater works round that. |
+| [Rebuilding etcd](etcd-rebuild.md) | When no majority can resume, the cluster is rebuilt from its best log. |
+| [The user's side](the-users-side.md) | Every request is short and safe to repeat, so a client outlives its controller. |
+| [Scale](scale.md) | What broke on the way to 1,000 nodes, in order, and how each was mended. |
+| [Cells](cells.md) | Other controllers renew the leases of a large cluster, under warrants from the leader. |
+
+## The spike
+
+| entry | what was decided |
+|---|---|
+| [Its workload](spike-workload.md) | How a job of 1,900 threads has its answer checked without being run twice. |
+| [The baseline](baseline.md) | The first version that ran it, which is the tag `baseline` (`dee073c`), and what it measured. |
+| [Fair share](fair-share.md) | CPU is handed over by weights, and threads move only to make possible what weights cannot do. |
+| [Shrinking](shrinking.md) | Each tenant gives up machines in a fixed order, so its checkpoints can lie where it will go. |
+| [Keeping the share](keeping-the-share.md) | Why an owner fell short now and then all through a spike, cause by cause. |
+
+## Speed
+
+| entry | what was decided |
+|---|---|
+| [Storm control](storm-control.md) | Receivers grant rates, not credits, and the kernel spaces the packets. |
+| [Ways of moving](move-methods.md) | Pre-copy while it pays; then the rest in the pause, or after it if that is much. All three ways are built. |
+| [Warm moves](warm-moves.md) | The destination's disk and the link fill a thread from opposite ends. |
+| [A message's path](message-path.md) | Where a round trip's time goes, and how the memory that mail takes is bounded. |
+| [Sharing cores](cores.md) | How waking threads get ahead of hungry ones, and where useful work is lost. |
+| [The peers](peers.md) | Tidewater beside Open MPI, Ray and Slurm's preemption, with where it loses. |
+
+## Checks
+
+| entry | what was decided |
+|---|---|
+| [Faults](faults.md) | Real processes are attacked, and judged from outside. What that found. |
+| [The audits](audit.md) | What independent auditors found, by testing the promises from outside. |
 
 ## Designs that were built and retired
 
-| design | built in | retired in |
-|---|---|---|
-| Piggybacked logging, and payloads at the receiver's holders | `849b31e` | `e863f2d` |
-| Weights from one multiplier for each tenant | `afd0e4a` | `9a9d673` |
-| Only as many runners as a worker's rate pays for | `dd7dcd5` | `14986da`; brought back in `0a096a5` |
-| Spinning through a lockstep thread's waits | `80e4452` | `9b7f7ba` |
+The code of each is in the history. Other rejected options fell on paper, or were tried and never committed,
+and their entries say so.
+
+| design | why it lost | built in | retired in |
+|---|---|---|---|
+| Piggybacked logging, and payloads at the receiver's holders | [Each has a ruinous case](logging.md) | `849b31e` | `e863f2d` |
+| Weights from one multiplier for each tenant | [They swing where targets cannot be met](fair-share.md#finding-the-weights) | `afd0e4a` | `9a9d673` |
+| Two debts for each tenant, and two rules for ceilings | [The books paid the wrong tenant](fair-share.md#exact-books) | `48a3e2e` | `218e26e` |
+| Warm moves from the disk alone | [The links stood idle](warm-moves.md) | `584eae8` | `7cdfed9` |
+| Warm moves by disk or by link, thread by thread | [One large thread held up a lane](warm-moves.md) | `7cdfed9` | `5ac2490` |
+| Only as many runners as a worker's rate pays for | [No gain](thread-model.md#fewer-runners-for-a-throttled-worker-no-gain), until [it was measured again](cores.md) | `dd7dcd5` | `14986da`; brought back in `0a096a5` |
+| Spinning through a lockstep thread's waits | [The waits are too long](cores.md) | `80e4452` | `9b7f7ba` |
+| A takeover time that grows with the lease | [Failovers on a slow disk got worse](catalog.md) | `1e6bcb0` | `1e90055` |
+| Restores before checkpoints, on the disks | [It gained nothing](recovery.md#time) | `5b03e0a` | `f70399c` |

@@ -49,7 +49,7 @@ still not charged before it lands.
 ## Time
 
 The aim is the lease, 3 s, plus 2 s and the wire. `micro-recovery` restores 100 threads of 8 MiB, and had taken 4.5 to
-5.1 s in a sandbox. On a virtual machine of eight cores whose host was quiet it took **3.77, 4.00 and 3.93 s**, with nothing
+5.1 s on an isolated VM. On a virtual machine of eight cores whose host was quiet it took **3.77, 4.00 and 3.93 s**, with nothing
 changed for speed. About 3.3 s of that is the lease and its margin for clocks.
 
 The guess was that the rest goes to the 3 GB of checkpoints that a failure calls for, which compete with 0.8 GB of reads. So
