@@ -1,4 +1,4 @@
-//! The gate between a thread and its worker.
+//! The gate: how a thread calls the worker process that runs it, to send, receive or spawn.
 //!
 //! Every worker has a [`Gate`] function at [`GATE_ADDRESS`], so a call that began on one machine
 //! can return on another. Programs are compiled against these numbers: add, but never renumber.

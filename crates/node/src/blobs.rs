@@ -1,6 +1,7 @@
 //! Brings a job's program and inputs to this node's disk, by content hash.
 //!
-//! The leader names another node to fetch each from. If that fails in any way, the controllers serve it.
+//! The leader names another node to fetch each from. If that fails in any way, the controllers
+//! serve it.
 
 use crate::Node;
 use crate::controllers::RETRY;

@@ -1,9 +1,10 @@
 //! A cluster in one function call, the same for the same seed.
 //!
-//! Everything that decides is the code that ships: the directory, leases, warrants, custody, the keeper,
-//! chains, recovery, the choice of holders, and each thread's mailbox and log. Only the drivers are
-//! stand-ins. Messages are lost, delayed and repeated; clocks drift; nodes crash, pause and are cut
-//! off; disks come back old or empty; and threads move all the while. The [`checker`] watches.
+//! Everything that decides is the code that ships: the directory, leases, warrants, custody, the
+//! keeper, chains, recovery, the choice of holders, and each thread's mailbox and log. Only the
+//! drivers are stand-ins. Messages are lost, delayed and repeated; clocks drift; nodes crash, pause
+//! and are cut off; disks come back old or empty; and threads move all the while. The [`checker`]
+//! watches.
 
 mod chains;
 mod checker;

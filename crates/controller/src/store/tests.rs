@@ -1,3 +1,5 @@
+//! Stores on several controllers, some of which stop or lose their disks.
+
 use super::disk::GARBAGE_AFTER_SWEEPS;
 use super::*;
 use std::fs;

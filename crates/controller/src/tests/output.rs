@@ -1,3 +1,5 @@
+//! What becomes of jobs' output through replays, restarts and lost disks.
+
 use super::*;
 use tidewater_model::Exit;
 use tidewater_protocol::wire::control::{OutputChunk, Stream};

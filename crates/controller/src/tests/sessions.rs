@@ -1,3 +1,5 @@
+//! Nodes' sessions and users' jobs, through repeated requests and changes of leader.
+
 use super::*;
 use tidewater_model::api::{JobState, NodeState, TenantChange};
 use tidewater_protocol::wire::control::Grant;

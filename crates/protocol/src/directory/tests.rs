@@ -1,3 +1,5 @@
+//! Who owns a thread after each order of requests and deaths.
+
 use super::*;
 use crate::entry::Holder;
 use tidewater_model::{MIN_EXTENT_BYTES, NodeId, SessionId};

@@ -1,3 +1,5 @@
+//! Quota is never exceeded, and never refused while some lies unused.
+
 use super::*;
 
 const TENANT: TenantId = TenantId(1);

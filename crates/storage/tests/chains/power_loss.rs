@@ -2,7 +2,8 @@
 //!
 //! The store runs on ext4 on a loop device. Power fails by shutting the filesystem down without
 //! flushing, which loses every page and folder entry that was not synced. This needs root, so
-//! `cargo xtask test` runs it only where it can. So does `cargo test -p tidewater-storage -- --ignored`.
+//! `cargo xtask test` runs it only where it can. So does `cargo test -p tidewater-storage --
+//! --ignored`.
 
 use crate::kit::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};

@@ -1,3 +1,5 @@
+//! Bulk streams between real endpoints.
+
 use crate::{Peer, relay::Relay};
 use std::io::Read;
 use std::time::{Duration, Instant};

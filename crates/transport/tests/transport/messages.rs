@@ -1,3 +1,5 @@
+//! Notices and calls between real endpoints.
+
 use crate::{DEADLINE, Peer};
 use bytes::Bytes;
 use tidewater_transport::{Authority, Error, Inbound, Options, Role, decode};

@@ -2,7 +2,8 @@
 //!
 //! Each step folds the clock into the state, writes that over part of a heap, checks the whole heap,
 //! and prints `STEP BEFORE AFTER`. Every third step, from the first, checkpoints before it prints;
-//! the others rely on the log. A line whose `BEFORE` is not the last line's `AFTER` is a broken promise.
+//! the others rely on the log. A line whose `BEFORE` is not the last line's `AFTER` is a broken
+//! promise.
 
 use std::time::{Duration, SystemTime};
 use test_programs::{arg, mix};
