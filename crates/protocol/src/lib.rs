@@ -8,7 +8,7 @@
 //! | Who may run a thread? (P1) | [`entry`], [`directory`] at the leader, [`custody`] at a node |
 //! | Until when? | [`leases`]; in a large cluster, [`cells`] and [`warrants`] |
 //! | Which threads move, and which pages when? | [`deal`], [`precopy`], [`postcopy`] |
-//! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`chain`], [`durability`] |
+//! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
 //! | What is a lost thread restored from? | [`recovery`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
 //! | How much may a tenant hold? | [`ledger`] at the leader, [`purse`] at a node |
