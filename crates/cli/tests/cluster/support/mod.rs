@@ -62,7 +62,8 @@ pub fn launch(program: &Path, ranks: u64, args: &[&str]) -> Launch {
     Launch { ranks, args: args.iter().map(|&arg| arg.into()).collect(), ..Launch::new(program) }
 }
 
-/// A [`Cluster`] in a folder of its own. If the test fails, it shows the end of every log.
+/// A [`Cluster`] in a folder of its own. If the test fails, it shows the end of every log, how
+/// far the jobs had got, and why threads were moved.
 pub struct TestCluster {
     cluster: Cluster,
     dir: TempDir,
@@ -209,6 +210,13 @@ impl Drop for TestCluster {
     fn drop(&mut self) {
         if thread::panicking() {
             show_logs(&self.layout().dir);
+            let client = self.client().with_patience(Duration::ZERO);
+            let jobs = client.jobs().unwrap_or_default();
+            eprintln!("── the last jobs");
+            jobs.iter().rev().take(5).for_each(|job| eprintln!("{job:?}"));
+            let decisions = client.decisions(0).unwrap_or_default();
+            eprintln!("── the planner's last orders, newest first");
+            decisions.iter().rev().take(25).for_each(|decision| eprintln!("{decision:?}"));
         }
     }
 }
@@ -217,7 +225,8 @@ impl Drop for TestCluster {
 pub fn show_logs(dir: &Path) {
     for log in fs::read_dir(dir.join("logs")).into_iter().flatten().flatten() {
         let text = fs::read_to_string(log.path()).unwrap_or_default();
-        let lines: Vec<_> = text.lines().collect();
+        // etcd prints one of these whenever a caller hangs up.
+        let lines: Vec<_> = text.lines().filter(|line| !line.contains("[core] grpc:")).collect();
         let tail = lines[lines.len().saturating_sub(25)..].join("\n");
         eprintln!("── the end of {}\n{tail}", log.file_name().display());
     }
