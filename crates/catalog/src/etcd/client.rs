@@ -34,6 +34,7 @@ pub(crate) struct Client {
     members: Arc<[Member]>,
     /// The member that last answered first.
     preferred: AtomicUsize,
+    first_patience: Duration,
 }
 
 struct Member {
@@ -54,7 +55,11 @@ impl Client {
         if members.is_empty() {
             return Err(Error::BadEndpoint(String::new()));
         }
-        Ok(Self { members: members.into(), preferred: AtomicUsize::new(0) })
+        Ok(Self {
+            members: members.into(),
+            preferred: AtomicUsize::new(0),
+            first_patience: FIRST_PATIENCE,
+        })
     }
 
     /// Tries until some member answers. The request may take effect more than once, and late.
@@ -63,7 +68,7 @@ impl Client {
         let attempt = async |at: usize| (at, self.members[at].call::<R>(body.clone()).await);
         let mut turn = self.preferred.load(Relaxed);
         let mut attempts = FuturesUnordered::new();
-        let (mut next_attempt, mut patience, mut warned) = (started, FIRST_PATIENCE, false);
+        let (mut next_attempt, mut patience, mut warned) = (started, self.first_patience, false);
         loop {
             if Instant::now() >= next_attempt {
                 attempts.push(attempt(turn % self.members.len()));
@@ -96,9 +101,14 @@ impl Client {
         self.members.len()
     }
 
-    /// The same connections, but calls go first to the member with this index.
+    /// The same connections, but calls go first to the member with this index. It is given longer
+    /// than usual, since the caller has a reason not to want another's answer.
     pub fn preferring(&self, member: usize) -> Self {
-        Self { members: self.members.clone(), preferred: AtomicUsize::new(member) }
+        Self {
+            members: self.members.clone(),
+            preferred: AtomicUsize::new(member),
+            first_patience: MAX_PATIENCE,
+        }
     }
 
     /// Sends a request just once, to the member that last answered.

@@ -200,18 +200,19 @@ impl Cluster {
         fs::write(self.disk(member).join("data/member/snap/db"), [0x55; 1 << 16]).unwrap();
     }
 
-    /// Flips a bit wherever a member's database has these bytes, once it has them.
+    /// Flips a bit wherever a member's database has these bytes, once it has them, or has had.
     pub async fn rot(&self, member: usize, bytes: &[u8]) {
         let path = self.disk(member).join("data/member/snap/db");
-        let places = || {
+        let rotten = [&[bytes[0] ^ 1], &bytes[1..]].concat();
+        let places = |bytes: &[u8]| {
             let database = fs::read(&path).unwrap();
             let windows = (0..).zip(database.windows(bytes.len()));
             Vec::from_iter(windows.filter(|(_, it)| *it == bytes).map(|(at, _)| at))
         };
-        until(|| !places().is_empty()).await;
+        until(|| !places(bytes).is_empty() || !places(&rotten).is_empty()).await;
         self.signal(member, Signal::STOP);
         let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
-        places().into_iter().for_each(|at| file.write_all_at(&[bytes[0] ^ 1], at).unwrap());
+        places(bytes).into_iter().for_each(|at| file.write_all_at(&rotten[..1], at).unwrap());
         self.signal(member, Signal::CONT);
     }
 
