@@ -63,7 +63,7 @@ pub fn channel<T>() -> (Sender<T>, Receiver<T>) {
 /// The sending half of a [`channel`].
 ///
 /// Serialising it makes a clone, so the bytes must be deserialised exactly once, as they are when
-/// it goes through [`spawn`](crate::spawn) or a channel.
+/// it goes through [`spawn`](crate::spawn()) or a channel.
 pub struct Sender<T> {
     owner: ThreadId,
     port: Port,

@@ -1,4 +1,4 @@
-//! The standard's functions. [`calls!`] makes three things of each definition, so they cannot
+//! The standard's functions. `calls!` makes three things of each definition, so they cannot
 //! disagree: the C function, the Fortran subroutine, and the line of `mpi.h`.
 //!
 //! # Safety

@@ -1,6 +1,6 @@
 //! Moving threads. Follow one move: an order becomes a [`convoy`]; [`send`] offers each thread
-//! down a lane; [`receive`] reserves room for it, and has [`load`] fill in what the disk there holds;
-//! [`ship`] copies the rest and releases it; and [`receive`] lands it. Who may run the thread at each
+//! down a lane; [`mod@receive`] reserves room for it, and has [`load`] fill in what the disk there holds;
+//! [`ship`] copies the rest and releases it; and [`mod@receive`] lands it. Who may run the thread at each
 //! step is decided by `tidewater_protocol::custody`.
 
 mod arrival;

@@ -44,7 +44,7 @@ struct Threads {
     entries: BTreeMap<ThreadId, Entry>,
     addresses: Addresses,
     tally: Tally,
-    /// Living ranks whose present copies have sent [`Op::Finish`](crate::entry::Op::Finish).
+    /// Living ranks whose present copies have sent [`Op::Finish`].
     finished: BTreeSet<ThreadId>,
 }
 
