@@ -71,6 +71,7 @@ struct Node {
     spec: NodeSpec,
     method: moves::Method,
     turns: moves::Turns,
+    readers: moves::Readers,
     single_machine: bool,
     /// Whether a thread can run here before all its pages have come.
     post_copy: bool,
@@ -124,8 +125,10 @@ async fn serve(args: Args) -> anyhow::Result<()> {
             "this kernel cannot track written pages, so every move and checkpoint copies a whole thread"
         );
     }
+    let spec = args.spec(endpoint.local_addr(), features.cpu, chains.disk_id());
     let node = Arc::new(Node {
-        spec: args.spec(endpoint.local_addr(), features.cpu, chains.disk_id()),
+        readers: moves::Readers::new(spec.cpus),
+        spec,
         method: args.move_method,
         turns: moves::Turns::new(args.link),
         single_machine: args.single_machine,

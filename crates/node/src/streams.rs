@@ -81,6 +81,8 @@ pub enum Receipt {
     },
     /// These have been put in place from the disk, and no more will be.
     Loaded(ThreadId, PageSet),
+    /// Whether the link should help with what is left to the disk. At first it should.
+    WantsHelp(bool),
     /// Whether the turn that was asked for is given.
     Turn(ThreadId, bool),
     /// With a reason if trying again will not help.

@@ -72,15 +72,15 @@ pub fn load(
     let (chunks, loaded) = (Mutex::new(held.chunks(CHUNK_BYTES)), Mutex::new(Vec::new()));
     let next = || chunks.lock().next().filter(|pages| ceiling.is_above(pages));
     let read_on = &|buffer: &mut [u8]| {
-        while let Some(pages) = next()
-            && let Some(bytes) = holder::read(&checkpoint, &pages, buffer)
-        {
+        node.readers.repeat(|| {
+            let Some(pages) = next() else { return Ok(false) };
+            let Some(bytes) = holder::read(&checkpoint, &pages, buffer) else { return Ok(false) };
             let fill = |below: &PageSet| errand.fill(below, &bytes[..below.bytes() as usize]);
             let filled = ceiling.fill_below(&pages, fill)?;
             loaded.lock().extend_from_slice(filled.runs());
             reach(Step::PagesLoaded);
-        }
-        Ok(())
+            Ok(true)
+        })
     };
     std::thread::scope(|scope| {
         let readers = 1..MOST_READERS.min(held.bytes().div_ceil(BYTES_PER_READER));

@@ -8,6 +8,7 @@ mod convoy;
 mod departure;
 mod load;
 mod method;
+mod readers;
 mod receive;
 mod send;
 mod ship;
@@ -15,6 +16,7 @@ mod turns;
 
 pub use arrival::Landing;
 pub use method::Method;
+pub use readers::Readers;
 pub use receive::receive;
 pub use turns::Turns;
 

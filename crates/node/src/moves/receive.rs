@@ -4,6 +4,7 @@
 //! is declined or given up to the directory. That is what lets a source that has released be sure.
 
 use super::load::{Ceiling, load};
+use super::readers::yield_to_tenants;
 use super::turns::{Turn, Way};
 use crate::Node;
 use crate::errand::{CalledOff, Errand, Waiting};
@@ -123,8 +124,13 @@ fn prepare_each(
 }
 
 fn load_each(node: &Node, prepared: mpsc::Receiver<Admitted>, receipts: &Receipts) {
-    let mut buffer = chunk_buffer();
+    yield_to_tenants();
+    let (mut buffer, mut wants_help) = (chunk_buffer(), true);
     for (errand, offer, ceiling) in prepared {
+        if wants_help == node.readers.are_short_of_cpu() {
+            wants_help = !wants_help;
+            receipts.send(Receipt::WantsHelp(wants_help));
+        }
         match load(node, &errand, &offer, &ceiling, &mut buffer) {
             Ok(pages) => receipts.send(Receipt::Loaded(offer.thread, pages)),
             Err(CalledOff) => refuse(&errand, receipts),

@@ -3,7 +3,7 @@
 //! The destination's disk works through a warm thread's unchanged pages from the lowest up. Whenever
 //! no thread is ready to [ship](super::ship), the link carries such pages too, from the highest down,
 //! and from the thread that the disk would reach last. So both run flat out and finish together, with
-//! no estimate of either's speed.
+//! no estimate of either's speed. A destination whose [readers](super::readers) lack CPU declines that.
 
 use crate::Node;
 use crate::errand::{CalledOff, Errand};
@@ -38,6 +38,7 @@ pub enum Signal {
     Left(ThreadId),
     Accepted(ThreadId, bool),
     Loaded(ThreadId, PageSet),
+    WantsHelp(bool),
     Turn(ThreadId, bool),
     Refused(ThreadId, Option<String>),
     Broken(io::Error),
@@ -85,6 +86,7 @@ pub(super) struct Lane<'a> {
     pub offered: HashMap<ThreadId, Errand>,
     /// In the order of the offers.
     berths: VecDeque<Berth>,
+    may_help: bool,
     helping: bool,
     ended: bool,
     pub shared: &'a Shared,
@@ -119,6 +121,7 @@ pub fn run(
         inbox,
         offered,
         berths,
+        may_help: true,
         helping: false,
         ended: false,
         shared: &shared,
@@ -147,6 +150,7 @@ fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Se
             }
             Ok(Receipt::Accepted { thread, post_copy }) => Signal::Accepted(thread, post_copy),
             Ok(Receipt::Loaded(thread, pages)) => Signal::Loaded(thread, pages),
+            Ok(Receipt::WantsHelp(wanted)) => Signal::WantsHelp(wanted),
             Ok(Receipt::Turn(thread, given)) => Signal::Turn(thread, given),
             Ok(Receipt::Refused(thread, why)) => Signal::Refused(thread, why),
             Err(error) => return drop(signals.send(Signal::Broken(error))),
@@ -164,6 +168,7 @@ impl Lane<'_> {
             }
             let ready = self.berths.iter().position(|it| it.accepted && it.loading.is_empty());
             let loading = self.berths.iter().rposition(|it| it.accepted && !it.loading.is_empty());
+            let loading = loading.filter(|_| self.may_help);
             self.helping &= loading.is_some();
             match (ready.and_then(|at| self.berths.remove(at)), loading) {
                 (Some(berth), _) => {
@@ -220,6 +225,7 @@ impl Lane<'_> {
                     (berth.held, berth.loading) = (berth.held.union(&pages), Vec::new());
                 }
             }
+            Signal::WantsHelp(wanted) => self.may_help = wanted,
             Signal::Refused(thread, why) => {
                 if let Some(errand) = self.strike_off(thread) {
                     errand.post(|session, key| session.on_refused(key, why));
