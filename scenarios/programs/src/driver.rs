@@ -20,6 +20,9 @@ const REPORT_EVERY_S: f64 = 5.0;
 /// How long each processor works in a native run, at least, so that its rate is a steady one.
 const NATIVE_S: f64 = 1.5;
 
+/// How many heaps each processor holds at once in a native run: a fleet's job fits no one machine.
+const NATIVE_HEAPS: usize = 256;
+
 pub struct Options {
     seed: u64,
     mean_kib: f64,
@@ -112,8 +115,13 @@ pub fn run<W: Work>(options: &Options, work: &W) -> Result<()> {
     match (options.native, options.part) {
         (Some((ranks, cpus)), None) => run_natively(cpus.min(ranks))?,
         (Some((ranks, cpus)), Some(part)) => {
-            let mine = (part..ranks).step_by(cpus as usize);
-            run_part(options, work, mine.map(|rank| options.heap(rank, ranks)).collect());
+            let mine = Vec::from_iter((part..ranks).step_by(cpus as usize));
+            let (mut total, mut cpu_s) = (Total::default(), 0.0);
+            for lot in mine.chunks(NATIVE_HEAPS) {
+                let heaps = lot.iter().map(|&rank| options.heap(rank, ranks)).collect();
+                cpu_s += run_lot(options, work, heaps, &mut total);
+            }
+            println!("{} {} {cpu_s}", total.digest, total.pages);
         }
         (None, _) => run_rank(options, work),
     }
@@ -245,9 +253,8 @@ fn run_natively(cpus: u64) -> Result<()> {
     Ok(())
 }
 
-/// Takes turns among its heaps, as a worker does.
-fn run_part<W: Work>(options: &Options, work: &W, mut heaps: Vec<Heap>) {
-    let mut total = Total::default();
+/// Takes turns among its heaps, as a worker does. Returns the CPU time of their pages.
+fn run_lot<W: Work>(options: &Options, work: &W, mut heaps: Vec<Heap>, total: &mut Total) -> f64 {
     let began_s = clock::thread_cpu_s();
     let mut is_early = true;
     while is_early || heaps.iter().any(|heap| heap.passes() < options.passes) {
@@ -259,5 +266,5 @@ fn run_part<W: Work>(options: &Options, work: &W, mut heaps: Vec<Heap>) {
     }
     let cpu_s = clock::thread_cpu_s() - began_s;
     heaps.iter().for_each(|heap| total.add(Total { digest: heap.digest(), pages: 0 }));
-    println!("{} {} {cpu_s}", total.digest, total.pages);
+    cpu_s
 }
