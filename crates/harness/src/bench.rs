@@ -34,6 +34,9 @@ pub struct Args {
     /// Uses the running cluster that this administrator's config names, with its own nodes.
     #[arg(long, value_name = "CONFIG", conflicts_with = "Subject")]
     cluster: Option<PathBuf>,
+    /// You will deal that cluster faults yourself, so a node that loses its lease counts as struck.
+    #[arg(long, requires = "cluster")]
+    faults_by_hand: bool,
     #[command(flatten)]
     subject: Subject,
 }
@@ -70,6 +73,7 @@ pub fn main(args: Args) -> Result<()> {
         scenario,
         seed,
         cluster: args.cluster,
+        faults_by_hand: args.faults_by_hand,
         subject: args.subject,
         notes,
     })?;

@@ -24,6 +24,7 @@ pub fn main(args: Args) -> Result<()> {
         scenario: scenario(host::cores())?,
         seed: rand::random::<u32>().into(),
         cluster: None,
+        faults_by_hand: false,
         subject: Subject::default(),
         notes: vec!["the nodes talk over loopback, unshaped, so there is no floor".into()],
     })?;

@@ -1,7 +1,10 @@
 //! Samples what the cluster tells a client about its nodes and jobs.
 
 use super::Recorder;
-use crate::trace::{NodeView, Sample, Sent, Trace, View};
+use crate::{
+    scenario::Fault,
+    trace::{NodeView, Outage, Sample, Sent, Span, Trace, View},
+};
 use std::collections::HashMap;
 use tidewater_client::Client;
 use tidewater_model::api::{JobInfo, NodeInfo, NodeState};
@@ -15,6 +18,8 @@ pub struct History {
     view: NodeView,
     /// For each report, its time by the cluster's clock and each tenant's CPU time so far.
     cpu_s: Vec<(f64, Vec<f64>)>,
+    /// From each lost session's last report to the next one's first, by the same clock.
+    absences: Vec<Span>,
 }
 
 /// Returns each node's history once the run has been stopped.
@@ -68,6 +73,16 @@ impl History {
         // What a node did before the run began is not part of it.
         let last = self.last.take().unwrap_or_else(|| info.clone());
         let same_session = last.session == info.session;
+        if last.session.is_some() && !same_session {
+            let from = self.cpu_s.last().map_or(last.reported_at, |report| report.0);
+            self.absences.push(Span { from, until: f64::INFINITY });
+        }
+        if let Some(absence) = self.absences.last_mut()
+            && info.session.is_some()
+            && info.reported_at > absence.from
+        {
+            absence.until = absence.until.min(info.reported_at);
+        }
         let counters = if same_session { last.counters } else { Default::default() };
         if info.session.is_some() {
             let Sent { threads_moved, bytes_moved, bytes_replicated } = &mut self.view.sent;
@@ -123,4 +138,60 @@ pub fn samples(trace: &Trace, histories: &[History], began_at: f64) -> Vec<Sampl
         Sample { at: view.at, cpu_s: (0..trace.tenants.len()).map(total).collect(), memory: vec![] }
     };
     trace.views.iter().map(sample).collect()
+}
+
+/// Each time that a node lost its session, the earliest first. The cause cannot be seen from here.
+pub fn outages(histories: &[History], began_at: f64, ended_s: f64) -> Vec<Outage> {
+    let outages = histories.iter().enumerate().flat_map(|(node, history)| {
+        history.absences.iter().map(move |absence| {
+            let (from, until) = (absence.from - began_at, absence.until - began_at);
+            Outage { node, fault: Fault::Crash, during: Span { from, until: until.min(ended_s) } }
+        })
+    });
+    let mut outages: Vec<_> = outages.collect();
+    outages.sort_by(|a, b| a.during.from.total_cmp(&b.during.from));
+    outages
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn history(reports: &[(Option<u32>, f64)]) -> History {
+        let mut history = History::default();
+        for &(session, reported_at) in reports {
+            let info = NodeInfo {
+                name: "n".into(),
+                state: if session.is_some() { NodeState::Up } else { NodeState::Down },
+                pid: 1,
+                threads: 0,
+                memory_bytes: 0,
+                memory_capacity_bytes: 0,
+                exposed_threads: 0,
+                cpus: 1.0,
+                address: String::new(),
+                machine: String::new(),
+                rack: String::new(),
+                link_bits_per_s: None,
+                session,
+                reported_at,
+                jobs: Vec::new(),
+                cpu_s: Default::default(),
+                counters: Default::default(),
+            };
+            history.add(info, &HashMap::new());
+        }
+        history
+    }
+
+    #[test]
+    fn a_node_is_out_from_its_last_report_until_its_next_sessions_first() {
+        let steady = history(&[(Some(1), 101.0), (Some(1), 109.0)]);
+        let gone = history(&[(Some(2), 101.0), (Some(2), 105.0), (None, 0.0)]);
+        let back =
+            [(Some(3), 102.0), (None, 0.0), (Some(4), 0.0), (Some(4), 107.0), (Some(4), 108.0)];
+        let outages = outages(&[steady, gone, history(&back)], 100.0, 20.0);
+        let seen = outages.iter().map(|it| (it.node, it.during.from, it.during.until));
+        assert_eq!(Vec::from_iter(seen), [(2, 2.0, 7.0), (1, 5.0, 20.0)]);
+    }
 }

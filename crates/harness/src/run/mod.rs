@@ -36,6 +36,8 @@ pub struct Plan {
     pub seed: u64,
     /// The config of a running cluster, to be used instead of starting one.
     pub cluster: Option<PathBuf>,
+    /// Whether that cluster's lost leases are somebody's doing.
+    pub faults_by_hand: bool,
     pub subject: Subject,
     pub notes: Vec<String>,
 }
@@ -75,7 +77,8 @@ pub fn run(plan: &Plan) -> Result<Trace> {
         Some(config) => {
             ensure!(
                 scenario.timeline.iter().all(|entry| entry.fault.is_none()),
-                "the harness cannot inflict faults on other machines; take them out of the timeline"
+                "the harness cannot inflict faults on other machines; take them out of the timeline, \
+                 and deal them yourself under --faults-by-hand"
             );
             notes.push(REMOTE_NOTE.into());
             (None, Client::new(&Config::load(config)?)?)
@@ -177,6 +180,11 @@ fn record(
     ensure!(!trace.views.is_empty(), "the cluster never answered");
     if testbed.is_none() {
         trace.samples = reports::samples(&trace, &histories, began_at);
+        let outages = reports::outages(&histories, began_at, ended_s);
+        match plan.faults_by_hand {
+            true => trace.outages = outages,
+            false => trace.leases_lost = outages.len(),
+        }
     }
     if let Some(spike) = trace.spike.as_mut().filter(|_| trace.spike_ran_out) {
         let demands = trace.demands.iter().filter(|demand| demand.spike);
