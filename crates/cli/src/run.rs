@@ -52,6 +52,9 @@ pub struct Args {
     /// How much work a crash may cost
     #[arg(long, default_value = "60s", value_name = "DURATION|never", value_parser = parse_every)]
     checkpoint_every: Every,
+    /// Keep to identical processors, as a program built with -Ofast or -ffast-math should
+    #[arg(long)]
+    one_cpu_kind: bool,
     /// Print the job's id and return at once
     #[arg(long, short)]
     detach: bool,
@@ -95,6 +98,7 @@ impl Args {
             tenant: self.tenant,
             memory_cap_bytes: self.memory,
             checkpoint_every: self.checkpoint_every.0,
+            one_cpu_kind: self.one_cpu_kind,
         };
         let bar = show::bar("uploading {msg} {wide_bar} {bytes}/{total_bytes}");
         let prepared = client.prepare(&launch, &mut |upload| {

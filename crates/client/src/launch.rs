@@ -32,6 +32,7 @@ pub struct Launch {
     pub tenant: Option<String>,
     pub memory_cap_bytes: Option<u64>,
     pub checkpoint_every: Option<Duration>,
+    pub one_cpu_kind: bool,
 }
 
 /// How far the upload of one file has got.
@@ -54,6 +55,7 @@ impl Launch {
             tenant: None,
             memory_cap_bytes: None,
             checkpoint_every: Some(Duration::from_secs(60)),
+            one_cpu_kind: false,
         }
     }
 
@@ -108,6 +110,7 @@ impl Client {
             ranks: launch.ranks,
             memory_cap_bytes: launch.memory_cap_bytes,
             checkpoint_every_s: launch.checkpoint_every.map(|every| every.as_secs_f64()),
+            one_cpu_kind: launch.one_cpu_kind,
         })
     }
 

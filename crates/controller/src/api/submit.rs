@@ -41,8 +41,9 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
     } else {
         submit.key.clone()
     };
+    let one_cpu_kind = submit.one_cpu_kind;
     let spec = specify(&leader.store, submit).await?;
-    let admission = Admission { tenant, key, spec, footprint, seed: rand::random() };
+    let admission = Admission { tenant, key, spec, footprint, seed: rand::random(), one_cpu_kind };
 
     let deadline = Instant::now() + PATIENCE;
     loop {

@@ -19,6 +19,7 @@ pub struct Admission {
     pub spec: JobSpec,
     pub footprint: Footprint,
     pub seed: [u8; 32],
+    pub one_cpu_kind: bool,
 }
 
 impl State {
@@ -35,11 +36,11 @@ impl State {
 
     /// `Unavailable` means that the answer is not known yet.
     pub fn admit(&mut self, admission: &Admission) -> Result<JobId> {
-        let &Admission { tenant, ref key, ref spec, footprint, seed } = admission;
+        let &Admission { tenant, ref key, ref spec, footprint, seed, one_cpu_kind } = admission;
         if let Some(id) = self.submitted(tenant, key)? {
             return Ok(id);
         }
-        let (id, cpu) = (job_id(tenant, key), self.cpu_need()?);
+        let (id, cpu) = (job_id(tenant, key), self.cpu_need(one_cpu_kind)?);
         let Footprint { birth_bytes, home_bytes } = footprint;
         match self.ledger.admit(id, tenant, spec.ranks, birth_bytes, self.now) {
             Grant::Granted(_) => {}
@@ -68,12 +69,13 @@ impl State {
     }
 
     /// The need that the most CPUs meet. Masking has a price, so an exact kind wins a tie.
-    fn cpu_need(&self) -> Result<CpuNeed> {
+    fn cpu_need(&self, one_kind: bool) -> Result<CpuNeed> {
         let nodes = || {
             let expected = self.nodes.values().filter(|n| n.is_usable() || n.is_absent(self.now));
             expected.map(|node| &node.member.spec)
         };
         let needs = nodes().flat_map(|n| [CpuNeed::Kind(n.cpu.kind), CpuNeed::Level(n.cpu.level)]);
+        let needs = needs.filter(|need| !one_kind || matches!(need, CpuNeed::Kind(_)));
         let best = BTreeSet::from_iter(needs).into_iter().max_by_key(|&need| {
             let cpus: f64 = nodes().filter(|node| node.cpu.meets(need)).map(|node| node.cpus).sum();
             ((cpus * 1e3) as u64, matches!(need, CpuNeed::Kind(_)))

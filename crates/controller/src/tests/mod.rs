@@ -3,6 +3,7 @@
 
 mod measure;
 mod output;
+mod processors;
 mod sessions;
 
 use crate::Args;

@@ -27,6 +27,9 @@ pub struct Submit {
     pub memory_cap_bytes: Option<u64>,
     /// `None` means never.
     pub checkpoint_every_s: Option<f64>,
+    /// Keeps the job to identical processors, even where others could pass for them.
+    #[serde(default)]
+    pub one_cpu_kind: bool,
 }
 
 /// An uploaded file that the job reads at the relative path `name`.
