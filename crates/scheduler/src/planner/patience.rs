@@ -47,6 +47,8 @@ pub struct Patience {
     grown_for_cpus: Option<f64>,
     /// The entitlement for which it was shrunk at a stroke, until that rebounds.
     shrunk_for_cpus: Option<f64>,
+    /// When it was last so.
+    shrunk_at: Option<Duration>,
     squeeze: Option<Squeeze>,
     burst: Option<Burst>,
 }
@@ -121,6 +123,9 @@ impl Patience {
         };
         self.observed_at = now;
 
+        if self.is_shrunk() {
+            self.shrunk_at = Some(now);
+        }
         self.shrunk_for_cpus.take_if(|cpus| seen.cpus > 1.25 * *cpus);
         self.grown_for_cpus.take_if(|cpus| seen.cpus < SPARSE * *cpus);
         let sparse = seen.cpus < SPARSE * seen.node_cpus && self.grown_for_cpus.is_none();
@@ -169,6 +174,10 @@ impl Patience {
 
     /// Others' bursts have left the tenant short, although it has yet to be shrunk for one.
     pub fn expect_bursts(&mut self, now: Duration) {
+        // Its low is still that of a spike, and the next spike must not be waited out as a burst.
+        if self.shrunk_at.is_some_and(|at| (now - at).as_secs_f64() < LOW_S) {
+            return;
+        }
         self.burst.get_or_insert(Burst { ended_at: now, lasted: PAYBACK / 4, cpus: self.low_cpus });
     }
 
@@ -292,5 +301,46 @@ impl Burst {
     /// A much deeper squeeze has another cause, and should not wait on this one's account.
     fn resembles(&self, squeeze: &Squeeze) -> bool {
         squeeze.cpus >= DEEPER * self.cpus
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(100);
+
+    /// Gives a tenant on 24 CPUs this entitlement for a minute. Says when it was told to shrink.
+    fn minute(patience: &mut Patience, nth: u32, cpus: f64) -> Option<Duration> {
+        let mut told = None;
+        for step in 0..600 {
+            let (now, shrunk) = (STEP * (600 * nth + step), told.is_some());
+            let seen = Sighting {
+                cpus,
+                node_cpus: if shrunk { cpus } else { 24.0 },
+                woke: nth == 0 && step == 0,
+                in_the_way: false,
+                loose: cpus < 12.0 && !shrunk,
+                move_time: Duration::from_secs(4),
+                after_jump: step < 10,
+            };
+            if patience.observe(now, seen) == Verdict::Shrink {
+                patience.note_attempt(now);
+                told = Some(STEP * step);
+            }
+            // It grows back among small tenants that come and go.
+            if nth == 2 && step == 8 {
+                patience.expect_bursts(now);
+            }
+        }
+        told
+    }
+
+    #[test]
+    fn a_second_spike_is_met_as_promptly_as_the_first() {
+        let mut patience = Patience::default();
+        let minutes = (0..).zip([19.0, 8.5, 19.0, 8.5]);
+        let told = Vec::from_iter(minutes.map(|(nth, cpus)| minute(&mut patience, nth, cpus)));
+        assert_eq!(told, [None, Some(3 * STEP), None, Some(3 * STEP)]);
     }
 }
