@@ -37,6 +37,7 @@ impl Session {
         };
         Heartbeat {
             seat: self.seat,
+            boot: self.node.spec.boot,
             turn: Default::default(),
             members_version: self.members_version,
             report,

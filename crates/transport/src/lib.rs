@@ -31,7 +31,7 @@ pub use inbox::{Inbound, Incoming};
 pub use message::Responder;
 
 /// Raised whenever anything that the parts say to one another changes shape.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;
 
 /// The most that one notice, call or reply may hold.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;

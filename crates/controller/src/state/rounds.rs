@@ -29,6 +29,9 @@ impl State {
         }
         returned.into_iter().for_each(|seat| self.leases.take_back(seat, id));
         let warrants = heartbeats.into_iter().map(|heartbeat| {
+            if !self.is_from_its_seat(&heartbeat) {
+                return None;
+            }
             let lease = self.leases.warrant(heartbeat.seat, id, self.now)?;
             Some((lease, self.advise(heartbeat, Route::Steward(address.clone()))))
         });

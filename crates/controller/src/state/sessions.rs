@@ -16,11 +16,19 @@ impl State {
     /// a failed commit could take back, so it need not wait for one.
     pub fn heartbeat(&mut self, heartbeat: Heartbeat) -> Option<Advice> {
         let known = heartbeat.members_version;
-        self.leases.renew(heartbeat.seat, self.now).then(|| Advice {
+        let renewed =
+            self.is_from_its_seat(&heartbeat) && self.leases.renew(heartbeat.seat, self.now);
+        renewed.then(|| Advice {
             members_version: self.published.members.version(),
             members: self.published.members.since(known).map(|(_, member)| member).collect(),
             ..self.advise(heartbeat, Route::Direct)
         })
+    }
+
+    /// Whether the sender is the very process that joined as this node.
+    pub(super) fn is_from_its_seat(&self, heartbeat: &Heartbeat) -> bool {
+        let node = self.nodes.get(&heartbeat.seat.node);
+        node.is_some_and(|node| node.member.spec.boot == heartbeat.boot)
     }
 
     /// Takes in a live session's report. The advice says nothing of the members.

@@ -201,6 +201,7 @@ mod tests {
     fn beat(desk: &mut Desk<()>, now_ms: u64, advised: u64, is_urgent: bool) {
         let heartbeat = Heartbeat {
             seat: Seat { node: NodeId(1), session: SessionId(1) },
+            boot: 1,
             turn: Turn { number: now_ms, advised, is_urgent },
             members_version: 0,
             report: Default::default(),

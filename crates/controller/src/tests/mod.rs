@@ -152,8 +152,13 @@ impl Rig {
     }
 
     fn heartbeat(&self, seat: Seat, also_jobs: Vec<JobId>) -> Option<Advice> {
+        self.heartbeat_from(1, seat, also_jobs)
+    }
+
+    fn heartbeat_from(&self, boot: u64, seat: Seat, also_jobs: Vec<JobId>) -> Option<Advice> {
         let heartbeat = Heartbeat {
             seat,
+            boot,
             turn: Default::default(),
             members_version: 0,
             report: Default::default(),

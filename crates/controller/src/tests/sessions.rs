@@ -51,6 +51,17 @@ fn a_name_is_taken_until_its_lease_is_over_and_the_old_session_stays_over() {
 }
 
 #[test]
+fn a_node_that_outlived_a_lost_catalog_does_not_share_its_seat_with_a_newcomer() {
+    let mut rig = Rig::start(LONG_LEASE);
+    let seat = rig.join("survivor", 1).unwrap();
+    rig.args.dir = rig.dir.path().join("empty");
+    rig.restart();
+    assert_eq!(rig.join("newcomer", 2), Some(seat));
+    assert_eq!(rig.heartbeat_from(1, seat, Vec::new()), None);
+    assert!(rig.heartbeat_from(2, seat, Vec::new()).is_some());
+}
+
+#[test]
 fn a_join_whose_reply_was_lost_can_be_repeated() {
     let rig = Rig::start(LONG_LEASE);
     let seat = rig.join("node", 1).unwrap();

@@ -72,6 +72,8 @@ pub enum Reply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub seat: Seat,
+    /// As in its spec. A node can outlive a catalog, and the next may give its seat to another.
+    pub boot: u64,
     pub turn: Turn,
     /// From the last [`Advice`], or 0.
     pub members_version: u64,
