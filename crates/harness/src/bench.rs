@@ -1,7 +1,12 @@
 //! `cargo xtask bench`.
 
 use crate::{
-    figures::Figures, micro, places, report, run, scenario::Scenario, testbed::Subject,
+    enclosure,
+    faults::{self, Witnesses},
+    figures::Figures,
+    micro, places, report, run,
+    scenario::Scenario,
+    testbed::Subject,
     trace::Trace,
 };
 use anyhow::{Context, Result, ensure};
@@ -57,7 +62,10 @@ pub fn main(args: Args) -> Result<()> {
     let path = find(&args.scenario)?;
     let mut scenario = Scenario::parse(&fs::read_to_string(&path)?)
         .with_context(|| format!("cannot use {}", path.display()))?;
-    let mut notes = Vec::new();
+    if scenario.needs_a_firewall() && args.cluster.is_none() {
+        enclosure::enter()?;
+    }
+    let (mut notes, is_witnessed) = (Vec::new(), scenario.witnesses.is_some());
     if let Some(factor) = args.shorten {
         ensure!(factor >= 1.0, "--shorten must be at least 1");
         scenario.shorten(factor);
@@ -80,7 +88,16 @@ pub fn main(args: Args) -> Result<()> {
     if let Some(path) = &args.trace {
         fs::write(path, serde_json::to_vec(&trace)?).with_context(|| path.display().to_string())?;
     }
-    conclude(&trace, args.json.as_deref(), args.report.as_deref())
+    let concluded = conclude(&trace, args.json.as_deref(), args.report.as_deref());
+    concluded.and(if is_witnessed { judge(&trace) } else { Ok(()) })
+}
+
+/// The history compares only the tenants that contended throughout. `share_error` covers the rest.
+fn judge(trace: &Trace) -> Result<()> {
+    faults::judge(&Witnesses::path()?, None)?;
+    let error = Figures::of(trace).share_error.unwrap_or(0.0);
+    ensure!(error <= faults::ALLOWED_ERROR, "P4 was broken: share_error is {error:.3}");
+    Ok(())
 }
 
 /// Shows and saves the figures, and fails if an answer was wrong.

@@ -11,6 +11,7 @@
 
 pub mod bench;
 pub mod demo;
+mod enclosure;
 pub mod faults;
 pub mod figures;
 pub mod growth;

@@ -1,10 +1,12 @@
 //! Between rounds: with every fault healed, all work must go on and all lost copies be rebuilt.
 
 use super::Campaign;
+use super::audit::Audit;
 use super::history::{Event, Role};
 use super::site::{Site, processes};
 use anyhow::Result;
 use std::{collections::BTreeSet, fs, thread, time::Duration};
+use tidewater_local::Cluster;
 use tidewater_model::api::{NodeState, ThreadInfo, ThreadPhase};
 
 /// Recovery takes seconds. This allows for a machine that is badly overloaded.
@@ -24,19 +26,20 @@ pub struct Damage {
 
 impl Damage {
     pub fn new(site: &Site, process: &str, is_rot: bool) -> Self {
-        Self { process: process.into(), is_rot, log_bytes: log(site, process).len() }
+        Self { process: process.into(), is_rot, log_bytes: log(&site.cluster, process).len() }
     }
 
     fn has_logged(&self, site: &Site, words: &str) -> bool {
-        String::from_utf8_lossy(&log(site, &self.process)[self.log_bytes..]).contains(words)
+        String::from_utf8_lossy(&log(&site.cluster, &self.process)[self.log_bytes..])
+            .contains(words)
     }
 }
 
 /// Returns whether all is well again. If not, the history says what is not.
 pub fn await_repair(campaign: &Campaign, damaged: &[Damage]) -> Result<bool> {
-    let (site, recorder) = (&campaign.site, &campaign.recorder);
+    let (Campaign { site, audit }, recorder) = (campaign, &campaign.audit.recorder);
     let client = site.cluster.client().with_patience(Duration::ZERO);
-    let (healed_s, before) = (recorder.now_s(), campaign.jobs.lock().clone());
+    let (healed_s, before) = (recorder.now_s(), audit.jobs.lock().clone());
     let nodes_are_up = || {
         let Ok(nodes) = client.nodes() else { return Some("a controller answers".into()) };
         let mut nodes = nodes.into_iter();
@@ -45,7 +48,7 @@ pub fn await_repair(campaign: &Campaign, damaged: &[Damage]) -> Result<bool> {
         down.map(|node| format!("{} is up", node.name))
     };
     let work_goes_on = || {
-        let jobs = campaign.jobs.lock().clone();
+        let jobs = audit.jobs.lock().clone();
         let stuck = jobs.into_iter().find(|(id, job)| {
             let Some(before) = before.get(id) else { return false };
             let goes_on = |rank| {
@@ -58,13 +61,13 @@ pub fn await_repair(campaign: &Campaign, damaged: &[Damage]) -> Result<bool> {
         stuck
             .map(|(id, job)| format!("{id} goes on from {:?}: {:?}", job.lines, client.threads(id)))
     };
-    if !wait(campaign, nodes_are_up)? || !wait(campaign, work_goes_on)? {
+    if !wait(audit, nodes_are_up)? || !wait(audit, work_goes_on)? {
         return Ok(false);
     }
     for damage in
         damaged.iter().filter(|damage| damage.is_rot && damage.process.starts_with("node"))
     {
-        wait(campaign, || {
+        wait(audit, || {
             (recorder.now_s() < healed_s + SCRUB_S)
                 .then(|| format!("{} has scrubbed", damage.process))
         })?;
@@ -75,7 +78,7 @@ pub fn await_repair(campaign: &Campaign, damaged: &[Damage]) -> Result<bool> {
     let (since_s, mut seen) = (recorder.now_s(), None);
     let mut threads_are_safe = || {
         let mut threads = Vec::new();
-        for job in Vec::from_iter(campaign.jobs.lock().keys().copied()) {
+        for job in Vec::from_iter(audit.jobs.lock().keys().copied()) {
             let Ok(listed) = client.threads(job) else {
                 return Some("a controller answers".into());
             };
@@ -106,21 +109,21 @@ pub fn await_repair(campaign: &Campaign, damaged: &[Damage]) -> Result<bool> {
             .or(joining)
             .map(|it| format!("{it} has caught up"))
     };
-    if !wait(campaign, &mut threads_are_safe)? || !wait(campaign, heads_are_whole)? {
+    if !wait(audit, &mut threads_are_safe)? || !wait(audit, heads_are_whole)? {
         return Ok(false);
     }
     thread::sleep(REST);
-    Ok(wait(campaign, threads_are_safe)? && wait(campaign, heads_are_whole)?)
+    Ok(wait(audit, threads_are_safe)? && wait(audit, heads_are_whole)?)
 }
 
 /// Waits until nothing is `awaited`, and returns whether that came about.
-pub fn wait(campaign: &Campaign, mut awaited: impl FnMut() -> Option<String>) -> Result<bool> {
-    let deadline_s = campaign.recorder.now_s() + PATIENCE_S;
+pub fn wait(audit: &Audit, mut awaited: impl FnMut() -> Option<String>) -> Result<bool> {
+    let deadline_s = audit.recorder.now_s() + PATIENCE_S;
     while let Some(awaited) = awaited() {
         crate::interrupt::check()?;
-        revive(campaign)?;
-        if campaign.recorder.now_s() > deadline_s {
-            campaign.recorder.note(Event::Stalled { awaited });
+        revive(audit)?;
+        if audit.recorder.now_s() > deadline_s {
+            audit.recorder.note(Event::Stalled { awaited });
             return Ok(false);
         }
         thread::sleep(POLL);
@@ -129,29 +132,29 @@ pub fn wait(campaign: &Campaign, mut awaited: impl FnMut() -> Option<String>) ->
 }
 
 /// Notes and restarts the processes that have ended by themselves.
-pub fn revive(campaign: &Campaign) -> Result<()> {
-    for (process, status) in campaign.site.cluster.take_exits() {
-        let log = log(&campaign.site, &process);
+pub fn revive(audit: &Audit) -> Result<()> {
+    for (process, status) in audit.cluster.take_exits() {
+        let log = log(audit.cluster, &process);
         let last = String::from_utf8_lossy(&log).lines().next_back().map(String::from);
         let last_words = format!("{status}: {}", last.unwrap_or_default());
-        campaign.site.cluster.restart(&process)?;
-        campaign.recorder.note(Event::Died { process, last_words });
+        audit.cluster.restart(&process)?;
+        audit.recorder.note(Event::Died { process, last_words });
     }
     Ok(())
 }
 
 /// A panic in a worker, or on one of a node's lesser threads, shows only in the log.
-pub fn note_panics(campaign: &Campaign) {
-    for process in processes() {
-        let log = log(&campaign.site, &process);
+pub fn note_panics(audit: &Audit, processes: impl IntoIterator<Item = String>) {
+    for process in processes {
+        let log = log(audit.cluster, &process);
         let log = String::from_utf8_lossy(&log);
         for (at, _) in log.match_indices("panicked at") {
             let last_words = Vec::from_iter(log[at..].lines().take(2)).join(" ");
-            campaign.recorder.note(Event::Died { process: process.clone(), last_words });
+            audit.recorder.note(Event::Died { process: process.clone(), last_words });
         }
     }
 }
 
-fn log(site: &Site, process: &str) -> Vec<u8> {
-    fs::read(site.cluster.log_of(process)).unwrap_or_default()
+fn log(cluster: &Cluster, process: &str) -> Vec<u8> {
+    fs::read(cluster.log_of(process)).unwrap_or_default()
 }

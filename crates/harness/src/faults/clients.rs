@@ -1,10 +1,12 @@
 //! The tenants: they submit jobs, retry, follow their output, and keep asking for moves.
 
-use super::Campaign;
+use super::audit::Audit;
+use super::calm;
 use super::history::{Event, Role, hash_more};
 use anyhow::Result;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
-use std::{collections::BTreeMap, path::Path, thread, time::Duration};
+use std::thread::ScopedJoinHandle;
+use std::{collections::BTreeMap, path::PathBuf, thread, time::Duration};
 use tidewater_client::{Client, Error, Launch};
 use tidewater_model::JobId;
 use tidewater_model::api::{JobState, Submit, TenantChange};
@@ -14,7 +16,7 @@ pub const SPINNERS: [(&str, f64); 3] = [("light", 1.0), ("middle", 2.0), ("heavy
 const SPINNER_RANKS: u64 = 6;
 /// These weigh enough to get all that they want.
 pub const TALKERS: [&str; 3] = ["ash", "birch", "cedar"];
-const TALKER_WEIGHT: f64 = 6.0;
+pub const TALKER_WEIGHT: f64 = 6.0;
 const GREEDY: &str = "greedy";
 const GREEDY_QUOTA: u64 = 8;
 const POLL: Duration = Duration::from_millis(200);
@@ -37,23 +39,29 @@ impl Job {
 }
 
 pub struct Clients<'a> {
-    campaign: &'a Campaign,
+    audit: &'a Audit<'a>,
     witness: Submit,
     greedy: Submit,
 }
 
 impl<'a> Clients<'a> {
     /// Adds the tenants and uploads the programs, which no fault may then take away.
-    pub fn enrol(campaign: &'a Campaign, witness: &Path, greedy: &Path) -> Result<Self> {
-        let client = campaign.site.cluster.client();
-        for (tenant, weight) in SPINNERS.into_iter().chain(TALKERS.map(|it| (it, TALKER_WEIGHT))) {
-            client.add_tenant(tenant, &TenantChange { weight: Some(weight), ..<_>::default() })?;
+    pub fn enrol(
+        audit: &'a Audit<'a>,
+        programs: &[PathBuf; 2],
+        weights: impl IntoIterator<Item = (&'static str, f64)>,
+        greedy_weight: f64,
+    ) -> Result<Self> {
+        let client = audit.cluster.client();
+        let weighing = |weight| TenantChange { weight: Some(weight), ..<_>::default() };
+        for (tenant, weight) in weights {
+            client.add_tenant(tenant, &weighing(weight))?;
         }
-        let quota = TenantChange { max_threads: Some(GREEDY_QUOTA), ..<_>::default() };
+        let quota = TenantChange { max_threads: Some(GREEDY_QUOTA), ..weighing(greedy_weight) };
         client.add_tenant(GREEDY, &quota)?;
         let [witness, greedy] =
-            [witness, greedy].map(|program| client.prepare(&Launch::new(program), &mut |_| ()));
-        Ok(Self { campaign, witness: witness?, greedy: greedy? })
+            programs.each_ref().map(|program| client.prepare(&Launch::new(program), &mut |_| ()));
+        Ok(Self { audit, witness: witness?, greedy: greedy? })
     }
 
     pub fn spin(&self, tenant: &str, weight: f64) {
@@ -64,12 +72,12 @@ impl<'a> Clients<'a> {
             ..named(&self.witness, tenant, 0)
         };
         let role = Role::Spinner { tenant: tenant.into(), weight };
-        self.run(&submit, &role, |_| self.campaign.is_ending());
+        self.run(&submit, &role, |_| self.audit.is_ending());
     }
 
-    /// One job after another. Some are over in a moment, and some outlast many faults.
-    pub fn talk(&self, tenant: &str, mut rng: SmallRng) {
-        for nth in (0..).take_while(|_| !self.campaign.is_ending()) {
+    /// One job after another, numbered from `first`. Some are over in a moment, and some outlast many faults.
+    pub fn talk(&self, tenant: &str, first: u64, mut rng: SmallRng) {
+        for nth in (first..).take_while(|_| !self.audit.is_ending()) {
             let steps = [10, 60, 200, 400].choose(&mut rng).expect("there are some");
             let submit = Submit {
                 args: vec!["talk".into(), steps.to_string()],
@@ -83,7 +91,7 @@ impl<'a> Clients<'a> {
 
     /// Jobs that spawn until they are refused, and some that ask for too much from the start.
     pub fn grab(&self, mut rng: SmallRng) {
-        for nth in (0..).take_while(|_| !self.campaign.is_ending()) {
+        for nth in (0..).take_while(|_| !self.audit.is_ending()) {
             let submit = Submit {
                 args: vec!["threads".into()],
                 ranks: if nth % 4 == 3 { GREEDY_QUOTA + 1 } else { rng.random_range(2..=4) },
@@ -98,9 +106,9 @@ impl<'a> Clients<'a> {
 
     /// Moves a talker, or one of its ranks, again and again. Many of these requests fail.
     pub fn shuffle(&self, mut rng: SmallRng) {
-        let (client, nodes) = (self.client(), self.campaign.site.nodes());
-        while !self.campaign.is_ending() {
-            let jobs = self.campaign.jobs.lock().clone();
+        let (client, nodes) = (self.client(), self.audit.nodes());
+        while !self.audit.is_ending() {
+            let jobs = self.audit.jobs.lock().clone();
             let talkers = Vec::from_iter(jobs.iter().filter(|(_, job)| job.role == Role::Talker));
             if let Some(((id, job), to)) = talkers.choose(&mut rng).zip(nodes.choose(&mut rng)) {
                 let rank = rng.random_bool(0.8).then(|| vec![rng.random_range(0..job.ranks)]);
@@ -110,10 +118,18 @@ impl<'a> Clients<'a> {
         }
     }
 
+    /// Lets the tenants' last jobs end, with every fault healed, and then takes stock.
+    pub fn see_out(&self, tenants: &[ScopedJoinHandle<()>]) -> Result<()> {
+        self.audit.wind_down();
+        let unfinished =
+            || tenants.iter().any(|it| !it.is_finished()).then(|| self.audit.unfinished());
+        if calm::wait(self.audit, unfinished)? { self.take_stock() } else { Ok(()) }
+    }
+
     /// Reads everything again, once every job has ended.
-    pub fn take_stock(&self) -> Result<()> {
-        let (client, recorder) = (self.campaign.site.cluster.client(), &self.campaign.recorder);
-        for job in client.jobs()? {
+    fn take_stock(&self) -> Result<()> {
+        let (client, recorder) = (self.audit.cluster.client(), &self.audit.recorder);
+        for job in client.jobs()?.into_iter().filter(|job| !(self.audit.is_foreign)(job.id)) {
             let mut outputs = BTreeMap::new();
             client.read_log(job.id, false, |record| {
                 let hash = outputs.entry(record.thread).or_default();
@@ -140,7 +156,7 @@ impl<'a> Clients<'a> {
         let mut job = Job { role: role.clone(), ranks: submit.ranks, beacons, lines };
         let (mut offset, mut cancelled) = (0, false);
         loop {
-            self.campaign.jobs.lock().insert(id, job.clone());
+            self.audit.jobs.lock().insert(id, job.clone());
             if !cancelled && served(&job) {
                 cancelled = self.insist(|client| client.cancel(id))?.is_ok();
             }
@@ -149,7 +165,7 @@ impl<'a> Clients<'a> {
                 let text = String::from_utf8_lossy(&record.bytes).into_owned();
                 job.hear(record.thread, &text);
                 let (job, thread) = (id.to_string(), record.thread);
-                self.campaign.recorder.note(Event::Printed { job, thread, text });
+                self.audit.recorder.note(Event::Printed { job, thread, text });
             }
             if page.ended {
                 break;
@@ -162,14 +178,14 @@ impl<'a> Clients<'a> {
             Ok(info) => (info.state == JobState::Succeeded, info.reason),
             Err(error) => (false, Some(error.to_string())),
         };
-        self.campaign.recorder.note(Event::Ended { job: id.to_string(), succeeded, reason });
-        self.campaign.jobs.lock().remove(&id);
+        self.audit.recorder.note(Event::Ended { job: id.to_string(), succeeded, reason });
+        self.audit.jobs.lock().remove(&id);
         self.submit(submit, role).map(drop)
     }
 
     fn submit(&self, submit: &Submit, role: &Role) -> Option<JobId> {
         let id = self.insist(|client| client.submit(submit))?.ok().map(|info| info.id);
-        self.campaign.recorder.note(Event::Submitted {
+        self.audit.recorder.note(Event::Submitted {
             key: submit.key.clone(),
             role: role.clone(),
             ranks: submit.ranks,
@@ -180,7 +196,7 @@ impl<'a> Clients<'a> {
 
     /// Asks until a controller answers, or the campaign is given up.
     fn insist<T>(&self, ask: impl Fn(&Client) -> Result<T, Error>) -> Option<Result<T, Error>> {
-        while !self.campaign.is_over() {
+        while !self.audit.is_over() {
             match ask(&self.client()) {
                 Err(Error::Unreachable { .. }) => thread::sleep(POLL),
                 answer => return Some(answer),
@@ -190,7 +206,7 @@ impl<'a> Clients<'a> {
     }
 
     fn client(&self) -> Client {
-        self.campaign.site.cluster.client().with_patience(Duration::ZERO)
+        self.audit.cluster.client().with_patience(Duration::ZERO)
     }
 }
 

@@ -55,6 +55,11 @@ pub enum Event {
         memory_bytes: u64,
     },
     Sighted(Sighting),
+    /// A scenario's tenant that always wants more than there is, and so counts as spinning.
+    Contends {
+        tenant: String,
+        weight: f64,
+    },
     /// The CPU that each spinning tenant got since the last such entry, by the kernel's accounting.
     /// It is `whole` if each of their threads was running somewhere all the while. `queued_s` is
     /// the longest that one of their workers spent waiting for this machine to give it a core.
@@ -144,7 +149,11 @@ impl Recorder {
     }
 
     pub fn note(&self, event: Event) {
-        let line = serde_json::to_string(&Entry { at_s: self.now_s(), event });
+        self.note_at(self.now_s(), event);
+    }
+
+    pub fn note_at(&self, at_s: f64, event: Event) {
+        let line = serde_json::to_string(&Entry { at_s, event });
         let line = line.expect("an entry always serialises");
         writeln!(self.file.lock(), "{line}").expect("the history's disk has room");
     }

@@ -6,9 +6,12 @@
 //!              └────── watch ────┘
 //! ```
 //!
+//! A scenario can take the place of the nemesis and the site: see [`witnesses`].
+//!
 //! Invariant: the verdict comes from the history file alone, so `--check` gives it again.
 //! `journal/faults.md` says why each promise is observed as it is.
 
+mod audit;
 mod calm;
 mod check;
 mod clients;
@@ -17,20 +20,22 @@ mod kinds;
 mod nemesis;
 mod site;
 mod watch;
+mod witnesses;
 
-use crate::places;
+pub(crate) use check::ALLOWED_ERROR;
+pub(crate) use witnesses::Witnesses;
+
+use crate::{enclosure, places};
 use anyhow::{Result, ensure};
+use audit::Audit;
 use check::{Promise, Verdict};
-use clients::{Clients, Job, SPINNERS, TALKERS};
-use history::{Entry, Event, Recorder};
+use clients::{Clients, SPINNERS, TALKER_WEIGHT, TALKERS};
+use history::{Entry, Event};
 use nemesis::Nemesis;
-use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use site::Site;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{collections::BTreeMap, fs, path::Path, path::PathBuf, thread};
 use tidewater_local::build;
-use tidewater_model::JobId;
 use tidewater_sabotage::Bug;
 
 const LEASE_S: f64 = 3.0;
@@ -57,34 +62,24 @@ pub struct Args {
     check: Option<PathBuf>,
 }
 
-/// What the campaign's threads share.
-struct Campaign {
-    site: Site,
-    recorder: Recorder,
-    jobs: Mutex<BTreeMap<JobId, Job>>,
-    ending: AtomicBool,
-    over: AtomicBool,
-}
-
-impl Campaign {
-    /// No more jobs are to be submitted.
-    fn is_ending(&self) -> bool {
-        self.ending.load(SeqCst)
-    }
-
-    /// Nothing more is to be waited for.
-    fn is_over(&self) -> bool {
-        self.over.load(SeqCst)
-    }
+/// What the nemesis works with.
+struct Campaign<'a> {
+    site: &'a Site,
+    audit: &'a Audit<'a>,
 }
 
 pub fn main(args: Args) -> Result<()> {
     let path = args.check.clone().map_or_else(|| run(&args), Ok)?;
-    let history = history::read(&path)?;
+    judge(&path, args.plant)
+}
+
+/// Shows the verdict on a history. It fails unless every promise was kept, or the planted bug caught.
+pub(crate) fn judge(path: &Path, planted: Option<Bug>) -> Result<()> {
+    let history = history::read(path)?;
     let verdict = check::check(&history, LEASE_S);
     show(&history, &verdict);
     println!("\nThe history and the logs are in {}", path.with_file_name("").display());
-    match args.plant {
+    match planted {
         None => {
             ensure!(verdict.violations.is_empty(), "promises were broken");
             ensure!(verdict.share_error.is_some(), "shares were not judged, which is no pass");
@@ -97,68 +92,54 @@ pub fn main(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Builds `witness` and `greedy`.
+pub(crate) fn programs() -> Result<[PathBuf; 2]> {
+    let build = |name| build::binary(&places::repository().join("tests/programs"), name);
+    Ok([build("witness")?, build("greedy")?])
+}
+
 /// Returns the history's path.
 fn run(args: &Args) -> Result<PathBuf> {
-    site::enclose()?;
+    enclosure::enter()?;
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let results = places::results()?.join(format!("faults-{seed}"));
     let _ = fs::remove_dir_all(&results);
     fs::create_dir_all(&results)?;
-    let [witness, greedy] = ["witness", "greedy"]
-        .map(|name| build::binary(&places::repository().join("tests/programs"), name));
-    let path = results.join("history.jsonl");
-    let campaign = Campaign {
-        site: Site::start(args.plant, LEASE_S, args.cell_nodes, &results)?,
-        recorder: Recorder::create(&path)?,
-        jobs: Mutex::default(),
-        ending: false.into(),
-        over: false.into(),
-    };
+    let (programs, path) = (programs()?, results.join("history.jsonl"));
+    let site = &Site::start(args.plant, LEASE_S, args.cell_nodes, &results)?;
+    let audit = &Audit::new(&site.cluster, &path, &|_| false)?;
+    let campaign = Campaign { site, audit };
     println!("seed {seed}, for {} minutes", args.minutes);
-    if !campaign.site.is_enclosed {
+    if !site.is_enclosed {
         println!("SKIPPED partitions and full disks, which need root, util-linux and nftables");
     }
-    let clients = &Clients::enrol(&campaign, &witness?, &greedy?)?;
+    let weights = SPINNERS.into_iter().chain(TALKERS.map(|it| (it, TALKER_WEIGHT)));
+    let clients = &Clients::enrol(audit, &programs, weights, 1.0)?;
     let mut seeds = SmallRng::seed_from_u64(seed);
     let mut rng = || SmallRng::from_rng(&mut seeds);
 
     thread::scope(|scope| {
-        scope.spawn(|| watch::watch(&campaign));
+        scope.spawn(|| watch::watch(audit));
         let mut tenants =
             Vec::from(SPINNERS.map(|(it, weight)| scope.spawn(move || clients.spin(it, weight))));
         tenants.extend(
             TALKERS
                 .map(|it| (it, rng()))
-                .map(|(it, rng)| scope.spawn(move || clients.talk(it, rng))),
+                .map(|(it, rng)| scope.spawn(move || clients.talk(it, 0, rng))),
         );
         tenants.extend([rng()].map(|rng| scope.spawn(move || clients.grab(rng))));
         for rng in [rng(), rng(), rng()] {
             scope.spawn(move || clients.shuffle(rng));
         }
-        let outcome = strike(args, &campaign, rng(), &path).and_then(|is_well| {
-            campaign.ending.store(true, SeqCst);
-            let unfinished = || {
-                let jobs = Vec::from_iter(
-                    campaign.jobs.lock().iter().map(|(id, job)| (*id, job.lines.clone())),
-                );
-                tenants
-                    .iter()
-                    .any(|it| !it.is_finished())
-                    .then(|| format!("all jobs end: {jobs:?}"))
-            };
-            if is_well && calm::wait(&campaign, unfinished)? {
-                clients.take_stock()?;
-            }
-            Ok(())
-        });
-        campaign.ending.store(true, SeqCst);
-        campaign.over.store(true, SeqCst);
+        let outcome = strike(args, &campaign, rng(), &path)
+            .and_then(|is_well| if is_well { clients.see_out(&tenants) } else { Ok(()) });
+        audit.stop();
         // Requests that are being held return at once.
-        site::processes().iter().try_for_each(|name| campaign.site.cluster.kill(name))?;
+        site::processes().iter().try_for_each(|name| site.cluster.kill(name))?;
         outcome
     })?;
-    calm::note_panics(&campaign);
-    campaign.recorder.flush()?;
+    calm::note_panics(audit, site::processes());
+    audit.recorder.flush()?;
     Ok(path)
 }
 
@@ -167,8 +148,9 @@ fn strike(args: &Args, campaign: &Campaign, rng: SmallRng, history: &Path) -> Re
     let mut nemesis = Nemesis::new(campaign, rng);
     let (mut damaged, until_s) = (Vec::new(), 60.0 * args.minutes);
     while calm::await_repair(campaign, &damaged)? {
-        let now_s = campaign.recorder.now_s();
-        let verdict = || anyhow::Ok(check::check(&campaign.recorder.so_far(history)?, LEASE_S));
+        let now_s = campaign.audit.recorder.now_s();
+        let verdict =
+            || anyhow::Ok(check::check(&campaign.audit.recorder.so_far(history)?, LEASE_S));
         let is_overtime = now_s >= until_s;
         if is_overtime && (now_s >= until_s + OVERTIME_S || verdict()?.share_error.is_some()) {
             return Ok(true);

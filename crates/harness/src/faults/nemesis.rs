@@ -40,7 +40,7 @@ enum Cure {
 }
 
 pub struct Nemesis<'a> {
-    campaign: &'a Campaign,
+    campaign: &'a Campaign<'a>,
     rng: SmallRng,
     rounds: usize,
     wounds: Vec<Wound>,
@@ -54,7 +54,7 @@ pub struct Nemesis<'a> {
 }
 
 impl<'a> Nemesis<'a> {
-    pub fn new(campaign: &'a Campaign, rng: SmallRng) -> Self {
+    pub fn new(campaign: &'a Campaign<'a>, rng: SmallRng) -> Self {
         let (rounds, wounds, doomed, damaged, steps, trap) = Default::default();
         Self { campaign, rng, rounds, wounds, doomed, damaged, steps, trap }
     }
@@ -104,7 +104,7 @@ impl<'a> Nemesis<'a> {
         if self.trap.is_none() && self.rng.random_bool(theme.trap_odds) {
             return self.set_trap().map(|()| true);
         }
-        let site = &self.campaign.site;
+        let site = self.campaign.site;
         let (kind, _) = *theme.kinds.choose_weighted(&mut self.rng, |(_, odds)| *odds)?;
         let tier_name = *theme.tiers.choose(&mut self.rng).expect("some");
         let mut well = tier(tier_name);
@@ -190,7 +190,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn damage(&mut self, kind: Kind, victim: &str) -> Result<()> {
-        let site = &self.campaign.site;
+        let site = self.campaign.site;
         site.cluster.kill(victim)?;
         self.damaged.push(calm::Damage::new(site, victim, kind == Kind::CorruptDisk));
         match kind {
@@ -214,7 +214,7 @@ impl<'a> Nemesis<'a> {
 
     /// Heals the wounds that are due by `due_s`, and sees to processes that have ended or stopped.
     fn tend(&mut self, due_s: f64) -> Result<()> {
-        let (site, recorder) = (&self.campaign.site, &self.campaign.recorder);
+        let (site, recorder) = (self.campaign.site, &self.campaign.audit.recorder);
         if self.trap.as_ref().is_some_and(|(_, until_s)| *until_s <= due_s)
             && fs::remove_file(site.trap()).is_ok()
         {
@@ -224,7 +224,7 @@ impl<'a> Nemesis<'a> {
             self.collect_prey()?;
         }
         if self.trap.is_none() {
-            calm::revive(self.campaign)?;
+            calm::revive(self.campaign.audit)?;
         }
         for wound in Vec::from_iter(self.wounds.extract_if(.., |wound| wound.until_s <= due_s)) {
             let victim = &wound.victims[0];
@@ -252,7 +252,7 @@ impl<'a> Nemesis<'a> {
 
     /// Some process has sprung the trap. If another fault has killed it since, that is all.
     fn collect_prey(&mut self) -> Result<()> {
-        let site = &self.campaign.site;
+        let site = self.campaign.site;
         let (order, _) = self.trap.take().expect("one was set");
         let sprang = |name: &String| {
             let claim =
@@ -296,7 +296,8 @@ impl<'a> Nemesis<'a> {
         if cuts {
             self.apply_cuts()?;
         }
-        self.wounds.last_mut().expect("it was just pushed").from_s = self.campaign.recorder.now_s();
+        self.wounds.last_mut().expect("it was just pushed").from_s =
+            self.campaign.audit.recorder.now_s();
         Ok(())
     }
 
@@ -308,11 +309,11 @@ impl<'a> Nemesis<'a> {
     }
 
     fn note(&self, fault: String, victims: &[String]) {
-        self.campaign.recorder.note(Event::Struck { fault, victims: victims.to_vec() });
+        self.campaign.audit.recorder.note(Event::Struck { fault, victims: victims.to_vec() });
     }
 
     fn now_s(&self) -> f64 {
-        self.campaign.recorder.now_s()
+        self.campaign.audit.recorder.now_s()
     }
 }
 

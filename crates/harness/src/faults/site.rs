@@ -1,18 +1,18 @@
 //! The cluster under attack: five nodes, three controllers and three etcd members, with the wires
 //! between them and the disks beneath them.
 //!
-//! Invariant: wires are cut and disks mounted only inside namespaces of the harness's own, which go
-//! when it does. They need root; without it nothing is cut off, and no disk fills.
+//! Invariant: wires are cut and disks mounted only inside the harness's [`enclosure`]. That needs
+//! root; without it nothing is cut off, and no disk fills.
 
+use crate::enclosure::{self, FIRST_GROUP, run};
 use crate::places;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use std::{
-    env, fs,
+    fs,
     net::Ipv4Addr,
-    os::unix::{fs::FileExt, process::CommandExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    process::Command,
 };
 use tempfile::TempDir;
 use tidewater_local::{Cluster, Layout, NodeOptions};
@@ -26,9 +26,6 @@ const HEADS: usize = 3;
 /// The first nodes use the real disk, whose syncs take time. The rest use one that can be shrunk.
 const REAL_DISKS: usize = 2;
 const DISK_BYTES: u64 = 4 << 30;
-/// Each process runs in a group of its own, by which the firewall knows whose a connection is.
-const FIRST_GROUP: usize = 47_000;
-const ENCLOSED_VARIABLE: &str = "TIDEWATER_FAULTS_ENCLOSED";
 
 pub struct Site {
     // Dropped in this order.
@@ -51,25 +48,6 @@ pub struct Cut {
     pub calls_only: bool,
 }
 
-/// Starts this program again in namespaces of its own. It returns if that is done, or impossible.
-pub fn enclose() -> Result<()> {
-    let can = |program: &str, args: &[&str]| run(program, args).is_ok();
-    if env::var_os(ENCLOSED_VARIABLE).is_some() {
-        return run("ip", &["link", "set", "lo", "up"]);
-    } else if !can(
-        "unshare",
-        &["--net", "--mount", "setpriv", "--regid=1", "--clear-groups", "true"],
-    ) || !can(
-        "unshare",
-        &["--net", "nft", "add table ip t; add chain ip t c; add rule ip t c ct mark 1"],
-    ) {
-        return Ok(());
-    }
-    let mut again = Command::new("unshare");
-    again.args(["--net", "--mount"]).arg(env::current_exe()?).args(env::args_os().skip(1));
-    Err(again.env(ENCLOSED_VARIABLE, "1").exec().into())
-}
-
 impl Site {
     pub fn start(
         bug: Option<Bug>,
@@ -77,7 +55,7 @@ impl Site {
         cell_nodes: Option<u32>,
         logs: &Path,
     ) -> Result<Self> {
-        let is_enclosed = env::var_os(ENCLOSED_VARIABLE).is_some();
+        let is_enclosed = enclosure::is_entered();
         let mut folder = Folder { dir: places::scratch()?, mounts: Vec::new() };
         let dir = folder.dir.path().canonicalize()?;
         std::os::unix::fs::symlink(logs, dir.join("logs"))?;
@@ -96,8 +74,7 @@ impl Site {
             prefix.extend(NODES.get(index).map(|it| format!("TIDEWATER_MOVE_METHOD={it}")));
             if is_enclosed {
                 let group = FIRST_GROUP + index;
-                prefix.extend(["setpriv", "--clear-groups", "--pdeathsig=keep"].map(String::from));
-                prefix.push(format!("--regid={group}"));
+                prefix.extend(enclosure::in_group(group));
                 marks += &format!("ct state new meta skgid {group} ct mark set {group};");
                 if index >= REAL_DISKS {
                     folder.mount(dir.join(&name))?;
@@ -111,10 +88,6 @@ impl Site {
             run("nft", &[&format!("table ip faults {{ {marks} {cuts} }}")])?;
         }
         Ok(Self { cluster: Cluster::start(layout)?, folder, is_enclosed })
-    }
-
-    pub fn nodes(&self) -> Vec<String> {
-        tier("node")
     }
 
     pub fn trap(&self) -> PathBuf {
@@ -256,12 +229,4 @@ fn empty(dir: &Path) -> Result<()> {
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
     run("cp", &["-aT", "--sparse=always", &from.to_string_lossy(), &to.to_string_lossy()])
-}
-
-fn run(program: &str, args: &[&str]) -> Result<()> {
-    let output = Command::new(program).args(args).output();
-    let output = output.with_context(|| format!("cannot run `{program}`"))?;
-    let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "`{program}` said: {}", complaint.trim());
-    Ok(())
 }

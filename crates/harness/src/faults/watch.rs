@@ -2,13 +2,16 @@
 //!
 //! Invariant: looking changes nothing. A page is read only if the kernel says that it is there.
 
-use super::Campaign;
+use super::audit::Audit;
 use super::history::{Event, Sighting};
 use crate::observe::process;
-use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt, thread, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fs::File, os::unix::fs::FileExt, thread, time::Duration};
 use tidewater_model::{JobId, PAGE_BYTES};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(15);
+/// A large cluster is swept less often, so that looking takes a small part of one core.
+const SWEEP_PER_NODE: Duration = Duration::from_micros(100);
 const ACCOUNT_EVERY_S: f64 = 0.5;
 /// A spinning thread that has not run for this long is taken to be lost or held up.
 const MISSED_S: f64 = 1.0;
@@ -26,26 +29,35 @@ struct Worker {
     last: BTreeMap<u64, (Sighting, bool)>,
 }
 
-pub fn watch(campaign: &Campaign) {
-    let recorder = &campaign.recorder;
+pub fn watch(audit: &Audit) {
+    let recorder = &audit.recorder;
     let mut workers: BTreeMap<u32, Worker> = BTreeMap::new();
+    let (nodes, mut foreign) = (audit.nodes(), BTreeSet::new());
     let mut last_ran: BTreeMap<(JobId, u64), f64> = BTreeMap::new();
     let (mut accounted_s, mut cpu_s, mut was_whole) = (recorder.now_s(), BTreeMap::new(), false);
-    while !campaign.is_over() {
-        thread::sleep(SWEEP_EVERY);
-        let jobs = campaign.jobs.lock().clone();
-        for node in campaign.site.nodes() {
-            let pids = campaign.site.cluster.pid(&node).map(process::children);
+    while !audit.is_over() {
+        thread::sleep(SWEEP_EVERY.max(SWEEP_PER_NODE * nodes.len() as u32));
+        let jobs = audit.jobs.lock().clone();
+        let were_foreign = std::mem::take(&mut foreign);
+        for node in &nodes {
+            let pids = audit.cluster.pid(node).map(process::children);
             for pid in pids.into_iter().flatten() {
-                if !workers.contains_key(&pid) {
-                    workers.extend(Worker::open(&node, pid).map(|worker| (pid, worker)));
+                if workers.contains_key(&pid) {
+                    continue;
+                }
+                if were_foreign.contains(&pid)
+                    || process::job_of_worker(pid).is_some_and(audit.is_foreign)
+                {
+                    foreign.insert(pid);
+                } else {
+                    workers.extend(Worker::open(node, pid).map(|worker| (pid, worker)));
                 }
             }
         }
         workers.retain(|&pid, worker| {
             let job = jobs.get(&worker.job);
             for (&rank, &address) in job.iter().flat_map(|job| &job.beacons) {
-                if let Some(ran_s) = worker.look(campaign, rank, address) {
+                if let Some(ran_s) = worker.look(audit, rank, address) {
                     let last = last_ran.entry((worker.job, rank)).or_default();
                     *last = ran_s.max(*last);
                 }
@@ -63,7 +75,8 @@ pub fn watch(campaign: &Campaign) {
         });
 
         let now_s = recorder.now_s();
-        if now_s >= accounted_s + ACCOUNT_EVERY_S {
+        let anyone_spins = jobs.values().any(|job| job.spinning_tenant().is_some());
+        if anyone_spins && now_s >= accounted_s + ACCOUNT_EVERY_S {
             let spinners = jobs.iter().filter(|(_, job)| job.spinning_tenant().is_some());
             let threads = spinners.flat_map(|(id, job)| (0..job.ranks).map(|rank| (*id, rank)));
             let ran = threads.map(|thread| last_ran.get(&thread).copied().unwrap_or(f64::MIN));
@@ -98,8 +111,8 @@ impl Worker {
     }
 
     /// Notes the first and last sightings of each stint, and returns when this copy last ran.
-    fn look(&mut self, campaign: &Campaign, rank: u64, address: u64) -> Option<f64> {
-        let recorder = &campaign.recorder;
+    fn look(&mut self, audit: &Audit, rank: u64, address: u64) -> Option<f64> {
+        let recorder = &audit.recorder;
         let [_, stint, ..] = self.read(address)?;
         // The steps are read after the stint, so they are no older than it, unless the copy has
         // been replaced in between.

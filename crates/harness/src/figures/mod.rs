@@ -16,6 +16,7 @@ mod work;
 
 pub use delays::{Pauses, percentile};
 pub use ledger::Ledger;
+pub use share::recoveries;
 
 use crate::{
     scenario::Bystander,

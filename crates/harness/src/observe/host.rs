@@ -1,7 +1,7 @@
 //! Watches for what would make a local run's figures mean less, and notes it beside them.
 
 use super::Recorder;
-use crate::{figures::percentile, testbed::Testbed};
+use crate::{faults::Witnesses, figures::percentile, testbed::Testbed};
 use std::{fs, thread};
 
 const PERIOD_S: f64 = 0.5;
@@ -17,7 +17,7 @@ pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
-pub fn watch(recorder: &Recorder, testbed: &Testbed) {
+pub fn watch(recorder: &Recorder, testbed: &Testbed, witnesses: Option<&Witnesses>) {
     let declared: f64 = testbed.cluster.layout().nodes.iter().map(|node| node.cpus).sum();
     if declared > cores() as f64 {
         recorder.note(format!("the nodes declare {declared} CPUs, but there are only {}", cores()));
@@ -29,6 +29,7 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
         for (name, status) in testbed.cluster.take_exits() {
             recorder
                 .note(format!("{name} DIED unasked ({status}); its log is in target/bench/logs"));
+            witnesses.inspect(|it| it.note_death(name, status.to_string()));
         }
         let disk = rustix::fs::statvfs(&testbed.cluster.layout().dir);
         if disk.is_ok_and(|disk| disk.f_bavail * disk.f_frsize < FULL_BYTES) {

@@ -51,10 +51,6 @@ impl Recorder {
         self.trace.lock()
     }
 
-    pub fn into_trace(self) -> Trace {
-        self.trace.into_inner()
-    }
-
     pub fn name_job(&self, id: JobId, job: usize, tenant: usize) {
         self.jobs.lock().insert(id, (job, tenant));
     }

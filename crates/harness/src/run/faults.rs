@@ -27,8 +27,7 @@ pub fn inflict(
         ensure!(wanted == Fault::Crash, "the only fault that the leader can be given is `crash`");
         return crash_leader(stage, testbed, lasts_s);
     }
-    let (first, all) = (choose(&recorder.trace(), node)?, stage.nodes.len());
-    let nodes = Vec::from_iter((first..first + count.min(all)).map(|node| node % all));
+    let nodes = victims(stage, node, count)?;
     let fault = testbed.nearest_fault(wanted);
     if fault != wanted {
         recorder.note("without namespaces no node can be isolated, so it was paused".into());
@@ -36,15 +35,19 @@ pub fn inflict(
     let from = recorder.now();
     let during = Span { from, until: stage.limit_s };
     recorder.trace().outages.extend(nodes.iter().map(|&node| Outage { node, fault, during }));
-    nodes.iter().try_for_each(|&node| testbed.strike(node, fault))?;
+    testbed.strike(&nodes, fault)?;
+    let names = names(testbed, &nodes);
+    let struck_s = stage.witnesses.map(|it| it.note_struck(format!("{fault:?} node"), &names));
     let others = if count > 1 { format!(" and {} more", count - 1) } else { String::new() };
-    recorder.note(format!("{fault:?} of {}{others} at {from:.1} s", testbed.node_name(first)));
+    recorder.note(format!("{fault:?} of {}{others} at {from:.1} s", names[0]));
     if lasts_s.is_some_and(|lasts_s| recorder.sleep_until(from + lasts_s)) {
-        nodes.iter().try_for_each(|&node| testbed.heal(node, fault))?;
+        let silent_from_s = struck_s.filter(|_| fault != Fault::Crash);
+        stage.witnesses.inspect(|it| it.note_healing(&names, silent_from_s));
+        testbed.heal(&nodes, fault)?;
         // Until a restarted node has joined, the cluster still shows the threads that died with it.
         let are_back = |infos: Vec<NodeInfo>| {
-            nodes.iter().map(|&node| testbed.node_name(node)).all(|name| {
-                infos.iter().any(|it| it.name == name && Some(it.pid) == testbed.cluster.pid(name))
+            names.iter().all(|name| {
+                infos.iter().any(|it| it.name == *name && Some(it.pid) == testbed.cluster.pid(name))
             })
         };
         while !are_back(stage.client.nodes()?)
@@ -58,14 +61,38 @@ pub fn inflict(
     Ok(())
 }
 
+/// Puts witnesses on the nodes that a fault is going to strike, if those are known by now.
+pub fn herd_witnesses(stage: &Stage, node: &Label, count: usize) -> Result<()> {
+    let is_known = match node {
+        Label::Number(_) => true,
+        Label::Name(name) => stage.nodes.contains_key(name),
+    };
+    if let Some((witnesses, testbed)) = stage.witnesses.zip(stage.testbed).filter(|_| is_known) {
+        witnesses.herd_onto(&names(testbed, &victims(stage, node, count)?));
+    }
+    Ok(())
+}
+
+fn victims(stage: &Stage, node: &Label, count: usize) -> Result<Vec<usize>> {
+    let (first, all) = (choose(&stage.recorder.trace(), node)?, stage.nodes.len());
+    Ok((first..first + count.clamp(1, all)).map(|node| node % all).collect())
+}
+
+fn names(testbed: &Testbed, nodes: &[usize]) -> Vec<String> {
+    nodes.iter().map(|&node| testbed.node_name(node).to_owned()).collect()
+}
+
 fn crash_leader(stage: &Stage, testbed: &Testbed, lasts_s: Option<f64>) -> Result<()> {
     let (recorder, cluster) = (stage.recorder, &testbed.cluster);
     let address = stage.client.cluster()?.leader;
     let name = cluster.controller_at(&address).context("the leader is not of this cluster")?;
     let from = recorder.now();
     cluster.kill(&name)?;
+    let names = std::slice::from_ref(&name);
+    stage.witnesses.inspect(|it| _ = it.note_struck("Crash leader".into(), names));
     recorder.note(format!("Crash of {name}, the leader, at {from:.1} s"));
     if lasts_s.is_some_and(|lasts_s| recorder.sleep_until(from + lasts_s)) {
+        stage.witnesses.inspect(|it| it.note_healing(names, None));
         cluster.restart(&name)?;
     }
     Ok(())

@@ -10,6 +10,7 @@ mod timeline;
 pub mod workshop;
 
 use crate::{
+    faults::{Witnesses, programs},
     interrupt,
     observe::{self, Recorder, reports},
     scenario::{Scenario, Schedule},
@@ -46,6 +47,7 @@ pub struct Plan {
 struct Stage<'a> {
     client: &'a Client,
     testbed: Option<&'a Testbed>,
+    witnesses: Option<&'a Witnesses<'a>>,
     recorder: &'a Recorder,
     workshop: &'a Workshop,
     /// Each with a submission whose files are uploaded.
@@ -57,6 +59,14 @@ struct Stage<'a> {
     limit_s: f64,
     /// Why the run had to be given up.
     failure: Mutex<Option<anyhow::Error>>,
+}
+
+impl Stage<'_> {
+    /// Gives up the run.
+    fn fail(&self, error: anyhow::Error) {
+        self.failure.lock().get_or_insert(error);
+        self.recorder.stop();
+    }
 }
 
 pub fn run(plan: &Plan) -> Result<Trace> {
@@ -80,6 +90,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
                 "the harness cannot inflict faults on other machines; take them out of the timeline, \
                  and deal them yourself under --faults-by-hand"
             );
+            ensure!(scenario.witnesses.is_none(), "witnesses cannot be watched on other machines");
             notes.push(REMOTE_NOTE.into());
             (None, Client::new(&Config::load(config)?)?)
         }
@@ -145,10 +156,18 @@ fn record(
     trace.cycle = Schedule::cycle(trace.spike, scenario.margin_s, scenario.limit_s);
 
     let nodes = reports::positions(trace.nodes.iter().map(|node| &node.name));
+    let programs = scenario.witnesses.as_ref().map(|_| programs()).transpose()?;
     let recorder = Recorder::new(trace);
+    let is_ours = |job| recorder.tenant_of(job).is_some();
+    let witnesses = (scenario.witnesses.as_ref().zip(testbed).zip(programs.as_ref()))
+        .map(|((spec, testbed), programs)| {
+            Witnesses::new(&testbed.cluster, spec, programs, &is_ours)
+        })
+        .transpose()?;
     let stage = Stage {
         client,
         testbed,
+        witnesses: witnesses.as_ref(),
         recorder: &recorder,
         workshop,
         kinds,
@@ -164,11 +183,20 @@ fn record(
         scope.spawn(|| progress::show(&recorder));
         if let Some(testbed) = testbed {
             scope.spawn(|| observe::kernel::watch(&recorder, testbed));
-            scope.spawn(|| observe::host::watch(&recorder, testbed));
+            scope.spawn(|| observe::host::watch(&recorder, testbed, stage.witnesses));
         }
         scope.spawn(|| observe::costs::watch(&recorder, client, testbed));
-        timeline::play(&stage, &schedule);
-        let ended_s = recorder.now();
+        let timeline = scope.spawn(|| {
+            timeline::play(&stage, &schedule);
+            recorder.now()
+        });
+        if let Some((witnesses, spec)) = stage.witnesses.zip(scenario.witnesses.as_ref())
+            && recorder.sleep_until(spec.at)
+            && let Err(error) = witnesses.attend(plan.seed, || timeline.is_finished())
+        {
+            stage.fail(error);
+        }
+        let ended_s = timeline.join().expect("the timeline does not panic");
         recorder.stop();
         (histories.join().expect("the watcher does not panic"), ended_s)
     });
@@ -176,7 +204,7 @@ fn record(
     interrupt::check()?;
     failure.into_inner().map_or(Ok(()), Err)?;
 
-    let mut trace = recorder.into_trace();
+    let mut trace = std::mem::take(&mut *recorder.trace());
     ensure!(!trace.views.is_empty(), "the cluster never answered");
     if testbed.is_none() {
         trace.samples = reports::samples(&trace, &histories, began_at);
@@ -191,6 +219,7 @@ fn record(
         spike.until = demands.map(|demand| demand.during.until).fold(spike.from, f64::max);
     }
     trace.cycle = Schedule::cycle(trace.spike, scenario.margin_s, ended_s);
+    witnesses.iter().try_for_each(|witnesses| witnesses.close(&trace, recorder.now()))?;
     Ok(trace)
 }
 

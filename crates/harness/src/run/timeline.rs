@@ -14,16 +14,13 @@ const DROP_CACHES_AHEAD_S: [f64; 2] = [8.0, 1.5];
 /// Listing every thread is work for the cluster, which must be over before the spike.
 const CENSUS_AHEAD_S: f64 = 0.5;
 const CENSUS_S_PER_NODE: f64 = 0.005;
+/// Time for a witness to move, and to take a few steps where it will be struck.
+const HERD_AHEAD_S: f64 = 5.0;
 
 /// Returns when every job has ended.
 pub fn play(stage: &Stage, schedule: &Schedule) {
     let recorder = stage.recorder;
-    let complain = |outcome: Result<()>| {
-        if let Err(error) = outcome {
-            stage.failure.lock().get_or_insert(error);
-            recorder.stop();
-        }
-    };
+    let complain = |outcome: Result<()>| outcome.unwrap_or_else(|error| stage.fail(error));
     thread::scope(|scope| {
         if let Some((spike_at, _)) = schedule.spike {
             scope.spawn(move || {
@@ -43,6 +40,15 @@ pub fn play(stage: &Stage, schedule: &Schedule) {
                     if recorder.now() > spike_at && !recorder.is_stopped() {
                         recorder
                             .note("some replicas were still cached when the spike began".into());
+                    }
+                });
+            }
+        }
+        for (at, action) in schedule.actions.iter().filter(|_| stage.witnesses.is_some()) {
+            if let Action::Fault { node, count, .. } = action {
+                scope.spawn(move || {
+                    if recorder.sleep_until(at - HERD_AHEAD_S) {
+                        complain(faults::herd_witnesses(stage, node, *count));
                     }
                 });
             }

@@ -37,6 +37,7 @@ pub struct Scenario {
     pub nodes: Vec<NodeGroup>,
     pub tenants: Vec<TenantGroup>,
     pub timeline: Vec<Entry>,
+    pub witnesses: Option<Witnesses>,
     #[serde(rename = "job")]
     pub jobs: BTreeMap<String, JobKind>,
 }
@@ -53,6 +54,17 @@ pub struct NodeGroup {
     #[serde(default = "one")]
     pub per_machine: usize,
     pub rack: Option<Label>,
+}
+
+/// With these, a history is recorded and checked against the promises.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Witnesses {
+    pub at: f64,
+    /// How many run at a time, of two to five ranks each.
+    pub jobs: u64,
+    /// Their tenant's. Entitlements ignore it, so what it gets counts against the cluster.
+    pub weight: f64,
 }
 
 /// A name that may be written as a number.
@@ -236,10 +248,17 @@ impl Scenario {
             .collect()
     }
 
+    /// Whether nodes are to be cut off although none has a link of its own.
+    pub fn needs_a_firewall(&self) -> bool {
+        self.timeline.iter().any(|entry| entry.fault == Some(Fault::Isolate))
+            && self.nodes.iter().all(|group| group.link_mbit.is_none())
+    }
+
     /// Shortens the timeline by `factor`. Sizes stay, and so does the time limit.
     pub fn shorten(&mut self, factor: f64) {
         self.margin_s /= factor;
         self.share_window_s /= factor;
+        self.witnesses.iter_mut().for_each(|witnesses| witnesses.at /= factor);
         for entry in &mut self.timeline {
             entry.at /= factor;
             entry.until = entry.until.map(|until| until / factor);

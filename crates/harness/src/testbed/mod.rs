@@ -2,6 +2,7 @@
 //!
 //! Invariant: dropping it leaves no process, namespace or checkpoint behind, only the logs.
 
+mod firewall;
 mod network;
 
 use crate::{
@@ -10,6 +11,7 @@ use crate::{
     scenario::{Fault, Label, NodeGroup},
 };
 use anyhow::Result;
+use firewall::Firewall;
 use network::Network;
 use std::{fs, path::PathBuf};
 use tempfile::TempDir;
@@ -19,6 +21,7 @@ pub struct Testbed {
     // Dropped in this order.
     pub cluster: Cluster,
     network: Option<Network>,
+    firewall: Option<Firewall>,
     _folder: TempDir,
     /// Why links that should have been shaped are not.
     pub unshaped_because: Option<String>,
@@ -47,6 +50,7 @@ impl Testbed {
                 Ok(network) => (network, None),
                 Err(error) => (None, Some(format!("{error:#}"))),
             };
+        let firewall = Firewall::around(&mut layout.nodes)?;
         for (index, node) in layout.nodes.iter_mut().enumerate() {
             node.args.extend_from_slice(&subject.node_arg);
             if let Some(network) = &network {
@@ -58,7 +62,8 @@ impl Testbed {
                 node.prefix.extend(["nice", "-n", "15"].map(String::from));
             }
         }
-        Ok(Self { cluster: Cluster::start(layout)?, network, _folder: folder, unshaped_because })
+        let cluster = Cluster::start(layout)?;
+        Ok(Self { cluster, network, firewall, _folder: folder, unshaped_because })
     }
 
     pub fn is_shaped(&self) -> bool {
@@ -71,23 +76,33 @@ impl Testbed {
 
     /// Without namespaces nothing can be cut off, and the nearest thing is a pause.
     pub fn nearest_fault(&self, fault: Fault) -> Fault {
-        if fault == Fault::Isolate && self.network.is_none() { Fault::Pause } else { fault }
+        let can_cut = self.network.is_some() || self.firewall.is_some();
+        if fault == Fault::Isolate && !can_cut { Fault::Pause } else { fault }
     }
 
-    pub fn strike(&self, node: usize, fault: Fault) -> Result<()> {
-        match (fault, &self.network) {
-            (Fault::Crash, _) => self.cluster.kill(self.node_name(node)),
-            (Fault::Isolate, Some(network)) => network.set_connected(node, false),
-            _ => self.cluster.pause(self.node_name(node)),
+    pub fn strike(&self, nodes: &[usize], fault: Fault) -> Result<()> {
+        let names = || nodes.iter().map(|&node| self.node_name(node));
+        match self.nearest_fault(fault) {
+            Fault::Crash => names().try_for_each(|name| self.cluster.kill(name)),
+            Fault::Isolate => self.set_connected(nodes, false),
+            Fault::Pause => names().try_for_each(|name| self.cluster.pause(name)),
         }
     }
 
-    pub fn heal(&self, node: usize, fault: Fault) -> Result<()> {
-        match (fault, &self.network) {
-            (Fault::Crash, _) => self.cluster.restart(self.node_name(node)),
-            (Fault::Isolate, Some(network)) => network.set_connected(node, true),
-            _ => self.cluster.resume(self.node_name(node)),
+    pub fn heal(&self, nodes: &[usize], fault: Fault) -> Result<()> {
+        let mut names = nodes.iter().map(|&node| self.node_name(node));
+        match self.nearest_fault(fault) {
+            Fault::Crash => names.try_for_each(|name| self.cluster.restart(name)),
+            Fault::Isolate => self.set_connected(nodes, true),
+            Fault::Pause => names.try_for_each(|name| self.cluster.resume(name)),
         }
+    }
+
+    fn set_connected(&self, nodes: &[usize], connected: bool) -> Result<()> {
+        if let Some(network) = &self.network {
+            return nodes.iter().try_for_each(|&node| network.set_connected(node, connected));
+        }
+        self.firewall.iter().try_for_each(|firewall| firewall.set_connected(nodes, connected))
     }
 
     /// Copies every process's log to where it outlasts the run, replacing the last run's.

@@ -7,6 +7,8 @@ mod stories;
 #[cfg(test)]
 mod tests;
 
+pub use shares::ALLOWED_ERROR;
+
 use super::history::{Entry, Event};
 use std::{collections::BTreeMap, fmt};
 

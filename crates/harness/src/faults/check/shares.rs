@@ -14,14 +14,15 @@ const WINDOW_S: f64 = 60.0;
 const SHORTEST_S: f64 = 20.0;
 /// A worker that queues for a core for this part of the time may not reach the rate that it is given.
 const STARVED: f64 = 0.5;
-const ALLOWED_ERROR: f64 = 0.10;
+pub const ALLOWED_ERROR: f64 = 0.10;
 
 pub fn check(history: &[Entry], verdict: &mut Verdict) {
     let (mut weights, mut spans) = (BTreeMap::new(), Vec::new());
     let (mut lost_s, mut starved_s) = (0.0, 0.0);
     for entry in history {
         match &entry.event {
-            Event::Submitted { role: Role::Spinner { tenant, weight }, .. } => {
+            Event::Submitted { role: Role::Spinner { tenant, weight }, .. }
+            | Event::Contends { tenant, weight } => {
                 weights.insert(tenant, *weight);
             }
             Event::Delivered { seconds, whole: false, .. } => lost_s += seconds,
