@@ -48,6 +48,10 @@ impl Locations {
         self.0.remove(&job);
     }
 
+    pub fn shrink(&mut self) {
+        self.0.values_mut().for_each(|cache| cache.shrink_to(2 * cache.len()));
+    }
+
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
         self.0.keys().copied()
     }

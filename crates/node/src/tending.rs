@@ -1,5 +1,5 @@
-//! Keeps a node's disk free of rot, and of chains that nobody needs; and its memory of where
-//! threads were that have ended.
+//! Keeps a node's disk free of rot, and of chains that nobody needs; and its memory free of what
+//! is long past, and of room that only its busiest moment needed.
 //!
 //! A holder that was down when it was replaced, or whose notice was lost, cannot tell by itself. So
 //! it shows each owner what it keeps. The owner replaces the copies that are corrupt, and dismisses
@@ -42,12 +42,13 @@ pub async fn tend(node: Arc<Node>) {
                 _ => break,
             }
         }
-        forget_ended_threads(&node).await;
+        tidy_session(&node).await;
     }
 }
 
-async fn forget_ended_threads(node: &Node) -> Option<()> {
+async fn tidy_session(node: &Node) -> Option<()> {
     let session = node.session.lock().clone()?;
+    session.post(Session::shrink);
     for keys in session.query(|session| session.locations.spawned()).await?.chunks(KEYS_AT_ONCE) {
         let reply = node.controllers.put(&Question::Locate(keys.to_vec())).await?;
         let Reply::Located(locations) = reply else { return None };
@@ -78,6 +79,12 @@ fn show_owners(node: &Node, keys: &[ThreadKey], locations: Vec<Location>, corrup
 }
 
 impl Session {
+    fn shrink(&mut self) {
+        self.threads.shrink_to(2 * self.threads.len());
+        self.locations.shrink();
+        self.moves.forget_old_arrivals();
+    }
+
     pub fn on_holding(&mut self, holder: NodeId, sound: &[ThreadKey], corrupt: &[ThreadKey]) {
         let mut needless = Vec::new();
         let sound = sound.iter().map(|key| (*key, false));

@@ -8,7 +8,10 @@ use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Entry;
 use tidewater_scheduler::{Issued, Wait};
 
+/// Enough for a storm. Once they are ten minutes old, fewer are kept.
 const DECISIONS_KEPT: usize = 10_000;
+const OLD_DECISIONS_KEPT: usize = 1_000;
+const OLD_S: f64 = 600.0;
 
 impl State {
     pub(super) fn place_and_plan(&mut self) {
@@ -125,7 +128,11 @@ impl State {
             reason,
         };
         tracing::debug!("{decision:?}");
-        if self.decisions.len() == DECISIONS_KEPT {
+        while let Some(oldest) = self.decisions.front() {
+            let is_old = oldest.decided_at + OLD_S < decision.decided_at;
+            if self.decisions.len() < if is_old { OLD_DECISIONS_KEPT } else { DECISIONS_KEPT } {
+                break;
+            }
             self.decisions.pop_front();
         }
         self.decisions.push_back(decision);

@@ -21,10 +21,12 @@ pub use receive::receive;
 pub use turns::Turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tidewater_protocol::wire::peer::Arrival;
 
+/// Enough for a storm. In calm times it would take hours to fill, so the old ones go too.
 const ARRIVALS_KEPT: usize = 1 << 14;
+const ARRIVALS_KEPT_FOR: Duration = Duration::from_secs(600);
 /// A gap this long ends a run of moves.
 const LULL: Duration = Duration::from_millis(500);
 /// Past this, a run of moves holds up no more checkpoints.
@@ -68,6 +70,12 @@ impl State {
 
     pub fn orders_done(&self) -> Vec<u64> {
         self.orders.iter().filter(|(_, done)| **done).map(|(id, _)| *id).collect()
+    }
+
+    pub fn forget_old_arrivals(&mut self) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        while self.arrivals.pop_front_if(|it| it.at + ARRIVALS_KEPT_FOR < now).is_some() {}
+        self.arrivals.shrink_to(2 * self.arrivals.len());
     }
 
     pub fn arrivals(&self, from_serial: u64) -> Vec<Arrival> {

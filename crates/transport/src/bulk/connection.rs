@@ -14,6 +14,8 @@ use tokio::io::AsyncReadExt;
 
 /// With less to come, a reader would hardly be woken more than once anyway.
 const WORTH_AWAITING_BYTES: usize = 32 << 10;
+/// A connection keeps its large buffer for a stream that follows within this time.
+const SHRINK_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Connection {
     pub socket: Arc<Socket>,
@@ -48,6 +50,9 @@ impl Connection {
         if !self.opener.open_next()? {
             self.socket.tcp.set_nonblocking(true)?;
             let mut tcp = tokio::net::TcpStream::from_std(self.socket.tcp.try_clone()?)?;
+            if tokio::time::timeout(SHRINK_AFTER, tcp.readable()).await.is_err() {
+                self.opener.shrink();
+            }
             while !self.opener.open_next()? {
                 let bytes = tcp.read(self.opener.space()).await?;
                 self.opener.received(bytes)?;

@@ -116,6 +116,7 @@ impl Tether {
             let idle = || self.idle_since().is_some_and(|since| since.elapsed() > IDLE);
             while !(self.has_ended() || self.dialled && idle()) {
                 tokio::time::sleep(Duration::from_secs(1)).await;
+                self.state.lock().spare.iter_mut().for_each(|spare| spare.opener.shrink());
             }
         };
         let hear = |frame: Frame| match crate::decode(&frame.body) {

@@ -16,6 +16,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 
 const TICK: Duration = Duration::from_millis(250);
+/// What a burst has added to the buffer for sending goes at the next tick.
+const KEPT_WIRE_BYTES: usize = 4 << 10;
 
 /// What one end of a connection expects of the other.
 pub(crate) enum Watch<'a> {
@@ -137,6 +139,8 @@ async fn exchange(
                 if resting && wire.is_empty() && outbox.is_empty() {
                     return Ok(());
                 }
+                opener.shrink();
+                wire.shrink_to(KEPT_WIRE_BYTES);
                 // A write that cannot even start is owed an answer too.
                 if written < wire.len() {
                     pulse.wrote();

@@ -186,6 +186,17 @@ impl Opener {
         &mut self.buffer[self.sealed.end..]
     }
 
+    /// Lets go of a buffer that has grown, if it is empty. Otherwise every lasting connection would
+    /// come to hold the largest, one burst after another.
+    pub fn shrink(&mut self) {
+        if self.buffer.len() > Self::MIN_BUFFER_BYTES
+            && self.sealed.is_empty()
+            && self.plain.is_empty()
+        {
+            (self.buffer, self.sealed, self.plain) = (Vec::new(), 0..0, 0..0);
+        }
+    }
+
     /// Notes that a read into `space` returned `bytes`.
     pub fn received(&mut self, bytes: usize) -> io::Result<()> {
         if bytes == 0 {

@@ -104,3 +104,23 @@ async fn nothing_is_opened_after_a_record_that_was_refused() {
     assert!(opener.open_next().is_err());
     assert_eq!(opener.plaintext(), b"");
 }
+
+#[tokio::test]
+async fn a_buffer_that_has_grown_is_let_go_but_never_with_bytes_in_it() {
+    let (mut sealer, mut opener) = connect_to_ourselves().await;
+    let plaintext = Vec::from_iter((0..super::MAX_PLAINTEXT_BYTES).map(|at| (at / 7) as u8));
+    for _ in 0..2 {
+        let mut wire = Vec::new();
+        sealer.seal_bytes(&plaintext, &mut wire);
+        let mut wire = &wire[..];
+        while !opener.open_next().unwrap() {
+            let bytes = Read::read(&mut wire, opener.space()).unwrap();
+            opener.received(bytes).unwrap();
+            opener.shrink();
+        }
+        opener.shrink();
+        assert_eq!(opener.take_plaintext(), plaintext);
+        opener.shrink();
+        assert_eq!(opener.buffer.capacity(), 0);
+    }
+}
