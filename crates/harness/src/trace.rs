@@ -13,6 +13,9 @@ pub struct Trace {
     pub conditions: Conditions,
     pub nodes: Vec<Node>,
     pub tenants: Vec<Tenant>,
+    /// The weight of one more tenant, who is taken to want CPU throughout and is not judged.
+    #[serde(default)]
+    pub witness_weight: f64,
     pub jobs: Vec<Job>,
     pub spike: Option<Span>,
     /// The spike had no set end, and lasted until its jobs had finished.

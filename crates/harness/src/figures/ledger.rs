@@ -109,6 +109,7 @@ fn divide(trace: &Trace, mut cpus: f64, wanted: &[f64]) -> Vec<f64> {
     let mut order: Vec<_> = (0..wanted.len()).collect();
     order.sort_by(|&a, &b| (wanted[a] / weight(a)).total_cmp(&(wanted[b] / weight(b))));
     let mut weights: f64 = order.iter().map(|&tenant| weight(tenant)).sum();
+    weights += trace.witness_weight;
     let mut entitled = vec![0.0; wanted.len()];
     for tenant in order {
         entitled[tenant] = wanted[tenant].min(cpus * weight(tenant) / weights);

@@ -120,6 +120,7 @@ pub fn run(plan: &Plan) -> Result<Trace> {
         up_s: testbed.as_ref().map(|_| began.elapsed().as_secs_f64()),
         nodes: nodes(&client, testbed.as_ref())?,
         tenants: add_tenants(&client, scenario)?,
+        witness_weight: scenario.witnesses.as_ref().map_or(0.0, |it| it.weight),
         share_window_s: scenario.share_window_s,
         ..Trace::default()
     };

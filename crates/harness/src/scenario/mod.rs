@@ -63,7 +63,7 @@ pub struct Witnesses {
     pub at: f64,
     /// How many run at a time, of two to five ranks each.
     pub jobs: u64,
-    /// Their tenant's. Entitlements ignore it, so what it gets counts against the cluster.
+    /// Their tenant's.
     pub weight: f64,
 }
 
