@@ -116,11 +116,8 @@ impl Pool {
                 Some((at, _)) => not_before = Some(*at + REDIAL),
                 None => return slot.connection.clone(),
             }
-        } else if slots.len() >= self.max_connections {
-            let spare = slots.iter().min_by_key(|(_, slot)| (slot.worth(), slot.last_use));
-            if let Some(address) = spare.map(|(address, _)| address.clone()) {
-                slots.remove(&address);
-            }
+        } else {
+            self.make_room(&mut slots);
         }
         let connection = Arc::new(Connection::default());
         let driver = Driver { connection: connection.clone(), to: to.to_owned() };
@@ -133,6 +130,19 @@ impl Pool {
             Slot { connection: connection.clone(), task: task.abort_handle(), last_use: now };
         slots.insert(to.to_owned(), slot);
         connection
+    }
+
+    /// A peer that restarts may have a new address, and then its old one is never used again.
+    fn make_room(&self, slots: &mut HashMap<String, Slot>) {
+        slots.retain(|_, slot| {
+            slot.connection.ended.get().is_none_or(|(at, _)| at.elapsed() < REDIAL)
+        });
+        if slots.len() >= self.max_connections {
+            let spare = slots.iter().min_by_key(|(_, slot)| (slot.worth(), slot.last_use));
+            if let Some(address) = spare.map(|(address, _)| address.clone()) {
+                slots.remove(&address);
+            }
+        }
     }
 }
 
@@ -208,5 +218,22 @@ impl Drop for Driver {
     fn drop(&mut self) {
         let reason = "we closed it, as idle or to make room for another".into();
         self.end(Error::Disconnected { to: self.to.clone(), reason });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Authority, Role};
+
+    #[tokio::test]
+    async fn an_address_whose_connection_has_ended_is_forgotten() {
+        let credentials = Authority::generate().unwrap().issue(Role::Node, "test").unwrap();
+        let pool = Pool::new(credentials, Handle::current(), Arc::default(), 100);
+        for host in 1..5 {
+            pool.call(&format!("127.0.0.{host}:1"), &()).unwrap().await.unwrap_err();
+            assert_eq!(pool.slots.lock().len(), 1);
+            tokio::time::sleep(2 * REDIAL).await;
+        }
     }
 }
