@@ -17,6 +17,8 @@ const SPINNER_RANKS: u64 = 6;
 /// These weigh enough to get all that they want.
 pub const TALKERS: [&str; 3] = ["ash", "birch", "cedar"];
 pub const TALKER_WEIGHT: f64 = 6.0;
+/// Some jobs are over in a moment, and some outlast many faults.
+pub const TALKER_STEPS: [u64; 4] = [10, 60, 200, 400];
 const GREEDY: &str = "greedy";
 const GREEDY_QUOTA: u64 = 8;
 const POLL: Duration = Duration::from_millis(200);
@@ -75,10 +77,10 @@ impl<'a> Clients<'a> {
         self.run(&submit, &role, |_| self.audit.is_ending());
     }
 
-    /// One job after another, numbered from `first`. Some are over in a moment, and some outlast many faults.
-    pub fn talk(&self, tenant: &str, first: u64, mut rng: SmallRng) {
+    /// One job after another, numbered from `first`, each with one of these numbers of steps.
+    pub fn talk(&self, tenant: &str, first: u64, steps: &[u64], mut rng: SmallRng) {
         for nth in (first..).take_while(|_| !self.audit.is_ending()) {
-            let steps = [10, 60, 200, 400].choose(&mut rng).expect("there are some");
+            let steps = steps.choose(&mut rng).expect("there are some");
             let submit = Submit {
                 args: vec!["talk".into(), steps.to_string()],
                 ranks: rng.random_range(2..=5),

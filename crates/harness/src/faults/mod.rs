@@ -29,7 +29,7 @@ use crate::{enclosure, places};
 use anyhow::{Result, ensure};
 use audit::Audit;
 use check::{Promise, Verdict};
-use clients::{Clients, SPINNERS, TALKER_WEIGHT, TALKERS};
+use clients::{Clients, SPINNERS, TALKER_STEPS, TALKER_WEIGHT, TALKERS};
 use history::{Entry, Event};
 use nemesis::Nemesis;
 use rand::{SeedableRng, rngs::SmallRng};
@@ -125,7 +125,7 @@ fn run(args: &Args) -> Result<PathBuf> {
         tenants.extend(
             TALKERS
                 .map(|it| (it, rng()))
-                .map(|(it, rng)| scope.spawn(move || clients.talk(it, 0, rng))),
+                .map(|(it, rng)| scope.spawn(move || clients.talk(it, 0, &TALKER_STEPS, rng))),
         );
         tenants.extend([rng()].map(|rng| scope.spawn(move || clients.grab(rng))));
         for rng in [rng(), rng(), rng()] {

@@ -19,6 +19,8 @@ use tidewater_local::Cluster;
 const TENANT: &str = "witness";
 /// Each talker numbers its jobs from a multiple of this.
 const JOBS_EACH: u64 = 1_000_000;
+/// On a sliver of a CPU, a witness takes only about two steps a second.
+const STEPS: [u64; 3] = [30, 60, 120];
 /// The greedy tenant's weight, as a part of the talkers'.
 const GREEDY_PART: f64 = 0.1;
 const POLL: Duration = Duration::from_millis(100);
@@ -53,7 +55,8 @@ impl<'a> Witnesses<'a> {
         let rng = |nth: u64| SmallRng::seed_from_u64(seed.wrapping_add(nth));
         thread::scope(|scope| {
             scope.spawn(|| watch::watch(audit));
-            let talk = |nth| scope.spawn(move || clients.talk(TENANT, nth * JOBS_EACH, rng(nth)));
+            let talk =
+                |nth| scope.spawn(move || clients.talk(TENANT, nth * JOBS_EACH, &STEPS, rng(nth)));
             let mut tenants = Vec::from_iter((1..=self.spec.jobs).map(talk));
             tenants.push(scope.spawn(|| clients.grab(rng(0))));
             while !is_over() {
