@@ -5,18 +5,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{Cpu, JobId, Member, NodeId, NodeSpec, SessionId, TenantId, ThreadId};
 use tidewater_protocol::deal::{Candidate, deal};
-use tidewater_protocol::wire::control::{JobLoad, Order, Report};
+use tidewater_protocol::wire::control::{Counters, JobLoad, Order, Report};
 use tidewater_scheduler::{Governor, Planner, Sample};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// The part of a thread that has changed since its checkpoint.
-const REWRITTEN: f64 = 0.1;
+pub(crate) const REWRITTEN: f64 = 0.1;
 
 pub struct Node {
     pub member: Member,
     pub workers: BTreeMap<JobId, Worker>,
     pub transfers: Vec<Transfer>,
     pub cpu_used: BTreeMap<TenantId, Duration>,
+    pub sent: Counters,
+    /// It has stopped, though its lease may not have ended yet.
+    pub is_struck: bool,
     /// For threads on their way here.
     pub reserved_bytes: u64,
     pub report_at: Duration,
@@ -35,6 +38,7 @@ pub struct Worker {
 
 #[derive(Clone, Debug, Default)]
 pub struct Thread {
+    pub id: ThreadId,
     pub bytes: u64,
     pub wanted_bytes: u64,
     pub holders: Vec<NodeId>,
@@ -48,7 +52,7 @@ pub struct Transfer {
     sending: Option<(u64, f64)>,
     /// Bytes that the link carried beyond the last thread, which count towards the next.
     credit: f64,
-    done: bool,
+    pub(crate) done: bool,
 }
 
 impl Thread {
@@ -62,6 +66,11 @@ impl Thread {
 }
 
 impl Transfer {
+    /// Holds so much memory at its destination.
+    pub(crate) fn reserve(&mut self, bytes: u64) {
+        self.sending = Some((bytes, 0.0));
+    }
+
     pub fn is_sending(&self) -> bool {
         self.sending.is_some()
     }
@@ -110,6 +119,8 @@ impl Node {
             workers: BTreeMap::new(),
             transfers: Vec::new(),
             cpu_used: BTreeMap::new(),
+            sent: Counters::default(),
+            is_struck: false,
             reserved_bytes: 0,
             report_at: TICK * (id * 7 % 25),
             governor: Governor::new(cpus),
@@ -123,7 +134,11 @@ impl Node {
     }
 
     pub fn link_bytes_per_s(&self) -> f64 {
-        self.member.spec.link_bits_per_s.unwrap() as f64 / 8.0
+        self.member.spec.link_bits_per_s.map_or(f64::INFINITY, |bits| bits as f64 / 8.0)
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.member.session.is_some() && !self.is_struck
     }
 
     pub fn threads(&self) -> impl Iterator<Item = &Thread> {
@@ -160,15 +175,20 @@ impl Node {
         }
     }
 
-    /// Gives threads the memory that they wait for, if there is room.
-    pub fn allocate(&mut self) {
-        let mut free = self.free_bytes();
-        for thread in self.workers.values_mut().flat_map(|worker| &mut worker.threads) {
+    /// Gives threads the memory that they wait for, if there is room, and returns the room left.
+    pub fn allocate(&mut self) -> u64 {
+        let sum = |(used, wanted), it: &Thread| (used + it.bytes, wanted | it.wanted_bytes);
+        let (used, wanted) = self.threads().fold((self.reserved_bytes, 0), sum);
+        let mut free =
+            self.member.spec.memory_bytes.checked_sub(used).expect("it is overcommitted");
+        let workers = self.workers.values_mut().filter(|_| wanted > 0);
+        for thread in workers.flat_map(|worker| &mut worker.threads) {
             if thread.wanted_bytes <= free && thread.bound_for.is_none() {
                 free -= thread.wanted_bytes;
                 thread.bytes += std::mem::take(&mut thread.wanted_bytes);
             }
         }
+        free
     }
 
     pub fn checkpoint(&mut self, job: JobId, retreat: &[(NodeId, f64)]) {
@@ -258,7 +278,7 @@ impl Node {
             thread.bound_for.take_if(|id| orders.iter().all(|order| order.id != *id));
         }
         orders.retain(|order| self.transfers.iter().all(|transfer| transfer.order != *order));
-        for (job, worker) in &mut self.workers {
+        for (job, worker) in self.workers.iter_mut().filter(|_| !orders.is_empty()) {
             let orders: Vec<Order> = orders.iter().filter(|o| o.job == *job).cloned().collect();
             let free = (0..).zip(&worker.threads).filter(|(_, thread)| thread.bound_for.is_none());
             let candidate = |(at, thread): (u64, &Thread)| Candidate {
@@ -273,6 +293,22 @@ impl Node {
         }
         let transfer = |order| Transfer { order, sending: None, credit: 0.0, done: false };
         self.transfers.extend(orders.into_iter().map(transfer));
+    }
+
+    pub(crate) fn finish(&mut self, order: u64) {
+        self.transfers.iter_mut().for_each(|transfer| transfer.done |= transfer.order.id == order);
+        self.report_at = Duration::ZERO;
+    }
+
+    /// Gives up a thread that has landed elsewhere.
+    pub(crate) fn release(&mut self, job: JobId, id: ThreadId) -> Option<Thread> {
+        let threads = &mut self.workers.get_mut(&job)?.threads;
+        let thread = threads.remove(threads.iter().position(|thread| thread.id == id)?);
+        if threads.is_empty() {
+            self.workers.remove(&job);
+        }
+        self.sent.threads_moved += 1;
+        Some(Thread { bound_for: None, ..thread })
     }
 
     /// Starts on a transfer's next thread if it is idle, and returns the bytes to reserve.

@@ -1,13 +1,14 @@
-//! A cluster in which CPU time and bytes flow like fluids, run by the real planner and governors.
+//! The cluster as a whole: its planner, its nodes and jobs, and the passing of time.
 //!
 //! Reports are as stale as on a real cluster, a moving thread's memory is counted at both ends, and
 //! every tick checks that no node holds more memory than it has.
 
 use crate::ledger::Ledger;
-use crate::node::{Node, Thread};
+use crate::network::Network;
+use crate::node::{Node, REWRITTEN, Thread};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::{CpuNeed, Digest, Job, JobId, JobSpec, NodeId, TenantId};
+use tidewater_model::{CpuNeed, Digest, Job, JobId, JobSpec, NodeId, TenantId, ThreadId};
 use tidewater_scheduler::{Issued, Planner, Wait};
 
 pub const TICK: Duration = Duration::from_millis(10);
@@ -29,12 +30,15 @@ pub struct Running {
     pub habit: Habit,
     /// The CPU time that it has had.
     pub cpu_s: f64,
+    /// The part of each thread that has changed since its checkpoint, to a [`Network`].
+    pub rewritten: f64,
 }
 
 pub struct World {
     pub now: Duration,
     pub planner: Planner,
     pub nodes: Vec<Node>,
+    pub network: Option<Network>,
     pub weights: Vec<f64>,
     pub jobs: BTreeMap<JobId, Running>,
     pub ledger: Ledger,
@@ -54,6 +58,7 @@ impl World {
             now: Duration::ZERO,
             planner: Planner::new(Duration::ZERO, 0),
             nodes: nodes.into_iter().collect(),
+            network: None,
             weights: weights.to_vec(),
             jobs: BTreeMap::new(),
             ledger: Ledger::new(weights.len()),
@@ -99,12 +104,27 @@ impl World {
         self.try_submit(tenant, threads, mean_bytes, habit, CpuNeed::Level(1)).unwrap()
     }
 
-    /// Threads are born small, and then ask for sizes from a heavy-tailed distribution.
+    /// Draws the threads' sizes from a heavy-tailed distribution.
     pub fn try_submit(
         &mut self,
         tenant: usize,
         ranks: u64,
         mean_bytes: u64,
+        habit: Habit,
+        cpu: CpuNeed,
+    ) -> Result<JobId, Wait> {
+        let size = |world: &mut Self| {
+            (mean_bytes as f64 * (0.4 / (1.0 - world.random()).powf(0.66)).min(world.tail)) as u64
+        };
+        self.submit_sized(tenant, ranks, size, habit, cpu)
+    }
+
+    /// Threads are born small, and then each asks for the next `size`.
+    pub fn submit_sized(
+        &mut self,
+        tenant: usize,
+        ranks: u64,
+        mut size: impl FnMut(&mut Self) -> u64,
         habit: Habit,
         cpu: CpuNeed,
     ) -> Result<JobId, Wait> {
@@ -123,15 +143,13 @@ impl World {
         let (tenant, birth_bytes) = (TenantId(tenant as u32), BIRTH_BYTES);
         let job = Job { id, tenant, spec, seed: [0; 32], cpu, birth_bytes, home_bytes: 0 };
         self.planner.add_job(&job);
-        self.jobs.insert(id, Running { job, habit, cpu_s: 0.0 });
+        self.jobs.insert(id, Running { job, habit, cpu_s: 0.0, rewritten: REWRITTEN });
         let placed =
             self.planner.place_ranks(self.now, id, ranks).inspect_err(|_| self.cancel(id))?;
-        for (node, threads) in placed {
-            for _ in 0..threads {
-                let size =
-                    mean_bytes as f64 * (0.4 / (1.0 - self.random()).powf(0.66)).min(self.tail);
-                self.nodes[node.0 as usize].admit(id, Thread::newborn(size as u64));
-            }
+        let homes = placed.into_iter().flat_map(|(node, threads)| (0..threads).map(move |_| node));
+        for (home, rank) in homes.zip(0..) {
+            let thread = Thread { id: ThreadId(rank), ..Thread::newborn(size(self)) };
+            self.nodes[home.0 as usize].admit(id, thread);
         }
         self.plan_at = self.now;
         Ok(id)
@@ -177,8 +195,9 @@ impl World {
 
     /// A lost node joins again, empty.
     pub fn bring_back(&mut self, node: usize) {
-        let spec = &self.nodes[node].member.spec;
-        self.nodes[node] = Node::new(node as u32, spec.cpus, spec.memory_bytes);
+        let (spec, sent) = (self.nodes[node].member.spec.clone(), self.nodes[node].sent);
+        self.nodes[node] = Node::new(node as u32, spec.cpus, 0).with(|new| *new = spec);
+        self.nodes[node].sent = sent;
         self.planner.set_member(&self.nodes[node].member);
         self.plan_at = self.now;
     }
@@ -199,7 +218,7 @@ impl World {
         (self.now - start).as_secs_f64()
     }
 
-    fn tick(&mut self) {
+    pub fn tick(&mut self) {
         if self.now >= self.plan_at {
             let plan = self.planner.plan(self.now);
             plan.poke.iter().for_each(|node| self.nodes[node.0 as usize].report_at = self.now);
@@ -210,17 +229,23 @@ impl World {
         for (to, bytes) in self.nodes.iter().flat_map(Node::reservations) {
             reserved[to.0 as usize] += bytes;
         }
+        let mut room = Vec::new();
         for (node, reserved) in self.nodes.iter_mut().zip(reserved) {
             node.reserved_bytes = reserved;
-            node.allocate();
-            assert!(node.used_bytes() <= node.member.spec.memory_bytes, "a node is overcommitted");
-            if node.member.session.is_some() {
+            room.push(node.allocate());
+            if node.is_up() {
                 node.heartbeat(self.now, &mut self.planner, &self.jobs);
                 node.govern(self.now, &self.jobs);
             }
         }
         self.compute();
-        self.transfer();
+        match self.network.take() {
+            Some(mut network) => {
+                network.carry(self, room);
+                self.network = Some(network);
+            }
+            None => self.transfer(),
+        }
         self.now += TICK;
     }
 
@@ -235,9 +260,9 @@ impl World {
             }
         }
         let mut used = vec![0.0; self.weights.len()];
-        for node in &mut self.nodes {
+        for node in self.nodes.iter_mut().filter(|node| node.is_up()) {
             for (job, worker) in &mut node.workers {
-                let Running { job: Job { tenant, .. }, habit, cpu_s } =
+                let Running { job: Job { tenant, .. }, habit, cpu_s, .. } =
                     self.jobs.get_mut(job).unwrap();
                 let cpus = worker.run(self.now, *habit, slowest[job]);
                 *cpu_s += cpus * TICK.as_secs_f64();
@@ -250,7 +275,7 @@ impl World {
         self.ledger.record(cpus, &self.weights, &demands, &used);
     }
 
-    /// Each order is a flow, and flows share links max-min fairly.
+    /// The plain wire: each order is a flow, and flows share links max-min fairly.
     fn transfer(&mut self) {
         let count = self.nodes.len();
         let mut flows: Vec<(usize, usize, [usize; 2])> = Vec::new();

@@ -4,10 +4,10 @@ use crate::{
     enclosure,
     faults::{self, Witnesses},
     figures::Figures,
-    micro, places, report, run,
+    micro, model, places, report, run,
     scenario::Scenario,
     testbed::Subject,
-    trace::Trace,
+    trace::{Conditions, Trace},
 };
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -42,6 +42,9 @@ pub struct Args {
     /// You will deal that cluster faults yourself, so a node that loses its lease counts as struck.
     #[arg(long, requires = "cluster")]
     faults_by_hand: bool,
+    /// Plays the scenario on a model, of the hardware that this file describes: see `scenarios/hardware`.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["Subject", "cluster"])]
+    model: Option<PathBuf>,
     #[command(flatten)]
     subject: Subject,
 }
@@ -75,16 +78,26 @@ pub fn main(args: Args) -> Result<()> {
         notes.push(format!("nodes ran with {}", args.subject.node_arg.join(" ")));
     }
     notes.extend(args.subject.binary.iter().map(|it| format!("measured {}", it.display())));
-    let trace = run::run(&run::Plan {
-        name: path.file_stem().unwrap_or_default().to_string_lossy().into(),
-        folder: path.parent().context("a file has a folder")?.into(),
-        scenario,
-        seed,
-        cluster: args.cluster,
-        faults_by_hand: args.faults_by_hand,
-        subject: args.subject,
-        notes,
-    })?;
+    let name = path.file_stem().unwrap_or_default().to_string_lossy().into();
+    let folder = path.parent().context("a file has a folder")?;
+    let trace = match args.model.or(scenario.model.as_ref().map(|file| folder.join(file))) {
+        Some(file) => {
+            let hardware = file.file_stem().unwrap_or_default().to_string_lossy();
+            notes.push(format!("the hardware is `{hardware}`"));
+            let conditions = Conditions { scenario: name, seed, notes, ..Conditions::default() };
+            model::run(&scenario, model::hardware(&file)?, conditions)?
+        }
+        None => run::run(&run::Plan {
+            name,
+            folder: folder.into(),
+            scenario,
+            seed,
+            cluster: args.cluster,
+            faults_by_hand: args.faults_by_hand,
+            subject: args.subject,
+            notes,
+        })?,
+    };
     if let Some(path) = &args.trace {
         fs::write(path, serde_json::to_vec(&trace)?).with_context(|| path.display().to_string())?;
     }

@@ -17,6 +17,7 @@ pub mod figures;
 pub mod growth;
 pub mod interrupt;
 pub mod micro;
+mod model;
 mod observe;
 pub mod places;
 mod report;

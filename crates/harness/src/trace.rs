@@ -4,7 +4,7 @@
 //! *complete*, so that nothing is seen earlier than it happened. Nodes, tenants and jobs are
 //! named by their positions in the lists here.
 
-use crate::scenario::{Bystander, Fault};
+use crate::scenario::{Bystander, Fault, Schedule};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -235,6 +235,15 @@ pub struct Trip {
 }
 
 impl Trace {
+    /// Puts right the ends of the spike and the cycle, where it was the jobs that decided them.
+    pub fn close(&mut self, margin_s: f64, ended_s: f64) {
+        if let Some(spike) = self.spike.as_mut().filter(|_| self.spike_ran_out) {
+            let demands = self.demands.iter().filter(|demand| demand.spike);
+            spike.until = demands.map(|demand| demand.during.until).fold(spike.from, f64::max);
+        }
+        self.cycle = Schedule::cycle(self.spike, margin_s, ended_s);
+    }
+
     /// Whether a node can run threads: the cluster says so, and the harness has not struck it.
     pub fn usable(&self, view: &View, node: usize) -> bool {
         let struck = |outage: &Outage| outage.node == node && outage.during.contains(view.at);

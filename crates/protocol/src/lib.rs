@@ -7,7 +7,7 @@
 //! |---|---|
 //! | Who may run a thread? (P1) | [`entry`], [`directory`] at the leader, [`custody`] at a node |
 //! | Until when? | [`leases`]; in a large cluster, [`cells`] and [`warrants`] |
-//! | Which threads move, and which pages when? | [`deal`], [`precopy`], [`postcopy`] |
+//! | Which threads move, and which pages when? | [`deal`], [`lanes`], [`precopy`], [`postcopy`] |
 //! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
 //! | What is a lost thread restored from? | [`recovery`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
@@ -25,6 +25,7 @@ pub mod directory;
 pub mod durability;
 pub mod entry;
 pub mod holders;
+pub mod lanes;
 pub mod leases;
 pub mod ledger;
 pub mod postcopy;

@@ -30,6 +30,11 @@ pub use error::Error;
 pub use inbox::{Inbound, Incoming};
 pub use message::Responder;
 
+/// Storm control's decisions, which are pure, for a model to run without sockets.
+pub mod bargain {
+    pub use crate::pace::{Appetite, FILL, FlowId, Ledger, Settlement, Signal};
+}
+
 /// Raised whenever anything that the parts say to one another changes shape.
 pub const WIRE_VERSION: u32 = 6;
 

@@ -32,6 +32,7 @@ impl Bench<'_> {
             link_mbit: None,
             per_machine: 1,
             rack: None,
+            per_rack: None,
         };
         Ok(Rig { testbed: Testbed::start(&[nodes], 1, self.subject)? })
     }
@@ -49,6 +50,7 @@ impl Bench<'_> {
             link_mbit: Some(link_mbit),
             per_machine: 1,
             rack: None,
+            per_rack: None,
         };
         let subject = Subject {
             binary: self.subject.binary.clone(),

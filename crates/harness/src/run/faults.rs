@@ -14,7 +14,7 @@ const LATELY_S: f64 = 2.0;
 const POLL_S: f64 = 0.05;
 
 /// Strikes `count` nodes together: the one that is named, and those that follow it.
-pub fn inflict(
+pub(super) fn inflict(
     stage: &Stage,
     wanted: Fault,
     node: &Label,
@@ -98,7 +98,7 @@ fn crash_leader(stage: &Stage, testbed: &Testbed, lasts_s: Option<f64>) -> Resul
     Ok(())
 }
 
-fn choose(trace: &Trace, label: &Label) -> Result<usize> {
+pub fn choose(trace: &Trace, label: &Label) -> Result<usize> {
     let now = trace.views.last().context("the cluster has not been seen yet")?;
     let usable = || (0..trace.nodes.len()).filter(|&node| trace.usable(now, node));
     let bytes = |node: &NodeView| node.loads.values().map(|load| load.bytes).sum::<u64>();

@@ -1,7 +1,10 @@
 //! Submits one line's job, sees it to its end, and judges it.
 
 use super::{Stage, bystander::Placements, kind::Kind, native::fields};
-use crate::trace::{Demand, Job, Outcome, Span};
+use crate::{
+    scenario::JobKind,
+    trace::{Demand, Job, Outcome, Span},
+};
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tidewater_client::{Error, fresh_key};
@@ -14,12 +17,23 @@ const HTTP_CONFLICT: u16 = 409;
 const POLL_S: f64 = 0.5;
 
 /// One submission in the timeline, with its resubmissions.
-pub struct Submitter<'a> {
+pub(super) struct Submitter<'a> {
     pub stage: &'a Stage<'a>,
     pub tenant: usize,
     pub kind: &'a str,
     pub spike: bool,
     pub keep_until: Option<f64>,
+}
+
+/// The parts of a job's demand in which it is awake.
+pub fn demands(kind: &JobKind, whole: Demand) -> impl Iterator<Item = Demand> {
+    let (Span { from, until }, naps_s) = (whole.during, kind.naps_s);
+    let awake_s = naps_s.unwrap_or(until - from);
+    let wakings = std::iter::successors(Some(from), move |from| Some(from + 2.0 * awake_s));
+    wakings.take_while(move |&from| from < until).map(move |from| Demand {
+        during: Span { from, until: until.min(from + awake_s) },
+        ..whole
+    })
 }
 
 impl Submitter<'_> {
@@ -47,18 +61,8 @@ impl Submitter<'_> {
         let during = Span { from: due_at, until: self.keep_until.unwrap_or(ended_at) };
         let largest = recorder.trace().nodes.iter().map(|node| node.cpus).fold(0.0, f64::max);
         let cpus = if admitted { self.kind().spec.demand_cpus(largest) } else { 0.0 };
-        let awake_s = self.kind().spec.naps_s.unwrap_or(during.seconds());
-        let mut from = during.from;
-        while from < during.until {
-            let during = Span { from, until: during.until.min(from + awake_s) };
-            recorder.trace().demands.push(Demand {
-                tenant: self.tenant,
-                during,
-                cpus,
-                spike: self.spike,
-            });
-            from += 2.0 * awake_s;
-        }
+        let demand = Demand { tenant: self.tenant, during, cpus, spike: self.spike };
+        recorder.trace().demands.extend(demands(&self.kind().spec, demand));
     }
 
     fn kind(&self) -> &Kind {

@@ -1,8 +1,8 @@
 //! Runs a scenario: native runs first, then the cluster, its tenants and the timeline.
 
 mod bystander;
-mod faults;
-mod jobs;
+pub mod faults;
+pub mod jobs;
 mod kind;
 pub mod native;
 mod progress;
@@ -215,11 +215,7 @@ fn record(
             false => trace.leases_lost = outages.len(),
         }
     }
-    if let Some(spike) = trace.spike.as_mut().filter(|_| trace.spike_ran_out) {
-        let demands = trace.demands.iter().filter(|demand| demand.spike);
-        spike.until = demands.map(|demand| demand.during.until).fold(spike.from, f64::max);
-    }
-    trace.cycle = Schedule::cycle(trace.spike, scenario.margin_s, ended_s);
+    trace.close(scenario.margin_s, ended_s);
     witnesses.iter().try_for_each(|witnesses| witnesses.close(&trace, recorder.now()))?;
     Ok(trace)
 }

@@ -19,6 +19,8 @@ pub struct Scenario {
     pub limit_s: f64,
     /// What kind of evidence the figures are: "real bytes", say.
     pub tier: Option<String>,
+    /// The scenario is only ever modelled, on the hardware that this file describes.
+    pub model: Option<PathBuf>,
     /// How much of the time before and after the spike belongs to the measured cycle.
     #[serde(default = "default_margin_s")]
     pub margin_s: f64,
@@ -54,6 +56,8 @@ pub struct NodeGroup {
     #[serde(default = "one")]
     pub per_machine: usize,
     pub rack: Option<Label>,
+    /// Divides the group into racks of so many nodes.
+    pub per_rack: Option<std::num::NonZeroUsize>,
 }
 
 /// With these, a history is recorded and checked against the promises.

@@ -128,17 +128,19 @@ impl Drop for Testbed {
     }
 }
 
-fn nodes(groups: &[NodeGroup]) -> Vec<NodeOptions> {
+pub(crate) fn nodes(groups: &[NodeGroup]) -> Vec<NodeOptions> {
     let mut nodes = Vec::new();
     for group in groups {
         for nth in 0..group.count {
             nodes.push(NodeOptions {
                 // A machine is named after its first node.
                 machine: format!("machine-{}", nodes.len() - nth % group.per_machine),
-                rack: group.rack.as_ref().map(|rack| match rack {
-                    Label::Number(number) => format!("rack-{number}"),
-                    Label::Name(name) => name.clone(),
-                }),
+                rack: match (&group.rack, group.per_rack) {
+                    (_, Some(size)) => Some(format!("rack-at-{}", nodes.len() - nth % size)),
+                    (Some(Label::Number(number)), _) => Some(format!("rack-{number}")),
+                    (Some(Label::Name(name)), _) => Some(name.clone()),
+                    (None, None) => None,
+                },
                 link_bits_per_s: group.link_mbit.map(|mbit| mbit * 1_000_000),
                 ..NodeOptions::new(nodes.len(), group.cpus, group.memory_mib << 20)
             });

@@ -13,15 +13,10 @@ use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::deal::{Candidate, deal};
 use tidewater_protocol::entry::Seat;
+use tidewater_protocol::lanes;
 use tidewater_protocol::wire::control::Order;
 use tidewater_protocol::wire::peer::Reply;
 use tidewater_transport::{Class, Responder};
-
-const WINDOW_THREADS: usize = 64;
-const WINDOW_BYTES: u64 = 32 << 20;
-/// A warm thread's *bulk* is this much less than its size, since most of it comes from a disk.
-const WARM_DISCOUNT: u64 = 4;
-const MAX_LANES: usize = 8;
 
 pub struct Convoy {
     job: JobId,
@@ -58,10 +53,6 @@ struct Lane {
 impl Lane {
     fn bytes(&self) -> u64 {
         self.window.values().sum()
-    }
-
-    fn has_room(&self) -> bool {
-        self.window.len() < 2 || (self.window.len() < WINDOW_THREADS && self.bytes() < WINDOW_BYTES)
     }
 }
 
@@ -148,7 +139,7 @@ impl Session {
             let copy = &mut self.thread(ThreadKey { job, thread }).copy;
             copy.convoy = Some(id);
             let warm = copy.warm_nodes().any(|node| node == to);
-            waiting.insert(thread, copy.charge_bytes / if warm { WARM_DISCOUNT } else { 1 });
+            waiting.insert(thread, lanes::bulk(copy.charge_bytes, warm));
         }
         let convoy = Convoy {
             job,
@@ -226,24 +217,11 @@ impl Session {
 
     /// Deals with the convoy's next thread, and says whether there may be another.
     fn load_one(&mut self, id: u64) -> bool {
-        let lanes = super::lanes_to_fill(self.node.spec.link_bits_per_s);
-        // A lane is six kernel threads, which a node with a sliver of a CPU has no use for.
-        let most = MAX_LANES.min((self.node.spec.cpus * MAX_LANES as f64).ceil() as usize);
-        let lanes = lanes.min(most).div_ceil(self.moves.convoys.len().max(1));
+        let (spec, convoys) = (&self.node.spec, self.moves.convoys.len());
+        let lanes = lanes::for_each(convoys, spec.link_bits_per_s, spec.cpus);
         let Some(convoy) = self.moves.convoys.get_mut(&id) else { return false };
-        let emptiest = convoy
-            .lanes
-            .iter()
-            .enumerate()
-            .filter(|(_, lane)| lane.has_room())
-            .min_by_key(|(_, lane)| lane.bytes());
-        let lane = match emptiest {
-            Some((at, lane)) if convoy.lanes.len() >= lanes || lane.bytes() < WINDOW_BYTES / 8 => {
-                at
-            }
-            _ if convoy.lanes.len() < lanes => convoy.lanes.len(),
-            _ => return false,
-        };
+        let windows = convoy.lanes.iter().map(|lane| (lane.window.len(), lane.bytes()));
+        let Some(lane) = lanes::next(windows, lanes) else { return false };
         let Some(thread) = convoy.ready.pop_front() else { return false };
         if !convoy.waiting.contains_key(&thread) {
             return true;

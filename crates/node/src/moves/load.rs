@@ -15,12 +15,8 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use tidewater_model::PageSet;
 use tidewater_protocol::chain::Stamp;
+use tidewater_protocol::lanes;
 use tidewater_sabotage::{Step, reach};
-
-/// One reader leaves the disk idle while it checks and fills. A large thread, which would otherwise
-/// be the last to arrive, gets several.
-const BYTES_PER_READER: u64 = 8 << 20;
-const MOST_READERS: u64 = 3;
 
 /// The address below which the disk may still fill one thread's pages.
 #[derive(Clone)]
@@ -83,7 +79,7 @@ pub fn load(
         })
     };
     std::thread::scope(|scope| {
-        let readers = 1..MOST_READERS.min(held.bytes().div_ceil(BYTES_PER_READER));
+        let readers = 1..lanes::readers(held.bytes());
         let others = Vec::from_iter(readers.map(|_| scope.spawn(|| read_on(&mut chunk_buffer()))));
         read_on(buffer)?;
         others.into_iter().try_for_each(|other| other.join().expect("reading does not panic"))

@@ -32,16 +32,6 @@ const LULL: Duration = Duration::from_millis(500);
 /// Past this, a run of moves holds up no more checkpoints.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(15);
 
-/// About what one lane carries, since one core encrypts and one lands its bytes.
-const LANE_BITS_PER_S: u64 = 3_000_000_000;
-/// For a link whose speed is not known.
-const USUAL_LANES: usize = 4;
-
-/// How many lanes it takes to fill a link.
-fn lanes_to_fill(link_bits_per_s: Option<u64>) -> usize {
-    link_bits_per_s.map_or(USUAL_LANES, |bits| bits.div_ceil(LANE_BITS_PER_S).max(1) as usize)
-}
-
 #[derive(Default)]
 pub struct State {
     convoys: BTreeMap<u64, convoy::Convoy>,

@@ -6,6 +6,7 @@
 
 use parking_lot::Mutex;
 use tidewater_model::TenantId;
+use tidewater_protocol::lanes;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Way {
@@ -24,7 +25,7 @@ pub struct Turn<'a>(&'a Turns, (TenantId, Way));
 
 impl Turns {
     pub fn new(link_bits_per_s: Option<u64>) -> Self {
-        Self { most: super::lanes_to_fill(link_bits_per_s), taken: Mutex::default() }
+        Self { most: lanes::to_fill(link_bits_per_s), taken: Mutex::default() }
     }
 
     pub(super) fn take(&self, tenant: TenantId, way: Way) -> Option<Turn<'_>> {

@@ -17,18 +17,20 @@ const HUNGRY: f64 = 0.93;
 /// From here even a flow whose reader had stopped regains a fast link within a second.
 const MIN_RATE: f64 = 4e6;
 
-pub(super) struct Appetite {
+pub struct Appetite {
     limit: f64,
     elapsed: Duration,
     allowed_bytes: f64,
     sent_bytes: f64,
 }
 
-impl Appetite {
-    pub fn new() -> Self {
+impl Default for Appetite {
+    fn default() -> Self {
         Self::at_most(f64::INFINITY)
     }
+}
 
+impl Appetite {
     fn at_most(limit: f64) -> Self {
         Self { limit, elapsed: Duration::ZERO, allowed_bytes: 0.0, sent_bytes: 0.0 }
     }
@@ -65,7 +67,7 @@ mod tests {
     #[test]
     fn the_limit_follows_a_slow_flow_down_and_back_up() {
         const SHARE: f64 = 100e6;
-        let mut appetite = Appetite::new();
+        let mut appetite = Appetite::default();
         let mut run = |able: f64| {
             for _ in 0..300 {
                 let rate = appetite.limit().min(SHARE);

@@ -19,17 +19,17 @@ const NEGLIGIBLE: f64 = 0.004;
 const CLEAR: f64 = 1.02;
 
 /// Names one spell of sending. It is never used again, so a late grant cannot be misapplied.
-pub(super) type FlowId = u64;
+pub type FlowId = u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Signal {
+pub enum Signal {
     /// The sender's flows, each limited to what the sender's link offers it.
     Ask(Vec<(FlowId, Claim)>),
     Grant(Vec<(FlowId, f64)>),
 }
 
 #[derive(Default)]
-pub(super) struct Ledger<Peer> {
+pub struct Ledger<Peer> {
     accounts: BTreeMap<Peer, Account>,
 }
 
@@ -49,7 +49,7 @@ struct Outflow {
     urge: Urge,
 }
 
-pub(super) struct Settlement<Peer> {
+pub struct Settlement<Peer> {
     /// For each outflow that has a grant.
     pub rates: Vec<(FlowId, f64)>,
     pub signals: Vec<(Peer, Signal)>,

@@ -23,7 +23,10 @@ mod share;
 mod socket;
 mod valve;
 
-pub(crate) use ledger::Signal;
+pub use appetite::Appetite;
+pub use ledger::{FlowId, Ledger, Settlement, Signal};
+pub use pacer::FILL;
+
 pub(crate) use meter::Meter;
 pub(crate) use pacer::{Pacer, Pacing};
 pub(crate) use socket::await_bytes;

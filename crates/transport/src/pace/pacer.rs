@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 /// The part of a link that is handed out. The rest drains whatever queue has formed.
-const FILL: f64 = 0.995;
+pub const FILL: f64 = 0.995;
 /// Bulk keeps this part of a link, however busy it is with messages.
 const MIN_FOR_BULK: f64 = 0.25;
 /// How soon a flow that has stopped is noticed. The runtime's timer adds up to a millisecond.
@@ -162,7 +162,7 @@ impl Task {
             Event::Start(_, socket, flow) => {
                 let seen = |it: Arc<Socket>| Some((status_of(&it)?, *it.urge.lock()));
                 let Some((status, urge)) = socket.upgrade().and_then(seen) else { return };
-                let (appetite, observed_at) = (Appetite::new(), Instant::now());
+                let (appetite, observed_at) = (Appetite::default(), Instant::now());
                 self.next_id += 1;
                 self.ledger.want(peer, self.next_id, flow, appetite.limit(), urge);
                 let outflow = Outflow {

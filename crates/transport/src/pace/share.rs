@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// Either number may be infinite.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Claim {
+pub struct Claim {
     pub flow: Flow,
     /// The most that the link at its other end allows.
     pub limit: f64,

@@ -182,6 +182,7 @@ impl<'a> Moves<'a> {
             link_mbit: Some(1000),
             per_machine: 1,
             rack: None,
+            per_rack: None,
         };
         let rig = Rig { testbed: Testbed::start(&[nodes], 1, bench.subject)? };
         rig.testbed.unshaped_because.iter().for_each(|why| println!("  unshaped: {why}"));

@@ -1,0 +1,128 @@
+//! The threads that one order takes, in lanes that are filled by the node's own rules.
+//!
+//! A thread's changed bytes must cross the link. Its unchanged ones, if the destination has its
+//! checkpoint, come from that disk, and from the link too whenever the link has nothing else to do.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+use tidewater_model::{JobId, ThreadId};
+use tidewater_protocol::lanes;
+
+pub struct Convoy {
+    pub job: JobId,
+    pub starts_at: Duration,
+    pub waiting: VecDeque<Cargo>,
+    pub lanes: Vec<Lane>,
+}
+
+pub struct Cargo {
+    pub thread: ThreadId,
+    pub bytes: u64,
+    bulk: u64,
+    /// What is still to come.
+    changed_bytes: f64,
+    unchanged_bytes: f64,
+}
+
+#[derive(Default)]
+pub struct Lane {
+    window: Vec<Cargo>,
+}
+
+/// What is in a lane's window.
+#[derive(Default)]
+pub struct Load {
+    /// The mean size.
+    pub thread_bytes: f64,
+    pub changed_bytes: f64,
+    pub unchanged_bytes: f64,
+    /// The changed bytes of threads that wait for nothing else.
+    pub ready_bytes: f64,
+    pub readers: u64,
+}
+
+impl Cargo {
+    /// `rewritten` is the part that has changed, if the destination has the thread's checkpoint.
+    pub fn new(thread: ThreadId, bytes: u64, rewritten: Option<f64>) -> Self {
+        let changed_bytes = bytes as f64 * rewritten.unwrap_or(1.0);
+        let bulk = lanes::bulk(bytes, rewritten.is_some());
+        Self { thread, bytes, bulk, changed_bytes, unchanged_bytes: bytes as f64 - changed_bytes }
+    }
+}
+
+impl Convoy {
+    /// Fills the windows, and takes what that reserves from the destination's `room`. A thread that
+    /// does not fit is refused, and stays where it is.
+    pub fn load(&mut self, most_lanes: usize, room: &mut u64) {
+        let window = |lane: &Lane| (lane.window.len(), lane.bulk());
+        while let Some(at) = lanes::next(self.lanes.iter().map(window), most_lanes)
+            && let Some(cargo) = self.waiting.pop_front()
+        {
+            if let Some(left) = room.checked_sub(cargo.bytes) {
+                self.lanes.resize_with(self.lanes.len().max(at + 1), Lane::default);
+                self.lanes[at].window.push(cargo);
+                *room = left;
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.lanes.iter().all(Lane::is_idle)
+    }
+
+    pub fn reserved_bytes(&self) -> u64 {
+        self.lanes.iter().flat_map(|lane| &lane.window).map(|cargo| cargo.bytes).sum()
+    }
+
+    /// What a lane tells the pacer that it has left.
+    pub fn backlog_bytes(&self, lane: &Lane) -> u64 {
+        let left = |cargo: &Cargo| (cargo.changed_bytes + cargo.unchanged_bytes) as u64;
+        let waiting: u64 = self.waiting.iter().map(|cargo| cargo.bulk).sum();
+        let in_hand: u64 = lane.window.iter().map(|cargo| left(cargo).min(cargo.bulk)).sum();
+        in_hand + waiting / self.lanes.len() as u64
+    }
+}
+
+impl Lane {
+    pub fn is_idle(&self) -> bool {
+        self.window.is_empty()
+    }
+
+    fn bulk(&self) -> u64 {
+        self.window.iter().map(|cargo| cargo.bulk).sum()
+    }
+
+    pub fn load(&self) -> Load {
+        let sum = |of: fn(&Cargo) -> f64| self.window.iter().map(of).sum::<f64>();
+        let loading = self.window.iter().find(|cargo| cargo.unchanged_bytes > 0.0);
+        Load {
+            thread_bytes: sum(|cargo| cargo.bytes as f64) / self.window.len() as f64,
+            changed_bytes: sum(|cargo| cargo.changed_bytes),
+            unchanged_bytes: sum(|cargo| cargo.unchanged_bytes),
+            ready_bytes: sum(|it| if it.unchanged_bytes > 0.0 { 0.0 } else { it.changed_bytes }),
+            readers: loading.map_or(0, |cargo| lanes::readers(cargo.bytes)),
+        }
+    }
+
+    /// The disk works forwards through the window. The link ships the threads that are loaded, and
+    /// otherwise works backwards to meet it. Returns the threads that have landed.
+    pub fn carry(&mut self, mut by_disk: f64, mut by_link: f64) -> Vec<ThreadId> {
+        for cargo in &mut self.window {
+            spend(&mut by_disk, &mut cargo.unchanged_bytes);
+        }
+        for cargo in self.window.iter_mut().filter(|cargo| cargo.unchanged_bytes == 0.0) {
+            spend(&mut by_link, &mut cargo.changed_bytes);
+        }
+        for cargo in self.window.iter_mut().rev() {
+            spend(&mut by_link, &mut cargo.unchanged_bytes);
+            spend(&mut by_link, &mut cargo.changed_bytes);
+        }
+        let landed = self.window.extract_if(.., |it| it.changed_bytes + it.unchanged_bytes < 1.0);
+        landed.map(|cargo| cargo.thread).collect()
+    }
+}
+
+fn spend(budget: &mut f64, left: &mut f64) {
+    let spent = budget.min(*left);
+    (*budget, *left) = (*budget - spent, *left - spent);
+}

@@ -1,0 +1,61 @@
+//! A small spike in the model: that it repeats, and that it obeys its hardware.
+
+use super::*;
+use crate::{figures::Figures, places};
+
+const SCENARIO: &str = r#"
+limit_s = 40
+margin_s = 2
+nodes = [{ count = 8, per_rack = 4, cpus = 1, memory_mib = 4096, link_mbit = 1000 }]
+tenants = [{ name = "borrower" }, { name = "owner" }]
+timeline = [
+  { at = 0, tenant = "borrower", submit = "long" },
+  { at = 10, until = 30, tenant = "owner", submit = "many", spike = true },
+]
+job.long.run = { program = "p", threads = 400, args = "--mean-kib 8000 --largest-kib 64000" }
+job.many.run = { program = "p", threads = 40 }
+"#;
+
+fn figures(warm: bool, change: impl FnOnce(&mut Hardware)) -> Figures {
+    let text = SCENARIO.replace("64000", if warm { "64000 --checkpoint" } else { "64000" });
+    let mut hardware = hardware(&places::scenarios().join("hardware/racks.toml")).unwrap();
+    change(&mut hardware);
+    let trace = run(&Scenario::parse(&text).unwrap(), hardware, Conditions::default());
+    Figures::of(&trace.unwrap())
+}
+
+#[test]
+fn a_seed_gives_the_same_figures_and_they_say_that_they_are_a_models() {
+    let [first, second] = [(); 2].map(|()| serde_json::to_value(figures(true, |_| ())).unwrap());
+    assert_eq!(first, second);
+    assert_eq!(first["tier"], "model");
+    assert!(first["handover_s"].is_f64() && first["pause_p99_ms"].is_null());
+}
+
+#[test]
+fn a_cold_handover_is_bound_by_the_links_or_else_by_the_cores() {
+    let by_links = figures(false, |_| ()).spike;
+    let part_sent = by_links.handover_bytes_moved as f64 / by_links.displaced_bytes as f64;
+    let floors = by_links.packed_s.unwrap() / by_links.floor_s.unwrap();
+    // It may keep one spare machine of the four that the floor has it leave.
+    assert!(part_sent > 0.7 && (0.75..1.6).contains(&floors), "{by_links:?}");
+
+    // Each of at most five receivers lands 50 MB a second.
+    let by_cores = figures(false, |it| it.move_cpus = 0.05 * it.receive_cpu_s_per_gb).spike;
+    assert!(by_cores.packed_s.unwrap() > by_cores.handover_bytes_moved as f64 / 250e6);
+}
+
+#[test]
+fn a_warm_handover_sends_what_the_disks_do_not_bring() {
+    let fast = figures(true, |_| ()).spike;
+    let slow = figures(true, |it| it.disk_mb_per_s = 10.0).spike;
+    assert!(fast.packed_s.unwrap() < fast.floor_s.unwrap() / 2.0, "{fast:?}");
+    assert!(slow.handover_bytes_moved > 2 * fast.handover_bytes_moved, "{slow:?}");
+}
+
+#[test]
+fn the_shipped_hardware_parses() {
+    for entry in std::fs::read_dir(places::scenarios().join("hardware")).unwrap() {
+        hardware(&entry.unwrap().path()).unwrap();
+    }
+}

@@ -1,0 +1,87 @@
+//! What a kind of job does, as far as the model cares, read from its line in the scenario.
+//!
+//! The shipped workloads say it in their arguments. Any other program is taken to fill
+//! `run.memory_mib` in each thread, and to compute until it has used `expect.native_cpu_s`.
+
+use crate::scenario::JobKind;
+use anyhow::Result;
+use rand::{Rng, seq::SliceRandom};
+use tidewater_fluid::Habit;
+
+/// What a thread has beside its heap.
+const BASE_BYTES: f64 = 300e3;
+/// The shape of the Pareto distribution that the workloads draw their sizes from.
+const SHAPE: f64 = 1.5;
+/// What one cell of `seismic`'s grid takes, and the CPU for one step of it.
+const CELL_BYTES: f64 = 14.0;
+const CELL_STEP_S: f64 = 2.3e-9;
+
+pub struct Workload {
+    pub habit: Habit,
+    pub rewritten: f64,
+    pub ends: Ends,
+    /// It takes a checkpoint as soon as it has started.
+    pub checkpoints_at_once: bool,
+    pub checkpoint_every_s: Option<f64>,
+    threads: usize,
+    mean_bytes: f64,
+    largest_bytes: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ends {
+    AfterSeconds(f64),
+    AfterCpuSeconds(f64),
+    WithTheRun,
+}
+
+impl Workload {
+    pub fn of(kind: &JobKind) -> Result<Self> {
+        let (run, words) = (&kind.run, Vec::from_iter(kind.run.args.split_whitespace()));
+        let number = |flag: &str| {
+            words.windows(2).find(|pair| pair[0] == flag).and_then(|it| it[1].parse::<f64>().ok())
+        };
+        let cells = number("--width").zip(number("--height")).map(|(across, down)| across * down);
+        let grid_cpu_s = cells.zip(number("--steps")).map(|(it, steps)| it * steps * CELL_STEP_S);
+        let mean_bytes = (number("--mean-kib").map(|kib| kib * 1024.0))
+            .or(cells.map(|cells| cells * CELL_BYTES / run.threads as f64))
+            .or(run.memory_mib.map(|mib| (mib << 20) as f64 - BASE_BYTES));
+        let in_step = cells.is_some() || words.contains(&"--lockstep");
+        Ok(Self {
+            habit: match kind.wants_cpus {
+                Some(0.0) => Habit::Asleep,
+                _ if in_step => Habit::Lockstep,
+                _ => Habit::Busy,
+            },
+            rewritten: number("--rewritten-percent")
+                .map_or(cells.map_or(0.1, |_| 1.0), |it| it / 100.0),
+            ends: (number("--plus").map(Ends::AfterSeconds))
+                .or(kind.expect.native_cpu_s.or(grid_cpu_s).map(Ends::AfterCpuSeconds))
+                .unwrap_or(Ends::WithTheRun),
+            checkpoints_at_once: words.contains(&"--checkpoint"),
+            checkpoint_every_s: run.checkpoint_every_s()?,
+            threads: run.threads,
+            mean_bytes: mean_bytes.unwrap_or(0.0),
+            largest_bytes: number("--largest-kib").map(|kib| kib * 1024.0),
+        })
+    }
+
+    /// Each rank's size: the quantiles of a capped Pareto distribution, in a random order.
+    pub fn sizes(&self, random: &mut impl Rng) -> Vec<u64> {
+        let Some(largest) = self.largest_bytes else {
+            return vec![(BASE_BYTES + self.mean_bytes) as u64; self.threads];
+        };
+        let mean_from =
+            |least: f64| least * (SHAPE - (least / largest).powf(SHAPE - 1.0)) / (SHAPE - 1.0);
+        let (mut low, mut high) = (0.0, self.mean_bytes);
+        for _ in 0..50 {
+            let middle = f64::midpoint(low, high);
+            *(if mean_from(middle) < self.mean_bytes { &mut low } else { &mut high }) = middle;
+        }
+        let quantiles = (0..self.threads).map(|nth| (nth as f64 + 0.5) / self.threads as f64);
+        let heaps = quantiles.map(|quantile| (high / quantile.powf(1.0 / SHAPE)).min(largest));
+        let mut sizes = Vec::from_iter(heaps.map(|heap| (BASE_BYTES + heap) as u64));
+        sizes.shuffle(random);
+        sizes
+    }
+}

@@ -1,0 +1,53 @@
+//! How many lanes carry a convoy of threads, and how much each takes on at a time.
+//!
+//! A lane is one stream and the kernel threads at its ends. Its *window* is the threads that it has
+//! offered and not yet landed.
+
+/// About what one lane carries, since one core encrypts and one lands its bytes.
+const LANE_BITS_PER_S: u64 = 3_000_000_000;
+/// For a link whose speed is not known.
+const USUAL_LANES: usize = 4;
+pub const MAX_LANES: usize = 8;
+
+const WINDOW_THREADS: usize = 64;
+const WINDOW_BYTES: u64 = 32 << 20;
+/// A warm thread's *bulk* is this much less than its size, since most of it comes from a disk.
+const WARM_DISCOUNT: u64 = 4;
+
+/// One reader leaves the disk idle while it checks and fills. A large thread, which would otherwise
+/// be the last to arrive, gets several.
+const BYTES_PER_READER: u64 = 8 << 20;
+const MOST_READERS: u64 = 3;
+
+/// How many lanes it takes to fill a link.
+pub fn to_fill(link_bits_per_s: Option<u64>) -> usize {
+    link_bits_per_s.map_or(USUAL_LANES, |bits| bits.div_ceil(LANE_BITS_PER_S).max(1) as usize)
+}
+
+/// The lanes that each of a node's convoys may have.
+pub fn for_each(convoys: usize, link_bits_per_s: Option<u64>, cpus: f64) -> usize {
+    // A lane is six kernel threads, which a node with a sliver of a CPU has no use for.
+    let most = MAX_LANES.min((cpus * MAX_LANES as f64).ceil() as usize);
+    to_fill(link_bits_per_s).min(most).div_ceil(convoys.max(1))
+}
+
+pub fn bulk(bytes: u64, warm: bool) -> u64 {
+    bytes / if warm { WARM_DISCOUNT } else { 1 }
+}
+
+/// The lane for a convoy's next thread, given each window's threads and bulk. It is one past the
+/// last if a new lane should be opened, and `None` if the thread must wait.
+pub fn next(windows: impl ExactSizeIterator<Item = (usize, u64)>, most: usize) -> Option<usize> {
+    let open = windows.len();
+    let has_room = |threads, bulk| threads < 2 || (threads < WINDOW_THREADS && bulk < WINDOW_BYTES);
+    let roomy = windows.enumerate().filter(|&(_, (threads, bulk))| has_room(threads, bulk));
+    match roomy.min_by_key(|&(_, (_, bulk))| bulk) {
+        Some((at, (_, bulk))) if open >= most || bulk < WINDOW_BYTES / 8 => Some(at),
+        _ => (open < most).then_some(open),
+    }
+}
+
+/// How many read so much of a checkpoint side by side.
+pub fn readers(bytes: u64) -> u64 {
+    MOST_READERS.min(bytes.div_ceil(BYTES_PER_READER))
+}
