@@ -19,6 +19,11 @@ pub const SMALL_JOB: u64 = 8;
 /// A thread is moved by choice only if it would run this much faster.
 const WORTHWHILE: f64 = 1.03;
 
+/// Whether a job has no more threads than [`SMALL_JOB`], or than a node has CPUs.
+pub fn is_small_job(threads: u64, node_cpus: f64) -> bool {
+    threads <= SMALL_JOB.max(node_cpus as u64)
+}
+
 /// The threads of one job on one site.
 #[derive(Clone, Copy, Debug)]
 pub struct Part {
@@ -66,7 +71,7 @@ pub fn parts(
             .max(LEAST_DEMAND),
             thread_bytes: load.thread_bytes(),
             is_whole: books.jobs[&job].threads == load.reported.threads
-                && load.reported.threads <= SMALL_JOB,
+                && is_small_job(load.reported.threads, survey.sites[site].cpus),
         });
     }
     groups

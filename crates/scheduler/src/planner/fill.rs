@@ -3,7 +3,7 @@
 //! Growing waits for a shortfall to prove itself, since it moves a great deal. But when a few jobs
 //! end and leave one node dry, a few threads mend that, at nobody's cost, and so need not wait.
 
-use super::balance::{Part, SMALL_JOB, parts};
+use super::balance::{Part, is_small_job, parts};
 use super::books::Books;
 use super::orders::{Open, Orders, Purpose};
 use super::routes::Convoy;
@@ -141,7 +141,9 @@ fn choose(
                 return None;
             }
             Want::Thin { .. } => (part.threads, survey.sites[site].cpus),
-            Want::Dry(cpus) if part.threads <= SMALL_JOB => (part.threads, cpus),
+            Want::Dry(cpus) if is_small_job(part.threads, survey.sites[site].cpus) => {
+                (part.threads, cpus)
+            }
             Want::Dry(cpus) => {
                 let wanted = (THREADS_PER_CPU * cpus / part.thread_demand).ceil() as u64;
                 (wanted.min(part.threads / 2), cpus)

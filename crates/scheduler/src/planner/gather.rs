@@ -4,7 +4,7 @@
 //! come, a node can serve a whole job. Its messages then stay in one worker, and no node is left
 //! with nothing but threads that wait for other nodes.
 
-use super::balance::{Flow, Part, SMALL_JOB, parts};
+use super::balance::{Flow, Part, is_small_job, parts};
 use super::books::Books;
 use super::orders::{Orders, Purpose};
 use super::routes::Convoy;
@@ -54,7 +54,7 @@ fn flows(now: Duration, survey: &Survey, books: &Books, tenant: usize) -> BTreeM
     let standing = &survey.tenants[tenant];
     let rate = standing.entitled / standing.threads as f64;
     let movable = parts(survey, books, tenant, |_, job| {
-        job.threads <= SMALL_JOB
+        is_small_job(job.threads, survey.machine_cpus)
             && job.threads as f64 * rate <= MOST_OF_A_NODE * survey.machine_cpus
             && job.is_older_than(now, YOUTH)
             && !job.is_pinned(now)

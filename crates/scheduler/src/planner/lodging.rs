@@ -40,7 +40,12 @@ pub fn choose(survey: &Survey, books: &Books, new: Newcomers) -> Option<usize> {
         return None;
     }
     let lenders = lenders(survey, books, &entitlements);
-    let turns = turns(survey, books, books.tenants[&newcomer.id].is_fleeting);
+    let turns = turns(
+        survey,
+        books,
+        books.tenants[&newcomer.id].is_fleeting,
+        survey.is_large(entitlements[new.tenant]),
+    );
     let any_lockstep = survey.tenants.iter().any(Standing::is_in_step);
     let squeeze = SQUEEZE * newcomer.thread_cpus;
 
@@ -114,10 +119,11 @@ fn lenders(survey: &Survey, books: &Books, entitlements: &[f64]) -> Vec<Option<L
 
 /// Breaks ties between sites. A job that will last goes where a borrower would leave first, so as not
 /// to take its last machines. A fleeting one goes where it would stay, out of a spike's way.
-fn turns(survey: &Survey, books: &Books, is_fleeting: bool) -> Vec<usize> {
+/// A large tenant's may be part of a spike, and so follows the order of a shrink that comes now.
+fn turns(survey: &Survey, books: &Books, is_fleeting: bool, is_large: bool) -> Vec<usize> {
     let mut turns = vec![usize::MAX; survey.sites.len()];
     for at in (0..survey.tenants.len()).filter(|&at| survey.tenants[at].contends()) {
-        let mut cells = vacating(survey, books, at, is_fleeting);
+        let mut cells = vacating(survey, books, at, is_fleeting || is_large);
         if is_fleeting {
             cells.reverse();
         }

@@ -35,6 +35,9 @@ const DEEPER: f64 = 0.8;
 /// A short squeeze is remembered for this long.
 const MEMORY: Duration = Duration::from_secs(180);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
+/// Changes are judged as parts of a tenant, but of no more than this many machines. On a large
+/// cluster a spike may take scores of them, and yet only a tenth of what the borrower has.
+const MOST_MACHINES_AT_STAKE: f64 = 64.0;
 
 #[derive(Debug, Default)]
 pub struct Patience {
@@ -53,6 +56,16 @@ pub struct Patience {
     burst: Option<Burst>,
 }
 
+/// The most CPUs of which a change is taken as a part.
+#[derive(Clone, Copy, Debug)]
+struct Scale(f64);
+
+impl Scale {
+    fn times(self, factor: f64, cpus: f64) -> f64 {
+        factor * cpus.min(self.0) + (cpus - self.0).max(0.0)
+    }
+}
+
 /// What the planner sees of a tenant now.
 #[derive(Clone, Copy, Debug)]
 pub struct Sighting {
@@ -60,6 +73,8 @@ pub struct Sighting {
     pub cpus: f64,
     /// The CPUs of the nodes that it is on.
     pub node_cpus: f64,
+    /// Those of a usual machine.
+    pub machine_cpus: f64,
     /// Its own call on the cluster has just changed by a lot.
     pub woke: bool,
     /// It is on far more machines than it needs, and another tenant is looking for some to keep.
@@ -83,6 +98,7 @@ pub enum Verdict {
 /// A time during which the tenant's entitlement is down.
 #[derive(Debug)]
 struct Squeeze {
+    scale: Scale,
     since: Duration,
     sudden: bool,
     /// Nobody took anything from it. It is only in the way of a tenant that is shrinking.
@@ -123,14 +139,15 @@ impl Patience {
         };
         self.observed_at = now;
 
+        let scale = Scale(MOST_MACHINES_AT_STAKE * seen.machine_cpus);
         if self.is_shrunk() {
             self.shrunk_at = Some(now);
         }
-        self.shrunk_for_cpus.take_if(|cpus| seen.cpus > 1.25 * *cpus);
+        self.shrunk_for_cpus.take_if(|cpus| seen.cpus > scale.times(1.25, *cpus));
         self.grown_for_cpus.take_if(|cpus| seen.cpus < SPARSE * *cpus);
         let sparse = seen.cpus < SPARSE * seen.node_cpus && self.grown_for_cpus.is_none();
         // A neighbour whose next job follows its last only takes back what it had a moment ago.
-        let fell = seen.after_jump && seen.cpus < SUDDEN_FALL * self.low_cpus;
+        let fell = seen.after_jump && seen.cpus < scale.times(SUDDEN_FALL, self.low_cpus);
         let sudden = fell || ((sparse || seen.in_the_way) && seen.woke);
         self.squeeze.take_if(|old| {
             let paid_for = now > old.deepened_at + old.payback() + old.move_time;
@@ -142,7 +159,7 @@ impl Patience {
             let before = if fell { self.recent_cpus } else { seen.node_cpus };
             self.squeeze = Some(Squeeze {
                 is_own: sudden && !fell && !sparse,
-                ..Squeeze::new(now, seen.cpus, before, sudden)
+                ..Squeeze::new(now, scale, seen.cpus, before, sudden)
             });
         }
         let Some(squeeze) = &mut self.squeeze else { return Verdict::Wait };
@@ -167,7 +184,9 @@ impl Patience {
     /// Notes that the tenant was spread because it needed to be, which no shrink should undo.
     pub fn note_growth(&mut self, cpus: f64) {
         self.grown_for_cpus = Some(cpus);
-        if let Some(squeeze) = self.squeeze.as_mut().filter(|squeeze| cpus < 1.25 * squeeze.cpus) {
+        if let Some(squeeze) =
+            self.squeeze.as_mut().filter(|it| cpus < it.scale.times(1.25, it.cpus))
+        {
             squeeze.retry_at = Duration::MAX;
         }
     }
@@ -242,8 +261,9 @@ impl Patience {
 }
 
 impl Squeeze {
-    fn new(now: Duration, cpus: f64, cpus_before: f64, sudden: bool) -> Self {
+    fn new(now: Duration, scale: Scale, cpus: f64, cpus_before: f64, sudden: bool) -> Self {
         Self {
+            scale,
             since: now,
             sudden,
             is_own: false,
@@ -260,7 +280,7 @@ impl Squeeze {
     }
 
     fn deepens(&self, seen: Sighting) -> bool {
-        seen.loose && seen.cpus < 0.9 * self.cpus
+        seen.loose && seen.cpus < self.scale.times(0.9, self.cpus)
     }
 
     fn update(&mut self, now: Duration, seen: Sighting) {
@@ -270,7 +290,8 @@ impl Squeeze {
         self.move_time = self.move_time.max(seen.move_time);
         // A tenant that has been shrunk is no longer loose, so only its entitlement can tell.
         let rebound = if seen.after_jump { 1.25 } else { 1.5 };
-        self.rebounded = seen.cpus > (rebound * self.cpus).max(self.cpus + self.fall_cpus() / 3.0);
+        self.rebounded = seen.cpus
+            > self.scale.times(rebound, self.cpus).max(self.cpus + self.fall_cpus() / 3.0);
         let easing = self.rebounded || (self.attempts == 0 && !seen.loose);
         self.easing_since = easing.then(|| self.easing_since.unwrap_or(now));
     }
@@ -290,7 +311,11 @@ impl Squeeze {
         };
         let steady_for = match burst.filter(|burst| burst.resembles(self)) {
             Some(burst) => (2 * burst.lasted + OVER).min(self.payback()),
-            None if self.attempts > 0 && self.cpus > DEEPER * self.acted_on_cpus => PROVED_DEEPER,
+            None if self.attempts > 0
+                && self.cpus > self.scale.times(DEEPER, self.acted_on_cpus) =>
+            {
+                PROVED_DEEPER
+            }
             None => STOPPED_DEEPENING,
         };
         (self.since + usual).max(self.deepened_at + steady_for).max(self.retry_at)
@@ -300,7 +325,7 @@ impl Squeeze {
 impl Burst {
     /// A much deeper squeeze has another cause, and should not wait on this one's account.
     fn resembles(&self, squeeze: &Squeeze) -> bool {
-        squeeze.cpus >= DEEPER * self.cpus
+        squeeze.cpus >= squeeze.scale.times(DEEPER, self.cpus)
     }
 }
 
@@ -318,6 +343,7 @@ mod tests {
             let seen = Sighting {
                 cpus,
                 node_cpus: if shrunk { cpus } else { 24.0 },
+                machine_cpus: 1.5,
                 woke: nth == 0 && step == 0,
                 in_the_way: false,
                 loose: cpus < 12.0 && !shrunk,

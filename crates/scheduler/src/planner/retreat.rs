@@ -18,6 +18,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::NodeId;
+use tidewater_protocol::lanes;
 
 /// The most nodes that one node's threads are spread over.
 pub const FAN_OUT: usize = 6;
@@ -45,6 +46,8 @@ pub struct Holding {
     pub cpus: f64,
     pub given: f64,
     pub bytes: u64,
+    /// The bytes that its links could carry in the time that it would take to empty.
+    burden: u64,
     pub leaving: bool,
     pub pinned: bool,
 }
@@ -78,7 +81,7 @@ impl Retreat {
         let mut ordered: Vec<_> = self.order.iter().filter_map(|m| left.remove(m)).collect();
         ordered.extend(left.into_values());
         if by_cost {
-            ordered.sort_by(|a, b| b.cpus.total_cmp(&a.cpus).then(b.bytes.cmp(&a.bytes)));
+            ordered.sort_by(|a, b| b.cpus.total_cmp(&a.cpus).then(b.burden.cmp(&a.burden)));
             ordered = striped(ordered);
         }
         ordered
@@ -187,6 +190,9 @@ fn holdings(survey: &Survey, tenant: usize) -> BTreeMap<u32, Holding> {
             held.cpus += site.cpus;
             held.given += cell.lasting;
             held.bytes += cell.bytes;
+            // A thread goes down one lane, and a fast link needs several to fill it.
+            let lanes = lanes::to_fill(Some(8 * site.link_bytes_per_s as u64)) as u64;
+            held.burden += cell.bytes.max(cell.largest_thread_bytes.saturating_mul(lanes));
             held.leaving |= cell.leaving;
             held.pinned |= cell.pinned;
         }

@@ -25,6 +25,11 @@ const SURE: f64 = 0.9;
 /// Even sleepers are busy while they start, which on a slow node takes long. This is more than that.
 const MORE_THAN_A_START: Duration = Duration::from_millis(100);
 
+/// On hundreds of machines, the doubt about a share is a few of them. Sooner than shrink twice, a tenant
+/// goes without this part of its share, but no more than this part of what it leaves to the owner.
+const DOUBT_OF_SHARE: f64 = 0.005;
+const DOUBT_OF_LEFT: f64 = 0.03;
+
 struct Loose {
     tenant: usize,
     /// The CPUs to keep room for.
@@ -70,6 +75,7 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
         let seen = Sighting {
             cpus,
             node_cpus: survey.cells_of(at).map(|cell| survey.sites[cell.site].cpus).sum(),
+            machine_cpus: survey.machine_cpus,
             // One that naps would be packed at each waking, and spread again at its neighbours' next.
             woke: book.account.has_jumped(now) && !survey.tenants[at].naps,
             in_the_way: is_handover
@@ -247,7 +253,9 @@ impl Loose {
         // Without a jump there is no hurry, and it keeps enough for the lulls in others' bursts.
         let mut keep = holding(survey.tenants[self.tenant].peak);
         if sudden {
-            keep = holding(steady - tolerance(survey, steady));
+            let left_cpus = (self.machines.len() - self.fewest) as f64 * survey.machine_cpus;
+            let doubt = (DOUBT_OF_SHARE * steady).min(DOUBT_OF_LEFT * left_cpus);
+            keep = holding(steady - tolerance(survey, steady).max(doubt));
             keep = keep.min(holding(BEARABLE * steady).max(self.fewest + 1));
         }
         // A small tenant keeps its spare machine, so that weights can trade one for the other.

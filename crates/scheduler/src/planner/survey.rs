@@ -1,7 +1,7 @@
 //! The cluster at one instant, laid out for arithmetic: sites (nodes) by standings (tenants), with
 //! a cell wherever a tenant has threads. All refer to one another by index.
 
-use super::balance::SMALL_JOB;
+use super::balance::is_small_job;
 use super::books::{Books, NodeBook};
 use super::lockstep;
 use super::orders::Orders;
@@ -126,6 +126,7 @@ pub struct Cell {
     /// Some job here is too large to be kept on one node.
     pub has_large_job: bool,
     pub bytes: u64,
+    pub largest_thread_bytes: u64,
     /// How many of the threads want a CPU, or would if no other node held them back.
     pub demand: f64,
     /// How many do as things are.
@@ -213,8 +214,10 @@ impl Survey {
             cell.threads += load.threads();
             cell.largest_job_threads = cell.largest_job_threads.max(load.threads());
             cell.bytes += load.reported.memory_bytes;
+            cell.largest_thread_bytes =
+                cell.largest_thread_bytes.max(load.reported.largest_thread_bytes);
             cell.demand += appetite;
-            cell.has_large_job |= book.threads > SMALL_JOB;
+            cell.has_large_job |= !is_small_job(book.threads, node.spec.cpus);
             cell.runnable += demand;
             cell.warm += warm.min(load.reported.threads);
             cell.established |= book.is_established(now);

@@ -357,6 +357,19 @@ fn a_large_cluster_shrinks_in_one_wave_within_racks_and_machines() {
 }
 
 #[test]
+fn a_spike_that_takes_only_a_tenth_of_a_large_cluster_is_made_room_for() {
+    let mut world = World::uniform(300, 1.0, &[9.0, 1.0]);
+    let borrower = world.submit(0, 3000, MB, Habit::Busy);
+    world.run(8.0);
+    let spike = world.submit(1, 300, MB, Habit::Busy);
+    world.run_until(3.0, |world| world.nodes_of(borrower).len() <= 271);
+    world.run(5.0);
+    assert!((264..=271).contains(&world.nodes_of(borrower).len()));
+    world.cancel(spike);
+    world.run_until(15.0, |world| world.nodes_of(borrower).len() >= 295);
+}
+
+#[test]
 fn gaps_between_a_neighbours_jobs_neither_shrink_the_borrower_nor_slow_the_spike() {
     let mut story = Story::new(false);
     let mut shot = *story
