@@ -65,10 +65,12 @@ pub fn main(args: Args) -> Result<()> {
     let path = find(&args.scenario)?;
     let mut scenario = Scenario::parse(&fs::read_to_string(&path)?)
         .with_context(|| format!("cannot use {}", path.display()))?;
-    if scenario.needs_a_firewall() && args.cluster.is_none() {
+    let folder = path.parent().context("a file has a folder")?;
+    let model = args.model.or(scenario.model.as_ref().map(|file| folder.join(file)));
+    if scenario.needs_a_firewall() && args.cluster.is_none() && model.is_none() {
         enclosure::enter()?;
     }
-    let (mut notes, is_witnessed) = (Vec::new(), scenario.witnesses.is_some());
+    let (mut notes, is_witnessed) = (Vec::new(), scenario.witnesses.is_some() && model.is_none());
     if let Some(factor) = args.shorten {
         ensure!(factor >= 1.0, "--shorten must be at least 1");
         scenario.shorten(factor);
@@ -79,8 +81,7 @@ pub fn main(args: Args) -> Result<()> {
     }
     notes.extend(args.subject.binary.iter().map(|it| format!("measured {}", it.display())));
     let name = path.file_stem().unwrap_or_default().to_string_lossy().into();
-    let folder = path.parent().context("a file has a folder")?;
-    let trace = match args.model.or(scenario.model.as_ref().map(|file| folder.join(file))) {
+    let trace = match model {
         Some(file) => {
             let hardware = file.file_stem().unwrap_or_default().to_string_lossy();
             notes.push(format!("the hardware is `{hardware}`"));

@@ -62,7 +62,7 @@ pub(super) fn inflict(
 }
 
 /// Puts witnesses on the nodes that a fault is going to strike, if those are known by now.
-pub fn herd_witnesses(stage: &Stage, node: &Label, count: usize) -> Result<()> {
+pub(super) fn herd_witnesses(stage: &Stage, node: &Label, count: usize) -> Result<()> {
     let is_known = match node {
         Label::Number(_) => true,
         Label::Name(name) => stage.nodes.contains_key(name),
