@@ -298,7 +298,7 @@ impl Worker {
             return 0.0;
         }
         let is_sated = self.backlog_s < HUNGRY_S && self.mean_used < SATED * self.mean_rate;
-        if is_sated { self.runnable.min(self.mean_used) } else { self.runnable }
+        if is_sated { self.runnable.min(self.mean_used) } else { self.runnable.max(self.mean_used) }
     }
 
     /// Returns the CPU seconds that count against the node since the last sample. An overrun counts

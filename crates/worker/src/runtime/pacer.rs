@@ -63,6 +63,12 @@ impl Pacer {
         Some(Hold { changes, time })
     }
 
+    /// Whether the worker is due a whole CPU, and has lately used less than it is due.
+    pub fn has_a_cpu_to_spare(&self) -> bool {
+        let bucket = self.bucket.lock();
+        bucket.rate >= 1.0 && bucket.tokens_s > depth_s(bucket.rate) / 2.0
+    }
+
     /// Sleeps until the hold may have lifted.
     pub fn wait(&self, hold: Hold) {
         futex_wait(&self.page.changes, hold.changes, hold.time);

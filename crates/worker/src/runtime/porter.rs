@@ -1,8 +1,9 @@
 //! How the first runner waits: at the chute, so that mail from the node need wake nobody else.
 //!
-//! While mail goes quickly back and forth, it spins for a moment before it sleeps. That is the
-//! tenant's own CPU time, like all of the worker's. Each spin that finds nothing doubles the number
-//! of waits before the next, so a slow partner or a crowded machine costs next to nothing.
+//! It spins before it sleeps in two cases: while mail goes quickly back and forth, and between the
+//! short steps of a thread that is due a whole CPU. That is the tenant's own CPU time, like all of the
+//! worker's. Each spin that finds nothing doubles the number of waits before the next, so a slow
+//! partner or a crowded machine costs next to nothing.
 
 use super::World;
 use crate::chute::Door;
@@ -11,8 +12,13 @@ use std::time::Duration;
 
 /// More than a round trip to a close node whose runner sleeps, or neither end would ever start.
 const SPIN: Duration = Duration::from_micros(300);
-/// After working longer than this between two waits, a wake-up is small beside the work.
+/// Mail goes quickly back and forth if there is no more work than this between two waits.
 const SHORT_WORK: Duration = Duration::from_micros(80);
+/// A thread that sleeps after every step this short loses its core each time, and its neighbours all
+/// wait while it gets one back. So it keeps the core, for as long as a slow neighbour may take.
+const SHORT_STEP: Duration = Duration::from_millis(10);
+const STEPS_TO_WAIT: u32 = 2;
+const LONGEST_SPIN: Duration = Duration::from_millis(3);
 const MOST_MISSES: u32 = 10;
 
 /// The runner that has the part.
@@ -31,7 +37,7 @@ impl Porter {
         let chute = &world.page.chute;
         let is_wanted = || !chute.is_empty() || world.queue.is_called_for(PORTER);
         chute.set_door(Door::Watched);
-        if !self.spin(is_wanted) {
+        if !self.spin(world, is_wanted) {
             chute.set_door(Door::Asleep);
             if !is_wanted() {
                 chute.sleep();
@@ -43,11 +49,15 @@ impl Porter {
         wanted
     }
 
-    fn spin(&mut self, is_wanted: impl Fn() -> bool) -> bool {
+    fn spin(&mut self, world: &World, is_wanted: impl Fn() -> bool) -> bool {
         let began = lease_clock();
-        if began.saturating_sub(self.woke_at) > SHORT_WORK {
-            return false;
-        }
+        let longest = match began.saturating_sub(self.woke_at) {
+            work if work <= SHORT_WORK => SPIN,
+            work if work <= SHORT_STEP && world.pacer.has_a_cpu_to_spare() => {
+                (STEPS_TO_WAIT * work).min(LONGEST_SPIN)
+            }
+            _ => return false,
+        };
         if let Some(left) = self.waits_to_skip.checked_sub(1) {
             self.waits_to_skip = left;
             return false;
@@ -55,7 +65,7 @@ impl Porter {
         while !is_wanted() {
             // The node may have been woken on this very processor.
             std::thread::yield_now();
-            if lease_clock() > began + SPIN {
+            if lease_clock() > began + longest {
                 self.misses = (self.misses + 1).min(MOST_MISSES);
                 self.waits_to_skip = (1 << self.misses) - 2;
                 return false;
