@@ -20,8 +20,9 @@ pub struct Candidate {
 pub fn deal(mut candidates: Vec<Candidate>, orders: &[Order]) -> Vec<Vec<ThreadId>> {
     let places = orders.iter().fold(0u64, |sum, order| sum.saturating_add(order.threads));
     // These make the most room for the fewest bytes, since they have yet to fill what they ask for.
-    let cramped = candidates.iter().filter(|candidate| candidate.is_cramped).count() as u64;
-    if cramped > 0 && places < candidates.len() as u64 {
+    let takes_all =
+        places >= candidates.len() as u64 && orders.iter().all(|order| order.bytes == u64::MAX);
+    if !takes_all && candidates.iter().any(|candidate| candidate.is_cramped) {
         candidates.retain(|candidate| candidate.is_cramped);
         candidates.truncate(places as usize);
     } else if places < candidates.len() as u64 {

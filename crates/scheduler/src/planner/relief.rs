@@ -63,12 +63,18 @@ pub fn make_room(now: Duration, survey: &mut Survey, books: &mut Books, orders: 
         let mut bytes = node.wanted_bytes - on_the_way + headroom;
         node.reliefs += 1;
         for job in evictable(now, survey, books, site) {
-            bytes = evict(survey, books, orders, site, job, bytes, &reason);
+            let left = evict(survey, books, orders, site, job, bytes, &reason);
+            // Those may well be the ones that wait, and then no full thread need follow them.
+            if left < bytes && now < books.jobs[&job].cramped_until {
+                break;
+            }
+            bytes = left;
         }
     }
 }
 
-/// The jobs on a site, new ones first, then those with the most memory there, and pinned ones last.
+/// The jobs on a site: new ones, of which the emptiest is likely the one that waits, then those with
+/// the most memory there, and pinned ones last.
 /// Each attempt starts one further along, in case the last job's threads could not be moved.
 fn evictable(now: Duration, survey: &Survey, books: &Books, site: usize) -> Vec<JobId> {
     let node = &books.nodes[&survey.sites[site].id];
@@ -76,7 +82,8 @@ fn evictable(now: Duration, survey: &Survey, books: &Books, site: usize) -> Vec<
     jobs.retain(|(_, load)| load.reported.threads > 0);
     jobs.sort_by_key(|(job, load)| {
         let book = &books.jobs[job];
-        (book.is_pinned(now), now >= book.cramped_until, Reverse(load.reported.memory_bytes))
+        let emptiness = if now < book.cramped_until { load.thread_bytes() } else { u64::MAX };
+        (book.is_pinned(now), emptiness, Reverse(load.reported.memory_bytes))
     });
     let turn = (node.reliefs / 3).checked_rem(jobs.len()).unwrap_or(0);
     jobs.rotate_left(turn);
