@@ -108,9 +108,15 @@ impl Retreat {
         let machines = self.holdings(survey, tenant, false);
         self.map.clear();
         // The core's outer half retreats to its inner half in turn, in case the shrink is deeper.
+        // The inner half never does, but copies that it left outside the core would draw its threads
+        // there when the tenant grew back, in the place of those that had come from there.
         let (half, quarter) = (self.core_len, self.core_len / 2);
-        for (inner, outer) in [(0..half, half..machines.len()), (0..quarter, quarter..half)] {
-            self.aim(survey, &sites_of(&machines[outer]), &sites_of(&machines[inner]));
+        for (from, to) in [
+            (half..machines.len(), 0..half),
+            (quarter..half, 0..quarter),
+            (0..quarter, quarter..half),
+        ] {
+            self.aim(survey, &sites_of(&machines[from]), &sites_of(&machines[to]));
         }
     }
 
