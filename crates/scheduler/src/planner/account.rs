@@ -111,7 +111,7 @@ pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
     for (tenant, book) in survey.tenants.iter_mut().zip(books.tenants.values()) {
         tenant.yielding |= jumpers > usize::from(book.account.has_jumped(now));
     }
-    let large_cpus = 2.0 * survey.machine_cpus;
+    let large_cpus = survey.large_cpus();
     let split = MaxMin::new(survey.cpus, corrected.iter().copied());
     let is_handover = books.anyone_is_yielding();
     for ((tenant, steady), claim) in survey.tenants.iter_mut().zip(steady).zip(corrected) {

@@ -34,6 +34,8 @@ pub struct Part {
     pub thread_bytes: u64,
     /// They are the whole of a small job.
     pub is_whole: bool,
+    /// No other thread will wait while they move.
+    pub runs_free: bool,
 }
 
 /// How many threads of one job leave and reach each site.
@@ -72,6 +74,7 @@ pub fn parts(
             thread_bytes: load.thread_bytes(),
             is_whole: books.jobs[&job].threads == load.reported.threads
                 && is_small_job(load.reported.threads, survey.sites[site].cpus),
+            runs_free: books.jobs[&job].appetite.runs_free(),
         });
     }
     groups
@@ -135,7 +138,8 @@ pub fn balance(
         let best = (0..parts.len()).filter(|&at| parts[at].thread_bytes <= spare_bytes[to]);
         let Some(at) = best.max_by_key(|&at| {
             let part = &parts[at];
-            ((4.0 * part.thread_demand).round() as u32, present.contains(&(to, part.job)))
+            let demand = (4.0 * part.thread_demand).round() as u32;
+            (demand, part.runs_free, present.contains(&(to, part.job)))
         }) else {
             continue;
         };

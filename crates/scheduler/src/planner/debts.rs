@@ -25,6 +25,9 @@ const AFTERMATH: Duration = Duration::from_millis(500);
 /// A newcomer is not judged for this long. The first of a crowd to be placed is due the whole cluster
 /// until the next is, and has no thread running yet to use it with.
 const ARRIVING: Duration = Duration::from_millis(60);
+/// A shrunk borrower is held to this part of its share, and the owner has the rest. An owner loses CPU
+/// whenever its jobs start and end, and the borrower had more than its share before and will after.
+const BORROWERS_PART: f64 = 0.95;
 /// What contenders lack between them is shared out over this time.
 const SHARING_S: f64 = 3.0;
 /// No debts arise while this part of the cluster is silent, or for this long after a node's loss.
@@ -100,23 +103,31 @@ fn close(number: u64, counts: bool, past: &Survey, books: &mut Books) {
         used.push(slice.used_s);
     }
     let entitled = Vec::from_iter(shares(past.cpus, &claims).iter().map(|cpus| cpus * slice_s));
-    let rows = || entitled.iter().copied().zip(used.iter().copied());
+    let due = books.tenants.iter().zip(&entitled).map(|((&id, book), entitled_s)| {
+        let lends =
+            book.patience.is_shrunk() && past.tenant(id).is_some_and(|at| past.can_lend(at));
+        entitled_s * if lends { BORROWERS_PART } else { 1.0 }
+    });
+    let due = Vec::from_iter(due);
+    let rows = || due.iter().copied().zip(used.iter().copied());
 
     let mut judged_s = 0.0;
-    for (book, (entitled_s, used_s)) in books.tenants.values().zip(rows()) {
-        if counts && book.account.debt.is_judged(at, used_s - entitled_s) {
-            judged_s += entitled_s;
-            books.lacking_s += entitled_s - used_s;
+    for (book, (due_s, used_s)) in books.tenants.values().zip(rows()) {
+        if counts && book.account.debt.is_judged(at, used_s - due_s) {
+            judged_s += due_s;
+            books.lacking_s += due_s - used_s;
         }
     }
     let shared_s = books.lacking_s * slice_s / SHARING_S;
     books.lacking_s -= shared_s;
     let lacked = if judged_s > 0.0 { (shared_s / judged_s).clamp(-1.0, 1.0) } else { 0.0 };
 
-    for (book, (entitled_s, used_s)) in books.tenants.values_mut().zip(rows()) {
+    for ((book, (due_s, used_s)), entitled_s) in
+        books.tenants.values_mut().zip(rows()).zip(entitled)
+    {
         let debt = &mut book.account.debt;
-        let is_judged = counts && debt.is_judged(at, used_s - entitled_s);
-        let excess_s = if is_judged { used_s - (1.0 - lacked) * entitled_s } else { 0.0 };
+        let is_judged = counts && debt.is_judged(at, used_s - due_s);
+        let excess_s = if is_judged { used_s - (1.0 - lacked) * due_s } else { 0.0 };
         debt.minute.record(at, SLICE, Entry { entitled_s, used_s, excess_s });
     }
 }

@@ -15,7 +15,8 @@ use std::time::Duration;
 use tidewater_model::TenantId;
 
 /// A shortfall of this part of a share is lived with, and twice that by a job in lockstep, whose
-/// threads never divide quite evenly and which stops whenever one of them moves.
+/// threads never divide quite evenly and which stops whenever one of them moves. So is it by a
+/// tenant whose threads are dear to move.
 const BEARABLE: f64 = 0.04;
 /// Moves are ordered once the shortfall beyond that adds up to this many seconds of the share.
 const TRIGGER_S: f64 = 0.15;
@@ -40,8 +41,12 @@ const OUTGROWN: f64 = 1.25;
 const LOPSIDED: f64 = 0.35;
 /// A younger job that is mostly asleep is taken to be starting up.
 const STARTING: Duration = Duration::from_secs(15);
-/// Threads that take this long to move are treated like a job in lockstep.
-const DEAR_S: f64 = 1.0;
+/// A tenant that lacks this part of all that it wants, and whose threads a link carries in this time,
+const STARVED: f64 = 0.3;
+const CHEAP_S: f64 = 1.0;
+/// waits this many times less, and its jobs may move at this age.
+const HASTE: u32 = 5;
+const YOUTH_IN_HASTE: Duration = Duration::from_millis(500);
 /// The pause between one attempt and the next doubles while the shortfall lasts.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -70,6 +75,7 @@ struct Aim {
     /// Its room comes and goes faster than threads can follow.
     volatile: bool,
     most_machines: usize,
+    in_haste: bool,
     /// A site to spread onto in any case, and the room there.
     also: Option<(usize, f64)>,
 }
@@ -154,7 +160,7 @@ pub fn review(
         let Some(book) = books.tenants.get_mut(&standing.id) else { continue };
         let (lasting, passing) = (goal(standing), standing.entitled);
         let in_step = standing.is_in_step();
-        let is_dear = is_dear_to_move(survey, at);
+        let is_dear = survey.is_dear_to_move(at);
         let own = shortfall(survey, at, lasting) - if in_step || is_dear { BEARABLE } else { 0.0 };
         let pressure = &mut book.pressure;
         let moving = unsettled.contains(&standing.id);
@@ -164,14 +170,17 @@ pub fn review(
         } else {
             passing * shortfall(survey, at, passing)
         };
-        pressure.add(elapsed, own, lack, passing);
+        let in_haste =
+            after_jump && !standing.contends() && own > STARVED && survey.link_s(at) < CHEAP_S;
+        pressure.add(if in_haste { HASTE * elapsed } else { elapsed }, own, lack, passing);
         let acute = pressure.summed_s >= TRIGGER_S;
         // A shortfall that looks like lasting is left to prove it.
         let chronic = pressure.mean_lack > BEARABLE * pressure.mean_entitled.max(passing / 2.0)
             && lack > pressure.mean_lack.max(2.0 * BEARABLE * passing)
             && pressure.summed_s < TRIGGER_S / 2.0
             && (!book.patience.is_shrunk() || pressure.mean_lack > 2.0 * BEARABLE * passing);
-        let caught_out = standing.volatile && standing.is_fluid() && lack > SEVERE * passing;
+        let caught_out =
+            standing.volatile && !is_dear && standing.is_fluid() && lack > SEVERE * passing;
         pressure.watch_for_a_rise(now, elapsed, passing);
         let rising = pressure.is_rising(now) && survey.is_large(passing);
         if pressure.is_outgrown(now, moving, lasting) {
@@ -189,7 +198,8 @@ pub fn review(
         let confined = book.patience.is_shrunk()
             && survey.is_large(lasting)
             && (pressure.attempts < 2 || own < SEVERE);
-        let volatile = !confined && (standing.volatile || (bursts && lack > SEVERE * passing));
+        let volatile =
+            !confined && !is_dear && (standing.volatile || (bursts && lack > SEVERE * passing));
         let fewest = ((lasting - tolerance(survey, lasting)) / survey.machine_cpus).ceil() as usize;
         let most_machines = if confined { fewest + 1 } else { usize::MAX };
         pressure.note_attempt(now);
@@ -204,24 +214,20 @@ pub fn review(
         };
         let (id, issued) = (standing.id, orders.all().count());
         unsettled.insert(id);
-        spread(now, survey, books, orders, at, Aim { goal, volatile, most_machines, also: None });
+        let aim = Aim { goal, volatile, most_machines, in_haste, also: None };
+        spread(now, survey, books, orders, at, aim);
         // A tenant that is everywhere already has not grown, and may still have to shrink.
         if let Some(book) = books.tenants.get_mut(&id).filter(|_| orders.all().count() > issued) {
             book.patience.note_growth(lasting);
             book.pressure.growing_to = Some(goal).filter(|&goal| survey.is_large(goal));
-            if volatile {
+            // Its own waking, or the end of one long spike, says nothing of how long the next will last.
+            let is_restless = |it: &Standing| it.id != id && it.volatile;
+            if volatile && survey.tenants.iter().any(is_restless) {
                 book.patience.expect_bursts(now);
             }
         }
     }
     relieve_glut(now, survey, books, orders, &unsettled);
-}
-
-/// Whether one of its threads, on average, would keep a link busy for seconds.
-fn is_dear_to_move(survey: &Survey, tenant: usize) -> bool {
-    let link_s = |cell: &Cell| cell.bytes as f64 / survey.sites[cell.site].link_bytes_per_s;
-    survey.cells_of(tenant).map(link_s).sum::<f64>()
-        > DEAR_S * survey.tenants[tenant].threads as f64
 }
 
 /// Whether a tenant that has its share gives some of its threads far more of it than others.
@@ -301,7 +307,7 @@ fn relieve_glut(
             books,
             orders,
             at,
-            Aim { goal, volatile: false, most_machines: usize::MAX, also },
+            Aim { goal, volatile: false, most_machines: usize::MAX, in_haste: false, also },
         );
     }
 }
@@ -326,7 +332,7 @@ fn spread(
     let groups = parts(survey, books, tenant, |site, job| {
         let is_starting = mostly_asleep && !job.is_older_than(now, STARTING);
         !survey.sites[site].draining
-            && job.is_established(now)
+            && (job.is_established(now) || (aim.in_haste && job.is_older_than(now, YOUTH_IN_HASTE)))
             && !is_starting
             && !job.is_pinned(now)
     });

@@ -7,8 +7,9 @@
 
 use super::balance::SMALL_JOB;
 use super::books::{Books, JobBook, Load};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tidewater_model::TenantId;
 
 /// A node holds a job back if this many times more of it is runnable than runs.
 const BACKLOG: f64 = 1.2;
@@ -17,6 +18,10 @@ const LASTING_S: f64 = 10.0;
 const PASSING_S: f64 = 0.5;
 /// Threads that run at less than this part of the slowest node's pace are idle, not waiting.
 const IN_STEP: f64 = 0.4;
+
+/// A job runs free if this part of its threads is runnable, averaged over this time.
+const FREE: f64 = 0.9;
+const FREE_S: f64 = 5.0;
 
 /// A small job that is held back with this part of its threads runnable is taken to want them all run.
 const HALF_AWAKE: f64 = 0.45;
@@ -27,21 +32,32 @@ pub struct Appetite {
     busy: f64,
     /// The CPU that each thread got there.
     pace: f64,
+    /// The part of all its threads that has lately not been runnable, while none was moving.
+    waiting: f64,
+}
+
+impl Appetite {
+    /// Whether its threads seem never to wait for one another.
+    pub fn runs_free(&self) -> bool {
+        self.waiting < 1.0 - FREE
+    }
 }
 
 /// A dozing tenant only queues now and then. CPU set aside for its appetite would go to whoever
 /// happened to be beside it.
-pub fn learn(books: &mut Books, elapsed: Duration) {
-    let mut held = BTreeMap::new();
+pub fn learn(books: &mut Books, elapsed: Duration, moving: &BTreeSet<TenantId>) {
+    let (mut held, mut awake) = (BTreeMap::new(), BTreeMap::<_, f64>::new());
     for node in books.nodes.values() {
+        let mut of_tenant = BTreeMap::<_, f64>::new();
         for (job, load) in &node.loads {
-            let Some(meter) = node.meters.get(&books.jobs[job].tenant) else { continue };
-            let fellows =
-                node.loads.iter().filter(|(it, _)| books.jobs[it].tenant == books.jobs[job].tenant);
-            let runnable: f64 = fellows.map(|(_, load)| load.reported.runnable).sum();
-            if runnable > (BACKLOG * meter.cpus).max(0.5)
-                && !books.is_dozing(books.jobs[job].tenant)
-            {
+            *of_tenant.entry(books.jobs[job].tenant).or_default() += load.reported.runnable;
+            *awake.entry(*job).or_default() += load.reported.runnable;
+        }
+        for (job, load) in &node.loads {
+            let tenant = books.jobs[job].tenant;
+            let Some(meter) = node.meters.get(&tenant) else { continue };
+            let runnable = of_tenant[&tenant];
+            if runnable > (BACKLOG * meter.cpus).max(0.5) && !books.is_dozing(tenant) {
                 let seen = (load.busy(), load.busy() * meter.cpus / runnable);
                 let known = held.entry(*job).or_insert(seen);
                 if seen.0 > known.0 {
@@ -51,10 +67,15 @@ pub fn learn(books: &mut Books, elapsed: Duration) {
         }
     }
     for (id, job) in &mut books.jobs {
+        let fade = |over_s: f64| (-elapsed.as_secs_f64() / over_s).exp();
+        let waiting = 1.0 - (awake.get(id).unwrap_or(&0.0) / job.threads.max(1) as f64).min(1.0);
+        if !moving.contains(&job.tenant) {
+            job.appetite.waiting = waiting + fade(FREE_S) * (job.appetite.waiting - waiting);
+        }
         let over_s = if held.contains_key(id) { LASTING_S } else { PASSING_S };
-        job.appetite.busy *= (-elapsed.as_secs_f64() / over_s).exp();
+        job.appetite.busy *= fade(over_s);
         if let Some(&(busy, pace)) = held.get(id) {
-            job.appetite = Appetite { busy: job.appetite.busy.max(busy), pace };
+            (job.appetite.busy, job.appetite.pace) = (job.appetite.busy.max(busy), pace);
         }
     }
 }

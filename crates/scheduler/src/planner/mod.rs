@@ -330,7 +330,7 @@ impl Planner {
         debts::settle(self.planned_at, now, &self.planned, &mut self.books);
         account::remember(elapsed, &self.planned, &mut self.books);
         self.books.learn_habits(elapsed);
-        lockstep::learn(&mut self.books, elapsed);
+        lockstep::learn(&mut self.books, elapsed, &self.orders.unsettled_tenants());
         let mut survey = self.survey(now, Aim::Planning);
         let (books, orders) = (&mut self.books, &mut self.orders);
 

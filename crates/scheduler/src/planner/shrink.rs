@@ -282,17 +282,20 @@ impl Loose {
             berths.insert(cell.site, berth(cell, cpus.max(0.01 * survey.sites[cell.site].cpus)));
         }
         // One machine that it shares with the owner lets weights trade between the two. Its threads
-        // there stay as they are. A large job may be in lockstep, and could not afford them.
+        // there stay as they are. A large job may be in lockstep, and could not afford them. But
+        // threads that take seconds to move would leave the borrower short for long on their way back.
         let standing = &survey.tenants[self.tenant];
+        let is_dear = survey.is_dear_to_move(self.tenant);
         let may_share = sudden
-            && standing.has_threads_to_spare()
+            && (standing.has_threads_to_spare() || is_dear)
             && kept.len()
                 <= count_to_hold(SURE * steady, self.machines.iter().map(|held| held.cpus));
         let is_in_the_way =
             |cell: &Cell| cell.tenant != self.tenant && cell.has_large_job && cell.demand > 0.5;
         if let [shared, rest @ ..] = vacated
             && may_share
-            && !sites(survey, shared).flat_map(|site| survey.cells_at(site)).any(is_in_the_way)
+            && (is_dear
+                || !sites(survey, shared).flat_map(|site| survey.cells_at(site)).any(is_in_the_way))
         {
             let rate = steady / standing.demand;
             berths.extend(

@@ -77,6 +77,8 @@ pub struct Standing {
     pub jobs: usize,
     /// The threads of its jobs that are on several nodes.
     pub split_threads: u64,
+    /// The threads of its jobs that never seem to wait.
+    pub free_threads: u64,
     /// How much of its demand is of threads that are waiting for slower ones.
     pub held_demand: f64,
     /// Its threads have lately been seen to wait for one another.
@@ -226,6 +228,7 @@ impl Survey {
             standing.young_threads += if book.is_established(now) { 0 } else { load.threads() };
             standing.split_threads +=
                 if load.threads() < book.threads { load.threads() } else { 0 };
+            standing.free_threads += if book.appetite.runs_free() { load.threads() } else { 0 };
             standing.held_demand += appetite - demand;
             standing.reported_demand +=
                 if now < book.cramped_until { demand } else { load.reported.runnable };
@@ -324,7 +327,27 @@ impl Survey {
 
     /// Whether a tenant with these CPUs is one that is dealt whole machines.
     pub fn is_large(&self, cpus: f64) -> bool {
-        cpus > 2.0 * self.machine_cpus
+        cpus > self.large_cpus()
+    }
+
+    pub fn large_cpus(&self) -> f64 {
+        2.0 * self.machine_cpus
+    }
+
+    /// How long all a tenant's threads would keep one link busy for.
+    pub fn link_s(&self, tenant: usize) -> f64 {
+        let link_s = |cell: &Cell| cell.bytes as f64 / self.sites[cell.site].link_bytes_per_s;
+        self.cells_of(tenant).map(link_s).sum()
+    }
+
+    /// Whether one of its threads, on average, would keep a link busy for over a second.
+    pub fn is_dear_to_move(&self, tenant: usize) -> bool {
+        self.link_s(tenant) > self.tenants[tenant].threads as f64
+    }
+
+    /// Whether a borrower can spare a little, being large and quick to grow back.
+    pub fn can_lend(&self, tenant: usize) -> bool {
+        self.is_large(self.tenants[tenant].entitled) && !self.is_dear_to_move(tenant)
     }
 
     /// Whether a tenant wants more than it is due, and is due so little that a moment counts.
@@ -389,7 +412,9 @@ impl Standing {
     /// Whether nearly all its threads can run only as fast as the slowest, which is throttled.
     /// While it makes way for another, that cannot be allowed for.
     pub fn is_in_step(&self) -> bool {
+        let is_mixed = (self.threads / 3..self.threads).contains(&self.free_threads);
         self.coupled
+            && !(is_mixed && self.free_threads > 0)
             && 5 * self.split_threads >= 4 * self.threads
             && self.contends()
             && !self.yielding
