@@ -7,7 +7,7 @@
 use super::balance::{balance, parts};
 use super::books::Books;
 use super::orders::{Orders, Purpose};
-use super::room::{Housing, Search, tolerance};
+use super::room::{Housing, SQUEEZE, Search, tolerance};
 use super::routes::Convoy;
 use super::survey::{Cell, Standing, Survey};
 use std::collections::BTreeSet;
@@ -76,6 +76,8 @@ struct Aim {
     volatile: bool,
     most_machines: usize,
     in_haste: bool,
+    /// Only as many threads move as will keep the CPUs busy. Evening them out comes afterwards.
+    cpus_first: bool,
     /// A site to spread onto in any case, and the room there.
     also: Option<(usize, f64)>,
 }
@@ -214,11 +216,13 @@ pub fn review(
         };
         let (id, issued) = (standing.id, orders.all().count());
         unsettled.insert(id);
-        let aim = Aim { goal, volatile, most_machines, in_haste, also: None };
+        let cpus_first = is_dear && own > SEVERE && standing.demand > 1.5 * goal;
+        let aim = Aim { goal, volatile, most_machines, in_haste, cpus_first, also: None };
         spread(now, survey, books, orders, at, aim);
         // A tenant that is everywhere already has not grown, and may still have to shrink.
         if let Some(book) = books.tenants.get_mut(&id).filter(|_| orders.all().count() > issued) {
             book.patience.note_growth(lasting);
+            book.pressure.uneven |= cpus_first;
             book.pressure.growing_to = Some(goal).filter(|&goal| survey.is_large(goal));
             // Its own waking, or the end of one long spike, says nothing of how long the next will last.
             let is_restless = |it: &Standing| it.id != id && it.volatile;
@@ -307,7 +311,14 @@ fn relieve_glut(
             books,
             orders,
             at,
-            Aim { goal, volatile: false, most_machines: usize::MAX, in_haste: false, also },
+            Aim {
+                goal,
+                volatile: false,
+                most_machines: usize::MAX,
+                in_haste: false,
+                cpus_first: false,
+                also,
+            },
         );
     }
 }
@@ -344,7 +355,12 @@ fn spread(
         if let Some((site, room)) = aim.also.filter(|&(site, _)| survey.sites[site].accepts(need)) {
             found.raise(survey, site, room);
         }
-        if fluid {
+        if aim.cpus_first {
+            found.berths.values_mut().for_each(|berth| {
+                berth.fit =
+                    berth.fit.min((berth.cpus - berth.demand - SQUEEZE).ceil().max(0.0) as u64);
+            });
+        } else if fluid {
             found.keep_a_foothold(survey);
         }
         if fluid && aim.volatile {

@@ -345,11 +345,6 @@ impl Survey {
         self.link_s(tenant) > self.tenants[tenant].threads as f64
     }
 
-    /// Whether a borrower can spare a little, being large and quick to grow back.
-    pub fn can_lend(&self, tenant: usize) -> bool {
-        self.is_large(self.tenants[tenant].entitled) && !self.is_dear_to_move(tenant)
-    }
-
     /// Whether a tenant wants more than it is due, and is due so little that a moment counts.
     pub fn is_light(&self, tenant: &Standing) -> bool {
         tenant.contends() && !self.is_large(tenant.entitled) && tenant.entitled < self.cpus / 5.0
