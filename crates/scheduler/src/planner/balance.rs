@@ -7,7 +7,7 @@
 use super::books::{Books, JobBook};
 use super::lockstep;
 use super::queue::Queue;
-use super::room::Berth;
+use super::room::{Berth, SQUEEZE};
 use super::survey::Survey;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::{CpuNeed, JobId};
@@ -85,7 +85,21 @@ pub fn typical(parts: &[Part]) -> (f64, u64, u64) {
     let threads: u64 = parts.iter().map(|part| part.threads).sum();
     let demand: f64 = parts.iter().map(|part| part.threads as f64 * part.thread_demand).sum();
     let bytes: u64 = parts.iter().map(|part| part.threads * part.thread_bytes).sum();
-    (demand / threads as f64, bytes / threads, threads)
+    (demand / threads.max(1) as f64, bytes / threads.max(1), threads)
+}
+
+/// Leaves places for only as many threads as will keep the berths' CPUs busy, and has every crowded
+/// site send its part of them, so that they all travel at once.
+pub fn only_enough(parts: &mut Vec<Part>, berths: &mut BTreeMap<usize, Berth>) {
+    for berth in berths.values_mut() {
+        berth.fit = berth.fit.min((berth.cpus - berth.demand - SQUEEZE).ceil().max(0.0) as u64);
+    }
+    parts.retain(|part| berths.get(&part.site).is_none_or(|it| it.demand >= it.cpus + 1.0));
+    parts.sort_by_key(|part| (part.site, !part.runs_free, part.thread_bytes));
+    parts.dedup_by_key(|part| part.site);
+    let places: u64 = berths.values().map(|berth| berth.fit).sum();
+    let each = places.div_ceil(parts.len().max(1) as u64).max(1);
+    parts.iter_mut().for_each(|part| part.threads = part.threads.min(each));
 }
 
 /// Moves threads one at a time, on paper, from the slowest site to the one where they would run

@@ -30,6 +30,8 @@ const DOZING: f64 = 0.25;
 const HABIT_S: f64 = 1.5;
 /// A job may still be filling its memory at this age.
 const FILLING: Duration = Duration::from_secs(30);
+/// The rest of it may still be waiting for threads that got their memory this long ago.
+const CATCHING_UP: Duration = Duration::from_secs(3);
 /// More new threads than this on one node are presumed busy whoever they belong to.
 const A_FEW_THREADS: u64 = 8;
 
@@ -196,7 +198,7 @@ impl Books {
         for job in node.loads.keys().filter(|_| node.wanted_bytes > 0) {
             if let Some(job) = self.jobs.get_mut(job).filter(|job| !job.is_older_than(now, FILLING))
             {
-                job.cramped_until = now + SILENCE;
+                job.cramped_until = now + CATCHING_UP;
             }
         }
 

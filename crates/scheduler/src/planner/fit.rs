@@ -57,6 +57,7 @@ pub fn fit(survey: &mut Survey) {
             cell.floor = cell.floor.max(cell.demand.min(cell.rightful / 2.0).min(cell.ceiling));
         }
     }
+    hurry_stragglers(survey);
     let pull = |cell: &Cell| cell.demand * if cell.leaving { LEAVING } else { 1.0 };
     let mut pulls: Vec<f64> = survey.cells.iter().map(pull).collect();
     for tenant in &survey.tenants {
@@ -93,6 +94,20 @@ pub fn fit(survey: &mut Survey) {
     }
     look_past_short_jobs(survey);
     hold_lockstep_to_its_slowest(survey);
+}
+
+/// If they are all that a tenant has awake, the rest may be waiting for them, and they have its share.
+fn hurry_stragglers(survey: &mut Survey) {
+    for tenant in &survey.tenants {
+        let wish =
+            |cell: &Cell| cell.stragglers.min(survey.sites[cell.site].cpus).min(cell.ceiling);
+        if tenant.cells.iter().map(|&at| wish(&survey.cells[at])).sum::<f64>() <= tenant.target {
+            for &at in &tenant.cells {
+                survey.cells[at].floor =
+                    survey.cells[at].floor.max((1.0 - FLOOR_OF_NODE) * wish(&survey.cells[at]));
+            }
+        }
+    }
 }
 
 fn hold_lockstep_to_its_slowest(survey: &mut Survey) {

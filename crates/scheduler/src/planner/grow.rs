@@ -4,10 +4,10 @@
 //! threads finish unevenly, and parts tenants that have woken on the same node. The shortfall is
 //! summed over time, so a large one is acted on in a second or so, and a small one only if it lasts.
 
-use super::balance::{balance, parts};
+use super::balance::{balance, only_enough, parts};
 use super::books::Books;
 use super::orders::{Orders, Purpose};
-use super::room::{Housing, SQUEEZE, Search, tolerance};
+use super::room::{Housing, Search, tolerance};
 use super::routes::Convoy;
 use super::survey::{Cell, Standing, Survey};
 use std::collections::BTreeSet;
@@ -348,7 +348,7 @@ fn spread(
             && !job.is_pinned(now)
     });
 
-    for (need, parts) in groups {
+    for (need, mut parts) in groups {
         let search = Search::for_parts(survey, tenant, need, &parts, goal, Housing::Crowded);
         let mut found = search.run(survey, books);
         found.confine(survey, aim.most_machines);
@@ -356,10 +356,7 @@ fn spread(
             found.raise(survey, site, room);
         }
         if aim.cpus_first {
-            found.berths.values_mut().for_each(|berth| {
-                berth.fit =
-                    berth.fit.min((berth.cpus - berth.demand - SQUEEZE).ceil().max(0.0) as u64);
-            });
+            only_enough(&mut parts, &mut found.berths);
         } else if fluid {
             found.keep_a_foothold(survey);
         }

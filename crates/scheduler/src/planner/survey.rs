@@ -133,6 +133,8 @@ pub struct Cell {
     pub demand: f64,
     /// How many do as things are.
     pub runnable: f64,
+    /// How many are awake in jobs that have been short of memory, whose others are presumed busy.
+    pub stragglers: f64,
     /// The least CPU that it is given, and the most that would do its tenant any good.
     pub floor: f64,
     pub ceiling: f64,
@@ -221,6 +223,7 @@ impl Survey {
             cell.demand += appetite;
             cell.has_large_job |= !is_small_job(book.threads, node.spec.cpus);
             cell.runnable += demand;
+            cell.stragglers += if now < book.cramped_until { load.reported.runnable } else { 0.0 };
             cell.warm += warm.min(load.reported.threads);
             cell.established |= book.is_established(now);
             cell.pinned |= book.is_pinned(now);
