@@ -45,6 +45,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Fair share](fair-share.md) | CPU is handed over by weights, and threads move only to make possible what weights cannot do. |
 | [Shrinking](shrinking.md) | Each tenant gives up machines in a fixed order, so its checkpoints can lie where it will go. |
 | [Keeping the share](keeping-the-share.md) | Why an owner fell short now and then all through a spike, cause by cause. |
+| [Large hot threads](large-hot-threads.md) | A borrower whose threads take seconds to move keeps a spare machine, and is paid for its slow return beforehand. |
 
 ## Speed
 
@@ -55,6 +56,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Warm moves](warm-moves.md) | The destination's disk and the link fill a thread from opposite ends. |
 | [A message's path](message-path.md) | Where a round trip's time goes, and how the memory that mail takes is bounded. |
 | [Sharing cores](cores.md) | How waking threads get ahead of hungry ones, and where useful work is lost. |
+| [Short waits](short-waits.md) | A thread that is due a whole CPU keeps its core between short steps. Pinning and `nice` lost. |
 | [The peers](peers.md) | Tidewater beside Open MPI, Ray and Slurm's preemption, with where it loses. |
 
 ## Checks

@@ -28,7 +28,8 @@ same work in 331, 368, 381 and 495 ms, so three of them wait for the fourth.
 
 Spinning through those waits, for up to 0.7 ms, won five pairs of six in the rig (481 steps a second against 447, and noisy).
 It raised the CPU counted from 3.2 to 3.7, which would flatter `share_error`. With a back-off, in the real scenario, it
-changed nothing, and it is retired ("Retire spinning through a lockstep thread's waits").
+changed nothing, and it was retired ("Retire spinning through a lockstep thread's waits").
+[A closer look](short-waits.md) found that the ranks queue after all, and brought it back.
 
 ## Useful work
 

@@ -77,19 +77,37 @@ it is due 14.4 whenever no small job runs. A tenth node would leave the borrower
 The model's tests of large jobs in lockstep judge from 5.25 s on. Until then the lone shot makes a twelfth thread on some of their nodes,
 and the worst windows are 0.80 and 0.86.
 
-## When memory binds
+## Three races that a test lost
 
-In `spike-hot` the owner's threads waited for memory, and the rest at a barrier for them. Its demand vanished, the shrink
-was called off, and room was made by moving threads that had already filled their heaps. Moving those that wait, which
-are still empty, and not moving 500 MB threads for gains under 8%, took `share_error` from 0.29 to 0.13 and the bytes
-moved from 22 to 11 GiB. A new job on a cramped node is now also counted as busy.
-Two later runs gave 0.15 and 0.22, so **P4 is not kept there**. In the second, it was the borrower that fell short, while it grew back.
+A test of the whole retreat failed once in continuous integration. Twenty copies at a time on 8 cores, beside 12 busy loops, made it and
+its neighbour fail in 102 runs of 148, and a dump of the planner's survey at each plan showed three causes. After the mends, 213 of 213 passed. No test was changed.
+
+- **A job's size counted only reported threads**, so one of 12 passed for a small one while a node was slow to report, and the borrower stayed beside it.
+- **The bridge was built whether or not it was needed.** The test had passed only because it looked within 1.2 s. Now the owner must be 4% off its share.
+- **Sleepers are busy while they start**, which on a slow node outlasts the wait before a shrink. A newcomer must now have used 0.1 s of CPU.
+
+## A burst that never happened
+
+One `spike` waited 12.9 s before it shrank, "since a fall to 1.8 CPUs was once over in 6.2 s". The borrower had slept through its first checkpoint,
+woken in two steps and so looked volatile, and a volatile tenant that was spread was *given* a remembered burst, as deep as its own sleep.
+I first replaced that with a record of real dips. In the model, tenants that nap for 12 s then went from 0.031 to 0.053 on average and 0.079 at worst,
+since their first dip comes too late. So the presumption stays, but only when some *other* tenant is volatile too: 0.028, and 0.053 at worst.
+
+## The owner's margin
+
+Aiming the owner 5% high had changed nothing, and my guess was right: the borrower ran up a credit that raised its own target as much.
+Its debts are now reckoned against 95% of its share. The owner went from 0.982 of its entitlement to 1.002, and the borrower from 0.976 to 0.953.
+The rest is the bystander's half a CPU, which the harness takes it not to want. When the spike ends, the owner's last job is on one node, and
+stayed there for 2.5 s. A small tenant that lacks a third of what it wants, and is cheap to move, now goes in 0.3 s, before the borrower's wave.
+
+## The way back
+
+One source finished regrowing 4 s after the rest. Threads of the innermost machines had no retreat, so their second copies lay on any node,
+outside the core too. That made them look warm for the way back, where they used up places, and the last source's real returners had to go cold.
+Those copies now stay inside the core.
 
 ## What is left
 
-- **Moves crowd out tenants when the machine has no cores to spare.** On 32 AMD cores 16 to 22% of a cold spike's windows were
-  short, about as long as its moves last. Running the movers under `nice` is the obvious attack, and is untried. It would
-  slow the handover on a machine whose cores are all declared. Charging a node's own CPU to the tenant that is moved is the other.
-- **Aiming the owner 5% high instead of 2% changed nothing** on real nodes: it gets 0.98 of its share either way. My guess is that the
-  borrower's debt raises its own target as much.
-- **The model's tests of the worst window pass on their default draw, and some fail on each of three others.**
+- [Large hot threads](large-hot-threads.md) have an entry of their own.
+- **The model's tests of the worst window pass on their default draw, and some fail on others.**
+- A new leader does not know what tenants owe, which can forgive about 6% of a minute.

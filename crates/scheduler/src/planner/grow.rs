@@ -355,6 +355,10 @@ fn spread(
         if let Some((site, room)) = aim.also.filter(|&(site, _)| survey.sites[site].accepts(need)) {
             found.raise(survey, site, room);
         }
+        if aim.in_haste {
+            let most_cpus = found.berths.values().map(|berth| berth.cpus).fold(0.0, f64::max);
+            parts.iter_mut().for_each(|part| part.is_whole &= part.threads as f64 <= most_cpus);
+        }
         if aim.cpus_first {
             only_enough(&mut parts, &mut found.berths);
         } else if fluid {
