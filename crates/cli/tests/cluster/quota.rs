@@ -199,6 +199,14 @@ fn a_lost_thread_that_fits_nowhere_waits_until_it_does_and_overcommits_no_node()
 }
 
 #[test]
+fn small_threads_are_restored_although_only_a_large_one_outlived_them() {
+    let (cluster, jobs) = furnished(&[(512, 300), (256, 1), (256, 1)], None);
+    cluster.client().move_threads(jobs[0], "node-1", Some((1..10).collect())).unwrap();
+    cluster.kill("node-1").unwrap();
+    comes_back(&cluster, jobs[0]);
+}
+
+#[test]
 fn a_lost_thread_finds_the_one_node_that_is_large_enough() {
     let (cluster, jobs) = furnished(&[(512, 300), (256, 1), (256, 1), (512, 100)], None);
     cluster.kill("node-0").unwrap();

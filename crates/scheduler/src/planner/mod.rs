@@ -266,7 +266,9 @@ impl Planner {
                 self.books.book(now, job, node, 1, bytes);
                 Ok(node)
             }
-            None => self.place_one(now, job, bytes, None),
+            // The survivors' size is only a guess at its own. If it is too large, its node will say.
+            None => (self.place_one(now, job, bytes, None))
+                .or_else(|_| self.place_one(now, job, self.books.jobs[&job].birth_bytes, None)),
         }
     }
 
