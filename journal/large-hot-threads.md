@@ -11,6 +11,7 @@ In `spike-hot` each of the borrower's threads is 500 MB, rewritten far faster th
 | it is never spread wide for being volatile | 0.132 | 24.7 (16.2) | 9.6 |
 | it is paid beforehand; a nearly full node takes few new threads; growing fills CPUs first | 0.092 | 29.2 (16.2) | 6.0 |
 | stragglers are hurried; every source sends at once | 0.091 | 19.3 (16.2) | 8.4 |
+| nodes that are a third full take few new threads too | **0.52** | never | 8.7 |
 
 **The scenario had not been testing what it says.** In the first two rows the 2 GB thread was evicted *before* the spike, to make room for a
 thread that had just been ordered away itself. That is why their floors are lower. Room is now made with one new job at a time, the emptiest first.
@@ -33,6 +34,8 @@ The borrower used the idle CPUs, and paid them back just before its own lean tim
 - A node that is a third full now takes only its part, by free memory, of a job with many threads for each CPU.
 - The last threads were filling their heaps on 0.1 CPUs, since the planner presumed all the others busy. Those that are really awake now have the share.
 - In the fifth row that barrier outlasted the presumption, the shrink was called off, and the 2 GB thread stayed. It now lasts 3 s after the last wait.
+- The last row found an old bug. One thread lacked 58 MB on the node that the 2 GB thread was leaving, and the planner counted on that move to
+  free 62 MB within half a second, for 30 s. It now counts on other moves only for the first half second.
 
 ## What is left
 

@@ -62,6 +62,8 @@ pub struct NodeBook {
     reported_at: Option<Duration>,
     /// How often room has been ordered made here since the node last had enough.
     pub reliefs: usize,
+    /// Since when it has not had enough.
+    pub wanting_since: Option<Duration>,
     /// Since when most of it has been idle.
     pub dry_since: Option<Duration>,
 }
@@ -146,6 +148,7 @@ impl Books {
                 meters: BTreeMap::new(),
                 reported_at: None,
                 reliefs: 0,
+                wanting_since: None,
                 dry_since: None,
             });
             node.draining = member.draining;

@@ -44,7 +44,8 @@ const STARTING: Duration = Duration::from_secs(15);
 /// A tenant that lacks this part of all that it wants, and whose threads a link carries in this time,
 const STARVED: f64 = 0.3;
 const CHEAP_S: f64 = 1.0;
-/// waits this many times less, and its jobs may move at this age.
+/// waits this many times less, and its jobs may move at this age. One that lacks less, and is dear to
+/// move, waits this many times more: a neighbour's short job would be over before it had moved.
 const HASTE: u32 = 5;
 const YOUTH_IN_HASTE: Duration = Duration::from_millis(500);
 /// The pause between one attempt and the next doubles while the shortfall lasts.
@@ -174,7 +175,18 @@ pub fn review(
         };
         let in_haste =
             after_jump && !standing.contends() && own > STARVED && survey.link_s(at) < CHEAP_S;
-        pressure.add(if in_haste { HASTE * elapsed } else { elapsed }, own, lack, passing);
+        let counted = match in_haste {
+            true => elapsed * HASTE,
+            false
+                if is_dear
+                    && (0.0..STARVED).contains(&own)
+                    && !book.patience.was_just_shrunk(now) =>
+            {
+                elapsed / HASTE
+            }
+            false => elapsed,
+        };
+        pressure.add(counted, own, lack, passing);
         let acute = pressure.summed_s >= TRIGGER_S;
         // A shortfall that looks like lasting is left to prove it.
         let chronic = pressure.mean_lack > BEARABLE * pressure.mean_entitled.max(passing / 2.0)

@@ -194,7 +194,7 @@ impl Patience {
     /// Others' bursts have left the tenant short, although it has yet to be shrunk for one.
     pub fn expect_bursts(&mut self, now: Duration) {
         // Its low is still that of a spike, and the next spike must not be waited out as a burst.
-        if self.shrunk_at.is_some_and(|at| (now - at).as_secs_f64() < LOW_S) {
+        if self.was_just_shrunk(now) {
             return;
         }
         self.burst.get_or_insert(Burst { ended_at: now, lasted: PAYBACK / 4, cpus: self.low_cpus });
@@ -217,6 +217,10 @@ impl Patience {
     /// Whether it was shrunk for an owner who is still there.
     pub fn is_shrunk(&self) -> bool {
         self.shrunk_for_cpus.is_some()
+    }
+
+    pub fn was_just_shrunk(&self, now: Duration) -> bool {
+        self.shrunk_at.is_some_and(|at| (now - at).as_secs_f64() < LOW_S)
     }
 
     /// Whether it is waiting to be shrunk, or has been.

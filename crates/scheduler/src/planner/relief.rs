@@ -18,7 +18,7 @@ use tidewater_protocol::wire::control::Order;
 /// allocation does not have to wait as well.
 const HEADROOM: f64 = 0.05;
 /// Threads that wait for memory are not kept waiting longer than this for other moves to free it.
-const SOON_S: f64 = 0.5;
+const SOON: Duration = Duration::from_millis(500);
 const FEW: u64 = 4;
 
 /// Orders everything off draining nodes, to wherever new threads of the same tenant would go.
@@ -49,11 +49,14 @@ pub fn make_room(now: Duration, survey: &mut Survey, books: &mut Books, orders: 
         let id = survey.sites[site].id;
         let Some(node) = books.nodes.get_mut(&id) else { continue };
         if node.wanted_bytes == 0 {
-            node.reliefs = 0;
+            (node.reliefs, node.wanting_since) = (0, None);
+            continue;
         }
-        // Room that other moves will make counts only if it will be made soon.
-        let on_the_way: u64 = orders.from(id).iter().map(|open| open.bytes).sum();
-        let on_the_way = on_the_way.min((SOON_S * survey.sites[site].link_bytes_per_s) as u64);
+        // Room that other moves will make counts only while it may yet be made soon. One large thread
+        // makes none until all of it has gone.
+        let left = SOON.saturating_sub(now - *node.wanting_since.get_or_insert(now));
+        let soon_bytes = (left.as_secs_f64() * survey.sites[site].link_bytes_per_s) as u64;
+        let on_the_way = soon_bytes.min(orders.from(id).iter().map(|open| open.bytes).sum());
         let relieving = orders.from(id).iter().any(|open| open.purpose == Purpose::MakeRoom);
         if node.wanted_bytes <= on_the_way || relieving {
             continue;
