@@ -27,7 +27,7 @@ const AFTERMATH: Duration = Duration::from_millis(500);
 const ARRIVING: Duration = Duration::from_millis(60);
 /// A shrunk borrower is held to this part of its share, and the owner has the rest. An owner loses CPU
 /// whenever its jobs start and end, and the borrower had more than its share before and will after.
-const BORROWERS_PART: f64 = 0.95;
+const BORROWERS_PART: f64 = 0.98;
 /// But one whose threads take seconds each to move will be short while it grows back, whatever is
 /// done then, and is paid for that beforehand.
 const SLOW_BORROWERS_PART: f64 = 1.07;
