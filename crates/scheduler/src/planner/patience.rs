@@ -15,6 +15,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const DRIFT_WAIT: Duration = Duration::from_secs(15);
 /// A spike arrives job by job. It must stop deepening for this long, so that one plan serves it all.
 const STOPPED_DEEPENING: Duration = Duration::from_millis(120);
+/// Until orders are out, a fall of this many machines counts as deepening, however small a part it is.
+const ARRIVING_MACHINES: f64 = 2.0;
 /// Once orders are out, a slightly deeper squeeze must last this long before they are replaced.
 const PROVED_DEEPER: Duration = Duration::from_secs(3);
 /// A squeeze must be gone for this long to be over. One job may be ending as the next begins.
@@ -288,7 +290,10 @@ impl Squeeze {
     }
 
     fn update(&mut self, now: Duration, seen: Sighting) {
-        if self.deepens(seen) {
+        let is_arriving = self.attempts == 0
+            && seen.loose
+            && seen.cpus < self.cpus - ARRIVING_MACHINES * seen.machine_cpus;
+        if self.deepens(seen) || is_arriving {
             (self.cpus, self.deepened_at, self.retry_at) = (seen.cpus, now, now);
         }
         self.move_time = self.move_time.max(seen.move_time);
