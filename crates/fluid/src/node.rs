@@ -207,6 +207,7 @@ impl Node {
                 queued_time: None,
                 runnable_time: worker.runnable_time,
                 runnable_now: worker.runnable_now,
+                moves: 0,
             };
             let decision =
                 self.governor.step(now, &Vec::from_iter(self.workers.iter().map(sample)));

@@ -100,6 +100,7 @@ impl Session {
                         .then(|| worker.process.queued_time()),
                     runnable_time: load.runnable_time,
                     runnable_now: load.runnable_now,
+                    moves: worker.moves,
                 }
             };
         let samples: Vec<_> = workers.iter().map(sample).collect();
@@ -123,6 +124,13 @@ impl Session {
             }
         }
         self.cpu.next_step = now + decision.next_step;
+    }
+
+    /// Notes that a thread has moved into the job's worker, or out of it.
+    pub fn count_move(&mut self, job: JobId) {
+        if let Some(worker) = &mut self.hosted(job).worker {
+            worker.moves += 1;
+        }
     }
 
     pub fn cpu_used(&self) -> Vec<(TenantId, Duration)> {

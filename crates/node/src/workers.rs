@@ -20,6 +20,8 @@ pub struct Running {
     pub sender: Sender,
     pub serial: u64,
     threads: usize,
+    /// How many have moved in or out.
+    pub moves: u64,
     pub mail_room: mail_room::Room,
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
     pub dropping: HashMap<ThreadId, Dropping>,
@@ -67,6 +69,7 @@ impl Session {
             sender,
             serial,
             threads: 0,
+            moves: 0,
             mail_room: Default::default(),
             dropping: HashMap::new(),
             scales: Scales::default(),

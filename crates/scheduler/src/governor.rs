@@ -53,14 +53,17 @@ const LEAST_BUDGET: f64 = 0.5;
 const MOST_BUDGET: f64 = 1.05;
 
 /// A worker is stopped once it is this many CPU seconds beyond `RATE_TOLERANCE` times its rate.
-/// An honest one gets part of the way there when it is told to give up many threads at once.
+/// An honest one gets part of the way there when it is told to start many threads at once.
 const OVERRUN_S: f64 = 0.3;
 const RATE_TOLERANCE: f64 = 1.1;
+/// What a worker may spend beyond its rate on each thread that moves in or out. The node sets the
+/// pace of that work, and asks most of the worker to which it gives least. The tenant still pays.
+const MOVE_S: f64 = 0.001;
 /// A stopped worker is let go for one step now and then, so that it can answer the node. It waits
 /// longer as its overrun grows, or many workers could together take the node in those steps.
 const STOP_S: RangeInclusive<f64> = 1.0..=16.0;
 
-/// One worker's counters. `cpu_time` and `queued_time` are the kernel's; the rest is the worker's own word.
+/// One worker's counters. Only those about runnable threads are the worker's own word.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sample {
     pub job: JobId,
@@ -71,6 +74,8 @@ pub struct Sample {
     /// The integral of threads that were running or waiting for a CPU.
     pub runnable_time: Duration,
     pub runnable_now: u64,
+    /// How many threads have moved into it or out of it.
+    pub moves: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -307,7 +312,10 @@ impl Worker {
         if elapsed_s == 0.0 {
             return 0.0;
         }
+        let due_s = self.rate * elapsed_s;
         let used_s = (sample.cpu_time - self.last.cpu_time).as_secs_f64();
+        let moving_s = MOVE_S * sample.moves.saturating_sub(self.last.moves) as f64;
+        let used_s = (used_s - moving_s).max(used_s.min(due_s));
         let runnable_s = sample.runnable_time.saturating_sub(self.last.runnable_time).as_secs_f64();
         let blend = 1.0 - (-elapsed_s / MEMORY_S).exp();
         // Use falls at once, since what is set aside and not used is lost, while debt is repaid.
@@ -337,7 +345,6 @@ impl Worker {
         }
         self.last = sample;
 
-        let due_s = self.rate * elapsed_s;
         let allowed_s = if self.stopped_at.is_some() { due_s } else { RATE_TOLERANCE * due_s };
         self.overrun_s = (self.overrun_s + used_s - allowed_s).max(0.0);
         let stop_s = (2.0 * self.overrun_s).clamp(*STOP_S.start(), *STOP_S.end());

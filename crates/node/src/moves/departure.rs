@@ -45,6 +45,7 @@ impl Session {
 
     /// Point of no return. The thread is frozen, and its pages have been sent or will be lent.
     pub(super) fn release(&mut self, key: ThreadKey, lending: bool) -> Effects {
+        self.count_move(key.job);
         let thread = self.thread(key);
         thread.custody.release();
         thread.copy.lending = lending;

@@ -28,6 +28,7 @@ impl Node {
             queued_time: None,
             runnable_time: Duration::ZERO,
             runnable_now,
+            moves: 0,
         };
         let samples = (0..).zip(workers).map(sample).collect();
         let now = Duration::ZERO;
@@ -140,6 +141,28 @@ fn a_cheats_neighbour_keeps_its_share_however_bold_or_sly_the_cheat() {
         let honest = node.run(60_000)[1];
         assert!(honest >= 0.99 * cpus / 2.0, "{honest} of {cpus} CPUs beside a greed of {greed}");
     }
+}
+
+#[test]
+fn handing_threads_over_neither_stops_a_worker_nor_slows_its_neighbour() {
+    let mut node = Node::new(0.5, &[1.0, 99.0], &[(0, 4000), (1, 4)]);
+    node.run(1000);
+    for _ in 0..2000 {
+        node.samples[0].moves += 2;
+        node.samples[0].cpu_time += TICK / 2;
+        assert!(node.run(1)[1] >= 0.48);
+    }
+}
+
+#[test]
+fn a_few_moves_do_not_excuse_a_worker_that_ignores_its_rate() {
+    let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 4), (1, 4)]);
+    node.cheat = Some((0, f64::INFINITY));
+    let second = |_| {
+        node.samples[0].moves += 10;
+        node.run(1000)[0] / 60.0
+    };
+    assert_near(&[(0..60).map(second).sum()], &[1.0], 0.12);
 }
 
 #[test]
