@@ -20,6 +20,10 @@ const PARTIAL_PREFIX: &str = "partial-";
 const SYNC_EVERY_BYTES: usize = 32 << 20;
 /// Written in these pieces, a file is cached in huge pages, which speeds up threads that map it.
 const PIECE_BYTES: usize = 2 << 20;
+/// But every thread maps its program anew, and the kernel locks a whole piece while it visits all
+/// its mappings. With 15,000 threads and one large piece, that stalled a worker for 0.4 s at a time.
+const PROGRAM_PIECE_BYTES: usize = 16 << 10;
+const PROGRAM_MAGIC: &[u8] = b"\x7fELF";
 
 #[derive(Clone, Debug)]
 pub struct Blobs {
@@ -56,6 +60,7 @@ impl Blobs {
         Ok(BlobWriter {
             file: NamedTempFile::with_prefix_in(PARTIAL_PREFIX, &self.dir)?,
             piece: Vec::new(),
+            is_program: false,
             blobs: self.clone(),
             digest,
             hasher: blake3::Hasher::new(),
@@ -109,6 +114,7 @@ pub struct BlobWriter {
     file: NamedTempFile,
     /// At most `PIECE_BYTES`, and not written yet.
     piece: Vec<u8>,
+    is_program: bool,
     blobs: Blobs,
     digest: Digest,
     hasher: blake3::Hasher,
@@ -127,11 +133,22 @@ impl BlobWriter {
             let text = format!("{len} bytes hash to {found}, not {wanted}; send the file again");
             return Err(io::Error::new(io::ErrorKind::InvalidData, text));
         }
-        self.file.write_all(&self.piece)?;
+        self.write_piece()?;
         self.file.as_file().set_permissions(Permissions::from_mode(0o444))?;
         self.sync()?;
         self.file.persist(self.blobs.path(self.digest))?;
         folder::sync(&self.blobs.dir)
+    }
+
+    fn write_piece(&mut self) -> io::Result<()> {
+        let is_first = self.hasher.count() == self.piece.len() as u64;
+        self.is_program |= is_first && self.piece.starts_with(PROGRAM_MAGIC);
+        let bytes = if self.is_program { PROGRAM_PIECE_BYTES } else { PIECE_BYTES };
+        let written = self.piece.chunks(bytes).try_for_each(|part| self.file.write_all(part));
+        // Part of it may have been written, so the file is spoilt.
+        written.inspect_err(|_| self.sync_failed = true)?;
+        self.piece.clear();
+        Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {
@@ -149,9 +166,7 @@ impl Write for BlobWriter {
             self.sync()?;
         }
         if self.piece.len() == PIECE_BYTES {
-            // Part of it may have been written, so the file is spoilt.
-            self.file.write_all(&self.piece).inspect_err(|_| self.sync_failed = true)?;
-            self.piece.clear();
+            self.write_piece()?;
         }
         let written = bytes.len().min(PIECE_BYTES - self.piece.len());
         self.piece.extend_from_slice(&bytes[..written]);

@@ -82,7 +82,7 @@ impl Inputs {
                 return Err(io::Error::other(reason));
             }
             this.by_name.extend(spec.map(|spec| (spec.name.clone(), this.contents.len())));
-            this.contents.push(map(&file, address, len)?);
+            this.contents.push(map(&file, address, len, spec.is_some())?);
             this.ranges.push(address..address + len.next_multiple_of(PAGE_BYTES));
             address = (address + len + PAGE_BYTES).next_multiple_of(ALIGN_BYTES);
         }
@@ -117,7 +117,7 @@ fn open(path: &Path) -> io::Result<(File, u64)> {
     Ok((file, len))
 }
 
-fn map(file: &File, address: u64, len: u64) -> io::Result<&'static [u8]> {
+fn map(file: &File, address: u64, len: u64, in_huge_pages: bool) -> io::Result<&'static [u8]> {
     if len == 0 {
         return Ok(&[]);
     }
@@ -127,7 +127,9 @@ fn map(file: &File, address: u64, len: u64) -> io::Result<&'static [u8]> {
     unsafe {
         let start = mm::mmap(address as _, len as usize, ProtFlags::READ, flags, file, 0)?;
         // Only advice, for when the file must be read in again.
-        let _ = mm::madvise(start, len as usize, mm::Advice::LinuxHugepage);
+        if in_huge_pages {
+            let _ = mm::madvise(start, len as usize, mm::Advice::LinuxHugepage);
+        }
         Ok(slice::from_raw_parts(start.cast(), len as usize))
     }
 }
