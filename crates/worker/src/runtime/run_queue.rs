@@ -17,6 +17,9 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::*};
 use std::time::Duration;
 
 const SLICE: Duration = Duration::from_millis(8);
+/// A thread that was cut short lets this many woken ones by. Where those never let up, it would
+/// otherwise wait until they had all used up their slices.
+const MOST_PASSING: u32 = 16;
 
 /// One thread's use of its slice.
 #[derive(Default)]
@@ -41,6 +44,8 @@ struct Lines {
     woken: VecDeque<Arc<Slot>>,
     /// Woken threads that a tick has cut short. Among the ready, each would wait a whole round.
     cut_short: VecDeque<Arc<Slot>>,
+    /// How many have passed the first of those.
+    passed: u32,
     ready: VecDeque<Arc<Slot>>,
     /// Counts the slices that were used up.
     slices: u64,
@@ -60,6 +65,15 @@ struct Handle {
 impl Lines {
     fn len(&self) -> usize {
         self.woken.len() + self.cut_short.len() + self.ready.len()
+    }
+
+    fn pop(&mut self) -> Option<Arc<Slot>> {
+        if self.passed < MOST_PASSING && !self.woken.is_empty() {
+            self.passed += u32::from(!self.cut_short.is_empty());
+            return self.woken.pop_front();
+        }
+        self.passed = 0;
+        self.cut_short.pop_front().or_else(|| self.ready.pop_front())
     }
 
     fn send_to_back(&mut self, slot: Arc<Slot>, turn: &mut Turn) {
@@ -116,8 +130,7 @@ impl RunQueue {
     pub fn pop(&self, runner: usize) -> Option<Arc<Slot>> {
         let (mut lines, handle) = (self.lines.lock(), &self.runners[runner]);
         handle.displaceable.store(lines.woken.is_empty() && lines.len() > 0, Relaxed);
-        let next = lines.woken.pop_front().or_else(|| lines.cut_short.pop_front());
-        let next = next.or_else(|| lines.ready.pop_front());
+        let next = lines.pop();
         if next.is_none() {
             lines.idle_runners.push(runner);
             handle.idle.store(1, SeqCst);
@@ -180,5 +193,20 @@ impl RunQueue {
     pub fn count_runnable(&self, more: bool, now: Duration) {
         let _one_at_a_time = self.lines.lock();
         self.page.add_runnable(if more { 1 } else { -1 }, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::ThreadId;
+
+    #[test]
+    fn an_endless_line_of_woken_threads_does_not_starve_one_that_was_cut_short() {
+        let (mut lines, slot) = (Lines::default(), |id| Arc::new(Slot::new(ThreadId(id))));
+        lines.cut_short.push_back(slot(0));
+        lines.woken.extend((1..100).map(slot));
+        let order = Vec::from_iter(std::iter::from_fn(|| lines.pop()).map(|slot| slot.id.0));
+        assert_eq!((order.len(), order[MOST_PASSING as usize]), (100, 0));
     }
 }
