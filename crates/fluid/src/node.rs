@@ -11,6 +11,7 @@ use tidewater_scheduler::{Governor, Planner, Sample};
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// The part of a thread that has changed since its checkpoint.
 pub(crate) const REWRITTEN: f64 = 0.1;
+const TALK_EVERY_S: f64 = 5.0;
 
 pub struct Node {
     pub member: Member,
@@ -34,6 +35,8 @@ pub struct Worker {
     cpu_time: Duration,
     runnable_time: Duration,
     runnable_now: u64,
+    /// The part of its talkers that are waiting for a CPU.
+    behind: f64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -89,13 +92,21 @@ impl Worker {
             Habit::BusyFrom(start) => f64::from(now >= start),
             Habit::Lockstep if self.pace() > slowest_pace => slowest_pace / self.pace(),
             Habit::Lockstep => 1.0,
+            Habit::Talking(cpus) => {
+                let lack = 1.0 - self.pace() / cpus;
+                self.behind =
+                    (self.behind + lack * TICK.as_secs_f64() / TALK_EVERY_S).clamp(0.0, 1.0);
+                (1.0 + 15.0 * self.behind) / 16.0
+            }
             Habit::Asleep => 0.0,
         };
         let runnable = busy * self.threads.len() as f64;
-        self.runnable_now = if busy > 0.9 { runnable.ceil() as u64 } else { 0 };
+        let is_talking = matches!(habit, Habit::Talking(_));
+        let cpus = if is_talking { runnable.min(self.rate) } else { runnable * self.pace() };
+        self.runnable_now = if busy > 0.9 || is_talking { runnable.ceil() as u64 } else { 0 };
         self.runnable_time += TICK.mul_f64(runnable);
-        self.cpu_time += TICK.mul_f64(runnable * self.pace());
-        runnable * self.pace()
+        self.cpu_time += TICK.mul_f64(cpus);
+        cpus
     }
 }
 

@@ -7,6 +7,7 @@ use crate::ledger::Ledger;
 use crate::network::Network;
 use crate::node::{Node, REWRITTEN, Thread};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 use tidewater_model::{CpuNeed, Digest, Job, JobId, JobSpec, NodeId, TenantId, ThreadId};
 use tidewater_scheduler::{Issued, Planner, Wait};
@@ -22,6 +23,8 @@ pub enum Habit {
     BusyFrom(Duration),
     /// Every thread runs at the pace of the slowest.
     Lockstep,
+    /// One thread in sixteen is busy. The rest each need these CPUs, and pile up while they lack them.
+    Talking(f64),
     Asleep,
 }
 
@@ -124,10 +127,22 @@ impl World {
         &mut self,
         tenant: usize,
         ranks: u64,
-        mut size: impl FnMut(&mut Self) -> u64,
+        size: impl FnMut(&mut Self) -> u64,
         habit: Habit,
         cpu: CpuNeed,
     ) -> Result<JobId, Wait> {
+        let id = self.admit(tenant, ranks, habit, cpu);
+        self.place(vec![id], size).inspect_err(|_| self.cancel(id)).map(|()| id)
+    }
+
+    /// One job of each tenant, all at the same instant.
+    pub fn submit_together(&mut self, tenants: Range<usize>, ranks: u64, bytes: u64, habit: Habit) {
+        let admit = |tenant| self.admit(tenant, ranks, habit, CpuNeed::Level(1));
+        let jobs = tenants.map(admit).collect();
+        self.place(jobs, |_| bytes).unwrap();
+    }
+
+    fn admit(&mut self, tenant: usize, ranks: u64, habit: Habit, cpu: CpuNeed) -> JobId {
         self.next_job += 1;
         let id = JobId(self.next_job);
         let spec = JobSpec {
@@ -144,15 +159,34 @@ impl World {
         let job = Job { id, tenant, spec, seed: [0; 32], cpu, birth_bytes, home_bytes: 0 };
         self.planner.add_job(&job);
         self.jobs.insert(id, Running { job, habit, cpu_s: 0.0, rewritten: REWRITTEN });
-        let placed =
-            self.planner.place_ranks(self.now, id, ranks).inspect_err(|_| self.cancel(id))?;
-        let homes = placed.into_iter().flat_map(|(node, threads)| (0..threads).map(move |_| node));
-        for (home, rank) in homes.zip(0..) {
-            let thread = Thread { id: ThreadId(rank), ..Thread::newborn(size(self)) };
-            self.nodes[home.0 as usize].admit(id, thread);
+        id
+    }
+
+    /// Time passes while any of the jobs waits for others that are arriving.
+    fn place(
+        &mut self,
+        mut jobs: Vec<JobId>,
+        mut size: impl FnMut(&mut Self) -> u64,
+    ) -> Result<(), Wait> {
+        loop {
+            for id in std::mem::take(&mut jobs) {
+                let placed = self.planner.place_ranks(self.now, id, self.jobs[&id].job.spec.ranks);
+                if placed == Err(Wait::Crowd) {
+                    jobs.push(id);
+                    continue;
+                }
+                let homes = placed?.into_iter().flat_map(|(node, n)| (0..n).map(move |_| node));
+                for (home, rank) in homes.zip(0..) {
+                    let thread = Thread { id: ThreadId(rank), ..Thread::newborn(size(self)) };
+                    self.nodes[home.0 as usize].admit(id, thread);
+                }
+                self.plan_at = self.now;
+            }
+            if jobs.is_empty() {
+                return Ok(());
+            }
+            self.tick();
         }
-        self.plan_at = self.now;
-        Ok(id)
     }
 
     pub fn cancel(&mut self, job: JobId) {

@@ -3,9 +3,11 @@
 //! Invariant: only nodes that hold a lease are here, and only loads of jobs that are running.
 
 use super::account::Account;
+use super::crowd::Crowd;
 use super::grow::Pressure;
 use super::level::Leveller;
 use super::lockstep::Appetite;
+use super::pace::Stragglers;
 use super::patience::Patience;
 use super::retreat::Retreat;
 use super::roam::Roaming;
@@ -40,6 +42,7 @@ pub struct Books {
     pub nodes: BTreeMap<NodeId, NodeBook>,
     pub tenants: BTreeMap<TenantId, TenantBook>,
     pub jobs: BTreeMap<JobId, JobBook>,
+    pub crowd: Crowd,
     /// When a node was last lost, or much of the cluster was silent.
     pub disturbed_at: Option<Duration>,
     /// CPU seconds that contenders have lacked between them, and that are yet to be shared out.
@@ -81,6 +84,8 @@ pub struct Meter {
 #[derive(Debug, Default)]
 pub struct Load {
     pub reported: JobLoad,
+    /// As reported, or its part of the job's pooled backlog.
+    pub runnable: f64,
     bookings: VecDeque<Booking>,
 }
 
@@ -101,6 +106,7 @@ pub struct TenantBook {
     pub retreat: Retreat,
     pub patience: Patience,
     pub pressure: Pressure,
+    pub stragglers: Stragglers,
     pub leveller: Leveller,
     pub roaming: Roaming,
     /// Its last job was over before it was established.
@@ -162,6 +168,7 @@ impl Books {
     }
 
     pub fn remove_job(&mut self, now: Duration, job: JobId) {
+        self.crowd.forget(job);
         if let Some(job) = self.jobs.remove(&job)
             && let Some(tenant) = self.tenants.get_mut(&job.tenant)
         {
@@ -363,6 +370,7 @@ impl Load {
         self.reported.clone_from(reported);
         // The figure comes from a worker, which may say anything. `max` also turns NaN into zero.
         self.reported.runnable = reported.runnable.max(0.0).min(reported.threads as f64);
+        self.runnable = self.reported.runnable;
     }
 
     fn unseen(&self) -> u64 {
@@ -378,12 +386,12 @@ impl Load {
     pub fn demand(&self, now: Duration) -> f64 {
         let fresh = self.bookings.iter().filter(|booking| now < booking.at + PRESUMED_BUSY);
         let presumed = fresh.map(|booking| booking.threads).sum::<u64>().min(self.threads());
-        (self.reported.runnable + self.unseen() as f64).max(presumed as f64)
+        (self.runnable + self.unseen() as f64).max(presumed as f64)
     }
 
     /// The part of those here that are runnable.
     pub fn busy(&self) -> f64 {
-        self.reported.runnable / self.reported.threads.max(1) as f64
+        self.runnable / self.reported.threads.max(1) as f64
     }
 
     /// The mean size of those here.

@@ -26,8 +26,10 @@ const PRECEDENCE: f64 = 1.15;
 const LEAVING: f64 = 0.02;
 /// No thread is starved. A cell keeps this part of its node, or this part of what it would have if
 /// its tenant's threads all ran equally fast, whichever is less.
-const FLOOR_OF_NODE: f64 = 0.1;
+pub const FLOOR_OF_NODE: f64 = 0.1;
 const FLOOR_OF_EVEN: f64 = 0.3;
+/// For threads that others wait for, it is this part of the even pace.
+pub const SLOW: f64 = 0.7;
 /// While a tenant makes way for another, its threads will soon be elsewhere.
 const YIELDING_FLOOR_OF_NODE: f64 = 0.015;
 /// One visit changes a cell by this part of itself and this part of its node at most, so that a
@@ -51,7 +53,8 @@ pub fn fit(survey: &mut Survey) {
         let makes_way = tenant.yielding && (cell.leaving || !light[cell.tenant]);
         let of_node = if makes_way { YIELDING_FLOOR_OF_NODE } else { FLOOR_OF_NODE };
         let of_node = of_node * survey.sites[cell.site].cpus;
-        cell.floor = of_node.min(FLOOR_OF_EVEN * even).min(cell.ceiling);
+        let of_even = if tenant.is_talkative() { SLOW } else { FLOOR_OF_EVEN };
+        cell.floor = of_node.min(of_even * even).min(cell.ceiling);
         // Squeezing a tenant that wants little would give it a backlog, and then it would want much.
         if !tenant.contends() {
             cell.floor = cell.floor.max(cell.demand.min(cell.rightful / 2.0).min(cell.ceiling));

@@ -50,7 +50,7 @@ pub fn learn(books: &mut Books, elapsed: Duration, moving: &BTreeSet<TenantId>) 
     for node in books.nodes.values() {
         let mut of_tenant = BTreeMap::<_, f64>::new();
         for (job, load) in &node.loads {
-            *of_tenant.entry(books.jobs[job].tenant).or_default() += load.reported.runnable;
+            *of_tenant.entry(books.jobs[job].tenant).or_default() += load.runnable;
             *awake.entry(*job).or_default() += load.reported.runnable;
         }
         for (job, load) in &node.loads {

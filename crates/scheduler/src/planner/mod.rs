@@ -14,6 +14,7 @@
 //! | `bridge` | an owner and a shrunk borrower have no node in common |
 //! | `gather` | a small job is split, and one node could now serve it |
 //! | `roam` | a tenant with few threads is in a crowd |
+//! | `pace` | threads that wait for one another run far more slowly on some nodes |
 //! | `level` | a large tenant's memory is uneven |
 //! | `relief` | a node drains, or lacks memory |
 //!
@@ -22,9 +23,11 @@
 //! planner learns it all again from one round of reports.
 
 mod account;
+mod backlog;
 mod balance;
 mod books;
 mod bridge;
+mod crowd;
 mod debts;
 mod fill;
 mod fit;
@@ -35,6 +38,7 @@ mod lockstep;
 mod lodging;
 mod minute;
 mod orders;
+mod pace;
 mod patience;
 mod placement;
 mod queue;
@@ -211,7 +215,11 @@ impl Planner {
         job: JobId,
         count: u64,
     ) -> Result<Vec<(NodeId, u64)>, Wait> {
-        let bytes = self.books.jobs.get(&job).ok_or(Wait::Unknown)?.birth_bytes;
+        let &JobBook { birth_bytes: bytes, tenant, .. } =
+            self.books.jobs.get(&job).ok_or(Wait::Unknown)?;
+        if self.books.crowd.holds_back(now, job, tenant, count) {
+            return Err(Wait::Crowd);
+        }
         let mut counts: BTreeMap<NodeId, u64> = BTreeMap::new();
         for node in self.place(now, job, count, bytes, None)? {
             *counts.entry(node).or_default() += 1;
@@ -320,6 +328,7 @@ impl Planner {
     fn survey(&mut self, now: Duration, aim: Aim) -> Survey {
         self.books.tidy(now);
         self.orders.tidy(now);
+        backlog::pool(&mut self.books);
         let mut survey = Survey::take(now, &self.books, &self.orders, aim);
         account::aim(now, &mut survey, &mut self.books);
         fit::fit(&mut survey);
@@ -355,6 +364,7 @@ impl Planner {
             grow::review(now, elapsed, &mut survey, books, orders);
             bridge::review(now, &mut survey, books, orders);
             gather::review(now, &mut survey, books, orders);
+            pace::review(now, &mut survey, books, orders);
             level::review(now, &mut survey, books, orders);
         }
         relief::make_room(now, &mut survey, books, orders);

@@ -26,6 +26,8 @@ pub enum Wait {
          when memory is freed (see `tidewater jobs`) or a node is added"
     )]
     NoMemory { threads: u64, each: Size, fit: u64 },
+    #[error("other large jobs are arriving, and it is placed with them within two seconds")]
+    Crowd,
     #[error("the job or its tenant is not known to the planner")]
     Unknown,
 }
@@ -53,6 +55,9 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
     }
     let demand = survey.tenants[new.tenant].demand + new.threads as f64;
     let mut goal = survey.outlook(new.tenant, demand)[new.tenant];
+    if let Some(cpus) = books.crowd.share(survey, new.tenant, demand) {
+        goal = goal.min(cpus);
+    }
     let displaces = survey.tenants.iter().any(Standing::contends);
     if displaces && survey.is_large(goal * new.threads as f64 / demand) && goal < demand {
         goal = whole_nodes(survey, new.tenant, demand, goal);

@@ -13,6 +13,8 @@ use tidewater_model::{Cpu, CpuNeed, NodeId, TenantId};
 
 /// One worker holds a job's threads on a node, and the kernel limits its mappings.
 pub const MOST_THREADS_OF_A_JOB: u64 = 15_000;
+/// This many threads on a node can be divided finely.
+pub const MANY_THREADS: u64 = 16;
 /// What a link is taken to carry if its operator did not say.
 const USUAL_LINK_BITS_PER_S: u64 = 10_000_000_000;
 
@@ -422,6 +424,15 @@ impl Standing {
     /// well under one. Then it can use any scrap of CPU that one of its threads is beside.
     pub fn is_fluid(&self) -> bool {
         !self.coupled && self.demand >= (1.5 * self.entitled).max(0.8 * self.threads as f64)
+    }
+
+    /// Whether it has a crowd of threads, some waiting for CPU and some for one another, but not in
+    /// lockstep. It can then use any CPU, and yet its slowest threads hold up the rest in the end.
+    pub fn is_talkative(&self) -> bool {
+        self.threads >= MANY_THREADS * self.cells.len() as u64
+            && self.demand >= 4.0 * self.entitled
+            && !self.is_fluid()
+            && !self.coupled
     }
 
     /// Whether it is fluid with many more threads than CPUs, so that it loses nothing if some of

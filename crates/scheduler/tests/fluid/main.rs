@@ -6,3 +6,4 @@
 mod fairness;
 mod placing;
 mod spike;
+mod talkers;

@@ -161,3 +161,16 @@ fn a_small_job_in_lockstep_spreads_out_again_after_rolling_drains() {
     }
     world.run_until(10.0, |world| world.counts(job).iter().all(|&threads| threads <= 2));
 }
+
+#[test]
+fn of_large_jobs_that_arrive_together_only_the_first_is_placed_too_widely() {
+    let mut world = World::uniform(60, 1.0, &[1.0; 6]);
+    world.submit(0, 1000, MB, Habit::Busy);
+    world.run(5.0);
+    let start = world.now;
+    world.submit_together(1..6, 1000, MB, Habit::Busy);
+    assert!((world.now - start).as_secs_f64() < 0.2);
+    world.run(10.0);
+    let moved = &world.threads_moved[2..];
+    assert!(moved.iter().all(|&threads| threads < 50), "{moved:?}\n{}", world.picture());
+}

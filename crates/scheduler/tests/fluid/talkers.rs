@@ -1,0 +1,42 @@
+//! Large jobs whose threads mostly wait for one another, and fall behind where CPU is short.
+
+use crate::fairness::assert_fair;
+use tidewater_fluid::{Habit, MB, World};
+use tidewater_model::JobId;
+
+/// The CPU that the job's slowest threads get, as a part of the mean.
+fn slowest_pace(world: &World, job: JobId) -> f64 {
+    let workers = || world.nodes.iter().filter_map(|node| node.workers.get(&job));
+    let cpus: f64 = workers().map(|it| it.pace() * it.threads.len() as f64).sum();
+    let mean = cpus / world.counts(job).iter().sum::<usize>() as f64;
+    workers().map(|it| it.pace()).fold(1.0, f64::min) / mean
+}
+
+#[test]
+fn no_threads_starve_on_the_nodes_that_tenants_share() {
+    let mut world = World::uniform(10, 0.012, &[0.5, 1.0, 0.27]);
+    let mut jobs = Vec::new();
+    for (tenant, (threads, then_s)) in
+        [(560, 0.5), (1200, 30.0), (240, 70.0)].into_iter().enumerate()
+    {
+        jobs.push(world.submit(tenant, threads, MB / 10, Habit::Talking(2e-5)));
+        world.run(then_s);
+    }
+    for job in jobs {
+        let pace = slowest_pace(&world, job);
+        assert!(pace >= 0.5, "{pace:.2} of the mean\n{}", world.picture());
+    }
+    assert_fair("talkers", &world);
+}
+
+#[test]
+fn a_job_that_has_fallen_behind_on_one_node_still_grows_back_evenly() {
+    let mut world = World::uniform(8, 0.5, &[1.0, 3.0]);
+    let job = world.submit(0, 3000, MB / 10, Habit::Talking(3.2e-4));
+    world.run(10.0);
+    let spike = world.submit(1, 24, MB, Habit::Busy);
+    world.run(40.0);
+    assert!(world.nodes_of(job).len() <= 3, "\n{}", world.picture());
+    world.cancel(spike);
+    world.run_until(5.0, |world| world.counts(job).iter().all(|count| (300..=450).contains(count)));
+}
