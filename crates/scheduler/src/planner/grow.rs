@@ -307,7 +307,9 @@ fn relieve_glut(
         let is_there = survey.cells_at(site).iter().any(|cell| cell.tenant == at);
         let is_packed =
             survey.is_large(tenant.steady) && books.tenants[&tenant.id].patience.is_shrunk();
+        // One that is paying a debt is the cause of the glut, and would get nothing by coming.
         tenant.contends()
+            && tenant.given < tenant.target
             && !is_packed
             && has_a_spare_thread
             && !is_there
