@@ -7,7 +7,7 @@
 //! shifts. Where threads are placed so that not every target can be met, tenants that share nodes
 //! end up short by the same part, and what is left over is a reason to move.
 
-use super::survey::{Cell, Standing, Survey};
+use super::survey::{Aim, Cell, Standing, Survey};
 use crate::{Claim, MaxMin};
 
 const FITTING_ROUNDS: usize = 6;
@@ -46,8 +46,9 @@ pub fn fit(survey: &mut Survey) {
 
         let even = cell.demand * tenant.target / tenant.demand.max(1e-9);
         cell.ceiling = if tenant.is_in_step() { cell.demand.min(even) } else { cell.demand };
-        if tenant.stirring {
-            // Nodes that have yet to report are giving it their parts too.
+        // Nodes that have yet to report are giving it their parts too. What this leaves idle for a
+        // moment on every node is no room for a new job.
+        if tenant.stirring && survey.aim == Aim::Planning {
             cell.ceiling = cell.ceiling.min(cell.rightful);
         }
         let makes_way = tenant.yielding && (cell.leaving || !light[cell.tenant]);

@@ -32,7 +32,7 @@ pub enum Aim {
 
 #[derive(Debug, Default)]
 pub struct Survey {
-    aim: Aim,
+    pub aim: Aim,
     /// In order of id.
     pub sites: Vec<Site>,
     /// In order of id.
