@@ -67,7 +67,10 @@ impl Convoy<'_> {
         flows: BTreeMap<JobId, Flow>,
     ) {
         let standing = &survey.tenants[self.tenant];
-        let lenient = self.purpose == Purpose::Shrink && standing.has_threads_to_spare();
+        // Threads that have yet to start all look as if they waited for nothing.
+        let lenient = self.purpose == Purpose::Shrink
+            && standing.has_threads_to_spare()
+            && standing.established;
         let (tenant, rate) = (standing.id, standing.entitled / standing.demand.max(1e-9));
         let mut busy_s = vec![0.0; survey.sites.len()];
 
