@@ -23,11 +23,16 @@ const BATCHES: usize = 6;
 const RETRY: Duration = Duration::from_millis(250);
 /// How long room may take to be made, before the controller is asked for another node.
 const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+/// About what it costs a worker to set a thread up. Rebirths run this far ahead of the node's CPUs.
+const BIRTH_CPU_TIME: Duration = Duration::from_micros(250);
+const REBIRTHS_AHEAD: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct State {
     waiting: Vec<Patient>,
     batches: usize,
+    /// When the node's CPUs will have had time for the rebirths so far.
+    rebirths_paid_at: Option<Instant>,
 }
 
 /// A thread that waits to be restored.
@@ -52,7 +57,8 @@ impl Session {
         }
         let entry = self.thread(key).entry().clone();
         if entry.holders.is_empty() {
-            if self.has_room(key, birth_bytes) {
+            let is_first_life = entry.epoch == Epoch::default().settled();
+            if self.has_room(key, birth_bytes) && (is_first_life || self.may_be_reborn(key)) {
                 self.set_charge(key, birth_bytes);
                 self.give_birth(key, History::newborn(entry.epoch), None);
             }
@@ -70,6 +76,21 @@ impl Session {
             extents: entry.extents,
             holders: entry.holders,
         });
+    }
+
+    /// A worker sets threads up as fast as it is told to, and then runs none until it has paid for
+    /// that. So a whole node's threads at once would stall the healthy ones that they join.
+    fn may_be_reborn(&mut self, key: ThreadKey) -> bool {
+        let now = Instant::now();
+        let paid_at = self.restores.rebirths_paid_at.map_or(now, |at| at.max(now));
+        if paid_at > now + REBIRTHS_AHEAD {
+            self.thread(key).copy.not_before = Some(paid_at);
+            self.stir_at(key, paid_at);
+            return false;
+        }
+        self.restores.rebirths_paid_at =
+            Some(paid_at + BIRTH_CPU_TIME.div_f64(self.node.spec.cpus));
+        true
     }
 
     fn give_birth(&mut self, key: ThreadKey, history: History, replay: Option<Bytes>) {
