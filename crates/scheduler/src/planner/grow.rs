@@ -51,6 +51,9 @@ const YOUTH_IN_HASTE: Duration = Duration::from_millis(500);
 /// The pause between one attempt and the next doubles while the shortfall lasts.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+/// It also lasts until the tenant has had this much CPU for each thread that moved: ten times what a
+/// move takes from it. Or a backlog that wanders among thousands of threads would be chased for ever.
+const REST_CPU_S: f64 = 0.004;
 
 #[derive(Debug, Default)]
 pub struct Pressure {
@@ -68,6 +71,7 @@ pub struct Pressure {
     outgrown_since: Option<Duration>,
     attempts: u32,
     next_attempt: Duration,
+    rested_at: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -85,13 +89,13 @@ struct Aim {
 
 impl Pressure {
     pub fn note_unevenness(&mut self) {
-        *self =
-            Self { uneven: true, summed_s: self.summed_s, risen: self.risen, ..Self::default() };
+        let Self { summed_s, risen, rested_at, .. } = *self;
+        *self = Self { uneven: true, summed_s, risen, rested_at, ..Self::default() };
     }
 
     /// A node has come or gone, so attempts that came to nothing before say nothing now.
     pub fn start_afresh(&mut self) {
-        (self.attempts, self.next_attempt) = (0, Duration::ZERO);
+        (self.attempts, self.next_attempt, self.rested_at) = Default::default();
     }
 
     fn add(&mut self, elapsed: Duration, shortfall: f64, lack: f64, entitled: f64) {
@@ -133,7 +137,12 @@ impl Pressure {
         if after_jump || now > self.next_attempt + LONGEST_PAUSE {
             self.attempts = 0;
         }
-        now >= self.next_attempt
+        now >= self.next_attempt && (after_jump || now >= self.rested_at)
+    }
+
+    fn note_moves(&mut self, now: Duration, threads: u64, cpus: f64) {
+        let rest_s = (threads as f64 * REST_CPU_S / cpus).min(LONGEST_PAUSE.as_secs_f64());
+        self.rested_at = now + Duration::from_secs_f64(rest_s);
     }
 
     fn note_attempt(&mut self, now: Duration) {
@@ -233,6 +242,8 @@ pub fn review(
         spread(now, survey, books, orders, at, aim);
         // A tenant that is everywhere already has not grown, and may still have to shrink.
         if let Some(book) = books.tenants.get_mut(&id).filter(|_| orders.all().count() > issued) {
+            let own = orders.all().filter(|open| open.tenant == id);
+            book.pressure.note_moves(now, own.map(|open| open.order.threads).sum(), passing);
             book.patience.note_growth(lasting);
             book.pressure.uneven |= cpus_first;
             book.pressure.growing_to = Some(goal).filter(|&goal| survey.is_large(goal));
@@ -386,5 +397,25 @@ fn spread(
         let flows = balance(survey, parts, found.berths);
         let convoy = Convoy { tenant, purpose: Purpose::Grow, reason: &reason };
         convoy.dispatch(survey, books, orders, flows);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tenant_rests_for_what_its_moves_cost_it_unless_the_cluster_changes() {
+        let rested = |cpus, after_jump, change: fn(&mut Pressure)| {
+            let mut pressure = Pressure::default();
+            pressure.note_moves(Duration::ZERO, 500, cpus);
+            change(&mut pressure);
+            pressure.may_attempt(Duration::from_secs(5), after_jump)
+        };
+        assert!(rested(2.0, false, |_| ()));
+        assert!(!rested(0.2, false, |_| ()));
+        assert!(!rested(0.2, false, Pressure::note_unevenness));
+        assert!(rested(0.2, false, Pressure::start_afresh));
+        assert!(rested(0.2, true, |_| ()));
     }
 }
