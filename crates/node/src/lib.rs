@@ -57,14 +57,15 @@ pub use args::Args;
 use anyhow::Context;
 use controllers::Controllers;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::sync::Arc;
+use std::{io, sync::Arc, time::Duration};
 use tidewater_model::NodeSpec;
 use tidewater_storage::{Blobs, Chains};
 use tidewater_transport::{Credentials, Endpoint, Options};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Briefly, because many nodes on one machine share its process ids.
-const SPARE_THREADS_KEPT: std::time::Duration = std::time::Duration::from_millis(500);
+const SPARE_THREADS_KEPT: Duration = Duration::from_millis(500);
+const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 
 /// What outlives sessions.
 struct Node {
@@ -105,8 +106,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)
         .with_context(|| format!("cannot load credentials from {}", args.credentials.display()))?;
     let in_dir = || format!("cannot use the folder {}", args.dir.display());
-    let chains = Chains::open(args.dir.join("chains")).with_context(in_dir)?;
-    let blobs = Blobs::open(args.dir.join("blobs")).with_context(in_dir)?;
+    let chains = await_room(|| Chains::open(args.dir.join("chains"))).await.with_context(in_dir)?;
+    let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
     let options = Options {
         link_bits_per_s: args.link,
         storm_control: !args.no_storm_control,
@@ -147,4 +148,37 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let stop = futures::future::select(Box::pin(interrupt.recv()), Box::pin(terminate.recv()));
     lease::live(node, async move { drop(stop.await) }).await;
     Ok(())
+}
+
+/// A node whose store is new or damaged must write before it can join. A full disk only delays that.
+async fn await_room<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let mut has_warned = false;
+    loop {
+        match open() {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(
+                        "the disk is full; this node will join once there is room on it"
+                    );
+                }
+                tokio::time::sleep(FULL_DISK_RETRY).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use io::ErrorKind::{PermissionDenied, StorageFull};
+
+    #[tokio::test]
+    async fn a_full_disk_is_waited_out_and_any_other_failure_is_not() {
+        for last in [Ok(()), Err(PermissionDenied)] {
+            let mut outcomes = [Err(StorageFull), last].into_iter();
+            let outcome = await_room(|| Ok(outcomes.next().unwrap()?)).await;
+            assert_eq!(outcome.map_err(|error| error.kind()), last);
+        }
+    }
 }
