@@ -19,7 +19,7 @@ const SLACK_BYTES: f64 = 8e6;
 pub struct Lodger {
     pub thread: ThreadId,
     pub bytes: u64,
-    /// The node of the retreat that has a checkpoint of it.
+    /// The node of the retreat that has a checkpoint of it, or is being sent one.
     pub warm: Option<NodeId>,
 }
 

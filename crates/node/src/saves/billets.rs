@@ -1,6 +1,7 @@
 //! Remembers for a moment where a job's threads should keep their second copies, since working that
 //! out looks at every one of them. A stale answer costs only evenness.
 
+use crate::errand::Kind;
 use crate::session::Session;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -23,11 +24,12 @@ impl Session {
         if hosted.billets.kept_until.is_none_or(|until| now >= until) {
             let lodger = |&thread: &ThreadId| {
                 let copy = &self.threads[&ThreadKey { thread, ..key }].copy;
-                Lodger {
-                    thread,
-                    bytes: copy.charge_bytes,
-                    warm: copy.warm_nodes().find(in_retreat),
-                }
+                // A large thread is written for seconds, and the rest must not take its place meanwhile.
+                let is_saving =
+                    copy.duty.as_ref().is_some_and(|it| matches!(it.kind, Kind::Save { .. }));
+                let bound_for = hosted.billets.chosen.get(&thread).copied().filter(|_| is_saving);
+                let warm = bound_for.into_iter().chain(copy.warm_nodes()).find(in_retreat);
+                Lodger { thread, bytes: copy.charge_bytes, warm }
             };
             hosted.billets = Billets {
                 chosen: billets(hosted.threads.iter().map(lodger).collect(), &hosted.retreat),
