@@ -359,7 +359,8 @@ fn spread(
     let goal = aim.goal;
     let standing = &survey.tenants[tenant];
     let (demand, even) = (standing.demand, standing.has_threads_to_spare());
-    let mostly_asleep = survey.is_large(goal) && 2.0 * demand < standing.threads as f64;
+    let mostly_asleep = survey.is_large(goal)
+        && (2.0 * demand).min(3.0 * standing.reported_demand) < standing.threads as f64;
     let (fluid, peak) = (standing.is_fluid(), standing.peak);
     let reason = format!(
         "{} is entitled to {goal:.1} CPUs and can get {:.1} where its threads are, so it spreads out",
