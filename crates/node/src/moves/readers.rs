@@ -1,8 +1,7 @@
 //! Keeps the reading of checkpoints for warm moves from crowding out tenants.
 //!
-//! A link bounds the CPU that lanes use, but a fast disk lets readers take every core. So only a few
-//! are at work at once, and they yield to tenants and to the node's other threads. No thread is
-//! stopped while it is read.
+//! A link bounds the CPU that lanes use, but a fast disk lets readers take every core. So only so
+//! many are at work at once. No thread is stopped while it is read.
 //!
 //! The link helps a slow disk, but its bytes cost twice the CPU. While it is a core that the readers
 //! wait for, such help would only take one from them, or from a tenant.
@@ -14,12 +13,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
 /// Enough to keep a disk busy while some are filling pages.
-const FEWEST: usize = 4;
+const FEWEST: usize = 12;
 const MOST: usize = 16;
-
-/// A reader gets a tenth of a core that a tenant wants. It holds its thread's pages while it fills
-/// them, and whoever needs those then waits nine times as long as it had run. Lower would be felt.
-const NICENESS: i32 = 10;
 
 /// How much of the past is kept at each chunk.
 const MEMORY: f64 = 0.97;
@@ -65,13 +60,6 @@ fn queued_time(schedstat: &File) -> Option<Duration> {
     let mut text = [0; 64];
     let len = schedstat.read_at(&mut text, 0).ok()?;
     str::from_utf8(&text[..len]).ok()?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
-}
-
-/// Lowers this kernel thread's priority for good, and that of those it starts.
-pub(super) fn yield_to_tenants() {
-    if let Err(error) = rustix::process::nice(NICENESS) {
-        tracing::debug!("cannot lower the priority of a reader: {error}");
-    }
 }
 
 #[cfg(test)]

@@ -4,7 +4,6 @@
 //! is declined or given up to the directory. That is what lets a source that has released be sure.
 
 use super::load::{Ceiling, load};
-use super::readers::yield_to_tenants;
 use super::turns::{Turn, Way};
 use crate::Node;
 use crate::errand::{CalledOff, Errand, Waiting};
@@ -124,7 +123,6 @@ fn prepare_each(
 }
 
 fn load_each(node: &Node, prepared: mpsc::Receiver<Admitted>, receipts: &Receipts) {
-    yield_to_tenants();
     let (mut buffer, mut wants_help) = (chunk_buffer(), true);
     for (errand, offer, ceiling) in prepared {
         if wants_help == node.readers.are_short_of_cpu() {
