@@ -9,6 +9,9 @@ fn shown(value: Option<f64>, decimals: usize) -> String {
     value.map_or("-".into(), |value| format!("{value:.decimals$}"))
 }
 
+/// The rest are in the JSON.
+const MOST_BORROWERS: usize = 3;
+
 impl Figures {
     /// Each headline figure's key, its value, and what else helps in reading it.
     pub fn rows(&self) -> Vec<(&'static str, String, String)> {
@@ -58,7 +61,11 @@ impl Figures {
                     shown(spike.share_lapses.map(|part| 100.0 * part), 1)
                 ),
             ),
-            ("regrow_s", shown(spike.regrow_s, 2), Vec::from_iter(borrowers).join("; ")),
+            (
+                "regrow_s",
+                shown(spike.regrow_s, 2),
+                Vec::from_iter(borrowers.take(MOST_BORROWERS)).join("; "),
+            ),
             ("useful_work", shown(self.useful_work, 3), doubts),
             ("pause_p99_ms", shown(self.pause_p99_ms, 1), Vec::from_iter(by_size).join(", ")),
             (

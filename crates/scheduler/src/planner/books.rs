@@ -4,11 +4,11 @@
 
 use super::account::Account;
 use super::crowd::Crowd;
-use super::grow::Pressure;
 use super::level::Leveller;
 use super::lockstep::Appetite;
 use super::pace::Stragglers;
 use super::patience::Patience;
+use super::pressure::Pressure;
 use super::retreat::Retreat;
 use super::roam::Roaming;
 use super::survey::MOST_THREADS_OF_A_JOB;

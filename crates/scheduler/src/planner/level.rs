@@ -78,17 +78,12 @@ pub fn review(now: Duration, survey: &mut Survey, books: &mut Books, orders: &mu
 /// Whether the tenant has so many threads on each site that a few more or less make no difference.
 fn is_evenly_spread(survey: &Survey, tenant: usize) -> bool {
     let standing = &survey.tenants[tenant];
-    let cpus: f64 = survey.cells_of(tenant).map(|cell| survey.sites[cell.site].cpus).sum();
-    let is_even = |cell: &Cell| {
-        let even = standing.threads as f64 * survey.sites[cell.site].cpus / cpus;
-        cell.established
-            && !cell.pinned
-            && even >= 16.0
-            && (cell.threads as f64 / even - 1.0).abs() < 0.2
+    let is_even = |(cell, part): (&Cell, Option<f64>)| {
+        cell.established && !cell.pinned && part.is_some_and(|part| part < 0.2)
     };
     standing.cells.len() > 2
         && standing.has_threads_to_spare()
-        && survey.cells_of(tenant).all(is_even)
+        && survey.unevenness(tenant).all(is_even)
 }
 
 /// Each site, with the bytes and the part by which it is above its even part. The lightest is first.

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `shrink` | a tenant's entitlement has fallen, and it is on more machines than it needs |
 //! | `grow` | no weights can give a tenant its share where its threads are |
+//! | `glut` | a small tenant has a node to itself, and so far more than its share |
 //! | `fill` | a node has run dry while others have threads waiting |
 //! | `bridge` | an owner and a shrunk borrower have no node in common |
 //! | `gather` | a small job is split, and one node could now serve it |
@@ -32,6 +33,7 @@ mod debts;
 mod fill;
 mod fit;
 mod gather;
+mod glut;
 mod grow;
 mod level;
 mod lockstep;
@@ -41,6 +43,7 @@ mod orders;
 mod pace;
 mod patience;
 mod placement;
+mod pressure;
 mod queue;
 mod relief;
 mod retreat;
@@ -48,6 +51,7 @@ mod roam;
 mod room;
 mod routes;
 mod shrink;
+mod spread;
 mod survey;
 mod tally;
 mod temper;

@@ -339,6 +339,16 @@ impl Survey {
         2.0 * self.machine_cpus
     }
 
+    /// Each of a tenant's cells, and the part by which it has more or fewer threads than is even.
+    /// `None` if an even number is so few that one more would matter.
+    pub fn unevenness(&self, tenant: usize) -> impl Iterator<Item = (&Cell, Option<f64>)> {
+        let cpus: f64 = self.cells_of(tenant).map(|cell| self.sites[cell.site].cpus).sum();
+        self.cells_of(tenant).map(move |cell| {
+            let even = self.tenants[tenant].threads as f64 * self.sites[cell.site].cpus / cpus;
+            (cell, (even >= 16.0).then(|| (cell.threads as f64 / even - 1.0).abs()))
+        })
+    }
+
     /// How long all a tenant's threads would keep one link busy for.
     pub fn link_s(&self, tenant: usize) -> f64 {
         let link_s = |cell: &Cell| cell.bytes as f64 / self.sites[cell.site].link_bytes_per_s;
@@ -397,6 +407,11 @@ impl Site {
 impl Standing {
     pub fn claim(&self) -> Claim {
         Claim { weight: self.weight, demand: self.usable_cpus(self.demand) }
+    }
+
+    /// The CPUs that it should have wherever others' bursts may go.
+    pub fn lasting_cpus(&self) -> f64 {
+        self.entitled.min(self.steady)
     }
 
     /// The CPUs that it could use if it had this demand.
