@@ -46,6 +46,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Shrinking](shrinking.md) | Each tenant gives up machines in a fixed order, so its checkpoints can lie where it will go. |
 | [Keeping the share](keeping-the-share.md) | Why an owner fell short now and then all through a spike, cause by cause. |
 | [Large hot threads](large-hot-threads.md) | A borrower whose threads take seconds to move keeps a spare machine, and is paid for its slow return beforehand. |
+| [The full target, as a model](fleet-600.md) | The shipped planner and pacers on 600 modelled machines: five faults that it found, and how far it can be believed. |
 
 ## Speed
 
