@@ -1,17 +1,20 @@
 //! The node's end of the socket to a worker.
+//!
+//! The thread that uses it also renews the node's lease, and a record can be gigabytes. So one is
+//! never copied, and other tasks have a turn between its pieces.
 
 use crate::chute::Putter;
 use crate::frame::{self, Greeting, HEADER_BYTES};
 use crate::shared_page::SharedPage;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::{buffer::spare_capacity, io::Errno, process::Pid};
+use rustix::{io::Errno, process::Pid};
 use std::os::{fd::AsFd, fd::AsRawFd, unix::net::UnixStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, io::Write, mem};
 use tidewater_model::ThreadId;
-use tidewater_protocol::wire::worker::{Capture, Event, FromWorker, ToWorker};
+use tidewater_protocol::wire::worker::{Capture, Command, Event, FromWorker, ToWorker};
 use tokio::io::{Interest, unix::AsyncFd};
 use tokio::sync::mpsc;
 
@@ -22,6 +25,8 @@ const MAX_BESIDE_RECORD_BYTES: usize = 8 << 20;
 const READ_BYTES: usize = 16 << 10;
 /// A buffer that grew past this is freed after use.
 const KEEP_BYTES: usize = 1 << 20;
+/// Less than this takes no time to copy.
+const CARGO_BYTES: usize = 64 << 10;
 
 pub(super) fn open(
     socket: UnixStream,
@@ -65,6 +70,8 @@ struct Queue {
 #[derive(Debug, Default)]
 struct Pending {
     frames: Vec<u8>,
+    /// What was left out of `frames`, and where.
+    cargo: Vec<(usize, Bytes)>,
     putter: Putter,
 }
 
@@ -76,7 +83,16 @@ impl Sender {
         }
         let (pending, chute) = (&mut *self.queue.pending.lock(), &self.page.chute);
         let start = pending.frames.len();
-        frame::append(&mut pending.frames, &message);
+        let mut left_out_bytes = 0;
+        match cargo_of(&message) {
+            Some(cargo) => {
+                if let Some(gap) = frame::append_around(&mut pending.frames, &message, cargo) {
+                    pending.cargo.push((gap, cargo.clone()));
+                    left_out_bytes = cargo.len();
+                }
+            }
+            None => frame::append(&mut pending.frames, &message),
+        }
         if matches!(message, ToWorker::Mail(_))
             && chute.put(&mut pending.putter, &pending.frames[start + HEADER_BYTES..])
         {
@@ -88,7 +104,7 @@ impl Sender {
             frame::append(&mut pending.frames, &ToWorker::Mail(Vec::new()));
         }
         pending.putter.frames_sent += 1;
-        self.announce(pending.frames.len() - start);
+        self.announce(pending.frames.len() - start + left_out_bytes);
     }
 
     /// Whether the worker has been found dead.
@@ -108,6 +124,15 @@ impl Sender {
     }
 }
 
+fn cargo_of(message: &ToWorker) -> Option<&Bytes> {
+    match message {
+        ToWorker::Thread(_, Command::Luggage(bytes) | Command::Land { record: bytes, .. }) => {
+            Some(bytes).filter(|bytes| bytes.len() >= CARGO_BYTES)
+        }
+        _ => None,
+    }
+}
+
 /// An error means that the worker is dead, which the receiver reports.
 async fn write_out(
     queue: Arc<Queue>,
@@ -116,25 +141,49 @@ async fn write_out(
 ) -> io::Result<()> {
     let mut batch = Vec::new();
     while rung.recv().await.is_some() {
-        mem::swap(&mut batch, &mut queue.pending.lock().frames);
-        let mut rest = &batch[..];
-        while !rest.is_empty() {
-            match (&socket).write(rest) {
-                Ok(written) => {
-                    rest = &rest[written..];
-                    queue.backlog_bytes.fetch_sub(written, Relaxed);
-                    tokio::task::coop::consume_budget().await;
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    drop(watch(socket.as_fd(), Interest::WRITABLE)?.writable().await?)
-                }
-                Err(error) => return Err(error),
-            }
+        let cargo = {
+            let mut pending = queue.pending.lock();
+            mem::swap(&mut batch, &mut pending.frames);
+            mem::take(&mut pending.cargo)
+        };
+        let mut done = 0;
+        for (gap, bytes) in cargo {
+            write_all(&queue, &socket, &batch[done..gap]).await?;
+            write_all(&queue, &socket, &bytes).await?;
+            done = gap;
         }
+        write_all(&queue, &socket, &batch[done..]).await?;
         batch.clear();
         batch.shrink_to(KEEP_BYTES);
     }
     Ok(())
+}
+
+async fn write_all(queue: &Queue, mut socket: &UnixStream, mut rest: &[u8]) -> io::Result<()> {
+    while !rest.is_empty() {
+        // The kernel goes on copying for as long as the worker goes on reading.
+        match socket.write(&rest[..rest.len().min(KEEP_BYTES)]) {
+            Ok(written) => {
+                rest = &rest[written..];
+                queue.backlog_bytes.fetch_sub(written, Relaxed);
+                give_way(written).await;
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                drop(watch(socket.as_fd(), Interest::WRITABLE)?.writable().await?)
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// The runtime's own budget counts calls, however much each has copied.
+async fn give_way(copied_bytes: usize) {
+    if copied_bytes >= KEEP_BYTES / 4 {
+        tokio::task::yield_now().await;
+    } else {
+        tokio::task::coop::consume_budget().await;
+    }
 }
 
 #[derive(Debug)]
@@ -188,16 +237,24 @@ impl Receiver {
             self.buffer.drain(..mem::take(&mut self.used));
             // Grows with what has arrived, not with what the header claims.
             self.buffer.reserve(len.clamp(READ_BYTES, KEEP_BYTES / 4));
-            let room = self.buffer.capacity() - self.buffer.len();
+            let room = (self.buffer.capacity() - self.buffer.len()).min(KEEP_BYTES);
             let mut ready = self.socket.as_ref()?.readable().await.ok()?;
-            match rustix::io::read(ready.get_inner(), spare_capacity(&mut self.buffer)) {
-                Ok(read @ 1..) if read == room => {}
+            match read_onto(&mut self.buffer, ready.get_inner(), room) {
+                Ok(read @ 1..) if read == room => give_way(read).await,
                 // A short read has emptied the socket.
                 Ok(1..) | Err(Errno::AGAIN) => ready.clear_ready(),
                 Ok(0) | Err(_) => return None,
             }
         }
     }
+}
+
+/// Reads at most `room` bytes, for which the buffer must have the capacity.
+fn read_onto(buffer: &mut Vec<u8>, socket: &UnixStream, room: usize) -> Result<usize, Errno> {
+    let read = rustix::io::read(socket, &mut buffer.spare_capacity_mut()[..room])?.0.len();
+    // SAFETY: the kernel has just filled that much of the spare capacity.
+    unsafe { buffer.set_len(buffer.len() + read) };
+    Ok(read)
 }
 
 /// Leaves a record where it was read to, since copying it would cost as much again.
