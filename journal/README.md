@@ -66,6 +66,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 |---|---|
 | [Faults](faults.md) | Real processes are attacked, and judged from outside. What that found. |
 | [The audits](audit.md) | What independent auditors found, by testing the promises from outside. |
+| [Tests that fail now and then](flaky-tests.md) | What running the suite over and over, on overloaded machines, found. |
 
 ## Designs that were built and retired
 

@@ -1,0 +1,31 @@
+# Tests that fail now and then
+
+**Problem.** A test that fails once in twenty runs hides a fault in the system, or teaches people to run it again.
+So the whole suite was run over and over on two VMs of 8 cores: as it is, with up to four times as many tests at once as
+there are cores, and beside disk writers. No limit, seed or workload was changed.
+
+| what failed | why | what was done |
+|---|---|---|
+| An etcd supervisor found its folder locked. | A child of another held the lock between its fork and its exec. | [It waits](etcd-rebuild.md#what-we-missed-at-first) for its folder and its port. |
+| A node was given up while a thread with hundreds of MB of mail moved to it. | See below. | The node no longer copies records. |
+| A job of sleepers displaced a busy one, and a borrower never got down to half the nodes. | The planner took starting threads for busy ones, and bridged with nothing to trade. | Mended in "Bridge only when there is CPU to trade, and shrink nobody for threads that are merely starting". |
+| The test of rot in etcd hung. | When a read had to be repeated, the test waited for bytes that it had already spoilt. | The test was mended. Reading it also showed that a damaged member could answer in place of the sound one after 150 ms, which is now 1 s. |
+| A test signalled an etcd that had no pid file yet. | etcd was serving before its supervisor had written the file. | The tests wait for the file. |
+
+## The lease and large records
+
+The node's one session thread also renews its lease. It copied each piece of an arriving thread's luggage, and its whole record,
+into a queue for the worker, and took all waiting pieces in one batch. It also read a departing record without a break.
+Now the queue refers to those bytes, and other tasks have a turn after each large read or write, of 1 MiB at most.
+
+That this lost the lease is inferred from the timing: the node fell silent two or three seconds into the move, at a load of about 100.
+Six more runs of the old code beside CPU hogs did not show it again. In two runs of each under `strace`, on four cores with eight
+hogs, the thread's longest stretch without polling fell from 195 and 148 ms to 32 and 63 ms.
+
+## Not explained, or left as it is
+
+- `a_corrupt_disk_loses_no_commit` failed once, with 60 catalog tests at once on 8 cores, and its output was lost. It passed
+  nine other such runs.
+- With 32 cluster tests at once on the slower VM, two ran into their deadline of 240 s: `seismic_is_right_while_moved` and
+  `losing_every_controller_and_etcd_member_delays_work_and_loses_none`. The first was still moving and saving its threads, and the
+  second is taken to have been slow too. With 8 at once, on the other VM, they take 47 and 42 s.
