@@ -49,8 +49,8 @@ Bytes sent agree within about 15%: 2.6 GB against 2.4 to 2.7 for `spike`, 4.4 ag
 
 - Cold, 36 of the 37 receivers had finished after 18.2 s, which is 10% from the model. The other had no CPU to spare, and took 57 s. Nothing steers
   moves away from a slow receiver, so the slowest machine of a fleet sets its handover. Among 600 there will be one.
-- Warm, the planner first shrank to 54 machines, before the spike had all arrived. And the readers had by then been made to yield to tenants, on machines with
-  half a core to spare, which the fit knew nothing of. The two were not told apart.
+- Warm, the readers had by then been made to yield to tenants, on machines with half a core to spare, which the fit knew nothing of. That is the
+  likely cause, but was not tested, and they have since gone back to the usual priority.
 
 Nor does a move take CPU from a tenant in the model. On the VMs that made the owner's share lapse all through the spike, so the measured `handover_s` was over 50 s
 or never reached, where the model's equals the time to pack. It holds only where moves have cores of their own.
