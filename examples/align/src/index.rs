@@ -4,8 +4,8 @@
 //! magic │ five lengths: u64 │ sequence starts │ name starts │ buckets │ positions │ text │ names
 //! ```
 //!
-//! The four tables are of little-endian `u32`. Bucket `b` lists `positions[buckets[b]..buckets[b +
-//! 1]]`.
+//! The four tables are of little-endian `u32`. Bucket `b` lists
+//! `positions[buckets[b]..buckets[b + 1]]`.
 
 use crate::dna::{self, SAMPLING};
 use anyhow::{Context, ensure};
