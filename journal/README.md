@@ -81,6 +81,6 @@ and their entries say so.
 | Warm moves from the disk alone | [The links stood idle](warm-moves.md) | `584eae8` | `7cdfed9` |
 | Warm moves by disk or by link, thread by thread | [One large thread held up a lane](warm-moves.md) | `7cdfed9` | `5ac2490` |
 | Only as many runners as a worker's rate pays for | [No gain](thread-model.md#fewer-runners-for-a-throttled-worker-no-gain), until [it was measured again](cores.md) | `dd7dcd5` | `14986da`; brought back in `0a096a5` |
-| Spinning through a lockstep thread's waits | [The waits are too long](cores.md) | `80e4452` | `9b7f7ba` |
+| Spinning through a lockstep thread's waits | [The waits were too long](cores.md), until [it was tried for short steps](short-waits.md) | `80e4452` | `9b7f7ba`; brought back in `5302a64` |
 | A takeover time that grows with the lease | [Failovers on a slow disk got worse](catalog.md) | `1e6bcb0` | `1e90055` |
 | Restores before checkpoints, on the disks | [It gained nothing](recovery.md#time) | `5b03e0a` | `f70399c` |

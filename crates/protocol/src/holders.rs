@@ -1,8 +1,10 @@
 //! Chooses the nodes that keep a thread's chain.
 //!
 //! Invariant: two holders are never on one machine, and there is only one if the operator has said
-//! that the cluster is one machine, and no other has ever joined. One copy stays with the owner and the other goes where the thread would
-//! retreat to, so that a move there, and the move back, need send only what has changed.
+//! that the cluster is one machine, and no other has ever joined.
+//!
+//! One copy stays with the owner and the other goes where the thread would retreat to, so that a
+//! move there, and the move back, need send only what has changed.
 
 use crate::entry::Holder;
 use std::collections::BTreeMap;

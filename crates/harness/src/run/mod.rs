@@ -178,29 +178,7 @@ fn record(
         limit_s: scenario.limit_s,
         failure: Mutex::default(),
     };
-    let (histories, ended_s) = thread::scope(|scope| {
-        let histories = scope.spawn(|| reports::watch(&recorder, client));
-        scope.spawn(|| observe::moves::watch(&recorder, client, stage.began_at));
-        scope.spawn(|| progress::show(&recorder));
-        if let Some(testbed) = testbed {
-            scope.spawn(|| observe::kernel::watch(&recorder, testbed));
-            scope.spawn(|| observe::host::watch(&recorder, testbed, stage.witnesses));
-        }
-        scope.spawn(|| observe::costs::watch(&recorder, client, testbed));
-        let timeline = scope.spawn(|| {
-            timeline::play(&stage, &schedule);
-            recorder.now()
-        });
-        if let Some((witnesses, spec)) = stage.witnesses.zip(scenario.witnesses.as_ref())
-            && recorder.sleep_until(spec.at)
-            && let Err(error) = witnesses.attend(plan.seed, || timeline.is_finished())
-        {
-            stage.fail(error);
-        }
-        let ended_s = timeline.join().expect("the timeline does not panic");
-        recorder.stop();
-        (histories.join().expect("the watcher does not panic"), ended_s)
-    });
+    let (histories, ended_s) = play_and_watch(plan, &stage, &schedule);
     let Stage { failure, began_at, .. } = stage;
     interrupt::check()?;
     failure.into_inner().map_or(Ok(()), Err)?;
@@ -218,6 +196,34 @@ fn record(
     trace.close(scenario.margin_s, ended_s);
     witnesses.iter().try_for_each(|witnesses| witnesses.close(&trace, recorder.now()))?;
     Ok(trace)
+}
+
+/// Returns what each node reported, and when the timeline ended.
+fn play_and_watch(plan: &Plan, stage: &Stage, schedule: &Schedule) -> (Vec<reports::History>, f64) {
+    let &Stage { recorder, client, testbed, .. } = stage;
+    thread::scope(|scope| {
+        let histories = scope.spawn(|| reports::watch(recorder, client));
+        scope.spawn(|| observe::moves::watch(recorder, client, stage.began_at));
+        scope.spawn(|| progress::show(recorder));
+        if let Some(testbed) = testbed {
+            scope.spawn(|| observe::kernel::watch(recorder, testbed));
+            scope.spawn(|| observe::host::watch(recorder, testbed, stage.witnesses));
+        }
+        scope.spawn(|| observe::costs::watch(recorder, client, testbed));
+        let timeline = scope.spawn(|| {
+            timeline::play(stage, schedule);
+            recorder.now()
+        });
+        if let Some((witnesses, spec)) = stage.witnesses.zip(plan.scenario.witnesses.as_ref())
+            && recorder.sleep_until(spec.at)
+            && let Err(error) = witnesses.attend(plan.seed, || timeline.is_finished())
+        {
+            stage.fail(error);
+        }
+        let ended_s = timeline.join().expect("the timeline does not panic");
+        recorder.stop();
+        (histories.join().expect("the watcher does not panic"), ended_s)
+    })
 }
 
 /// In the testbed's order, if there is one.

@@ -54,7 +54,8 @@ impl Session {
         if offer.charge_bytes > self.free_bytes() {
             let (free, wanted) = (Size(self.free_bytes()), Size(offer.charge_bytes));
             return Err(Some(format!(
-                "{name} is full: it has {free} free, and thread {} needs {wanted}; choose another node",
+                "{name} is full: it has {free} free, and thread {} needs {wanted}; \
+                 choose another node",
                 key.thread
             )));
         }
@@ -121,7 +122,8 @@ impl Session {
 
     pub fn on_running(&mut self, key: ThreadKey) {
         let landing = self.thread(key).copy.arrival.as_mut().expect("it has landed");
-        // The machines' own clocks miss the time in transit, and wall clocks may differ: take the worse.
+        // The machines' own clocks miss the time in transit, and wall clocks may differ: take
+        // the worse.
         let by_own_clocks = landing.arrival.pause + landing.released_at.elapsed();
         landing.arrival.pause = by_own_clocks.max(landing.frozen_at.elapsed().unwrap_or_default());
         if landing.faults.is_none() {

@@ -22,7 +22,8 @@ pub struct Convoy {
     job: JobId,
     to: Seat,
     patron: Patron,
-    /// Threads not yet in a lane, each with its bulk. Those that could go now are also in `ready`, in order.
+    /// Threads not yet in a lane, each with its bulk. Those that could go now are also in
+    /// `ready`, in order.
     waiting: BTreeMap<ThreadId, u64>,
     waiting_bytes: u64,
     ready: VecDeque<ThreadId>,
@@ -64,17 +65,7 @@ impl Drop for Lane {
 
 impl Session {
     pub fn on_orders(&mut self, orders: Vec<Order>) {
-        let withdrawn = |convoy: &Convoy| matches!(convoy.patron, Patron::Planner(id) if orders.iter().all(|order| order.id != id));
-        let withdrawn: Vec<_> = self
-            .moves
-            .convoys
-            .iter()
-            .filter(|(_, convoy)| withdrawn(convoy))
-            .map(|(id, _)| *id)
-            .collect();
-        withdrawn.into_iter().for_each(|id| self.halt_convoy(id));
-        self.moves.orders.retain(|id, _| orders.iter().any(|order| order.id == *id));
-
+        self.withdraw_all_but(&orders);
         let mut new: BTreeMap<JobId, Vec<Order>> = BTreeMap::new();
         for order in orders {
             if let btree_map::Entry::Vacant(unseen) = self.moves.orders.entry(order.id) {
@@ -99,6 +90,16 @@ impl Session {
                 self.form_convoy(job, threads, order.to, Patron::Planner(order.id));
             }
         }
+    }
+
+    /// Stops carrying out the orders that the planner no longer lists.
+    fn withdraw_all_but(&mut self, orders: &[Order]) {
+        let stands = |id: u64| orders.iter().any(|order| order.id == id);
+        let withdrawn = self.moves.convoys.iter().filter_map(|(&id, convoy)| {
+            matches!(convoy.patron, Patron::Planner(order) if !stands(order)).then_some(id)
+        });
+        Vec::from_iter(withdrawn).into_iter().for_each(|id| self.halt_convoy(id));
+        self.moves.orders.retain(|&id, _| stands(id));
     }
 
     pub fn move_by_hand(
@@ -157,7 +158,7 @@ impl Session {
     }
 
     /// Calls off every move in the convoy that is not past its release.
-    pub(super) fn halt_convoy(&mut self, id: u64) {
+    fn halt_convoy(&mut self, id: u64) {
         let Some(convoy) = self.moves.convoys.get(&id) else { return };
         let job = convoy.job;
         let threads: Vec<_> = convoy

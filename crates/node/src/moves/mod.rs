@@ -1,7 +1,12 @@
-//! Moving threads. Follow one move: an order becomes a [`convoy`]; [`send`] offers each thread
-//! down a lane; [`mod@receive`] reserves room for it, and has [`load`] fill in what the disk there holds;
-//! [`ship`] copies the rest and releases it; and [`mod@receive`] lands it. Who may run the thread at each
-//! step is decided by `tidewater_protocol::custody`.
+//! Moving threads. Follow one move:
+//!
+//! 1. An order becomes a [`convoy`]: the threads that are to go to one node.
+//! 2. [`departure`] records the intent, and [`send`] offers each thread down a *lane*, or stream.
+//! 3. At the other end [`mod@receive`] has [`arrival`] reserve room, and [`load`] fill in what the
+//!    disk there holds.
+//! 4. [`ship`] copies the rest and releases the thread, and [`arrival`] lands it.
+//!
+//! Who may run the thread at each step is decided by `tidewater_protocol::custody`.
 
 mod arrival;
 mod convoy;
