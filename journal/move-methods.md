@@ -68,6 +68,19 @@ In one run of `spike-hot` at half size, no hot thread was then sent more than 1.
 2 GB thread paused for 123 ms. The borrower was packed after 26.3 s against an aim of 24.6: five of the six hot threads
 were ordered to one node, whose link was full from the first to the last.
 
+## The bound on bytes
+
+In one `spike-hot` a thread of 8 to 64 MiB was sent 3.55 times its size. No trace was kept, but pages alone could not exceed about 2.3. The solver's ranks
+keep up to twice their size in mail, which counted as sent and not as size. Each byte of mail goes once, so **a thread's size now includes its mail**: a change of
+yardstick, not a saving. Two real holes were closed with it.
+
+- A thread that waited for a CPU while it was copied, and then rewrote itself, cost twice its size *and* whatever had been wasted before. Up to 64 MiB, no more
+  than a thread's size is now sent ahead, the link's help to a disk included. A larger one may still have a sixth and one slice more, or one that writes slowly
+  would be left with a long pause.
+- A slice was at least 8 MiB, which is all of a small thread. It is now an eighth of the thread, so one that is all hot wastes an eighth.
+
+With `auto`, one run on an idle VM: the slowly written 8 MiB heap paused 13 ms and was sent 1.12 times (7 and 1.21 above), and no heap was sent more than 1.13 times.
+
 ## One thread alone: not met
 
 The aim for 8 MiB is 1.2 times a plain TCP copy, which takes 7 ms on the VM used. Of a move's 16.7 ms there, the

@@ -80,6 +80,8 @@ wave at 1 Gbit/s took 2.11, 1.90 and 2.27 s against 1.98, 1.90 and 2.07, and not
 - *Fewer copies would help.* In a profile of the wave, `memmove` is 5% of the nodes' time, and checksums as much.
   Waking other threads is more, and nothing is above a tenth.
 
+The larger reads and rarer wake-ups were taken up later, for the CPU that they save, and the link no longer helps a destination that is short of it: see [what a move costs](cost-of-a-move.md).
+
 ## What it costs
 
 Nothing in memory, and no copy beyond the two that P2 needs anyway: the retreat only chooses *where* the second one

@@ -21,6 +21,8 @@ use tidewater_transport::{BulkReader, BulkStream, BulkWriter, Urge};
 
 /// A link that has waited this long for the destination's disk begins to help it.
 const DISK_PATIENCE: Duration = Duration::from_millis(10);
+/// It helps after this long even if that was declined, so that no move depends on a disk.
+const LAST_PATIENCE: Duration = Duration::from_secs(2);
 /// It helps with this much at a time, since a thread that becomes ready waits behind it.
 const HELPING_BYTES: u64 = 256 << 10;
 
@@ -86,7 +88,7 @@ pub(super) struct Lane<'a> {
     pub offered: HashMap<ThreadId, Errand>,
     /// In the order of the offers.
     berths: VecDeque<Berth>,
-    may_help: bool,
+    is_help_wanted: bool,
     helping: bool,
     ended: bool,
     pub shared: &'a Shared,
@@ -121,7 +123,7 @@ pub fn run(
         inbox,
         offered,
         berths,
-        may_help: true,
+        is_help_wanted: true,
         helping: false,
         ended: false,
         shared: &shared,
@@ -168,14 +170,14 @@ impl Lane<'_> {
             }
             let ready = self.berths.iter().position(|it| it.accepted && it.loading.is_empty());
             let loading = self.berths.iter().rposition(|it| it.accepted && !it.loading.is_empty());
-            let loading = loading.filter(|_| self.may_help);
             self.helping &= loading.is_some();
+            let patience = if self.is_help_wanted { DISK_PATIENCE } else { LAST_PATIENCE };
             match (ready.and_then(|at| self.berths.remove(at)), loading) {
                 (Some(berth), _) => {
                     self.attempt(berth.thread, |lane, errand| lane.ship(errand, berth))?
                 }
                 (None, Some(at)) if self.helping => self.help(at)?,
-                (None, _) => self.rest(loading.map_or(Duration::MAX, |_| DISK_PATIENCE))?,
+                (None, _) => self.rest(loading.map_or(Duration::MAX, |_| patience))?,
             }
         }
     }
@@ -221,11 +223,15 @@ impl Lane<'_> {
                 }
             }
             Signal::Loaded(thread, pages) => {
+                self.helping &= self.is_help_wanted;
                 if let Some(berth) = self.berth(thread) {
                     (berth.held, berth.loading) = (berth.held.union(&pages), Vec::new());
                 }
             }
-            Signal::WantsHelp(wanted) => self.may_help = wanted,
+            Signal::WantsHelp(wanted) => {
+                self.is_help_wanted = wanted;
+                self.helping &= wanted;
+            }
             Signal::Refused(thread, why) => {
                 if let Some(errand) = self.strike_off(thread) {
                     errand.post(|session, key| session.on_refused(key, why));
