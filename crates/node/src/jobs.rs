@@ -100,11 +100,16 @@ impl Session {
 
     /// Drops all that this node has of a job whose end is durable, its checkpoints too.
     pub fn end_job(&mut self, job: JobId) {
-        self.ended_jobs.truncate(ENDED_JOBS_KEPT);
-        self.ended_jobs.push_front(job);
+        // The heartbeat that brought the news may be older than the job's last progress. The next one
+        // has all of it, and brings the news again.
+        if self.has_ended(job) {
+            self.past_progress.remove(&job);
+        } else {
+            self.ended_jobs.truncate(ENDED_JOBS_KEPT);
+            self.ended_jobs.push_front(job);
+        }
         self.end_worker(job);
         self.locations.forget_job(job);
-        self.past_progress.remove(&job);
         for key in self.keys_of(job) {
             self.thread(key).copy.parked.clear();
             self.evict(key);

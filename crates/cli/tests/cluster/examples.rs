@@ -73,7 +73,10 @@ fn is_right_while_moved(example: fn(&TestCluster) -> Example) {
         let job = cluster.submit(&example.launch);
         let ended = cluster.shuffle(job);
         example.check(&cluster, job);
-        assert_eq!(ended.progress, example.work);
+        // Progress comes in heartbeats, the last of which may follow the job's end.
+        let progress = || cluster.client().job(job).unwrap().progress;
+        until("all its progress is counted", || progress() >= example.work);
+        assert_eq!(progress(), example.work);
         moves += ended.moves;
     }
 }
