@@ -55,7 +55,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Storm control](storm-control.md) | Receivers grant rates, not credits, and the kernel spaces the packets. |
 | [Ways of moving](move-methods.md) | Pre-copy while it pays; then the rest in the pause, or after it if that is much. All three ways are built. |
 | [Warm moves](warm-moves.md) | The destination's disk and the link fill a thread from opposite ends. |
-| [What a move costs](cost-of-a-move.md) | Few, large packets and wake-ups; readers of checkpoints yield to tenants, and lanes do not. |
+| [What a move costs](cost-of-a-move.md) | Few, large packets and wake-ups; the link does not help a destination that lacks CPU. Lower priorities lost. |
 | [A message's path](message-path.md) | Where a round trip's time goes, and how the memory that mail takes is bounded. |
 | [Sharing cores](cores.md) | How waking threads get ahead of hungry ones, and where useful work is lost. |
 | [Short waits](short-waits.md) | A thread that is due a whole CPU keeps its core between short steps. Pinning and `nice` lost. |

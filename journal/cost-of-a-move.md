@@ -19,7 +19,7 @@ processes' time, where no node's account showed it. Encryption was a twentieth. 
   that was invisible. With 16 it was a sixth of the nodes' time, and fell by about a third.
 - **Checkpoints are read in place,** 512 KiB at a time, instead of through a buffer that was zeroed for each call.
 
-| three runs in turn, at 1 Gbit/s | before | after, with the readers below |
+| three runs in turn, at 1 Gbit/s | before | after, with four readers at `nice` 10 |
 |---|---|---|
 | cold: the nodes' CPU seconds for each GB | 4.86, 5.64, 5.21 | **3.43, 3.39, 3.52** |
 | the whole machine's time in soft interrupts, s | 7.8, 8.4, 8.2 | **3.2, 3.0, 3.1** |
@@ -39,10 +39,10 @@ and small threads' pauses from 45 ms to 22. The borrower was packed no sooner, a
 What is left of a cold GB, in CPU seconds: about 0.55 to create pages, 0.4 to encrypt and decrypt, 0.3 to read the source's pages, 0.5 in the socket's calls,
 0.15 in our own two copies, 0.15 to free the source's pages, and over 1 in timers and the virtual network.
 
-## Warm: readers yield
+## Warm: readers that yield, retired
 
 A link bounds what lanes can spend. Nothing bounded the readers of checkpoints: up to three for each of some fifty lanes, against 24 runners.
-Now a node has four at work (one for each CPU on a larger one, up to 16), at `nice` 10.
+So a node was given four at work (one for each CPU on a larger one, up to 16), at `nice` 10.
 
 A warm wave of 3.1 GB at 10 Gbit/s, beside other processes that spin. Five of those and the threads leave about one core; eight leave none.
 Each cell is the seconds that the wave took, and the part of their time for which the spinners had a core. One run for each figure.
@@ -51,7 +51,7 @@ Each cell is the seconds that the wave took, and the part of their time for whic
 |---|---|---|
 | any number, at the usual priority | 2.2, 2.0; 54% | 2.3, 2.2; 38%, 40% |
 | four at `nice` 10 | 2.3, 2.2; 54% | 2.8; 44% |
-| **and the link does not help while they lack CPU** | 4.8, 4.5; **76%** | 7.4; **61%** |
+| and the link does not help while they lack CPU | 4.8, 4.5; 76% | 7.4; 61% |
 | the same at `nice` 19 | 7.4, 3.2; 81%, 63% | **33.9**; 64% |
 
 - **Yielding alone bought nothing.** The link saw a slow disk, and carried nine tenths of the bytes instead, at the usual priority and twice
@@ -63,6 +63,11 @@ Each cell is the seconds that the wave took, and the part of their time for whic
 - **Lanes do not yield.** At `nice` 19 the quarter-size cold spike kept its share no better (2.5% of windows short, against 1.4), pauses doubled,
   and packing took 10.3 s against 8.9. A stopped thread's last pages go down the same stream, behind the others.
 - **Nor do checkpoints.** Yielding was dropped on paper: their writers share the store's lock and its one place at the disk with writes that threads wait for.
+
+**It did not survive real spikes.** I had counted a wave that took two or three times as long as a fair price, but the handover is the figure that matters most. On
+separate machines of two cores the readers got about a third of one, the link declined to help, and all that they yielded to was the borrower whose threads they were
+bringing in. "Let warm readers run at the usual priority, which a handover needs, and give a slow disk time for the spike's first checkpoint" retires the `nice`
+and allows 12 readers. Declining the link's help stays.
 
 ## Checkpoints: nothing found
 
