@@ -34,6 +34,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Rebuilding etcd](etcd-rebuild.md) | When no majority can resume, the cluster is rebuilt from its best log. |
 | [The user's side](the-users-side.md) | Every request is short and safe to repeat, so a client outlives its controller. |
 | [Scale](scale.md) | What broke on the way to 1,000 nodes, in order, and how each was mended. |
+| [Separate machines](fleet.md) | What 16 and 100 VMs showed that one machine had not, and a checkpoint carried from Intel to AMD. |
 | [Cells](cells.md) | Other controllers renew the leases of a large cluster, under warrants from the leader. |
 
 ## The spike
