@@ -12,6 +12,7 @@ In `spike-hot` each of the borrower's threads is 500 MB, rewritten far faster th
 | it is paid beforehand; a nearly full node takes few new threads; growing fills CPUs first | 0.092 | 29.2 (16.2) | 6.0 |
 | stragglers are hurried; every source sends at once | 0.091 | 19.3 (16.2) | 8.4 |
 | nodes that are a third full take few new threads too | **0.52** | never | 8.7 |
+| a waiting thread no longer counts on a slow move | 0.107 | 19.3 (16.2) | 7.8 |
 
 **The scenario had not been testing what it says.** In the first two rows the 2 GB thread was evicted *before* the spike, to make room for a
 thread that had just been ordered away itself. That is why their floors are lower. Room is now made with one new job at a time, the emptiest first.
@@ -24,19 +25,20 @@ minute that ends there is worth about 300. Post-copy does not help, since such a
 - **It keeps the spare machine that a handover allows**, even beside a large job. That is two more CPUs at once, a third sender, and a third fewer bytes each way.
 - **It is paid beforehand.** Its debts are reckoned against 107% of its share while it is shrunk, where a quick borrower's are against 95%.
 - **The first wave moves only as many threads as there are idle CPUs**, from all sources, and those of jobs that wait for nobody. Before, a wave that
-  evened out all threads spent its first turns on moves that gained nothing, and stopped the job in lockstep with each. Evening out follows.
+  evened out all threads spent its first turns on moves that gained nothing, and stopped the job in lockstep with each. A second wave to even
+  them out was kept for a while. It left nodes with only threads in lockstep, idle half the time, and caused the 0.107. It is gone.
 
 ## The owner waited for memory
 
 Nobody knows how large new threads will be, so 37 went to a node with room for 6. The rest of the job waited for them at a barrier, for 5 s.
 The borrower used the idle CPUs, and paid them back just before its own lean time, which put one minute out twice.
 
-- A node that is a third full now takes only its part, by free memory, of a job with many threads for each CPU.
+- A node that is a quarter full now takes only its part, by free memory, of a job with many threads for each CPU.
 - The last threads were filling their heaps on 0.1 CPUs, since the planner presumed all the others busy. Those that are really awake now have the share.
 - In the fifth row that barrier outlasted the presumption, the shrink was called off, and the 2 GB thread stayed. It now lasts 3 s after the last wait.
-- The last row found an old bug. One thread lacked 58 MB on the node that the 2 GB thread was leaving, and the planner counted on that move to
+- The 0.52 was an old bug. One thread lacked 58 MB on the node that the 2 GB thread was leaving, and the planner counted on that move to
   free 62 MB within half a second, for 30 s. It now counts on other moves only for the first half second.
 
 ## What is left
 
-There is little slack: the wire alone costs about 0.06. A thread that moves still stalls for 3 to 4 s, and the borrower is not even again within 30 s.
+There is little slack: the wire alone costs about 0.06. A thread that moves still stalls for 3 to 4 s, and the borrower gets its CPUs back but not an even spread.

@@ -166,7 +166,6 @@ fn attempt(
     let Some(TenantBook { pressure, patience, .. }) = book else { return };
     let own = orders.all().filter(|open| open.tenant == standing.id);
     pressure.note_moves(now, own.map(|open| open.order.threads).sum(), standing.entitled);
-    pressure.uneven |= aim.cpus_first;
     pressure.growing_to = Some(aim.goal).filter(|&goal| survey.is_large(goal));
     patience.note_growth(standing.lasting_cpus());
     // Its own waking, or the end of one long spike, says nothing of how long the next will last.

@@ -90,13 +90,13 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
 }
 
 /// Nobody knows how large new threads will grow, and a few keep a node as busy as many. So a node that
-/// is a third full takes no more of them than its part of the free memory, if the others can take the rest.
+/// is a quarter full takes no more of them than its part of the free memory, if the others can take the rest.
 fn spare_the_full(survey: &Survey, found: &mut Found, threads: u64) {
     let free_bytes: u64 = found.berths.keys().map(|&at| survey.sites[at].free_bytes).sum();
     let mut spare_places = found.fit() - threads;
     for (&at, berth) in &mut found.berths {
         let site = &survey.sites[at];
-        if site.free_bytes < site.memory_bytes / 3 * 2 {
+        if site.free_bytes < site.memory_bytes / 4 * 3 {
             let part = threads as f64 * site.free_bytes as f64 / free_bytes.max(1) as f64;
             let fewer =
                 berth.fit.saturating_sub(part.max(site.cpus).ceil() as u64).min(spare_places);

@@ -22,7 +22,7 @@ pub struct Aim {
     pub most_machines: usize,
     /// Even young jobs move, and small ones are split.
     pub in_haste: bool,
-    /// Only as many threads move as will keep the CPUs busy. Evening them out comes afterwards.
+    /// Only as many threads move as will keep the CPUs busy. More follow when those finish.
     pub cpus_first: bool,
     /// A site to spread onto in any case, and the room there.
     pub also: Option<(usize, f64)>,
