@@ -96,8 +96,10 @@ since their first dip comes too late. So the presumption stays, but only when so
 ## The owner's margin
 
 Aiming the owner 5% high had changed nothing, and my guess was right: the borrower ran up a credit that raised its own target as much.
-Its debts are now reckoned against 95% of its share. The owner went from 0.982 of its entitlement to 1.002, and the borrower from 0.976 to 0.953.
-The rest is the bystander's half a CPU, which the harness takes it not to want. When the spike ends, the owner's last job is on one node, and
+Reckoning its debts against 95% of its share took the owner from 0.982 of its entitlement to 1.002, and the borrower from 0.976 to 0.953.
+(The rest is the bystander's half a CPU, which the harness takes it not to want.) But where cores are scarce the borrower already pays for its
+own moves, and a cold spike put it 11% out. I tried 98%, and then retired the lean ("Retire the lean towards an owner").
+When the spike ends, the owner's last job is on one node, and
 stayed there for 2.5 s. A small tenant that lacks a third of what it wants, and is cheap to move, now goes in 0.3 s, before the borrower's wave.
 
 ## The way back
@@ -105,6 +107,22 @@ stayed there for 2.5 s. A small tenant that lacks a third of what it wants, and 
 One source finished regrowing 4 s after the rest. Threads of the innermost machines had no retreat, so their second copies lay on any node,
 outside the core too. That made them look warm for the way back, where they used up places, and the last source's real returners had to go cold.
 Those copies now stay inside the core.
+
+## When moves crowd the tenants
+
+On 32 AMD cores a cold handover leaves tenants 21 of their 24 CPUs, with four or five cores idle in scraps. The owner keeps 12.3 to 13 of its 13.2,
+and the borrower has 6.5 of its 8.8: its runners are queued for 30 to 50% of the time. Each attack was three alternating pairs in an idle VM, unless it says otherwise.
+
+| attack | result |
+|---|---|
+| a third runner for each worker | the borrower gained 0.3 CPUs and the owner lost as much; not kept |
+| no trimming of crowded workers' neighbours | no change; the trim stays |
+| `nice` 10 for the readers of warm moves | on 32 Intel cores, single runs: handovers of 5.7, 6.1 and 6.4 s, 5.8 at `nice` 5, and **4.35** without. No share was gained. Retired |
+| four readers at once on a node, instead of twelve | 5.3 s against 4.35, single runs; not kept |
+| [less CPU for each byte](storm-control.md) | the owner's CPUs late in the moves went from 10.2 at worst to about 12.4 on average |
+
+One error was the scenario's. On a slow disk the borrower was still inside its first `checkpoint()` when measuring began, and was counted as
+wanting CPU: it had 14.9 of 17.9 before the spike, with eight cores idle. The warm-up is now 60 s longer, which keeps the phase of its later checkpoints.
 
 ## What is left
 

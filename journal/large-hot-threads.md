@@ -23,7 +23,7 @@ From two machines it needs five more CPUs, one for each thread that arrives, at 
 minute that ends there is worth about 300. Post-copy does not help, since such a thread then runs at the speed of the link. So:
 
 - **It keeps the spare machine that a handover allows**, even beside a large job. That is two more CPUs at once, a third sender, and a third fewer bytes each way.
-- **It is paid beforehand.** Its debts are reckoned against 107% of its share while it is shrunk, where a quick borrower's are against 95%.
+- **It is paid beforehand.** Its debts are reckoned against 107% of its share while it is shrunk.
 - **The first wave moves only as many threads as there are idle CPUs**, from all sources, and those of jobs that wait for nobody. Before, a wave that
   evened out all threads spent its first turns on moves that gained nothing, and stopped the job in lockstep with each. A second wave to even
   them out was kept for a while. It left nodes with only threads in lockstep, idle half the time, and caused the 0.107. It is gone.

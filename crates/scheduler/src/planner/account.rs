@@ -11,8 +11,8 @@ use std::time::Duration;
 const MOST_WITHHELD: f64 = 0.03;
 /// Nor is it given more than this many times its share.
 const MOST_MADE_UP: f64 = 1.1;
-/// While a borrower is shrunk, an owner is given this much of its share, for what it loses in the
-/// moments before weights catch up. The borrower has the whole minute to make do in.
+/// While a borrower is shrunk, an owner is aimed at this much of its share, for what it loses in the
+/// moments before weights catch up. The borrower's debt then wins most of that back.
 const OWNERS_PART: f64 = 1.05;
 /// After this much unbroken contention a tenant is taken to be hungry for good.
 const CONTENTION_SETTLES: Duration = Duration::from_secs(1);

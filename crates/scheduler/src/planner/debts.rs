@@ -25,11 +25,8 @@ const AFTERMATH: Duration = Duration::from_millis(500);
 /// A newcomer is not judged for this long. The first of a crowd to be placed is due the whole cluster
 /// until the next is, and has no thread running yet to use it with.
 const ARRIVING: Duration = Duration::from_millis(60);
-/// A shrunk borrower is held to this part of its share, and the owner has the rest. An owner loses CPU
-/// whenever its jobs start and end, and the borrower had more than its share before and will after.
-const BORROWERS_PART: f64 = 0.98;
-/// But one whose threads take seconds each to move will be short while it grows back, whatever is
-/// done then, and is paid for that beforehand.
+/// A shrunk borrower whose threads take seconds each to move will be short while it grows back,
+/// whatever is done then. It is paid for that beforehand, with this much of its share.
 const SLOW_BORROWERS_PART: f64 = 1.07;
 /// What contenders lack between them is shared out over this time.
 const SHARING_S: f64 = 3.0;
@@ -107,13 +104,10 @@ fn close(number: u64, counts: bool, past: &Survey, books: &mut Books) {
     }
     let entitled = Vec::from_iter(shares(past.cpus, &claims).iter().map(|cpus| cpus * slice_s));
     let due = books.tenants.iter().zip(&entitled).map(|((&id, book), entitled_s)| {
-        let is_borrower =
-            |&at: &usize| book.patience.is_shrunk() && past.is_large(past.tenants[at].entitled);
-        match past.tenant(id).filter(is_borrower) {
-            Some(at) if past.is_dear_to_move(at) => SLOW_BORROWERS_PART * entitled_s,
-            Some(_) => BORROWERS_PART * entitled_s,
-            None => *entitled_s,
-        }
+        let is_slow =
+            |at: usize| past.is_large(past.tenants[at].entitled) && past.is_dear_to_move(at);
+        let is_prepaid = book.patience.is_shrunk() && past.tenant(id).is_some_and(is_slow);
+        entitled_s * if is_prepaid { SLOW_BORROWERS_PART } else { 1.0 }
     });
     let due = Vec::from_iter(due);
     let rows = || due.iter().copied().zip(used.iter().copied());
