@@ -6,6 +6,7 @@
 mod append;
 mod billets;
 mod line;
+mod rest;
 mod write;
 
 pub use billets::Billets;
@@ -14,6 +15,7 @@ use crate::errand::Kind;
 use crate::resident::LocalCopy;
 use crate::session::Session;
 use line::Line;
+use rest::Rest;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::{NodeId, TenantId, ThreadKey};
@@ -41,6 +43,7 @@ pub struct State {
     lines: [Line; 2],
     appends: BTreeMap<Vec<Holder>, Vec<(ThreadKey, append::Ticket, Append)>>,
     shunned: BTreeMap<NodeId, Instant>,
+    rest: Rest,
 }
 
 /// One thread's need of a checkpoint.
@@ -196,7 +199,8 @@ impl Session {
     }
 
     pub fn start_saves(&mut self) {
-        let least_urgency = usize::from(self.moves.has_right_of_way());
+        let least_urgency =
+            usize::from(self.moves.has_right_of_way() || self.saves.rest.is_on(Instant::now()));
         for urgency in (least_urgency..=1).rev() {
             while let Some(tenant) = self.saves.lines[urgency].next(CREWS[urgency], Instant::now())
             {
@@ -247,6 +251,7 @@ impl Session {
             handle.post(move |session| {
                 session.saves.lines[urgency].end(tenant, Instant::now());
                 session.counters.bytes_replicated += outcome.sent_bytes;
+                session.saves.rest.note(Instant::now(), !outcome.at_fault.is_empty());
                 outcome.at_fault.into_iter().for_each(|node| session.shun(node));
             });
             for ((errand, _), fate) in batch.iter().zip(outcome.fates) {
