@@ -1,5 +1,5 @@
 """Faults in a chosen order, each on a cluster of its own: disasters.py BINARY FOLDER PORT [CASE]..."""
-import os, random, re, signal, subprocess, sys, time
+import contextlib, itertools, json, os, random, re, signal, ssl, subprocess, sys, time, urllib.request
 from pathlib import Path
 
 import check
@@ -342,10 +342,120 @@ def backup_and_restore(cluster):
     expect("new jobs run", tenant.call("run", "-n", 2, PROBE, "--", "save", 2)[1].split().count("2") == 2)
 
 
+def mapped_files(cluster):
+    """Mappings are discarded and resized while their threads move, and nodes crash."""
+    (FOLDER / "table").write_bytes(bytes(i * 7 % 251 + 1 for i in range(1 << 20)))
+    job, rng = detach("-n", 6, "--input", FOLDER / "table", build("mapped", FOLDER), "--", 40, "table"), random.Random(1)
+    for _ in range(6):
+        for _ in range(8):
+            client.call("move", job, "--to", rng.choice(cluster.nodes), limit=5)
+            time.sleep(0.3)
+        name = rng.choice([t["node"] for t in client.listing("threads", job) if t["node"]] or cluster.nodes)
+        cluster.kill(name)
+        cluster.start(name)
+    succeeds("every byte is right", job)
+    expect("and each rank says so once", lines(job) == ["right"] * 6, lines(job))
+
+
+def restore_beside_giants(cluster):
+    """A lost thread is small enough for the room that is left, though the job's survivors would not be."""
+    job = detach("-n", 4, PROBE, "--", "uneven", 1150)
+    while len(lines(job)) < 4 and client.call("wait", job, limit=1)[0] is None:
+        pass
+    homes = [t["node"] for t in client.listing("threads", job)]
+    spare = next(node for node in cluster.nodes if node not in homes[1:])
+    client.call("move", job, "--to", spare, "--rank", 0)
+    cluster.kill(spare)
+    succeeds("the small rank is restored, and wakes the others", job)
+
+
+def full_disk_and_corrupt_journal(cluster):
+    """A node returns to a damaged folder on a disk with no room, and later gets room. Mounting needs root."""
+    if os.geteuid():
+        return print("skipped: not root")
+    disk, rng = cluster.folder / "node0", random.Random(1)
+    cluster.kill("node0")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=512m", "audit", disk], check=True)
+    try:
+        cluster.start("node0")
+        time.sleep(5)
+        job = detach("-n", 8, build("ledger", FOLDER), "--", 45, 2048, 10)
+        time.sleep(8)
+        cluster.kill("node0")
+        for path in disk.rglob("*"):
+            if path.is_file() and path.stat().st_size:
+                with open(path, "r+b") as file:
+                    for _ in range(50):
+                        os.pwrite(file.fileno(), b"\xa5", rng.randrange(min(path.stat().st_size, 1 << 16)))
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk}/ballast", "bs=4k"], capture_output=True)
+        cluster.start("node0")
+        time.sleep(8)
+        before = len(lines(job))
+        time.sleep(5)
+        expect("the job carries on meanwhile", len(lines(job)) > before, before)
+        expect("the node does not exit", cluster.running["node0"].poll() is None, (cluster.folder / "node0.log").read_text()[-300:])
+        (disk / "ballast").unlink()
+        wait_until_up(client, 4)
+        expect("it takes threads again", client.call("move", job, "--to", "node0", limit=30)[0] == 0)
+        succeeds("the job ends", job)
+        faults = list(check.check_threads(check.parse(client.call("logs", job)[1]), 8))
+        expect("with a right record", not faults, faults)
+    finally:
+        subprocess.run(["umount", "--lazy", disk])
+
+
+def nodes_outlive_the_catalog(cluster):
+    """Every head loses its disk, which loses the jobs. Nodes that slept through it must not be taken for others."""
+    heads, ledger, rng = [name for name in cluster.commands if name not in cluster.nodes], build("ledger", FOLDER), random.Random(1)
+    for _ in range(4):
+        old = detach("-n", 8, PROBE, "--", "spin")
+        time.sleep(2)
+        sleepers = [pid for name in rng.sample(cluster.nodes, 2) for pid in cluster.family(name)]
+        cluster.signal(signal.SIGSTOP, sleepers)
+        cluster.kill(*heads)
+        for name in heads:
+            cluster.wipe(name)
+        cluster.start(*heads)
+        wait_until_up(client, 2)
+        cluster.signal(signal.SIGCONT, sleepers)
+        wait_until_up(client, 4)
+        names = sorted(n["name"] for n in client.listing("nodes"))
+        expect("each node is listed once", names == cluster.nodes, names)
+        expect("the lost job is an error", client.call("wait", old, limit=10)[0] == 125)
+        job = detach("-n", 8, ledger, "--", 6, 256, 10)
+        for node in cluster.nodes:
+            client.call("move", job, "--to", node, limit=10)
+        succeeds("a new job ends", job)
+        faults = list(check.check_threads(check.parse(client.call("logs", job)[1]), 8))
+        expect("with a right record", not faults, faults)
+        left = subprocess.run(["ps", "-o", "args=", "--ppid", ",".join(str(cluster.running[n].pid) for n in cluster.nodes)],
+                              capture_output=True, text=True).stdout
+        expect("the lost job's workers are gone", old not in left, left)
+
+
+def bytes_of_moves(cluster):
+    """No move sends more than twice its thread, be that hot, checkpointed, or laden with mail."""
+    config, rng = cluster.config.read_text(), random.Random(1)
+    jobs = [detach("-n", 2, "--checkpoint-every", every, PROBE, "--", "hot", mib) for mib in (2, 9, 40) for every in ("1s", "never")]
+    jobs += [detach("-n", 3, "--one-cpu-kind", PROBE, "--", "flood", 3000)]
+    while any(j["ended_at"] is None for j in client.listing("jobs")):
+        client.call("move", rng.choice(jobs), "--to", rng.choice(cluster.nodes), limit=20)
+    for job in jobs:
+        succeeds("its answer is right", job)
+    token, arrivals = re.search(r'token = "(.*)"', config)[1], []
+    for url, node in itertools.product(re.findall(r'https://[^"]*', config), cluster.nodes):
+        request = urllib.request.Request(f"{url}/v1/nodes/{node}/arrivals?from_serial=0", headers={"Authorization": f"Bearer {token}"})
+        with contextlib.suppress(urllib.error.HTTPError):
+            arrivals += json.load(urllib.request.urlopen(request, context=ssl._create_unverified_context()))
+    worst = max(arrivals, key=lambda it: it["sent_bytes"] / it["size_bytes"])
+    expect(f"none of {len(arrivals)} moves sent over twice", worst["sent_bytes"] <= 2 * worst["size_bytes"], worst)
+
+
 for case in (lose_every_disk_in_turn, lose_nodes_for_good, lose_one_for_good_in_a_blackout, no_second_machine,
              lose_each_head, long_outage, silent_controller, churn, bounded_logs, crowd, full_node,
              restored_sleep, restore_with_no_room, hot_threads_in_turn, warm_moves_onto_a_rotting_disk,
-             rotting_catalog, backup_and_restore):
+             rotting_catalog, backup_and_restore, mapped_files, restore_beside_giants, full_disk_and_corrupt_journal,
+             nodes_outlive_the_catalog, bytes_of_moves):
     if case.__name__ in sys.argv[4:] or not sys.argv[4:]:
         print("==", case.__name__, flush=True)
         with Cluster(BINARY, FOLDER / case.__name__, PORT, cpus=0.5) as cluster:

@@ -33,6 +33,10 @@ int main(int argc, char **argv) {
     int64_t result;
     void *bytes;
     MODE("spin") for (;;) __asm__ volatile("");
+    MODE("lockstep") for (;;) { /* Steps of n thousand turns of a loop, and then a word to the next rank. */
+        for (long i = 0; i < n * 1000; i++) __asm__ volatile("");
+        tw_send((me + 1) % tw_size(), &count, 8), tw_recv_from((me + tw_size() - 1) % tw_size(), &count, 8, 0);
+    }
     MODE("sleep") sleep(n);
     MODE("exit") return me == 1 ? n : sleep(1000);
     MODE("segv") return crash(0, 0);
@@ -95,6 +99,14 @@ int main(int argc, char **argv) {
     MODE("hold") {
         memset(bytes = malloc(n << 20), 7, n << 20), tw_checkpoint(), puts("full"), fflush(stdout), sleep(90);
         return !all_are(bytes, n << 20, 7);
+    }
+    MODE("uneven") { /* Rank 0 is small. The others hold n MiB each, and stay until it has slept. */
+        if (me) memset(bytes = malloc(n << 20), 7, n << 20);
+        tw_checkpoint(), puts("full"), fflush(stdout);
+        if (me) return tw_send(0, &count, 8) || tw_recv_from(0, &count, 8, 0) || !all_are(bytes, n << 20, 7);
+        for (long rank = 1; rank < tw_size(); rank++) tw_recv_from(rank, &count, 8, 0);
+        sleep(15);
+        for (long rank = 1; rank < tw_size(); rank++) tw_send(rank, &count, 8);
     }
     MODE("nap") count = time(0), sleep(n), printf("%ld\n", time(0) - count);
     MODE("stray") { /* Values that escape the log, and then their sum. Rank 0 hears them, or prints its own. */

@@ -1,8 +1,9 @@
 """P4, from the kernel's accounting.
 
 share.py sample > FILE                        on each machine, for as long as the load runs
-share.py load BINARY CONFIG PROBE FOLDER few|many
+share.py load BINARY CONFIG PROBE FOLDER few|many|steady
 share.py check FOLDER CPUS FILE...
+share.py split FOLDER FILE...                 through faults: each tenant's part of what all of them got
 """
 import collections, json, os, sys, time
 from pathlib import Path
@@ -11,7 +12,8 @@ from record import Client
 
 # Weight, spinning threads, and the seconds at which they come and go.
 LOADS = {"few": [(1, 200, 0, 130), (1, 2, 0, 130), (3, 3, 0, 130), (2, 1, 0, 130), (6, 40, 30, 95)],
-         "many": [(1 + i % 5, [1, 2, 20][i % 3], 0, 100) for i in range(50)]}
+         "many": [(1 + i % 5, [1, 2, 20][i % 3], 0, 100) for i in range(50)],
+         "steady": [(weight, 24, 0, 420) for weight in (1, 2, 3)]}
 
 
 def sample():
@@ -50,7 +52,8 @@ def max_min(cpus, claims):
     return shares
 
 
-def check(folder, cpus, *files):
+def read(folder, files):
+    """The jobs that came, when each went, and the CPU seconds of each in every second."""
     events = [json.loads(line) for line in open(Path(folder) / "history.jsonl")]
     claims, gone = [e for e in events if "came" in e], {e["gone"]: e["end"] for e in events if "gone" in e}
     used, before = collections.defaultdict(collections.Counter), {}
@@ -58,6 +61,27 @@ def check(folder, cpus, *files):
         for at, pid, job, seconds in (row for row in map(str.split, open(file)) if len(row) == 4):
             used[job][int(float(at))] += float(seconds) - before.get((file, pid, job), 0)
             before[file, pid, job] = float(seconds)
+    return claims, gone, used
+
+
+def split(folder, *files):
+    """Needs no count of the CPUs that were up, so no second is left out. Every tenant must want more than its share."""
+    claims, gone, used = read(folder, files)
+    weights, worst = sum(c["weight"] for c in claims), 0
+    starts = range(int(claims[-1]["end"]) + 1, int(min(gone.values())) - 60)
+    got = {c["came"]: [sum(used[c["came"]][t] for t in range(s, s + 60)) for s in starts] for c in claims}
+    for claim in claims:
+        errors = [mine / sum(every) * weights / claim["weight"] - 1 for mine, *every in zip(got[claim["came"]], *got.values())]
+        over = sum(abs(error) > 0.1 for error in errors)
+        print(f"weight {claim['weight']}: {min(errors):+.1%} to {max(errors):+.1%}; {over} of {len(errors)} windows over 10%")
+        worst = max(worst, *map(abs, errors))
+    totals = [sum(every) / 60 for every in zip(*got.values())]
+    print(f"worst error {worst:.1%}, of {min(totals):.2f} to {max(totals):.2f} CPUs")
+    return worst > 0.1
+
+
+def check(folder, cpus, *files):
+    claims, gone, used = read(folder, files)
     due = {t: max_min(float(cpus), [c for c in claims if c["end"] <= t + 0.5 < gone[c["came"]]])
            for t in range(int(claims[0]["end"]), int(max(gone.values())) + 1)}
     worst = 0
@@ -72,4 +96,4 @@ def check(folder, cpus, *files):
 
 
 if __name__ == "__main__":
-    sys.exit({"sample": sample, "load": load, "check": check}[sys.argv[1]](*sys.argv[2:]))
+    sys.exit({"sample": sample, "load": load, "check": check, "split": split}[sys.argv[1]](*sys.argv[2:]))
