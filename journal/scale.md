@@ -116,6 +116,47 @@ Nodes of under a tenth of a CPU no longer ask.
 | short slices | 1 | 2, 56 | 129 |
 | only from a tenth of a CPU | 0 | 0, 0 | 115 |
 
+## Large jobs of small threads
+
+On one shared 8-core VM, whose speed varied by half from run to run. Single runs again.
+
+**12. The governor stopped the worker that was leaving.** `spike-one-job` moved 6,500 threads in 4 s and then 200 a second. On a node that it leaves, a tenant
+has 1.5%, and handing a thread over is work for its worker. So the worker overran its rate, and was held stopped like a cheat. Raising that
+floor would take the CPU from the owner, so it was not tried. Now the node excuses up to 1 ms for each thread that really moves, and the tenant still
+pays in the cluster's books. The shrink went from never to 9.7 s here, and from 19 s to 2 s on 32 cores.
+
+**13. Its `share_error` of 0.54 to 1.0 was three things.**
+
+- The scenario judged windows of 20 s from 20 s before the spike, so one window held only the newcomer's first instant. With the margin halved the
+  error was 0.29, partly the two seconds before a regrowth. It now has the minute that the promise speaks of, and a spike as long.
+- That left a true miss, of 0.146 and 0.157. Every 2 s a runner slept for 0.4 s on a page of the program, which a kernel thread that looks for cold
+  memory seemed to have locked. Caching inputs in huge pages had made the whole program one such page, mapped 15,000 times. Mapping
+  the code ahead (`MAP_POPULATE`) gave 0.059, but seemed to double a tiny node's packing time. Programs are now cached in pieces of 16 KiB:
+  0.043 to 0.079, and no difference in the time to start 8,000 threads (3.6 to 4.2 s either way, three runs each).
+- Not an error, but in the way: while the borrower repaid what its moves had cost, the owner looked glutted, and the borrower was spread again to relieve it.
+
+**14. A queue was taken for an appetite.** Where talkers fall behind they pile up as runnable, so that node's threads seemed eight times as hungry. The
+regrowth emptied one node and left 15,000 on the other. `backlog.rs` pools such counts over the job.
+
+**15. Threads starved on shared nodes.** We had blamed the 1.5% floor. Really a tenant's whole correction falls on its one or two shared nodes, so 136 threads
+sat at a tenth of a node for a minute. A higher floor alone would, by our sums, have cost a small neighbour a quarter of its share. So `pace.rs` moves them
+to the tenant's other nodes. At first it also filled shared nodes that were generous just then, and they starved in turn. Inside a worker, a newborn that had been cut short
+waited behind talkers that never let up; it now lets sixteen by.
+
+**16. Jobs that arrive together** wait 150 ms for one another (`crowd.rs`). Counting the waiting jobs in the survey scattered them over scraps, as did placing
+them while a neighbour was stirring; now only their goals are lowered. Moves before the spike at 1,000 nodes went from 80,000 to 45,000, of which 37,000 are the first borrower's.
+
+| `spike-100` | last thread, s | windows short, % | `handover_s` |
+|---|---|---|---|
+| before | 120 | 15 | never |
+| after 14, and the first half of 15 | 60, and 4 never | 17 | 57 |
+| with ticks of 0.6 ms at tiny rates, and births paced | 108 | 7 | 33 |
+| with births paced alone | 107 | 22 | 60 |
+| after 16, three runs | 66, 75, 67 | 22, 20, 16 | never, 60, 59 |
+
+Neither experiment was kept. Short ticks show that the lapses are mostly the grain of pacing, but came nowhere near 5 s. Pacing births turned 3 s
+without CPU, after the burst in which a worker sets its threads up, into 3 s at two thirds, which no figure tells apart.
+
 ## The soak
 
 Its first quarter of an hour showed six nodes' memory rising from 96 to 235 MiB. Only 18 of one node's 41 MiB were in use.
@@ -134,8 +175,8 @@ The soak's spawned threads print nothing, so it does not exercise the last.
 
 ## What is left
 
-- **Tenants that arrive together** are each placed for their share at that instant and shrunk at once, so 80,000
-  threads move before the spike. The spike moves about 40,000 where 26,000 would do.
+- **The spike at 1,000 nodes** moves 31,000 threads, of which 5,500 are the owner's own: it began on 146 nodes and was then spread over 190.
+- **A job that is ending** looks short of CPU wherever its last threads wait, and is spread for nothing: up to 18,000 moves at 100 nodes.
 - **Mail** is one system call for each packet on each hop. The nodes spend 13 cores, and the workers have only 12.
   Sockets for each node still grow as jobs are reshuffled, since an idle connection lasts two minutes.
 - **A crowded machine feeds the planner.** A tenant that gets less than its due is spread, and the moves cost the machine more.
