@@ -166,6 +166,15 @@ impl Cluster {
         self.process(name).map(|mut process| process.kill())
     }
 
+    /// The same for many at one moment. A large process takes a while to end.
+    pub fn kill_together<'a>(&self, names: impl Iterator<Item = &'a str>) -> Result<()> {
+        let dying = names.map(|name| Ok(self.process(name)?.begin_killing()));
+        for mut child in dying.collect::<Result<Vec<_>>>()?.into_iter().flatten() {
+            child.wait()?;
+        }
+        Ok(())
+    }
+
     /// Starts it anew, after a crash if it was running. See [`Cluster::wait_until_up`].
     pub fn restart(&self, name: &str) -> Result<()> {
         self.process(name)?.start()

@@ -78,11 +78,15 @@ impl Process {
     }
 
     pub fn kill(&mut self) {
-        if let Some(mut child) = self.child.take() {
-            // Both fail only if it is gone already.
-            let _ = child.kill();
-            let _ = child.wait();
-        }
+        // It fails only if the process is gone already.
+        let _ = self.begin_killing().map(|mut child| child.wait());
+    }
+
+    /// Leaves it to the caller to wait for its end.
+    pub fn begin_killing(&mut self) -> Option<Child> {
+        let mut child = self.child.take()?;
+        let _ = child.kill();
+        Some(child)
     }
 
     /// The last lines of its log.

@@ -83,7 +83,7 @@ impl Testbed {
     pub fn strike(&self, nodes: &[usize], fault: Fault) -> Result<()> {
         let names = || nodes.iter().map(|&node| self.node_name(node));
         match self.nearest_fault(fault) {
-            Fault::Crash => names().try_for_each(|name| self.cluster.kill(name)),
+            Fault::Crash => self.cluster.kill_together(names()),
             Fault::Isolate => self.set_connected(nodes, false),
             Fault::Pause => names().try_for_each(|name| self.cluster.pause(name)),
         }
