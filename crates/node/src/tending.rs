@@ -33,14 +33,17 @@ pub async fn tend(node: Arc<Node>) {
         let store = node.clone();
         let found = spawn_blocking(move || {
             store.library.sweep();
-            (store.chains.scrub(SCRUB_BYTES), store.chains.keys())
+            (store.chains.scrub(SCRUB_BYTES), store.chains.keys(), store.chains.forgotten_spawns())
         });
-        let Ok((corrupt, keys)) = found.await else { continue };
+        let Ok((corrupt, keys, forgotten)) = found.await else { continue };
         for keys in keys.chunks(KEYS_AT_ONCE) {
             match node.controllers.put(&Question::Locate(keys.to_vec())).await {
                 Some(Reply::Located(locations)) => show_owners(&node, keys, locations, &corrupt),
                 _ => break,
             }
+        }
+        for key in ended(&node, &forgotten).await {
+            node.chains.forget(key, Stamp::LAST);
         }
         tidy_session(&node).await;
     }
@@ -49,14 +52,21 @@ pub async fn tend(node: Arc<Node>) {
 async fn tidy_session(node: &Node) -> Option<()> {
     let session = node.session.lock().clone()?;
     session.post(Session::shrink);
-    for keys in session.query(|session| session.locations.spawned()).await?.chunks(KEYS_AT_ONCE) {
-        let reply = node.controllers.put(&Question::Locate(keys.to_vec())).await?;
-        let Reply::Located(locations) = reply else { return None };
-        let gone = keys.iter().zip(locations).filter(|(_, location)| *location == Location::Gone);
-        let gone = Vec::from_iter(gone.map(|(key, _)| *key));
-        session.post(|session| gone.into_iter().for_each(|key| session.locations.forget(key)));
-    }
+    let ended = ended(node, &session.query(|session| session.locations.spawned()).await?).await;
+    session.post(|session| ended.into_iter().for_each(|key| session.locations.forget(key)));
     Some(())
+}
+
+/// Those that the directory says have ended, for as long as it answers.
+async fn ended(node: &Node, keys: &[ThreadKey]) -> Vec<ThreadKey> {
+    let mut ended = Vec::new();
+    for keys in keys.chunks(KEYS_AT_ONCE) {
+        let reply = node.controllers.put(&Question::Locate(keys.to_vec())).await;
+        let Some(Reply::Located(locations)) = reply else { break };
+        let gone = keys.iter().zip(locations).filter(|(_, location)| *location == Location::Gone);
+        ended.extend(gone.map(|(key, _)| *key));
+    }
+    ended
 }
 
 /// `corrupt` is in order.

@@ -89,6 +89,12 @@ impl Chains {
         self.store().note(Change::ForgetJob(job));
     }
 
+    /// The spawned threads whose chains were dropped while they lived. Each leaves a trace, until
+    /// it is forgotten before [`Stamp::LAST`].
+    pub fn forgotten_spawns(&self) -> Vec<ThreadKey> {
+        self.store().ledger.lock().table.forgotten_spawns().collect()
+    }
+
     /// The jobs that `forget_job` has yet to be called for.
     pub fn jobs(&self) -> Vec<JobId> {
         self.store().ledger.lock().table.jobs().collect()

@@ -122,6 +122,12 @@ impl Table {
         self.threads.iter().filter(move |(_, held)| is_kept(held)).map(|(key, _)| *key)
     }
 
+    /// The spawned threads that were forgotten while they lived. Unlike ranks, there is no end to them.
+    pub fn forgotten_spawns(&self) -> impl Iterator<Item = ThreadKey> + '_ {
+        let keys = self.tombstones.range(..FIRST_ENDED).map(|(_, key)| *key);
+        keys.filter(|key| key.thread.rank().is_none())
+    }
+
     pub fn corrupt(&self) -> impl Iterator<Item = ThreadKey> + '_ {
         let is_corrupt = |held: &Held| matches!(held.body, Body::Corrupt);
         self.threads.iter().filter(move |(_, held)| is_corrupt(held)).map(|(key, _)| *key)
@@ -290,6 +296,20 @@ mod tests {
         }
         assert_eq!(table.threads.len() as u64, 1 + ENDED_TOMBSTONES);
         assert_eq!(table.chain(key(0)), Err(Refusal::Corrupt));
+    }
+
+    #[test]
+    fn a_spawned_thread_that_left_and_then_ended_is_no_longer_kept_as_living() {
+        let key = |thread| ThreadKey { job: JobId(1), thread: ThreadId(thread) };
+        let (rank, spawned) = (key(0), key(u64::MAX - 1));
+        let (mut table, before) = (Table::default(), Stamp { lineage: Epoch(2), number: 1 });
+        for key in [rank, spawned] {
+            table.apply(&Change::Forget(key, before), &mut Vec::new()).unwrap();
+        }
+        assert_eq!(Vec::from_iter(table.forgotten_spawns()), [spawned]);
+        table.apply(&Change::Forget(spawned, Stamp::LAST), &mut Vec::new()).unwrap();
+        assert_eq!((table.forgotten_spawns().count(), table.tombstones.len()), (0, 2));
+        assert_eq!(table.chain(spawned), Err(Refusal::Corrupt));
     }
 
     #[test]
