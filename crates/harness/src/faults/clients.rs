@@ -67,14 +67,17 @@ impl<'a> Clients<'a> {
     }
 
     pub fn spin(&self, tenant: &str, weight: f64) {
+        self.spin_as(tenant, SPINNER_RANKS, &Role::Spinner { tenant: tenant.into(), weight });
+    }
+
+    pub fn spin_as(&self, tenant: &str, ranks: u64, role: &Role) {
         let submit = Submit {
             args: vec!["spin".into()],
-            ranks: SPINNER_RANKS,
+            ranks,
             checkpoint_every_s: Some(5.0),
             ..named(&self.witness, tenant, 0)
         };
-        let role = Role::Spinner { tenant: tenant.into(), weight };
-        self.run(&submit, &role, |_| self.audit.is_ending());
+        self.run(&submit, role, |_| self.audit.is_ending());
     }
 
     /// One job after another, numbered from `first`, each with one of these numbers of steps.

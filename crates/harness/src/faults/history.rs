@@ -101,6 +101,8 @@ pub enum Role {
         tenant: String,
         weight: f64,
     },
+    /// It spins only to be seen running. A talker that is cut off stops by itself, lease or no lease.
+    Sentinel,
     /// It spawns until it is refused, under a quota of this many threads.
     Greedy {
         quota: u64,

@@ -1,6 +1,6 @@
 //! Records a history while a scenario deals the faults, so that the checker can judge a cluster of any size.
 //!
-//! A few of the campaign's jobs run beside the scenario's. One rank of each is moved into the way of
+//! A few of the campaign's jobs run beside the scenario's. Some of their ranks are moved into the way of
 //! every fault, or among a thousand nodes most faults would miss them all. Shares are judged among
 //! the scenario's own tenants.
 
@@ -12,16 +12,18 @@ use crate::figures::{Ledger, recoveries};
 use crate::trace::{Span, Trace};
 use crate::{places, scenario};
 use anyhow::Result;
-use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{fs, path::PathBuf, thread, time::Duration};
 use tidewater_local::Cluster;
 
-const TENANT: &str = "witness";
+const TALKER: &str = "witness";
+const SENTINEL: &str = "sentinel";
 /// Each talker numbers its jobs from a multiple of this.
 const JOBS_EACH: u64 = 1_000_000;
 /// On a sliver of a CPU, a witness takes only about two steps a second.
 const STEPS: [u64; 3] = [30, 60, 120];
-/// The greedy tenant's weight, as a part of the talkers'.
+/// Parts of the witnesses' weight. The greedy tenant hardly runs, so its part is on top.
+const SENTINEL_PART: f64 = 0.4;
 const GREEDY_PART: f64 = 0.1;
 const POLL: Duration = Duration::from_millis(100);
 const ACCOUNT_EVERY_S: f64 = 0.5;
@@ -50,14 +52,17 @@ impl<'a> Witnesses<'a> {
     /// Runs jobs until the scenario `is_over`, and then sees them to their ends.
     pub fn attend(&self, seed: u64, is_over: impl Fn() -> bool) -> Result<()> {
         let (audit, weight) = (&self.audit, self.spec.weight);
-        let clients =
-            &Clients::enrol(audit, self.programs, [(TENANT, weight)], GREEDY_PART * weight)?;
+        let weights =
+            [(TALKER, (1.0 - SENTINEL_PART) * weight), (SENTINEL, SENTINEL_PART * weight)];
+        let clients = &Clients::enrol(audit, self.programs, weights, GREEDY_PART * weight)?;
         let rng = |nth: u64| SmallRng::seed_from_u64(seed.wrapping_add(nth));
         thread::scope(|scope| {
             scope.spawn(|| watch::watch(audit));
             let talk =
-                |nth| scope.spawn(move || clients.talk(TENANT, nth * JOBS_EACH, &STEPS, rng(nth)));
+                |nth| scope.spawn(move || clients.talk(TALKER, nth * JOBS_EACH, &STEPS, rng(nth)));
             let mut tenants = Vec::from_iter((1..=self.spec.jobs).map(talk));
+            let ranks = self.spec.jobs.div_ceil(2);
+            tenants.push(scope.spawn(move || clients.spin_as(SENTINEL, ranks, &Role::Sentinel)));
             tenants.push(scope.spawn(|| clients.grab(rng(0))));
             while !is_over() {
                 thread::sleep(POLL);
@@ -68,14 +73,20 @@ impl<'a> Witnesses<'a> {
         })
     }
 
-    /// Asks for one rank of each job to go to one of these nodes. It may not get there.
+    /// Asks for every sentinel, and one rank of each talker, to go to these nodes. Some may not arrive.
     pub fn herd_onto(&self, nodes: &[String]) {
-        let jobs = self.audit.jobs.lock().clone();
+        let (jobs, client) = (self.audit.jobs.lock().clone(), self.audit.cluster.client());
+        let threads = jobs.iter().flat_map(|(id, job)| {
+            let any = rand::rng().random_range(0..job.ranks);
+            let ranks = match job.role {
+                Role::Sentinel => 0..job.ranks,
+                Role::Talker => any..any + 1,
+                _ => 0..0,
+            };
+            ranks.map(move |rank| (id, rank))
+        });
         thread::scope(|scope| {
-            for (id, job) in jobs.iter().filter(|(_, job)| job.role == Role::Talker) {
-                let rank = rand::rng().random_range(0..job.ranks);
-                let to = nodes.choose(&mut rand::rng()).expect("a fault has a victim");
-                let client = self.audit.cluster.client();
+            for ((id, rank), to) in threads.zip(nodes.iter().cycle()) {
                 scope.spawn(move || drop(client.move_threads(id, to, Some(vec![rank]))));
             }
         });

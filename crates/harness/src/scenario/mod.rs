@@ -67,7 +67,7 @@ pub struct Witnesses {
     pub at: f64,
     /// How many run at a time, of two to five ranks each.
     pub jobs: u64,
-    /// Their tenant's.
+    /// Their tenants', together.
     pub weight: f64,
 }
 
