@@ -36,7 +36,7 @@ pub struct Worker {
     runnable_time: Duration,
     runnable_now: u64,
     /// The part of its talkers that are waiting for a CPU.
-    behind: f64,
+    pub behind: f64,
 }
 
 #[derive(Clone, Debug, Default)]

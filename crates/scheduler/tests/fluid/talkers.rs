@@ -32,11 +32,16 @@ fn no_threads_starve_on_the_nodes_that_tenants_share() {
 #[test]
 fn a_job_that_has_fallen_behind_on_one_node_still_grows_back_evenly() {
     let mut world = World::uniform(8, 0.5, &[1.0, 3.0]);
-    let job = world.submit(0, 3000, MB / 10, Habit::Talking(3.2e-4));
+    let job = world.submit(0, 3000, MB / 10, Habit::Talking(2.5e-4));
     world.run(10.0);
     let spike = world.submit(1, 24, MB, Habit::Busy);
     world.run(40.0);
     assert!(world.nodes_of(job).len() <= 3, "\n{}", world.picture());
+    let fullest = world.nodes.iter_mut().filter_map(|node| node.workers.get_mut(&job));
+    fullest.max_by_key(|worker| worker.threads.len()).unwrap().behind = 1.0;
+    world.run(0.5);
+    let moved = world.threads_moved[0];
     world.cancel(spike);
     world.run_until(5.0, |world| world.counts(job).iter().all(|count| (300..=450).contains(count)));
+    assert!(world.threads_moved[0] - moved <= 2250, "some threads moved twice");
 }
