@@ -3,7 +3,7 @@
 use super::books::Books;
 use super::lodging;
 use super::queue::Queue;
-use super::room::{Berth, Found, Housing, Search, tolerance};
+use super::room::{Berth, Found, Housing, SQUEEZE, Search, tolerance};
 use super::survey::{Standing, Survey, shares};
 use crate::Claim;
 use tidewater_model::units::Size;
@@ -86,7 +86,7 @@ pub fn place(survey: &Survey, books: &Books, new: Newcomers) -> Result<Vec<usize
         found.even_out(survey);
         spare_the_full(survey, &mut found, new.threads);
     }
-    Ok(spread(found, new.threads))
+    Ok(spread(survey, found, new.threads))
 }
 
 /// Nobody knows how large new threads will grow, and a few keep a node as busy as many. So a node that
@@ -157,18 +157,25 @@ fn one_site(survey: &Survey, search: &Search, found: &Found, new: Newcomers) -> 
 
 /// Gives each thread in turn the site where it would run fastest, which makes the slowest thread
 /// as fast as it can be. Threads in lockstep all run at that one's pace.
-fn spread(mut found: Found, threads: u64) -> Vec<usize> {
+/// Where it can have a whole CPU, one that is idle comes before one that must be taken.
+fn spread(survey: &Survey, mut found: Found, threads: u64) -> Vec<usize> {
+    let mut idle_cpus = Vec::from_iter((0..survey.sites.len()).map(|at| survey.idle_cpus(at)));
+    let appeal = |berth: &Berth, idle_cpus: f64| match rate_with(berth, 1.0) {
+        rate if rate.min(idle_cpus) >= 1.0 - SQUEEZE => rate + survey.cpus,
+        rate => rate,
+    };
     let mut queue = Queue::default();
     for (&site, berth) in found.berths.iter().filter(|(_, berth)| berth.fit > 0) {
-        queue.push(rate_with(berth, 1.0), site);
+        queue.push(appeal(berth, idle_cpus[site]), site);
     }
     let next = || {
         let (_, site) = queue.pop()?;
         let berth = found.berths.get_mut(&site)?;
         berth.demand += 1.0;
         berth.fit -= 1;
+        idle_cpus[site] -= 1.0;
         if berth.fit > 0 {
-            queue.push(rate_with(berth, 1.0), site);
+            queue.push(appeal(berth, idle_cpus[site]), site);
         }
         Some(site)
     };
