@@ -126,8 +126,9 @@ impl Session {
         self.cpu.next_step = now + decision.next_step;
     }
 
-    /// Notes that a thread has moved into the job's worker, or out of it.
-    pub fn count_move(&mut self, job: JobId) {
+    /// Notes that the planner has had a thread moved into the job's worker, or out of it. Its CPU for
+    /// that is excused. Moves that a tenant asks for are not, or it could buy CPU with them.
+    pub fn count_planned_move(&mut self, job: JobId) {
         if let Some(worker) = &mut self.hosted(job).worker {
             worker.moves += 1;
         }

@@ -65,6 +65,8 @@ pub struct Release {
 /// What the node itself knows of a thread, and must pass on.
 #[derive(Serialize, Deserialize)]
 pub struct Effects {
+    /// The planner ordered the move, and not a user.
+    pub is_planned: bool,
     pub history: History,
     pub unsaved: PageSet,
     pub checkpoint_age: Duration,

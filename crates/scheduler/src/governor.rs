@@ -56,7 +56,7 @@ const MOST_BUDGET: f64 = 1.05;
 /// An honest one gets part of the way there when it is told to start many threads at once.
 const OVERRUN_S: f64 = 0.3;
 const RATE_TOLERANCE: f64 = 1.1;
-/// What a worker may spend beyond its rate on each thread that moves in or out. The node sets the
+/// What a worker may spend beyond its rate on each thread that the planner moves. The node sets the
 /// pace of that work, and asks most of the worker to which it gives least. The tenant still pays.
 const MOVE_S: f64 = 0.001;
 /// A stopped worker is let go for one step now and then, so that it can answer the node. It waits

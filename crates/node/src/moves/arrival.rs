@@ -89,7 +89,9 @@ impl Session {
     ) {
         let Release { record, present, missing, effects, sent_bytes, frozen_at, frozen_for } =
             release;
-        self.count_move(key.job);
+        if effects.is_planned {
+            self.count_planned_move(key.job);
+        }
         self.bring_charge(key, effects.charge_bytes, effects.tickets);
         let (here, may_retreat) = (self.seat.node, !self.hosted(key.job).retreat.is_empty());
         let thread = self.thread(key);

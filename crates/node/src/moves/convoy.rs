@@ -174,6 +174,11 @@ impl Session {
         }
     }
 
+    pub(super) fn is_moving_by_plan(&self, key: ThreadKey) -> bool {
+        let convoy = self.threads[&key].copy.convoy.and_then(|id| self.moves.convoys.get(&id));
+        convoy.is_some_and(|convoy| matches!(convoy.patron, Patron::Planner(_)))
+    }
+
     /// The thread may have become free to go.
     pub fn offer_to_convoy(&mut self, key: ThreadKey) {
         let Some(id) = self.thread(key).copy.convoy else { return };

@@ -45,12 +45,16 @@ impl Session {
 
     /// Point of no return. The thread is frozen, and its pages have been sent or will be lent.
     pub(super) fn release(&mut self, key: ThreadKey, lending: bool) -> Effects {
-        self.count_move(key.job);
+        let is_planned = self.is_moving_by_plan(key);
+        if is_planned {
+            self.count_planned_move(key.job);
+        }
         let thread = self.thread(key);
         thread.custody.release();
         thread.copy.lending = lending;
         let copy = &thread.copy;
         Effects {
+            is_planned,
             history: copy.keeper.history(),
             unsaved: copy.tracker.lock().unsaved.clone(),
             checkpoint_age: copy.saving.age().unwrap_or_default(),
