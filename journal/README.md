@@ -67,6 +67,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | entry | what was decided |
 |---|---|
 | [Faults](faults.md) | Real processes are attacked, and judged from outside. What that found. |
+| [Faults at scale](faults-at-scale.md) | A few witnesses are moved into each fault's way; and the storm of moves was not the faults'. |
 | [The audits](audit.md) | What independent auditors found, by testing the promises from outside. |
 | [Tests that fail now and then](flaky-tests.md) | What running the suite over and over, on overloaded machines, found. |
 

@@ -150,3 +150,6 @@ Seeds 101 to 108 ran for five minutes each on a virtual machine of their own, th
 nothing else, and their worst shares were off by 1.9 to 4.8%. Seed 107 after the mend kept the quota, but **a share was off by 10.6%**
 (`light`, over its due), and in seed 109 by **25.4%**. With [exact books](fair-share.md#exact-books) both gave 2.4%. The planner
 changed in other ways meanwhile, so which change mended them is not known.
+
+**A node died on a full disk** (seed 2910789586). Its journal had been corrupted, and its disk was filled 3 ms after its restart, so it could not start a new
+one and exited. It now waits for room. That was checked by hand on a small tmpfs, since a campaign cannot be replayed.

@@ -173,6 +173,20 @@ Its first quarter of an hour showed six nodes' memory rising from 96 to 235 MiB.
 
 The soak's spawned threads print nothing, so it does not exercise the last.
 
+The nodes and the leader still crept after that. `heaptrack` for four minutes showed mostly buffers, and hid the true leak among live
+connections. What found it was reading the running processes' heaps from outside, and counting the blocks of each size, ten minutes apart.
+
+| what grew | how we knew | now |
+|---|---|---|
+| a finished task of 7 KB for each address ever dialled; a node that restarts has a new one | 205, 275 and 387 such blocks in six nodes, and 40, 52 and 71 in the leader | dropped when a new address is dialled |
+| TLS buffers, which doubled in a burst and never shrank | 11 of the nodes' 31 MiB in use | let go when idle |
+| the table of a node's threads, sized for its busiest moment | 0.6 MB on each | shrunk once a minute |
+| records of the last 16,384 moves and 10,000 orders, which take hours to fill | blocks that doubled | ten minutes' worth, and 1,000 older orders |
+| tombstones of spawned threads that left a holder alive, and ended later | in the next hour, 2,034 and then 2,472 leaves of that table | checked against the directory once a minute |
+
+About half of what a node's heap holds from the kernel is free, between blocks in use. We left etcd's log at two files, although its one step of 122 MiB
+would fail an hour in which it came after the thirtieth minute: a spare file is slack that is worth more than the gauge.
+
 ## What is left
 
 - **The spike at 1,000 nodes** moves 31,000 threads, of which 5,500 are the owner's own: it began on 146 nodes and was then spread over 190.
@@ -180,4 +194,4 @@ The soak's spawned threads print nothing, so it does not exercise the last.
 - **Mail** is one system call for each packet on each hop. The nodes spend 13 cores, and the workers have only 12.
   Sockets for each node still grow as jobs are reshuffled, since an idle connection lasts two minutes.
 - **A crowded machine feeds the planner.** A tenant that gets less than its due is spread, and the moves cost the machine more.
-  After the faults that ran at about 4,000 moves a second until the jobs ended.
+  After the faults that ran at about 4,000 moves a second until the jobs ended. A [rest](faults-at-scale.md) after each spread now bounds that.
