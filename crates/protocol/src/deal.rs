@@ -149,6 +149,14 @@ mod tests {
     }
 
     #[test]
+    fn an_order_for_room_takes_no_full_thread_while_one_is_waiting() {
+        let thread =
+            |id| Candidate { thread: ThreadId(id), bytes: 64, is_cramped: id == 1, warm: vec![] };
+        let order = Order { id: 0, job: JobId(0), to: NodeId(0), threads: 3, bytes: 200 };
+        assert_eq!(deal(Vec::from_iter((0..3).map(thread)), &[order]), [[ThreadId(1)]]);
+    }
+
+    #[test]
     fn half_the_threads_take_half_the_memory() {
         let sizes = [1, 1, 1, 1, 100, 100].map(|bytes| (bytes, None));
         check(&sizes, &[(3, u64::MAX)], &[&[5, 3, 2]]);
