@@ -182,7 +182,7 @@ connections. What found it was reading the running processes' heaps from outside
 | TLS buffers, which doubled in a burst and never shrank | 11 of the nodes' 31 MiB in use | let go when idle |
 | the table of a node's threads, sized for its busiest moment | 0.6 MB on each | shrunk once a minute |
 | records of the last 16,384 moves and 10,000 orders, which take hours to fill | blocks that doubled | ten minutes' worth, and 1,000 older orders |
-| tombstones of spawned threads that left a holder alive, and ended later | in the next hour, 2,034 and then 2,472 leaves of that table | checked against the directory once a minute |
+| tombstones of spawned threads that left a holder alive, and ended later | in the next hour, 2,034 leaves of that table after 25 minutes and 3,778 after 60 | checked against the directory once a minute; 1,113 after 12 minutes, which is too soon to be sure |
 
 About half of what a node's heap holds from the kernel is free, between blocks in use. We left etcd's log at two files, although its one step of 122 MiB
 would fail an hour in which it came after the thirtieth minute: a spare file is slack that is worth more than the gauge.
