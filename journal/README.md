@@ -87,4 +87,6 @@ and their entries say so.
 | Spinning through a lockstep thread's waits | [The waits were too long](cores.md), until [it was tried for short steps](short-waits.md) | `80e4452` | `9b7f7ba`; brought back in `5302a64` |
 | A takeover time that grows with the lease | [Failovers on a slow disk got worse](catalog.md) | `1e6bcb0` | `1e90055` |
 | Restores before checkpoints, on the disks | [It gained nothing](recovery.md#time) | `5b03e0a` | `f70399c` |
-| Warm readers at a lower priority than tenants | It slowed the handover | `c1e4629` | `92af1a8` |
+| Warm readers at a lower priority than tenants | [It slowed the handover](keeping-the-share.md#when-moves-crowd-the-tenants) | `c1e4629` | `92af1a8` |
+| A borrower held below its share, for the owner's sake | [It already pays for its moves](keeping-the-share.md#the-owners-margin) | `da90209` | `72a6b5f` |
+| A second wave to even out large hot threads | [It idled the nodes that it left](large-hot-threads.md#no-scheduler-can-grow-it-back-in-time) | `53338f6` | `581e4af` |

@@ -119,10 +119,10 @@ and the borrower has 6.5 of its 8.8: its runners are queued for 30 to 50% of the
 | no trimming of crowded workers' neighbours | no change; the trim stays |
 | `nice` 10 for the readers of warm moves | on 32 Intel cores, single runs: handovers of 5.7, 6.1 and 6.4 s, 5.8 at `nice` 5, and **4.35** without. No share was gained. Retired |
 | four readers at once on a node, instead of twelve | 5.3 s against 4.35, single runs; not kept |
-| [less CPU for each byte](storm-control.md) | the owner's CPUs late in the moves went from 10.2 at worst to about 12.4 on average |
+| [less CPU for each byte](cost-of-a-move.md) | short windows in a full cold spike fell from 15% to 5%, in one run each |
 
 One error was the scenario's. On a slow disk the borrower was still inside its first `checkpoint()` when measuring began, and was counted as
-wanting CPU: it had 14.9 of 17.9 before the spike, with eight cores idle. The warm-up is now 60 s longer, which keeps the phase of its later checkpoints.
+wanting CPU: it had 14.9 of 17.9 before the spike, with eight cores idle. (I inferred that from a fast disk's 25 to 38 s, and did not trace it there.) The warm-up is now 60 s longer, which keeps the phase of its later checkpoints.
 
 ## What is left
 

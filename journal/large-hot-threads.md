@@ -13,6 +13,8 @@ In `spike-hot` each of the borrower's threads is 500 MB, rewritten far faster th
 | stragglers are hurried; every source sends at once | 0.091 | 19.3 (16.2) | 8.4 |
 | nodes that are a third full take few new threads too | **0.52** | never | 8.7 |
 | a waiting thread no longer counts on a slow move | 0.107 | 19.3 (16.2) | 7.8 |
+| no second wave; nodes that are a quarter full take few new threads | 0.102, 0.087 | 20.0, 33.2 (16.2) | 8.0 |
+| a new thread takes an idle CPU before a borrower's | 0.109 | 19.1 (16.2) | 9.2 |
 
 **The scenario had not been testing what it says.** In the first two rows the 2 GB thread was evicted *before* the spike, to make room for a
 thread that had just been ordered away itself. That is why their floors are lower. Room is now made with one new job at a time, the emptiest first.
@@ -41,4 +43,9 @@ The borrower used the idle CPUs, and paid them back just before its own lean tim
 
 ## What is left
 
-There is little slack: the wire alone costs about 0.06. A thread that moves still stalls for 3 to 4 s, and the borrower gets its CPUs back but not an even spread.
+**P4 is still not reliably kept here.** The wire alone costs the borrower about 0.06, and the owner is 0.09 out too, so there is nobody to take the rest from.
+The model gives 0.04, since its programs have no barrier. On real nodes the borrower still gains 12 CPU-seconds while the owner's threads wait for
+the last to fill its heap, and repaying those cancels most of its payment in advance. Untried: forgiving CPU that an owner left idle, and starting
+back while the owner's job is winding down.
+
+A thread that moves still stalls for 3 to 4 s, and the borrower gets its CPUs back but not an even spread.

@@ -44,5 +44,5 @@ due a whole CPU and is not using it, so it never takes from the tenant's other t
 
 **What it costs, and what it flatters.** The job is 8% faster for 21% more CPU, which was its own but would have been lent. That is
 about 1.5% of the cluster's work outside a spike. MPI libraries make the same choice. **The spinning counts as CPU received in `share_error`**, as
-any use does, and is worth about 0.03 there: one `spike` with the other changes of that day and no spinning gave 0.090, and the next, with it, 0.060.
+any use does, and is worth about 0.03 there: one `spike` without spinning gave 0.090, and the next, with it and a few other changes, 0.060.
 It counts for nothing in `useful_work`.
