@@ -1,6 +1,7 @@
 # The independent audit
 
-Three audits are recorded here; [the third](#a-third-independent-audit) is the latest.
+Four audits are recorded here; [the fourth](#a-fourth-independent-audit) is the latest. It found no wrong answer, and three ways in which P4 was
+missed. One of those is mended, and two are open.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
 README, `docs/`, the SDK's documentation, `tidewater.h` and `--help`. The tools are in
@@ -220,3 +221,89 @@ Judged by reading.
 | The simulator has stewards, and `Finish` | Stricter: it also fails when a session ends inside its lease. Whether the seeds kept as regressions still reach their old bug was not checked. |
 | The catalog's tests share one writer | Yes. One now checks every commit confirmed until the writer stopped. |
 | The storage format's pinned hash; `fuzz.rs`; `leave` | Yes: a new version, a renamed request, and one more check. |
+
+## A fourth independent audit
+
+A fourth auditor, who wrote none of Tidewater, read its documents, its tests and the harness, and of its code only the change that excuses the CPU spent on moves.
+Round one was at ccd5bcf, and round two at **3ad4114, after the last fixes**. **P1 to P3 held in both. P4 did not: see 17 to 19.**
+
+### What is promised that was never checked
+
+Both earlier tables still stand, and their checks were run again.
+
+| promise | check | result at 3ad4114 |
+|---|---|---|
+| P4 holds *while* machines fail | `share.py split`: three spinning tenants beside the recorded load, on separate machines. Each one's part of what all three got, in every minute, with no second left out. | **missed: 19** |
+| A worker that has been taken over gets no more than its share | `rivals.py`: it spins with its timers off, and has 2,000 threads moved to and fro | held, after 17 |
+| P4 beside a tenant that asks for many moves | `rivals.py`, `eager_mover` | **missed: 18** |
+| Spinning in lockstep costs no neighbour | `rivals.py`, `lockstep` | held: 0.4% |
+| A mapped file never reads as zeros; discarded pages stay zeros | `mapped_files`: `madvise` and `mremap`, through 48 moves and 6 crashes | held |
+| A move sends at most twice its thread | `bytes_of_moves`: hot, checkpointed and mail-laden threads, by the nodes' own counts | held |
+| A small lost thread is restored where its large survivors would not fit | `restore_beside_giants` | held |
+| A node with a damaged journal and a full disk waits, and comes back | `full_disk_and_corrupt_journal` | held |
+| Nodes that outlive the catalog are not taken for one another | `nodes_outlive_the_catalog`: every head is wiped while two nodes are paused, four times | held |
+
+Not checked: `--one-cpu-kind`, beyond that such a job runs and moves, since every machine was AMD; more than five nodes; P4 through a spike or with tenants that
+sleep; upgrades; the systemd units; MPI; clock skew; other attacks on the sandbox; speed. The five new disasters were not run against the code before their mends, so it is not shown that they can fail.
+
+### The record
+
+"Separate" is four virtual machines of four cores, each a node and three of them heads too, with the client on a fifth. Other clusters ran up to three at a time
+on machines of four or eight cores, and the checks of shares alone.
+
+| build | check | runs | faults | jobs | messages | result |
+|---|---|---|---|---|---|---|
+| ccd5bcf | `cargo xtask faults`, seeds 6101 and 6102 | 2 | 582 | | 29,030 | all kept; worst shares 6.8, 7.3% |
+| | `audit.py`, seed 61 | 1 | 29 | 34 | 190,926 | no violation |
+| | separate | 1 | 8 power losses, 2 with the disk | 66 | 289,200 | no violation; shares 9.4% |
+| | separate, in cells | 1 | 4 partitions, 1 pause | 68 | 288,637 | no violation; shares 5.2% |
+| | 20 of the 22 disasters; `edges.py` | 1 each | | | | all passed |
+| | `share.py`: few, many | 2, 1 | | | | 2.0, 2.5%; one **failed**: 20 |
+| | `rivals.py` | 6 | | | | two **failed**: 17, 18 |
+| **3ad4114** | `cargo xtask faults`, seeds 7101 to 7110, half in cells | 10 | 2,364 | | 305,280 | all kept; 1.7 to 7.4% |
+| | `audit.py`, seeds 71 to 73: three heads, cells, one head | 3 | 115 | 103 | 491,054 | no violation |
+| | `endings.py`, seeds 71 and 72, the second in cells | 2 | 94 | 456 | 408,277 | no violation |
+| | separate, in cells of two | 1 | 12 power losses, 2 with the disk; 4 partitions; 1 pause | 64 | 260,713 | no violation of P1 to P3; shares **11.0%**: 19 |
+| | all 22 disasters, in cells and not | 2 each | | | | all passed |
+| | `edges.py` | 1 | | | | all 116 checks passed |
+| | `share.py`: few, many | 1 each | | | | 1.2, 1.8% |
+| | `rivals.py`: `hostile_then_mover`, `hostile_mover`, `stirrer`, `lockstep` | 1 each | | | | 4.4, 8.7, 0.7, 0.4% |
+| | `rivals.py`: `eager_mover` | 1 | | | | **17.3%**: 18 |
+
+Round two counted 2,590 faults, besides those of the disasters and edges. Once, all four separate machines lost power within two seconds.
+`--prove` caught its damage in every record of `audit.py` and of the separate machines.
+
+### Findings
+
+17. **A hostile tenant could buy CPU with moves.** The governor excused a worker 1 ms for each thread that moved, and a tenant may move its own. One that was due
+    0.4 CPUs got 1.28, **223% too much**, and its neighbour 36% too little, in every minute. Without moves the same cheat was held to 0.7%, and with the excuse
+    set to zero, to 3.3%. **Fixed, and seen to be**, at 7553355, which excuses only the planner's moves: 3.7, 5.9 and 4.4%. Four ways of heaping threads up
+    did not get the planner to move them, on two nodes; that does not prove that none would. Only `rivals.py` guards the mend, and `cargo xtask test` does not run it.
+    The auditor's first try, whose moves began before the takeover, missed the hole, and the first report blamed the cheat for all of the neighbour's loss, most of which was 18.
+18. **Any tenant can take CPU from all by asking for moves. Open.** Sixteen loops of `tidewater move`, about 2,000 threads a second, on four cores of which two were
+    declared, left both tenants 17 to 26% short; four loops, 8 to 10%. The nodes' and the controller's work is charged to nobody, and here they and the clients shared the machine.
+    Before 17 was mended the loss fell on the neighbour alone: 32% against 3%. [SECURITY.md](../SECURITY.md) now says so. `eager_mover` fails until requests are rationed.
+19. **P4 was narrowly missed through faults. Open.** At 3ad4114 the tenant of least weight got **11.0% too much**, and was over 10% in 6 of 359 minutes, taken a second apart. The others stayed
+    within 3.2%. For 15 s after a machine came back with an empty disk it had up to 1.85 CPUs where 1.2 was its part, and another machine was paused in the same minute.
+    That resembles the miss at 1,000 nodes in [SCALE.md](../docs/SCALE.md), but the cause was not looked for. The run was not repeated. Round one's two runs gave 9.4 and 5.2%, so there is no margin.
+20. **`share.py` failed once, and the auditor had set it up wrongly**: `few` on nodes of 0.75 CPUs, where one thread was due 0.86, more than any node had. It got 15% less.
+    On the nodes of 1.5 CPUs that earlier audits used, the worst was 2.0%. Still, P4 as written makes no exception for nodes of less than one CPU.
+
+Doubt 16 stands in part: the campaign still leaves out 45 to 59% of its time when it judges shares, so it would hardly see 19.
+
+### Changed tests since e6aa3f5: are they as strict?
+
+Judged by reading, and by comparing the text of all 541 test functions that there were. None was removed, and those whose change was not announced
+differ only in a name or an argument, but for the last row.
+
+| change | verdict |
+|---|---|
+| `spike` and `spike-crash` warm up 60 s longer | **Fair.** A thread that is blocked in `checkpoint()` wants no CPU, so the old figure counted something else. The cycle, its load, the fault's moment and the checkpoints' phase are the same. But it followed a bad figure, and is kinder: the planner and the copies have another minute to settle, so figures from before and after do not compare. No scenario has a spike *during* a first checkpoint. |
+| `spike-one-job` is judged over 60 s, not 20, with a spike of 60 s, not 30 | **Fair, but less strict.** It now asks what P4 promises and no more. A slow start weighs a third as much, and a shrink has twice as long. So the fall of its `share_error` from 0.54 to 0.06 is not all the system's doing. The time to shrink, from 19 s to 2, does compare. |
+| `spike-1000-faults` | Stricter: more nodes die, fifty for good, the cut is real, and a history is checked. The witnesses' weight is taken off the others' entitlements as if they always wanted CPU, which is right only while they do. |
+| The campaign's refactoring, and `Contends` | Yes. Limits, weights, steps, seeds and the sweep of five nodes are the same. |
+| An example's progress is awaited, and then must be exact | Yes for the count. It no longer asks that progress be whole at the instant when the job ends, which no document promises. |
+| The catalog's `await_vote` also waits for the pid; `rot` accepts bytes that it has already spoilt | Yes. No limit or assertion changed, and bytes that are sound are still spoilt. |
+| The system call fuzzer's OS thread exits at once | Yes. The draws are the same, and the worker still gets the same `clone`. What went was a crash of the test's own program. |
+| The fluid cluster became a library | Yes. The stories' assertions are the same, and an overcommitted node still panics. |
+| `a_job_that_has_fallen_behind…` | Stricter: it forces the backlog, and bounds the moves. Its threads want a fifth less CPU. |

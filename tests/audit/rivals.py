@@ -11,7 +11,7 @@ from cluster import Cluster
 from record import Client
 
 BINARY, FOLDER, PORT = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve(), int(sys.argv[3])
-PROBE, MOVER, SECONDS, SLEEPERS = build("probe", FOLDER), build("mover", FOLDER), 75, 2000
+PROBE, MOVER, SECONDS, CROWD = build("probe", FOLDER), build("mover", FOLDER), 75, 2000
 
 
 def lockstep():
@@ -19,30 +19,46 @@ def lockstep():
     return rival.call("run", "-d", "-n", 4, PROBE, "--", "lockstep", 300)[1].strip(), []
 
 
-def mover(manner, shuttles=4, start_s=6):
-    """It has its sleeping threads moved to and fro, with its own token, as fast as they will go."""
-    job = rival.call("run", "-d", "-n", 2 + SLEEPERS, "--checkpoint-every", "never", MOVER, "--", manner)[1].strip()
+def start(manner, wait_s, crowd_sleeps_s=1000):
+    job = rival.call("run", "-d", "-n", 2 + CROWD, "--checkpoint-every", "never", MOVER, "--", manner, crowd_sleeps_s)[1].strip()
     time.sleep(6)
     for rank, node in enumerate(cluster.nodes):
         rival.call("move", job, "--to", node, "--rank", rank)
-    time.sleep(start_s - 6)
+    time.sleep(wait_s - 6)
+    return job
 
-    def shuttle(first):
-        ranks = [f"--rank={rank}" for rank in range(2 + first, 2 + SLEEPERS, shuttles)]
+
+def move(job, node, ranks):
+    subprocess.run([BINARY, "move", job, "--to", node, *(f"--rank={rank}" for rank in ranks)], env=rival.env, capture_output=True)
+
+
+def repeat(work, copies):
+    def loop(nth):
         while not done.is_set():
-            for node in cluster.nodes:
-                subprocess.run([BINARY, "move", job, "--to", node, *ranks], env=rival.env, capture_output=True)
+            work(nth)
 
-    threads = [threading.Thread(target=shuttle, args=[first]) for first in range(shuttles)]
+    threads = [threading.Thread(target=loop, args=[nth]) for nth in range(copies)]
     for thread in threads:
         thread.start()
     time.sleep(5)
-    return job, threads
+    return threads
+
+
+def mover(manner, shuttles=4, wait_s=6):
+    """It has its sleeping threads moved to and fro, with its own token, as fast as they will go."""
+    job = start(manner, wait_s)
+    return job, repeat(lambda nth: [move(job, node, range(2 + nth, 2 + CROWD, shuttles)) for node in cluster.nodes], shuttles)
+
+
+def stirrer():
+    """A hostile one keeps heaping its busy threads up, in the hope that the planner will spread them."""
+    job, steps = start("hostile", 14, crowd_sleeps_s=11), [("node0", CROWD), ("node1", CROWD // 2), ("node1", CROWD)]
+    return job, repeat(lambda _: [(move(job, node, range(2, 2 + count)), time.sleep(1)) for node, count in steps], 1)
 
 
 CASES = {"lockstep": lockstep, "honest_mover": lambda: mover("honest"), "eager_mover": lambda: mover("honest", 16, 14),
-         "hostile_mover": lambda: mover("hostile"),
-         "hostile_then_mover": lambda: mover("hostile", 16, 14), "hostile_at_rest": lambda: mover("hostile", 0)}
+         "hostile_mover": lambda: mover("hostile"), "hostile_then_mover": lambda: mover("hostile", 16, 14),
+         "hostile_at_rest": lambda: mover("hostile", 0), "stirrer": stirrer}
 failures = []
 for name in sys.argv[4:] or CASES:
     print("==", name, flush=True)
@@ -59,7 +75,7 @@ for name in sys.argv[4:] or CASES:
         client.note(came=plain, weight=4, threads=8)
         client.note(came=job, weight=1, threads=2)
         time.sleep(SECONDS)
-        print([(j["state"], {k: v for k, v in j.items() if "move" in k or "recover" in k}) for j in client.listing("jobs")])
+        print([(j["state"], f"{j['moves']} moves") for j in client.listing("jobs")], len(client.listing("decisions")), "orders")
         done.set()
         for each in (plain, job):
             client.note(gone=each)

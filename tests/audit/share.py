@@ -2,12 +2,15 @@
 
 share.py sample > FILE                        on each machine, for as long as the load runs
 share.py load BINARY CONFIG PROBE FOLDER few|many|steady
+share.py here BINARY FOLDER PORT few|many CPUS  all three steps, on four local nodes of so many CPUs each
 share.py check FOLDER CPUS FILE...
 share.py split FOLDER FILE...                 through faults: each tenant's part of what all of them got
 """
-import collections, json, os, sys, time
+import collections, json, os, subprocess, sys, time
 from pathlib import Path
 
+from audit import build, wait_until_up
+from cluster import Cluster
 from record import Client
 
 # Weight, spinning threads, and the seconds at which they come and go.
@@ -95,5 +98,16 @@ def check(folder, cpus, *files):
     return worst > 0.1
 
 
+def here(binary, folder, port, kind, cpus):
+    folder = Path(folder).resolve()
+    probe = build("probe", folder)
+    with Cluster(binary, folder / "cluster", int(port), heads=1, cpus=cpus) as cluster, open(folder / "samples", "w") as samples:
+        wait_until_up(Client(binary, cluster.config, folder), 4)
+        sampler = subprocess.Popen([sys.executable, __file__, "sample"], stdout=samples)
+        load(binary, cluster.config, probe, folder, kind)
+        sampler.kill()
+    return check(folder, 4 * float(cpus), samples.name)
+
+
 if __name__ == "__main__":
-    sys.exit({"sample": sample, "load": load, "check": check, "split": split}[sys.argv[1]](*sys.argv[2:]))
+    sys.exit({"sample": sample, "load": load, "check": check, "split": split, "here": here}[sys.argv[1]](*sys.argv[2:]))
