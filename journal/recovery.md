@@ -63,3 +63,12 @@ The guess was that the rest goes to the 3 GB of checkpoints that a failure calls
 It gained nothing, and leaves threads short of a copy for longer, so *Retire the restores' right of way, which gained nothing*
 removes it. Under that cap the reads alone need 0.8 s, so little was left to gain. Real slack on a slow disk would come from
 reading checkpoints *during* the lease of a node that has gone silent. That is not built.
+
+## Two waits that had no end
+
+**Small lost threads beside a large survivor.** A lost thread was given a node only if that had room for the mean of its job's survivors. A test
+failed once with nine tiny threads waiting for 300 MiB each. Where no node has such room, they are now placed at their size at birth, and a node that
+cannot hold one says so. That test, and a new one for this case, then passed 15 runs of 15 under load.
+
+**Background checkpoints when every disk is full** were sent again every 100 ms: 29 GiB in 45 s, in one demo. After three failures in a row a node
+now rests between them, for up to 2 s. Only the rule has a test. The saving was not measured.
