@@ -24,6 +24,8 @@ pub struct State {
     weights: Vec<(TenantId, f64)>,
     /// The CPU time of workers that have ended.
     spent: BTreeMap<TenantId, Duration>,
+    /// The part of that which they spent spinning.
+    spun: BTreeMap<TenantId, Duration>,
     /// The serials of the workers that are stopped.
     stopped: BTreeSet<u64>,
     /// Of those whose runners never wait, and so give way to any that wake.
@@ -35,13 +37,14 @@ pub struct State {
 impl State {
     pub fn new(cpus: f64) -> Self {
         let now = Instant::now();
-        let (weights, spent, stopped, hungry, fenced) = Default::default();
+        let (weights, spent, spun, stopped, hungry, fenced) = Default::default();
         Self {
             governor: Governor::new(cpus),
             next_step: now,
             began: now,
             weights,
             spent,
+            spun,
             stopped,
             hungry,
             fenced,
@@ -73,6 +76,7 @@ impl State {
 
     pub fn on_worker_ended(&mut self, tenant: TenantId, worker: &Worker) {
         *self.spent.entry(tenant).or_default() += worker.cpu_time();
+        *self.spun.entry(tenant).or_default() += spun_time(worker);
         self.step_now();
     }
 }
@@ -135,12 +139,28 @@ impl Session {
     }
 
     pub fn cpu_used(&self) -> Vec<(TenantId, Duration)> {
-        let mut used = self.cpu.spent.clone();
+        self.total_by_tenant(self.cpu.spent.clone(), Worker::cpu_time)
+    }
+
+    pub fn cpu_spun(&self) -> Vec<(TenantId, Duration)> {
+        self.total_by_tenant(self.cpu.spun.clone(), spun_time)
+    }
+
+    /// Adds the times of the workers that are running to the totals of those that have ended.
+    fn total_by_tenant(
+        &self,
+        mut totals: BTreeMap<TenantId, Duration>,
+        time_of: fn(&Worker) -> Duration,
+    ) -> Vec<(TenantId, Duration)> {
         for hosted in self.jobs.values() {
             if let Some(worker) = &hosted.worker {
-                *used.entry(hosted.job.tenant).or_default() += worker.process.cpu_time();
+                *totals.entry(hosted.job.tenant).or_default() += time_of(&worker.process);
             }
         }
-        used.into_iter().collect()
+        totals.into_iter().collect()
     }
+}
+
+fn spun_time(worker: &Worker) -> Duration {
+    worker.load().spun_time.min(worker.cpu_time())
 }

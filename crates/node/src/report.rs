@@ -26,6 +26,7 @@ impl Session {
         let report = Report {
             jobs: loads.into_iter().chain(left).collect(),
             cpu_used: self.cpu_used(),
+            cpu_spun: self.cpu_spun(),
             memory_bytes: self.quota.charged_bytes,
             memory_wanted_bytes: self
                 .quota

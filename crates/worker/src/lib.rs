@@ -25,6 +25,7 @@ mod runtime;
 mod shared_page;
 mod space;
 mod thread;
+mod thread_times;
 
 pub use kernel::slice::{Slice, set_slice};
 pub use kernel::{keep_heap_lean, lease_clock, trim_heap};

@@ -5,6 +5,7 @@
 
 use crate::chute::Chute;
 use crate::kernel::futex_wake;
+use crate::thread_times::ThreadTimes;
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
 use std::os::fd::{AsFd, OwnedFd};
@@ -19,11 +20,18 @@ pub struct Fields {
     mail_room_bytes: AtomicU64,
     /// Counts changes of the limits. Runners that are held back sleep on it.
     pub changes: AtomicU32,
-    /// Odd while the next two fields are being changed.
+    /// Odd while the next three fields are being changed.
     load_version: AtomicU64,
     runnable_now: AtomicU64,
     /// The integral of runnable threads at time `t` is this plus `runnable_now * t`, wrapping.
     runnable_base_ns: AtomicU64,
+    /// The same for the time during which any thread was runnable.
+    busy_base_ns: AtomicU64,
+    /// Counts the times that a thread has stopped to wait for another.
+    pub waits: AtomicU64,
+    /// The time that runners have spent spinning while they waited for mail.
+    pub spun_ns: AtomicU64,
+    pub thread_times: ThreadTimes,
     pub progress: AtomicU64,
     pub mail_bytes: AtomicU64,
     pub chute: Chute,
@@ -64,10 +72,14 @@ impl Fields {
         let version = self.load_version.load(Relaxed);
         self.load_version.store(version + 1, Relaxed);
         fence(Release);
-        let shift = change.wrapping_mul(now.as_nanos() as i64);
-        for (field, by) in
-            [(&self.runnable_now, change), (&self.runnable_base_ns, shift.wrapping_neg())]
-        {
+        let count = self.runnable_now.load(Relaxed);
+        let busier = i64::from(count.wrapping_add_signed(change) > 0) - i64::from(count > 0);
+        let shift = |change: i64| change.wrapping_mul(now.as_nanos() as i64).wrapping_neg();
+        for (field, by) in [
+            (&self.runnable_now, change),
+            (&self.runnable_base_ns, shift(change)),
+            (&self.busy_base_ns, shift(busier)),
+        ] {
             field.store(field.load(Relaxed).wrapping_add_signed(by), Relaxed);
         }
         self.load_version.store(version + 2, Release);
@@ -80,16 +92,17 @@ impl Fields {
         }
     }
 
-    /// How many threads want a CPU, and that number's integral in wrapping nanoseconds.
-    pub fn runnable(&self, now: impl Fn() -> Duration) -> Option<(u64, u64)> {
+    /// How many threads want a CPU. Then, in wrapping nanoseconds, that number's integral and the
+    /// time for which it has been above zero.
+    pub fn runnable(&self, now: impl Fn() -> Duration) -> Option<(u64, [u64; 2])> {
         (0..64).find_map(|_| {
             let version = self.load_version.load(Acquire);
-            let (count, base) =
-                (self.runnable_now.load(Relaxed), self.runnable_base_ns.load(Relaxed));
-            let integral = base.wrapping_add(count.wrapping_mul(now().as_nanos() as u64));
+            let (count, now_ns) = (self.runnable_now.load(Relaxed), now().as_nanos() as u64);
+            let integrals = [(&self.runnable_base_ns, count), (&self.busy_base_ns, count.min(1))]
+                .map(|(base, rate)| base.load(Relaxed).wrapping_add(rate.wrapping_mul(now_ns)));
             fence(Acquire);
             (version.is_multiple_of(2) && self.load_version.load(Relaxed) == version)
-                .then_some((count, integral))
+                .then_some((count, integrals))
         })
     }
 }

@@ -9,7 +9,7 @@ use tidewater_model::api::{
     STATUS_TIDEWATER_FAILED, ShareInfo, ThreadInfo, ThreadPhase,
 };
 use tidewater_model::units::Size;
-use tidewater_model::{JobId, NodeId};
+use tidewater_model::{JobId, NodeId, TenantId};
 use tidewater_protocol::directory::{Outcome, Tally};
 use tidewater_protocol::wire::control::{Counters, JobLoad};
 
@@ -199,7 +199,10 @@ impl State {
         let (spec, report) = (&node.member.spec, &node.report);
         let (state, threads) = self.standing(node);
         let jobs = report.jobs.iter().filter(|load| self.can_see(scope, load.job));
-        let cpu_used = report.cpu_used.iter().filter(|(tenant, _)| scope.covers(*tenant));
+        let by_tenant = |times: &[(TenantId, Duration)]| {
+            let visible = times.iter().filter(|(tenant, _)| scope.covers(*tenant));
+            visible.map(|(id, time)| (self.tenant_name(*id), time.as_secs_f64())).collect()
+        };
         NodeInfo {
             name: spec.name.clone(),
             state,
@@ -216,7 +219,8 @@ impl State {
             session: node.member.session.map(|session| session.0),
             reported_at: node.reported_at,
             jobs: jobs.map(|load| self.node_job(load)).collect(),
-            cpu_s: cpu_used.map(|(id, used)| (self.tenant_name(*id), used.as_secs_f64())).collect(),
+            cpu_s: by_tenant(&report.cpu_used),
+            spun_s: by_tenant(&report.cpu_spun),
             counters: counters(report.counters),
         }
     }

@@ -177,6 +177,7 @@ mod tests {
                 reported_at,
                 jobs: Vec::new(),
                 cpu_s: Default::default(),
+                spun_s: Default::default(),
                 counters: Default::default(),
             };
             history.add(info, &HashMap::new());

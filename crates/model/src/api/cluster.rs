@@ -60,6 +60,9 @@ pub struct NodeInfo {
     pub jobs: Vec<NodeJob>,
     /// CPU delivered to each tenant, by the kernel's accounting.
     pub cpu_s: BTreeMap<String, f64>,
+    /// The part of `cpu_s` that was spent spinning while threads waited for mail.
+    #[serde(default)]
+    pub spun_s: BTreeMap<String, f64>,
     pub counters: NodeCounters,
 }
 

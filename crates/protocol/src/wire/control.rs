@@ -99,6 +99,8 @@ pub struct Report {
     pub jobs: Vec<JobLoad>,
     /// CPU delivered to each tenant by the kernel's accounting, ended workers included.
     pub cpu_used: Vec<(TenantId, Duration)>,
+    /// The part of that which workers say they spent spinning while their threads waited for mail.
+    pub cpu_spun: Vec<(TenantId, Duration)>,
     /// Charged to threads here, or reserved for ones on their way.
     pub memory_bytes: u64,
     /// What threads here are waiting for because this node is full.

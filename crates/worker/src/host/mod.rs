@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, time::Duration};
-use tidewater_model::{Job, JobId, PAGE_BYTES};
+use tidewater_model::{Job, JobId, PAGE_BYTES, ThreadId};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
 
@@ -46,6 +46,12 @@ pub struct Setup<'a> {
 pub struct Load {
     /// The integral of `runnable_now` over time. It never falls.
     pub runnable_time: Duration,
+    /// The time for which `runnable_now` has been above zero. It never falls.
+    pub busy_time: Duration,
+    /// How often a thread has stopped to wait for another.
+    pub waits: u64,
+    /// The time that runners have spent spinning while they waited for mail.
+    pub spun_time: Duration,
     /// Threads that want a CPU, whether or not they are allowed one.
     pub runnable_now: u64,
     /// The units of work reported by threads while they were here.
@@ -61,8 +67,8 @@ pub struct Worker {
     pid: Pid,
     page: Arc<SharedPage>,
     memory: Memory,
-    /// The last load, and the wrapping integral that it was worked out from.
-    seen: Mutex<(Load, u64)>,
+    /// The last load, and the wrapping integrals that it was worked out from.
+    seen: Mutex<(Load, [u64; 2])>,
 }
 
 impl Worker {
@@ -188,18 +194,27 @@ impl Worker {
 
     pub fn load(&self) -> Load {
         const MOST_THREADS: u64 = 1 << 20;
-        let (load, integral_ns) = &mut *self.seen.lock();
+        let (load, integrals_ns) = &mut *self.seen.lock();
         if let Some((count, newer_ns)) = self.page.runnable(lease_clock) {
             load.runnable_now = count.min(MOST_THREADS);
-            if let Ok(grown_ns) = i64::try_from(newer_ns.wrapping_sub(*integral_ns)) {
-                let grown = Duration::from_nanos(grown_ns as u64);
-                load.runnable_time = load.runnable_time.saturating_add(grown);
-                *integral_ns = newer_ns;
+            for (at, time) in [&mut load.runnable_time, &mut load.busy_time].into_iter().enumerate()
+            {
+                if let Ok(grown_ns) = i64::try_from(newer_ns[at].wrapping_sub(integrals_ns[at])) {
+                    *time = time.saturating_add(Duration::from_nanos(grown_ns as u64));
+                    integrals_ns[at] = newer_ns[at];
+                }
             }
         }
+        load.waits = self.page.waits.load(Relaxed);
+        load.spun_time = Duration::from_nanos(self.page.spun_ns.load(Relaxed));
         load.progress = self.page.progress.load(Relaxed);
         load.mail_bytes = self.page.mail_bytes.load(Relaxed);
         *load
+    }
+
+    /// How long each of a few dozen threads has run here, by the worker's own word.
+    pub fn thread_times(&self) -> impl Iterator<Item = (ThreadId, Duration)> {
+        self.page.thread_times.read()
     }
 
     pub fn memory(&self) -> Memory {

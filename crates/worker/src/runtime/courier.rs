@@ -173,6 +173,9 @@ impl Courier {
         let (page, runnable) = (self.world.page, seat.wants_cpu());
         if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
             self.world.queue.count_runnable(runnable, self.fx.now);
+            if seat.blocked && seat.thread().is_some_and(|thread| thread.alarm().is_none()) {
+                page.waits.fetch_add(1, Relaxed);
+            }
         }
         let (mail_bytes, progress) = match &mut seat.occupant {
             Occupant::Thread(thread) => (thread.io.mail_bytes(), mem::take(&mut thread.progress)),

@@ -8,6 +8,7 @@
 use super::World;
 use crate::chute::Door;
 use crate::kernel::lease_clock;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// More than a round trip to a close node whose runner sleeps, or neither end would ever start.
@@ -62,14 +63,17 @@ impl Porter {
             self.waits_to_skip = left;
             return false;
         }
-        while !is_wanted() {
+        let mut spun = Duration::ZERO;
+        while !is_wanted() && spun <= longest {
             // The node may have been woken on this very processor.
             std::thread::yield_now();
-            if lease_clock() > began + longest {
-                self.misses = (self.misses + 1).min(MOST_MISSES);
-                self.waits_to_skip = (1 << self.misses) - 2;
-                return false;
-            }
+            spun = lease_clock() - began;
+        }
+        world.page.spun_ns.fetch_add(spun.min(longest).as_nanos() as u64, Relaxed);
+        if spun > longest {
+            self.misses = (self.misses + 1).min(MOST_MISSES);
+            self.waits_to_skip = (1 << self.misses) - 2;
+            return false;
         }
         self.misses = self.misses.saturating_sub(1);
         true

@@ -216,6 +216,7 @@ impl Runner {
             thread.add_cpu_time(time);
             // Any more than a tick was time for which the kernel had taken the core away.
             seat.turn.used += time.min(TICK);
+            self.world.page.thread_times.add(slot.id, &mut seat.stopwatch, time.min(TICK));
         };
         if let Some(woke_at) = woke_at {
             let prompt = now.saturating_sub(woke_at) < HANDOFF;

@@ -9,6 +9,7 @@ use super::World;
 use super::run_queue::Turn;
 use crate::space::Backing;
 use crate::thread::{Thread, broken};
+use crate::thread_times::Stopwatch;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
@@ -82,6 +83,7 @@ pub struct Seat {
     /// What it has contributed to the shared page.
     pub counted_runnable: bool,
     pub counted_mail_bytes: u64,
+    pub stopwatch: Stopwatch,
 }
 
 #[derive(Default)]
@@ -214,6 +216,7 @@ impl Seat {
     /// Frees any thread, and returns the memory that was prepared for the next, or else none.
     fn vacate(&mut self, world: &'static World) -> Backing {
         (self.frozen, self.blocked) = (None, false);
+        world.page.thread_times.release(&mut self.stopwatch);
         match mem::take(&mut self.occupant) {
             Occupant::Expected(backing) => backing,
             _ => Backing::new(world.tracker.as_ref()),
