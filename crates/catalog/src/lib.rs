@@ -16,7 +16,7 @@ mod term;
 
 pub use term::Term;
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 /// A key, and its new value or `None` to delete it. The last change to a key wins.
 pub type Change = (Vec<u8>, Option<Vec<u8>>);
@@ -33,6 +33,14 @@ pub enum Error {
     Damaged(String),
     #[error("`{0}` is not an etcd endpoint; write it like https://10.0.0.1:2379")]
     BadEndpoint(String),
+}
+
+/// The etcd members, of which a majority must vote for the catalog to work.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Members {
+    pub count: usize,
+    /// The addresses of those that are down, are catching up, or have no quorum.
+    pub not_voting: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -61,6 +69,14 @@ impl Catalog {
         match &self.0 {
             Backend::Embedded(store) => store.clone().campaign(name).await,
             Backend::Etcd(election) => Ok(election.clone().campaign(name).await),
+        }
+    }
+
+    /// Asks each etcd member whether it votes. `None` for an embedded catalog.
+    pub async fn members(&self, patience: Duration) -> Option<Members> {
+        match &self.0 {
+            Backend::Embedded(_) => None,
+            Backend::Etcd(election) => Some(election.members(patience).await),
         }
     }
 

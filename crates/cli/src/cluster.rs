@@ -22,7 +22,7 @@ pub fn nodes(format: Format) -> Result<()> {
     } else if exposed > 0 {
         show::note(format_args!(
             "{exposed} threads are short of a copy of their checkpoint; take no other machine out \
-             until it has been rebuilt"
+             until `tidewater health --wait` returns"
         ));
     }
     let headings = ["NAME", "STATE", "PID", "THREADS", "MEMORY", "CPUS", "MACHINE", "ADDRESS"];

@@ -1,7 +1,8 @@
 //! The `tidewater` command.
 //!
 //! Invariant: standard output carries only what was asked for, and the exit status is a job's
-//! own or else 0 or 125, so scripts can tell a job's failure from Tidewater's.
+//! own or else 0 or 125, so scripts can tell a job's failure from Tidewater's. Only `health`
+//! has statuses of its own.
 
 mod certs;
 mod cluster;
@@ -9,6 +10,7 @@ mod compile;
 mod dev;
 mod doctor;
 mod follow;
+mod health;
 mod jobs;
 mod run;
 mod show;
@@ -82,6 +84,7 @@ Examples:
     /// List the nodes
     #[command(after_help = "Example: tidewater nodes --json | jq -r '.[].name'")]
     Nodes(show::Format),
+    Health(health::Args),
     /// Show each tenant's CPU against its entitlement, over the last 60 s
     #[command(after_help = "Example: watch tidewater share")]
     Share(show::Format),
@@ -170,6 +173,7 @@ impl Command {
         match self {
             Self::Run(args) => return args.run(),
             Self::Wait(args) => return args.run(),
+            Self::Health(args) => return args.run(),
             Self::Build { options } => {
                 let programs = tidewater_local::build::cargo(Path::new("."), &options)?;
                 programs.iter().try_for_each(|path| show::line(path.display()))

@@ -14,9 +14,9 @@ use std::{
     time::Duration,
 };
 use tidewater_model::api::{
-    ArrivalInfo, ClusterInfo, Decision, Drained, JobInfo, LogPage, LogRecord, LogStream, Move,
-    Moved, NodeInfo, OutputFile, Overview, ShareInfo, Submit, TenantChange, TenantInfo, ThreadInfo,
-    Token,
+    ArrivalInfo, ClusterInfo, Decision, Drained, Health, JobInfo, LogPage, LogRecord, LogStream,
+    Move, Moved, NodeInfo, OutputFile, Overview, ShareInfo, Submit, TenantChange, TenantInfo,
+    ThreadInfo, Token,
 };
 use ureq::http::Method;
 
@@ -145,6 +145,11 @@ impl Client {
 
     pub fn cluster(&self) -> Result<ClusterInfo, Error> {
         self.get("cluster")
+    }
+
+    /// Whether a machine may be lost now. Every node, controller and etcd member is asked afresh.
+    pub fn health(&self) -> Result<Health, Error> {
+        self.get("health")
     }
 
     /// With the samples of shares that were taken after that time, by the leader's clock.

@@ -23,7 +23,7 @@ pub struct Controller {
     pub store: Arc<Store>,
     pub steward: Arc<Steward>,
     endpoint: Endpoint,
-    catalog: Catalog,
+    pub catalog: Catalog,
     leader: RwLock<Option<Arc<Leader>>>,
 }
 

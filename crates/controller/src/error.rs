@@ -15,6 +15,9 @@ pub enum Error {
     /// Not as things stand.
     #[error("{0}")]
     Refused(String),
+    /// It was confirmed, and no copy is left.
+    #[error("{0}")]
+    Lost(String),
     /// Not just now.
     #[error("{0}")]
     Unavailable(String),

@@ -145,6 +145,7 @@ impl Leader {
             never = self.tick() => never,
             never = self.announce(term.number(), settings) => never,
             never = self.sweep() => never,
+            never = self.watch_for_losses() => never,
         };
         self.term.lock().take();
         self.saved.send_replace(None);
@@ -192,6 +193,14 @@ impl Leader {
                 all.for_each(|steward| self.endpoint.send(steward, &notice));
             }
             sleep(settings.lease / 24).await;
+        }
+    }
+
+    async fn watch_for_losses(&self) -> String {
+        loop {
+            // It fails only when the term is over.
+            _ = crate::health::survey_stores(self).await;
+            sleep(SWEEP_EVERY).await;
         }
     }
 

@@ -15,6 +15,7 @@ mod args;
 mod clock;
 mod controller;
 mod error;
+mod health;
 mod leader;
 mod member_list;
 mod output;

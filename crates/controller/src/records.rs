@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::Change;
-use tidewater_model::{Amount, Job, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
+use tidewater_model::{Amount, Digest, Job, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
 use tidewater_protocol::directory::Outcome;
 
 /// Raised whenever a record changes shape.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 /// Each names the type of its value. A record comes after those that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub enum Key {
     History(JobId),
     /// `Entry`
     Thread(ThreadKey),
+    /// [`Upload`], by a tenant or by the administrator
+    Upload(Option<TenantId>, Digest),
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -92,6 +94,14 @@ pub struct History {
     pub output: Vec<Segment>,
     /// How and when.
     pub end: Option<(Outcome, f64)>,
+}
+
+/// A file that a client has been told is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upload {
+    pub bytes: u64,
+    /// For how long leaders have seen nobody use it. No wall clock plays a part.
+    pub idle: Duration,
 }
 
 /// The changes that make up one commit. A later write of a key replaces an earlier one.

@@ -97,6 +97,15 @@ impl Client {
         }
     }
 
+    /// Asks every member once, and returns the addresses of those that gave no answer in time.
+    pub async fn members_that_fail<R: Rpc>(&self, request: &R, patience: Duration) -> Vec<String> {
+        let calls = self.members.iter().map(|member| async move {
+            let reply = timeout(patience, member.call::<R>(frame(request))).await;
+            (!matches!(reply, Ok(Ok(_)))).then(|| member.address.clone())
+        });
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+
     pub fn member_count(&self) -> usize {
         self.members.len()
     }

@@ -13,7 +13,7 @@ use super::api::{Compact, Op, Range, Txn};
 use super::fence::{Fence, LEADER};
 use super::log::Log;
 use crate::term::{Office, Order, Validity, answer, now};
-use crate::{Error, Term};
+use crate::{Error, Members, Term};
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
@@ -46,6 +46,13 @@ impl Election {
     pub async fn leader(&self) -> Option<String> {
         let found = timeout(VALIDITY, self.client.call(&Range::key(LEADER))).await.ok()?;
         String::from_utf8(found.pairs.first()?.value.to_vec()).ok()
+    }
+
+    /// A member answers a read that is not local only if it is a voter, is in touch with a quorum,
+    /// and has applied all that was committed before the read.
+    pub async fn members(&self, patience: Duration) -> Members {
+        let not_voting = self.client.members_that_fail(&Range::key(LEADER), patience).await;
+        Members { count: self.client.member_count(), not_voting }
     }
 
     pub async fn campaign(self: Arc<Self>, name: &str) -> Term {

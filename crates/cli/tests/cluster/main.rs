@@ -13,6 +13,7 @@ mod examples;
 mod fibres;
 mod files;
 mod fuzz;
+mod health;
 mod hostile;
 mod mail;
 mod methods;

@@ -47,6 +47,8 @@ fn metrics_and_top_show_a_move_and_the_cpu_that_a_tenant_gets() {
     assert!(metric("move_pause_seconds_sum") > Some(0.0));
     assert_eq!(metric("node_up{node=\"node-1\"}"), Some(1.0));
     assert_eq!(metric("recoveries_total"), Some(0.0));
+    until("a machine may be lost", || metric("safe_to_lose_machine") == Some(1.0));
+    assert_eq!(metric("lost{part=\"output\"}"), Some(0.0));
     until("its checkpoint ages", || {
         metric("checkpoint_age_seconds{tenant=\"marrow\"}") > Some(1.0)
     });

@@ -18,22 +18,34 @@ const SILENCE: Duration = Duration::from_secs(120);
 const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
 
 pub async fn has(caller: Caller, Path(digest): Path<String>) -> Result<()> {
-    let (store, digest) = (&caller.leader.store, parse(&digest)?);
-    if let Ok(file) = std::fs::metadata(store.blobs().path(digest)) {
+    let digest = parse(&digest)?;
+    caller.leader.store.hold(Item::Blob(digest)).await.map_err(store_error)?;
+    match keep(&caller, digest).await {
         // A refusal has no body here, so it is left for the upload to make.
-        caller
-            .leader
-            .decide_at_once(|state| state.count_upload(caller.scope, digest, Some(file.len())))
-            .map_err(|refusal| Error::NotFound(refusal.to_string()))?;
+        Err(Error::Refused(why)) => Err(Error::NotFound(why)),
+        outcome => outcome.map(drop),
     }
-    store.hold(Item::Blob(digest)).await.map_err(store_error)
+}
+
+/// Returns a stored file's size, once a majority of the controllers hold it and the catalog has it
+/// as the caller's. Only then may the caller be told that it is stored.
+pub async fn keep(caller: &Caller, digest: Digest) -> Result<u64> {
+    let (leader, store) = (&caller.leader, &caller.leader.store);
+    store.secure(Item::Blob(digest)).await.map_err(store_error)?;
+    let bytes = std::fs::metadata(store.blobs().path(digest)).map_err(store_error)?.len();
+    let kept = leader.decide(|state| {
+        state.check_upload(caller.scope, digest, Some(bytes))?;
+        state.keep_upload(caller.scope, digest, bytes);
+        Ok(bytes)
+    });
+    kept.await?
 }
 
 pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> Result<StatusCode> {
     let (store, digest) = (&caller.leader.store, parse(&digest)?);
     let declared = body.size_hint().exact();
     let counted =
-        caller.leader.decide_at_once(|state| state.count_upload(caller.scope, digest, declared));
+        caller.leader.decide_at_once(|state| state.check_upload(caller.scope, digest, declared));
     let writer = counted.clone().map_err(io::Error::other);
     let writer = writer.and_then(|()| block_in_place(|| store.blobs().writer(digest)));
     let mut writer = writer.map(|writer| BufWriter::with_capacity(PIECE_BYTES, writer));
@@ -50,7 +62,7 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
     }
     counted?;
     block_in_place(|| writer?.into_inner()?.finish()).map_err(store_error)?;
-    store.secure(Item::Blob(digest)).await.map_err(store_error)?;
+    keep(&caller, digest).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

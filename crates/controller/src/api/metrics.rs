@@ -1,20 +1,40 @@
 //! The cluster's figures in Prometheus's text format: by tenant or by node, and never by thread.
 
 use super::Caller;
+use crate::controller::Controller;
 use crate::error::Result;
 use crate::state::{Scope, State};
+use axum::extract;
 use axum::http::header;
 use axum::response::IntoResponse;
 use std::fmt::Display;
-use tidewater_model::api::{JobState, NodeState};
+use std::sync::Arc;
+use tidewater_model::api::{Health, JobState, NodeState};
 use tidewater_protocol::wire::control::{Counters, PAUSE_BOUNDS};
 
 /// Below this, a tenant's relative error is only noise.
 const LEAST_ENTITLED_CPUS: f64 = 0.01;
 
-pub async fn metrics(caller: Caller) -> Result<impl IntoResponse> {
-    let page = caller.leader.decide(|state| render(state, caller.scope)).await?;
+pub async fn metrics(
+    caller: Caller,
+    extract::State(controller): extract::State<Arc<Controller>>,
+) -> Result<impl IntoResponse> {
+    let mut page = caller.leader.decide(|state| render(state, caller.scope)).await?;
+    if caller.scope == Scope::Admin {
+        page += &render_health(&crate::health::check(&caller.leader, &controller.catalog).await?);
+    }
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], page))
+}
+
+fn render_health(health: &Health) -> String {
+    let mut page = Page::default();
+    let help = "Whether a machine may be lost now, as `tidewater health` says";
+    page.single("safe_to_lose_machine", "gauge", help, health.safe.into());
+    let rows = health.parts().map(|(name, part)| (name, part.at_risk));
+    page.gauges("at_risk", "Things that are short of a copy", "part", rows);
+    let rows = health.parts().map(|(name, part)| (name, part.lost));
+    page.gauges("lost", "Things that were confirmed, and have no copy left", "part", rows);
+    page.0
 }
 
 fn render(state: &State, scope: Scope) -> String {

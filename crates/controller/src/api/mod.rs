@@ -48,6 +48,7 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/jobs/{job}/file", get(output::file))
         .route("/jobs/{job}/move", post(moves::move_threads))
         .route("/cluster", get(nodes::cluster))
+        .route("/health", get(nodes::health))
         .route("/overview", get(nodes::overview))
         .route("/nodes", get(nodes::list))
         .route("/nodes/{name}/drain", post(moves::drain))
@@ -88,6 +89,7 @@ impl IntoResponse for Error {
             Self::Forbidden(_) => StatusCode::FORBIDDEN,
             Self::NotFound(_) => StatusCode::NOT_FOUND,
             Self::Refused(_) => StatusCode::CONFLICT,
+            Self::Lost(_) => StatusCode::GONE,
             Self::Unavailable(_) | Self::NotLeader => StatusCode::SERVICE_UNAVAILABLE,
         };
         (status, Json(Problem { error: self.to_string() })).into_response()

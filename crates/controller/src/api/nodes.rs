@@ -10,7 +10,9 @@ use axum::extract::{Path, Query, State};
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::api::{ArrivalInfo, ClusterInfo, Decision, NodeInfo, Overview, ShareInfo};
+use tidewater_model::api::{
+    ArrivalInfo, ClusterInfo, Decision, Health, NodeInfo, Overview, ShareInfo,
+};
 use tidewater_protocol::wire::peer::{Arrival, Reply, Request};
 
 const ARRIVALS_PATIENCE: Duration = Duration::from_secs(5);
@@ -36,6 +38,13 @@ pub async fn cluster(
         now_at: clock::unix_s(),
         effort: (caller.scope == Scope::Admin).then(|| *caller.leader.effort.lock()),
     }))
+}
+
+pub async fn health(
+    Admin(leader): Admin,
+    State(controller): State<Arc<Controller>>,
+) -> Result<Json<Health>> {
+    crate::health::check(&leader, &controller.catalog).await.map(Json)
 }
 
 #[derive(Deserialize)]

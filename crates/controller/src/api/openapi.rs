@@ -10,6 +10,7 @@ use utoipa::OpenApi;
     ClusterInfo,
     Decision,
     Drained,
+    Health,
     JobInfo,
     Move,
     Moved,
@@ -27,7 +28,7 @@ use utoipa::OpenApi;
 struct Schemas;
 
 /// A request, its body, its reply, and what it does. `[T]` is a list, and `-` is nothing.
-const ROUTES: [(&str, &str, &str, &str); 27] = [
+const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("head /v1/blobs/{digest}", "-", "-", "Whether a file with this BLAKE3 digest is stored"),
     ("put /v1/blobs/{digest}", "bytes", "-", "Upload a program or an input"),
     ("post /v1/jobs", "Submit", "JobInfo", "Start a job; a repeat of its key returns the same job"),
@@ -40,6 +41,7 @@ const ROUTES: [(&str, &str, &str, &str); 27] = [
     ("get /v1/jobs/{job}/threads", "-", "[ThreadInfo]", "List a job's threads"),
     ("post /v1/jobs/{job}/move", "Move", "Moved", "Move threads, and reply when they are there"),
     ("get /v1/cluster", "-", "ClusterInfo", "The version, the leader and the token's tenant"),
+    ("get /v1/health", "-", "Health", "Whether a machine may be lost now (administrator)"),
     ("get /v1/overview?shares_after_at", "-", "Overview", "All that the dashboard shows"),
     ("get /v1/nodes", "-", "[NodeInfo]", "List nodes"),
     ("post /v1/nodes/{name}/drain?wait_s", "-", "Drained", "Empty a node (administrator)"),
@@ -66,7 +68,7 @@ pub fn describe() -> Value {
     });
     api["components"]["securitySchemes"] =
         json!({ "token": { "type": "http", "scheme": "bearer" } });
-    for (request, body, reply, summary) in ROUTES {
+    for &(request, body, reply, summary) in ROUTES {
         let (method, target) = request.split_once(' ').expect("a method comes first");
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         let in_path = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));

@@ -2,7 +2,7 @@
 
 use super::Record;
 use crate::error::{Error, Result};
-use crate::store::{PIECE_BYTES, Segment, Store};
+use crate::store::{PIECE_BYTES, Segment, Store, is_lost};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -54,6 +54,9 @@ impl Reader {
             let frames = match self.store.read(segment, self.offset - start, most_bytes).await {
                 Ok(frames) => frames,
                 Err(error) if error.kind() == ErrorKind::InvalidData => return Err(no_record()),
+                Err(error) if is_lost(&error) => {
+                    return Err(Error::Lost(format!("the job's output is lost: {error}")));
+                }
                 Err(error) => {
                     let text = format!("the job's output cannot be read just now: {error}");
                     return Err(Error::Unavailable(text));

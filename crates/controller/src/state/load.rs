@@ -2,6 +2,7 @@
 
 use super::published::Batch;
 use super::rounds::Route;
+use super::uploads::Uploads;
 use super::{HOUSEKEEPING_EVERY, JobState, Node, Settings, State};
 use crate::records::{FORMAT, Key, LastIds, Membership};
 use anyhow::{Context, ensure};
@@ -85,6 +86,7 @@ impl State {
                     job.history.progress = 0;
                 }
             }
+            Key::Upload(owner, digest) => self.uploads.insert(owner, digest, from_bytes(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, from_bytes(value)?));
             }
@@ -109,7 +111,8 @@ impl State {
             node_names: Default::default(),
             sessions: Default::default(),
             jobs: Default::default(),
-            uploads: Default::default(),
+            uploads: Uploads::new(now),
+            lost: Default::default(),
             gauges: Default::default(),
             gather_until: now,
             next_plan: now,

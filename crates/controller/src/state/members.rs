@@ -27,6 +27,8 @@ pub(super) struct Node {
     pub unheard: bool,
     pub route: Route,
     pub last_heartbeat: u64,
+    /// How many it has made in this session, under this leader.
+    pub reports: u64,
     pub last_sync: Option<u64>,
     pub report: Report,
     pub reported_at: f64,
@@ -43,6 +45,7 @@ impl Node {
             unheard: false,
             route: Route::Direct,
             last_heartbeat: 0,
+            reports: 0,
             last_sync: None,
             report: Report::default(),
             reported_at: 0.0,

@@ -8,6 +8,7 @@
 
 mod admission;
 mod gauges;
+mod health;
 mod jobs;
 mod load;
 mod members;
@@ -18,6 +19,7 @@ mod rounds;
 mod sessions;
 mod storage;
 mod tenants;
+mod uploads;
 mod views;
 
 pub use admission::Admission;
@@ -25,6 +27,7 @@ pub use published::Batch;
 pub use tenants::{Scope, TokenHash};
 
 use crate::records::{Key, LastIds, Tenant, Writes};
+use crate::store::Item;
 use jobs::JobState;
 use members::Node;
 use published::Published;
@@ -66,7 +69,9 @@ pub struct State {
     node_names: BTreeMap<String, NodeId>,
     sessions: BTreeMap<SessionId, NodeId>,
     jobs: BTreeMap<JobId, JobState>,
-    uploads: storage::Uploads,
+    uploads: uploads::Uploads,
+    /// What no controller held when all of them last answered.
+    lost: BTreeSet<Item>,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
@@ -98,6 +103,7 @@ impl State {
         }
         self.cells.forget_silent(self.now);
         self.sample_gauges();
+        self.age_uploads();
         if self.now >= self.next_capacity_check {
             self.check_capacity();
         }

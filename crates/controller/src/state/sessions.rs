@@ -73,6 +73,7 @@ impl State {
         self.count_progress(seat.node, &report);
         let node = self.nodes.get_mut(&seat.node).expect("a session belongs to a member");
         (node.report, node.reported_at, node.unheard) = (report, clock::unix_s(), false);
+        node.reports += 1;
         (node.last_heartbeat, node.route) = (turn.number, route);
         if !advice.orders.is_empty() {
             node.last_ordered = self.now;

@@ -8,18 +8,12 @@ use super::{Scope, State};
 use crate::error::{Error, Result};
 use crate::store::{Item, Segment};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 use tidewater_model::units::Size;
 use tidewater_model::{Digest, JobId, TenantId};
 use tidewater_protocol::directory::Outcome;
 
-/// An upload that no job uses has been deleted by then. A new leader forgets whose they were.
-const UPLOAD_COUNTS_FOR: Duration = Duration::from_secs(3600);
 /// What even an empty file costs.
 const LEAST_UPLOAD_BYTES: u64 = 4096;
-
-/// For each tenant with a limit, the size of each upload and until when it counts.
-pub(super) type Uploads = BTreeMap<TenantId, BTreeMap<Digest, (u64, Duration)>>;
 
 impl State {
     /// The job's confirmed output, and whether the job has ended.
@@ -46,34 +40,40 @@ impl State {
         std::mem::replace(&mut job.output_trouble, trouble).is_none()
     }
 
-    /// All that every controller's store should hold, what running jobs need first.
+    /// All that every controller's store should hold. First comes what running jobs need, and last
+    /// the uploads that none uses, which their owners can most easily replace.
     pub fn stored_items(&self) -> Vec<Item> {
-        let running = self.jobs.values().filter(|job| job.history.end.is_none());
-        let blobs = running
-            .map(|job| &job.submission.job.spec)
-            .flat_map(|spec| spec.inputs.iter().map(|input| input.digest).chain([spec.program]));
+        let in_use = BTreeSet::from_iter(self.blobs_in_use().map(|(digest, _)| digest));
+        let unused = &BTreeSet::from_iter(self.uploads.digests()) - &in_use;
         let output = self.jobs.values().flat_map(|job| &job.history.output);
-        let blobs = BTreeSet::from_iter(blobs).into_iter().map(Item::Blob);
-        blobs.chain(output.copied().map(Item::Output)).collect()
+        let (in_use, unused) =
+            (in_use.into_iter().map(Item::Blob), unused.into_iter().map(Item::Blob));
+        in_use.chain(output.copied().map(Item::Output)).chain(unused).collect()
     }
 
-    /// Counts a file that the caller is about to upload, or to keep from being deleted.
-    pub fn count_upload(&mut self, scope: Scope, digest: Digest, bytes: Option<u64>) -> Result<()> {
-        let Scope::Tenant(tenant) = scope else { return Ok(()) };
-        if self.storage_limit(tenant).is_none() {
+    pub(super) fn stored_blobs(&self) -> BTreeSet<Digest> {
+        self.blobs_in_use().map(|(digest, _)| digest).chain(self.uploads.digests()).collect()
+    }
+
+    /// The programs and inputs of running jobs, each with the job's tenant.
+    pub(super) fn blobs_in_use(&self) -> impl Iterator<Item = (Digest, TenantId)> {
+        let running = self.jobs.values().filter(|job| job.history.end.is_none());
+        running.map(|job| &job.submission.job).flat_map(|job| {
+            let inputs = job.spec.inputs.iter().map(|input| input.digest);
+            inputs.chain([job.spec.program]).map(|digest| (digest, job.tenant))
+        })
+    }
+
+    /// Checks that the caller has room for a file that it is about to upload, or to keep.
+    pub fn check_upload(&self, scope: Scope, digest: Digest, bytes: Option<u64>) -> Result<()> {
+        let Some(tenant) = scope.tenant().filter(|&it| self.storage_limit(it).is_some()) else {
             return Ok(());
-        }
+        };
         let unsized_upload = || Error::Invalid("an upload needs a Content-Length".into());
         let bytes = bytes.ok_or_else(unsized_upload)?.max(LEAST_UPLOAD_BYTES);
-        let uploads = self.uploads.entry(tenant).or_default();
-        uploads.retain(|_, (_, until)| *until > self.now);
-        let counted = uploads.get(&digest).map_or(0, |(bytes, _)| *bytes);
-        if let Some(why) = self.storage_shortfall(tenant, bytes.saturating_sub(counted)) {
-            return Err(Error::Refused(why));
-        }
-        let upload = (bytes.max(counted), self.now + UPLOAD_COUNTS_FOR);
-        self.uploads.entry(tenant).or_default().insert(digest, upload);
-        Ok(())
+        let counted = self.uploads.get(Some(tenant), digest).map_or(0, |upload| upload.bytes);
+        let shortfall = self.storage_shortfall(tenant, bytes.saturating_sub(counted));
+        shortfall.map_or(Ok(()), |why| Err(Error::Refused(why)))
     }
 
     /// Fails the job unless its tenant has room for `bytes` more of output.
@@ -88,9 +88,7 @@ impl State {
     }
 
     pub(super) fn storage_bytes(&self, tenant: TenantId) -> u64 {
-        let uploads = self.uploads.get(&tenant).into_iter().flatten();
-        let recent = uploads.filter(|(_, (_, until))| *until > self.now);
-        let mut files = BTreeMap::from_iter(recent.map(|(digest, (bytes, _))| (*digest, *bytes)));
+        let mut files = BTreeMap::from_iter(self.uploads.of(tenant));
         let mut output_bytes = 0;
         for job in self.jobs.values().filter(|job| job.submission.job.tenant == tenant) {
             output_bytes += job.history.output.iter().map(|segment| segment.len).sum::<u64>();
@@ -98,7 +96,10 @@ impl State {
                 files.extend(job.submission.job.spec.inputs.iter().map(|it| (it.digest, it.bytes)));
             }
         }
-        files.into_values().fold(output_bytes, u64::saturating_add)
+        files
+            .into_values()
+            .map(|bytes| bytes.max(LEAST_UPLOAD_BYTES))
+            .fold(output_bytes, u64::saturating_add)
     }
 
     fn storage_limit(&self, tenant: TenantId) -> Option<u64> {

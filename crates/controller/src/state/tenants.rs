@@ -30,6 +30,10 @@ impl TokenHash {
 }
 
 impl Scope {
+    pub fn tenant(self) -> Option<TenantId> {
+        if let Self::Tenant(tenant) = self { Some(tenant) } else { None }
+    }
+
     pub fn covers(self, tenant: TenantId) -> bool {
         self == Self::Admin || self == Self::Tenant(tenant)
     }
@@ -94,7 +98,6 @@ impl State {
             )));
         }
         self.tenants.remove(&id);
-        self.uploads.remove(&id);
         self.tokens.retain(|_, tenant| *tenant != id);
         self.ledger.remove_tenant(id);
         self.planner.remove_tenant(id);

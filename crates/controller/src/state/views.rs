@@ -1,5 +1,6 @@
 //! The state, as the API shows it.
 
+use super::health::OUTPUT_LOST;
 use super::{JobState, Node, Scope, State};
 use crate::error::Result;
 use std::collections::BTreeMap;
@@ -155,6 +156,9 @@ impl State {
         let tally = self.directory.tally(id);
         let load = loads.get(&id).copied().filter(|_| tally.is_some()).unwrap_or_default();
         let (state, exit_status, reason) = match (&history.end, tally) {
+            (Some(_), _) if self.has_lost_output(job) => {
+                describe(&Outcome::Broken(OUTPUT_LOST.into()))
+            }
             (Some((outcome, _)), _) => describe(outcome),
             (_, Some(all)) if all.unplaced == all.living => (api::JobState::Waiting, None, None),
             _ => (api::JobState::Running, None, None),
@@ -170,7 +174,9 @@ impl State {
             memory_bytes: load.memory_bytes,
             progress: history.progress,
             moves: history.moves,
-            waiting: tally.and_then(|tally| why_waiting(job, tally, load.unsaved_threads)),
+            waiting: tally.and_then(|tally| {
+                self.lost_upload(job).or_else(|| why_waiting(job, tally, load.unsaved_threads))
+            }),
             exit_status,
             reason,
             submitted_at: submission.submitted_at,

@@ -4,12 +4,13 @@
 //! So an old, torn or rotten file is simply a short one, and the rest is fetched again.
 
 use super::frames::Frames;
-use super::{Name, PIECE_BYTES};
+use super::survey::Replica;
+use super::{Item, Name, PIECE_BYTES};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,6 +21,10 @@ use tidewater_storage::{Blobs, folder};
 /// A file that nobody has wanted for this many sweeps is garbage: half an hour or more. It is
 /// counted in sweeps so that no pause, and no one stale leader, can make a wanted file look old.
 pub(super) const GARBAGE_AFTER_SWEEPS: u64 = 360;
+/// How much is read back after each sweep, so that rot is found while other copies are good.
+const SCRUB_BYTES: u64 = 16 << 20;
+/// What a small file counts for, in that.
+const LEAST_SCRUB_BYTES: u64 = 256 << 10;
 
 pub struct Disk {
     pub blobs: Blobs,
@@ -27,11 +32,15 @@ pub struct Disk {
     sweeps: AtomicU64,
     /// Each file, with the sweep in which it was last wanted.
     files: Mutex<BTreeMap<Name, (Arc<Slot>, u64)>>,
+    /// The file that was last read back, and the bytes that later sweeps have yet to pay for.
+    scrubbed: Mutex<(Option<Name>, u64)>,
 }
 
 #[derive(Default)]
 pub struct Slot {
-    /// How much of the file is sound, once it has been checked. Held while the file is written.
+    /// Held while the file is checked or written.
+    busy: Mutex<()>,
+    /// How much of the file is sound, once it has been checked.
     sound_bytes: Mutex<Option<u64>>,
     /// Held while the file is fetched, so that it is fetched once.
     pub fetching: tokio::sync::Mutex<()>,
@@ -42,7 +51,8 @@ impl Disk {
         let (blobs, output_dir) = (Blobs::open(dir.join("blobs"))?, dir.join("output"));
         folder::create(&output_dir)?;
         folder::sync(&output_dir)?;
-        Ok(Self { blobs, output_dir, sweeps: AtomicU64::new(0), files: Mutex::default() })
+        let (sweeps, files, scrubbed) = Default::default();
+        Ok(Self { blobs, output_dir, sweeps, files, scrubbed })
     }
 
     /// Marks the file as wanted.
@@ -56,24 +66,41 @@ impl Disk {
     /// The blob's size, if it is here and matches its digest.
     pub fn blob_bytes(&self, digest: Digest) -> io::Result<Option<u64>> {
         let slot = self.slot(Name::Blob(digest));
-        let mut sound = slot.sound_bytes.lock();
-        if sound.is_none() || !self.blobs.has(digest) {
-            let size = || fs::metadata(self.blobs.path(digest)).map(|file| file.len());
-            *sound = self.blobs.verify(digest)?.then(size).transpose()?;
+        let _busy = slot.busy.lock();
+        if let Some(known) = self.known_bytes(Name::Blob(digest), &slot) {
+            return Ok(Some(known));
         }
-        Ok(*sound)
+        let size = || fs::metadata(self.blobs.path(digest)).map(|file| file.len());
+        let sound = self.blobs.verify(digest)?.then(size).transpose()?;
+        *slot.sound_bytes.lock() = sound;
+        Ok(sound)
     }
 
     /// How much of a segment is here.
     pub fn segment_bytes(&self, id: u64) -> io::Result<u64> {
-        self.check(id, &mut self.slot(Name::Output(id)).sound_bytes.lock())
+        let slot = self.slot(Name::Output(id));
+        let _busy = slot.busy.lock();
+        self.check(id, &slot)
+    }
+
+    /// What is known of this controller's copy, without waiting for it to be checked or written.
+    pub fn replica(&self, item: Item) -> Replica {
+        let needed = if let Item::Output(segment) = item { segment.len } else { 0 };
+        let name = item.name();
+        match (self.known_bytes(name, &self.slot(name)), fs::metadata(self.path_of(name))) {
+            (Some(known), _) if known >= needed => Replica::Whole,
+            (Some(_), _) => Replica::Lacking,
+            (None, Ok(file)) if file.len() < needed => Replica::Lacking,
+            (None, Err(error)) if error.kind() == ErrorKind::NotFound => Replica::Lacking,
+            (None, _) => Replica::Unchecked,
+        }
     }
 
     /// Writes and syncs frames that follow on from what is here.
     pub fn extend(&self, id: u64, from: u64, frames: &[u8]) -> io::Result<()> {
         let slot = self.slot(Name::Output(id));
-        let mut sound = slot.sound_bytes.lock();
-        if self.check(id, &mut sound)? != from {
+        let _busy = slot.busy.lock();
+        if self.check(id, &slot)? != from {
             let text = format!("the output segment {id:016x} no longer ends at {from}");
             return Err(io::Error::new(ErrorKind::InvalidData, text));
         }
@@ -83,7 +110,7 @@ impl Disk {
         if from == 0 {
             folder::sync(&self.output_dir)?;
         }
-        *sound = Some(from + frames.len() as u64);
+        *slot.sound_bytes.lock() = Some(from + frames.len() as u64);
         Ok(())
     }
 
@@ -122,27 +149,82 @@ impl Disk {
         })
     }
 
-    fn check(&self, id: u64, known: &mut Option<u64>) -> io::Result<u64> {
-        if let Some(bytes) = *known {
+    /// Reads back the next few files. One that has rotted is forgotten, and so is fetched again.
+    pub fn scrub(&self) -> io::Result<()> {
+        let Some(mut scrubbed) = self.scrubbed.try_lock() else { return Ok(()) };
+        let (last, owed) = &mut *scrubbed;
+        *owed = owed.saturating_sub(SCRUB_BYTES);
+        while *owed < SCRUB_BYTES {
+            let after = (last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+            let next =
+                self.files.lock().range(after).next().map(|(name, it)| (*name, it.0.clone()));
+            *last = next.as_ref().map(|(name, _)| *name);
+            let Some((name, slot)) = next else { break };
+            let Some(known) = self.known_bytes(name, &slot).filter(|&it| it > 0) else { continue };
+            *owed += known.max(LEAST_SCRUB_BYTES);
+            let is_sound = match name {
+                Name::Blob(digest) => self.blobs.verify(digest),
+                Name::Output(id) => {
+                    let sound = File::open(self.path(id)).and_then(|file| sound_prefix(&file));
+                    sound.map(|sound| sound >= known)
+                }
+            };
+            if !matches!(is_sound, Ok(true)) {
+                let _busy = slot.busy.lock();
+                *slot.sound_bytes.lock() = None;
+                tracing::warn!(
+                    "{} is damaged, and will be fetched again",
+                    self.path_of(name).display()
+                );
+            }
+            is_sound?;
+        }
+        Ok(())
+    }
+
+    /// How much was found sound, unless the file has since been removed or cut short.
+    fn known_bytes(&self, name: Name, slot: &Slot) -> Option<u64> {
+        let known = (*slot.sound_bytes.lock())?;
+        fs::metadata(self.path_of(name)).is_ok_and(|file| file.len() >= known).then_some(known)
+    }
+
+    /// The caller holds `slot.busy`.
+    fn check(&self, id: u64, slot: &Slot) -> io::Result<u64> {
+        if let Some(bytes) = self.known_bytes(Name::Output(id), slot) {
             return Ok(bytes);
         }
+        *slot.sound_bytes.lock() = None;
         let file = match File::open(self.path(id)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(*known.insert(0)),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
             file => file?,
         };
         // The process that wrote it may have died before its sync.
         file.sync_data()?;
-        let mut sound = 0;
-        loop {
-            let frames = Frames::read(&file, sound..u64::MAX, PIECE_BYTES)?;
-            if frames.bytes.is_empty() {
-                return Ok(*known.insert(sound));
-            }
-            sound = frames.end();
+        let sound = sound_prefix(&file)?;
+        *slot.sound_bytes.lock() = Some(sound);
+        Ok(sound)
+    }
+
+    fn path_of(&self, name: Name) -> PathBuf {
+        match name {
+            Name::Blob(digest) => self.blobs.path(digest),
+            Name::Output(id) => self.path(id),
         }
     }
 
     pub(super) fn path(&self, id: u64) -> PathBuf {
         self.output_dir.join(format!("{id:016x}"))
+    }
+}
+
+/// How many bytes of sound frames the file starts with.
+fn sound_prefix(file: &File) -> io::Result<u64> {
+    let mut sound = 0;
+    loop {
+        let frames = Frames::read(file, sound..u64::MAX, PIECE_BYTES)?;
+        if frames.bytes.is_empty() {
+            return Ok(sound);
+        }
+        sound = frames.end();
     }
 }

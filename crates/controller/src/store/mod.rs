@@ -9,8 +9,11 @@
 
 mod disk;
 pub mod frames;
+mod survey;
 #[cfg(test)]
 mod tests;
+
+pub use survey::{Standing, Survey};
 
 use crate::peers;
 use bytes::Bytes;
@@ -43,17 +46,19 @@ pub struct Store {
     others: Vec<String>,
     /// Whether the last sweep left nothing lacking.
     whole: AtomicBool,
+    /// Whether a sweep has ended, and the last one stored all that the others could give.
+    caught_up: AtomicBool,
 }
 
 /// The first `len` bytes of one file of output.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Segment {
     /// Drawn at random by its writer.
     pub id: u64,
     pub len: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Item {
     Blob(Digest),
     Output(Segment),
@@ -74,9 +79,39 @@ pub enum Request {
     Sweep { items: Vec<Item>, source: String },
     /// The next piece of this. At the end of a blob it is empty.
     Read { item: Item, from: u64 },
+    /// Say at once which of these you hold. The bytes of the reply are a `survey::Inventory`.
+    Survey { items: Vec<Item> },
 }
 
-pub type Reply = Result<Bytes, String>;
+pub type Reply = Result<Bytes, Refusal>;
+
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Its disk works, and does not have this.
+    #[error("{0}")]
+    Lacking(String),
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// Every controller has answered, and none has the item.
+#[derive(Debug, thiserror::Error)]
+#[error("{}, and all of them are up", missing(*.0))]
+struct Lost(Item);
+
+/// Whether the error says that there is no copy to wait for.
+pub fn is_lost(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<Lost>())
+}
+
+impl Item {
+    fn name(self) -> Name {
+        match self {
+            Self::Blob(digest) => Name::Blob(digest),
+            Self::Output(segment) => Name::Output(segment.id),
+        }
+    }
+}
 
 impl Store {
     pub fn open(
@@ -85,7 +120,8 @@ impl Store {
         address: String,
         others: Vec<String>,
     ) -> io::Result<Self> {
-        Ok(Self { disk: Disk::open(dir)?, endpoint, address, others, whole: false.into() })
+        let (whole, caught_up) = Default::default();
+        Ok(Self { disk: Disk::open(dir)?, endpoint, address, others, whole, caught_up })
     }
 
     pub fn others(&self) -> impl Iterator<Item = &str> {
@@ -187,8 +223,18 @@ impl Store {
                 Ok(Bytes::new())
             }
             Request::Read { item, from } => block_in_place(|| self.piece(item, from)),
+            Request::Survey { items } => {
+                let inventory = block_in_place(|| self.inventory(&items));
+                postcard::to_stdvec(&inventory).map(Bytes::from).map_err(io::Error::other)
+            }
         };
-        answer.map_err(|error| format!("{}: {error}", self.address))
+        answer.map_err(|error| {
+            let text = format!("{}: {error}", self.address);
+            match error.kind() {
+                ErrorKind::NotFound => Refusal::Lacking(text),
+                _ => Refusal::Failed(text),
+            }
+        })
     }
 
     async fn sweep_here(&self, items: &[Item], source: Option<&str>) {
@@ -197,6 +243,9 @@ impl Store {
             troubles.extend(self.hold_from(item, source).await.err());
         }
         troubles.extend(block_in_place(|| self.disk.collect_garbage()).err());
+        troubles.extend(block_in_place(|| self.disk.scrub()).err());
+        let caught_up = troubles.iter().all(|trouble| trouble.kind() == ErrorKind::NotFound);
+        self.caught_up.store(caught_up, Relaxed);
         let was_whole = self.whole.swap(troubles.is_empty(), Relaxed);
         if let Some(first) = troubles.first() {
             tracing::warn!("{} stored files could not be seen to: {first}", troubles.len());
@@ -206,20 +255,24 @@ impl Store {
     }
 
     async fn hold_from(&self, item: Item, source: Option<&str>) -> io::Result<()> {
-        let slot = self.disk.slot(match item {
-            Item::Blob(digest) => Name::Blob(digest),
-            Item::Output(segment) => Name::Output(segment.id),
-        });
+        let slot = self.disk.slot(item.name());
         let _once = slot.fetching.lock().await;
         let mut sources = Vec::from_iter(self.others());
         sources.sort_by_key(|&other| Some(other) != source);
-        let mut sources = sources.into_iter();
+        let (mut sources, mut all_lack_it) = (sources.into_iter(), true);
         while let Some(lacking) = block_in_place(|| self.lacking(item))? {
-            let source = sources.next().ok_or_else(|| missing(item))?;
+            let source = sources.next().ok_or_else(|| match all_lack_it {
+                true => io::Error::new(ErrorKind::NotFound, Lost(item)),
+                false => missing(item),
+            })?;
             match self.fetch(item, lacking, source).await {
                 // The trouble is the source's, and another may do better.
                 Err(error)
-                    if [ErrorKind::NotFound, ErrorKind::InvalidData].contains(&error.kind()) => {}
+                    if [ErrorKind::NotFound, ErrorKind::InvalidData].contains(&error.kind()) =>
+                {
+                    let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
+                    all_lack_it &= matches!(refusal, Some(Refusal::Lacking(_)));
+                }
                 outcome => outcome?,
             }
         }
@@ -278,7 +331,7 @@ impl Store {
     async fn ask(&self, other: &str, request: Request, patience: Duration) -> io::Result<Bytes> {
         let reply =
             self.endpoint.call::<Reply>(other, &peers::Request::Store(request), patience).await;
-        let reply = reply.map_err(|error| error.to_string()).flatten();
+        let reply = reply.map_err(|error| Refusal::Failed(error.to_string())).flatten();
         reply.map_err(|trouble| io::Error::new(ErrorKind::NotFound, trouble))
     }
 }

@@ -136,3 +136,38 @@ async fn only_what_nobody_has_wanted_for_many_sweeps_is_removed() {
     assert!(store.has_blob(wanted) && !store.has_blob(unwanted));
     assert!(!store.disk.path(orphan.id).exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_item_is_lost_only_once_every_controller_has_said_that_it_lacks_it() {
+    let [a, b, c] = three_peers().await;
+    let segment = append(&a.store, EMPTY, &[b"output"]);
+    let item = Item::Output(segment);
+    let standing = async || a.store.survey(vec![item], PIECE_PATIENCE).await.standing(item);
+    assert_eq!(standing().await, Standing::AtRisk);
+    b.store.hold(item).await.unwrap();
+    assert_eq!(standing().await, Standing::Safe);
+
+    for peer in [&a, &b] {
+        fs::remove_file(peer.store.disk.path(segment.id)).unwrap();
+    }
+    c.down.store(true, SeqCst);
+    assert_eq!(standing().await, Standing::AtRisk);
+    assert!(!is_lost(&contents(&a.store, segment).await.unwrap_err()));
+    c.down.store(false, SeqCst);
+    assert_eq!(standing().await, Standing::Lost);
+    assert!(is_lost(&contents(&a.store, segment).await.unwrap_err()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rot_in_a_copy_that_nobody_reads_is_found_and_mended() {
+    let [a, b, _] = three_peers().await;
+    let segment = append(&a.store, EMPTY, &[b"first ", b"second"]);
+    let sweep = async || a.store.sweep(Some(&b.store.address), vec![Item::Output(segment)]).await;
+    sweep().await;
+    let path = b.store.disk.path(segment.id);
+    let sound = fs::read(&path).unwrap();
+    fs::write(&path, [&sound[..sound.len() - 1], b"?"].concat()).unwrap();
+    sweep().await;
+    sweep().await;
+    assert_eq!(fs::read(&path).unwrap(), sound);
+}

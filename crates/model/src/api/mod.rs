@@ -6,6 +6,7 @@
 //! seconds since the Unix epoch, and any other quantity has its unit in its name.
 
 mod cluster;
+mod health;
 mod hex;
 mod job;
 mod log;
@@ -16,6 +17,7 @@ pub use cluster::{
     ArrivalInfo, ClusterInfo, Decision, Drained, Effort, NodeCounters, NodeInfo, NodeJob,
     NodeState, ShareInfo,
 };
+pub use health::{Health, PartHealth};
 pub use job::{
     InputRef, JobInfo, JobState, Move, Moved, OutputFile, Submit, ThreadInfo, ThreadPhase,
 };

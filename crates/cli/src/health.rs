@@ -1,0 +1,90 @@
+//! `tidewater health`: may a machine be lost now?
+
+use crate::{
+    connect, follow,
+    show::{self, Format},
+};
+use anyhow::Result;
+use std::{thread, time::Duration};
+use tidewater_client::Client;
+use tidewater_model::api::Health;
+
+const STATUS_AT_RISK: u8 = 1;
+const STATUS_LOST: u8 = 2;
+const ASK_EVERY: Duration = Duration::from_millis(500);
+
+/// Say whether a machine may be lost now, without losing threads, output, uploads or the catalog
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example: tidewater health --wait && ssh head-2 sudo reboot
+
+The exit status is 0 if one may, 1 if not yet, and 2 if something is lost already.")]
+pub struct Args {
+    /// Return only once one may, or something is found to be lost
+    #[arg(long)]
+    wait: bool,
+    /// Show what is lost already, but judge only by what could still be lost
+    #[arg(long)]
+    accept_losses: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Args {
+    pub fn run(self) -> Result<u8> {
+        let client = connect()?;
+        let health = match self.wait {
+            true => self.wait_until_settled(&client.with_patience(follow::PATIENCE))?,
+            false => client.health()?,
+        };
+        match self.format.json {
+            true => show::line(serde_json::to_string_pretty(&health)?)?,
+            false => show::line(describe(&health))?,
+        }
+        Ok(self.status(&health))
+    }
+
+    fn status(&self, health: &Health) -> u8 {
+        match (health.has_losses() && !self.accept_losses, health.safe) {
+            (true, _) => STATUS_LOST,
+            (false, false) => STATUS_AT_RISK,
+            (false, true) => 0,
+        }
+    }
+
+    fn wait_until_settled(&self, client: &Client) -> Result<Health> {
+        let mut said = None;
+        loop {
+            let health = client.health()?;
+            if self.status(&health) != STATUS_AT_RISK {
+                return Ok(health);
+            }
+            let risk = health.parts().iter().find_map(|(_, part)| part.risks.first().cloned());
+            if risk != said {
+                risk.iter().for_each(|risk| show::note(format_args!("waiting: {risk}")));
+                said = risk;
+            }
+            thread::sleep(ASK_EVERY);
+        }
+    }
+}
+
+fn describe(health: &Health) -> String {
+    let verdict = match (health.safe, health.single_controller) {
+        (false, _) => "No machine may be lost yet.",
+        (true, false) => "Any one machine may be lost now.",
+        (true, true) => {
+            "Any one machine may be lost now, except the controller's: it has the only copy of \
+             the catalog, the uploads and the output."
+        }
+    };
+    let mut rows = vec![["PART", "TOTAL", "AT RISK", "LOST"].map(String::from)];
+    let mut reasons = Vec::new();
+    for (name, part) in health.parts() {
+        let [total, at_risk, lost] = [part.total, part.at_risk, part.lost].map(|n| n.to_string());
+        rows.push([name.into(), total, at_risk, lost]);
+        reasons.extend(part.losses.iter().map(|loss| format!("LOST: {loss}")));
+        reasons.extend(part.risks.iter().map(|risk| format!("{name}: {risk}")));
+    }
+    [vec![verdict.into(), show::table(rows)], reasons].concat().join("\n")
+}

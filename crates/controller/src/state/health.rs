@@ -1,0 +1,137 @@
+//! Judges what could be lost with one more machine, and what is lost already.
+
+use super::State;
+use crate::store::{Item, Standing, Survey};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::NodeId;
+use tidewater_model::api::PartHealth;
+use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::entry::{Entry, Holder};
+
+/// A sentence names this many things, and counts the rest.
+const MOST_NAMED: usize = 10;
+
+pub(super) const OUTPUT_LOST: &str =
+    "its output is lost, because every controller that had a copy has lost its disk; run it again";
+
+/// The nodes that have yet to answer, and how many reports each had made when they were asked.
+pub type RollCall = BTreeMap<NodeId, u64>;
+
+impl State {
+    pub fn begin_roll_call(&self) -> RollCall {
+        self.sessions.values().map(|id| (*id, self.nodes[id].reports)).collect()
+    }
+
+    /// Strikes off the nodes that have answered, and pokes the rest. It takes two reports, because
+    /// the first may have been on its way already.
+    pub fn continue_roll_call(&mut self, roll_call: &mut RollCall) {
+        roll_call
+            .retain(|id, before| self.nodes.get(id).is_some_and(|it| it.reports < *before + 2));
+        self.poke_to_heartbeat.extend(roll_call.keys());
+    }
+
+    pub fn thread_health(&self, silent: &BTreeSet<NodeId>) -> PartHealth {
+        let is_sound = |holder: &Holder| {
+            let member = self.nodes.get(&holder.node).map(|node| &node.member);
+            !silent.contains(&holder.node)
+                && member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
+        };
+        // A thread with no holders has confirmed nothing, and can be born again.
+        let is_at_risk = |entry: &Entry| {
+            let too_few = entry.holders.len() < 2 || !entry.holders.iter().all(is_sound);
+            !entry.holders.is_empty() && (too_few || entry.restoring)
+        };
+        let mut part = PartHealth::default();
+        for (_, entry) in self.jobs.keys().flat_map(|&job| self.directory.entries(job)) {
+            part.total += 1;
+            part.at_risk += u64::from(is_at_risk(entry));
+        }
+        // Only a thread's owner knows that a copy has rotted.
+        let reported = self.nodes.values().map(|node| node.report.exposed_threads).sum();
+        part.at_risk = part.at_risk.max(reported);
+        if !silent.is_empty() {
+            let names = name_some(silent.iter().map(|&id| self.name_of(id)));
+            part.risks.push(format!("these nodes hold a lease, and do not answer: {names}"));
+        }
+        if part.at_risk > 0 {
+            part.risks.push(format!(
+                "{} threads do not have their checkpoint on two machines that are up",
+                part.at_risk
+            ));
+        }
+        part
+    }
+
+    /// The health of the output, and of the uploads.
+    pub fn store_health(&self, survey: &Survey) -> (PartHealth, PartHealth) {
+        let jobs = self.jobs.iter().filter(|(_, job)| !job.history.output.is_empty());
+        let jobs = jobs.map(|(id, job)| {
+            let segments = job.history.output.iter().map(|&it| survey.standing(Item::Output(it)));
+            (id, segments.max().unwrap_or(Standing::Safe))
+        });
+        let mut output = count(jobs, "the output of these jobs");
+        output.risks.splice(..0, survey.troubles.iter().cloned());
+        let blobs = self.stored_blobs().into_iter().map(|it| (it, survey.standing(Item::Blob(it))));
+        (output, count(blobs, "these uploads"))
+    }
+
+    /// Fails the running jobs whose output is lost. The list of losses is not saved, so an ended
+    /// job is whole again if a disk turns up.
+    pub fn note_losses(&mut self, survey: &Survey) {
+        // A controller that is away brings back nothing that was lost.
+        self.lost.retain(|&item| survey.is_missing(item));
+        let known = self.lost.len();
+        self.lost.extend(survey.lost());
+        if self.lost.len() > known {
+            tracing::error!("{} stored files are lost; see `tidewater health`", self.lost.len());
+        }
+        let running = self.jobs.iter().filter(|(_, job)| job.history.end.is_none());
+        let broken = running.filter(|(_, job)| self.has_lost_output(job));
+        for job in Vec::from_iter(broken.map(|(id, _)| *id)) {
+            self.directory.end_job(job, Outcome::Broken(OUTPUT_LOST.into()));
+        }
+    }
+
+    pub(super) fn has_lost_output(&self, job: &super::JobState) -> bool {
+        job.history.output.iter().any(|&segment| self.lost.contains(&Item::Output(segment)))
+    }
+
+    /// The job goes on wherever nodes have the file, and is mended by any upload of it.
+    pub(super) fn lost_upload(&self, job: &super::JobState) -> Option<String> {
+        let spec = &job.submission.job.spec;
+        let inputs = spec.inputs.iter().map(|input| (&input.name, input.digest));
+        let mut files = inputs.chain([(&spec.name, spec.program)]);
+        let (name, _) = files.find(|(_, digest)| self.lost.contains(&Item::Blob(*digest)))?;
+        Some(format!(
+            "the controllers have lost {name}, so its threads cannot go to other nodes; start any \
+             job with that file to upload it again"
+        ))
+    }
+}
+
+fn count<T: ToString>(things: impl Iterator<Item = (T, Standing)>, what: &str) -> PartHealth {
+    let (mut part, mut at_risk, mut lost) = (PartHealth::default(), Vec::new(), Vec::new());
+    for (thing, standing) in things {
+        part.total += 1;
+        match standing {
+            Standing::Safe => {}
+            Standing::AtRisk => at_risk.push(thing),
+            Standing::Lost => lost.push(thing),
+        }
+    }
+    (part.at_risk, part.lost) = (at_risk.len() as u64, lost.len() as u64);
+    if !at_risk.is_empty() {
+        let names = name_some(at_risk.into_iter());
+        part.risks.push(format!("too few controllers that are up hold {what}: {names}"));
+    }
+    if !lost.is_empty() {
+        part.losses.push(format!("no controller holds {what}: {}", name_some(lost.into_iter())));
+    }
+    part
+}
+
+fn name_some(things: impl ExactSizeIterator<Item: ToString>) -> String {
+    let more = things.len().saturating_sub(MOST_NAMED);
+    let names = Vec::from_iter(things.take(MOST_NAMED).map(|thing| thing.to_string())).join(", ");
+    if more == 0 { names } else { format!("{names} and {more} more") }
+}
