@@ -17,6 +17,7 @@ Usage: cargo xtask COMMAND
   demo                                 Run the spike on a local cluster, and write an HTML report
   test                                 Check formatting and lints, and run every test
   bench SCENARIO [--json FILE]         Run a scenario, by name or path
+  random [SEEDS] [--explain]           Play drawn scenarios on the model, and judge their shares
   faults [--seed N] [--minutes M]      Inject random faults under load, and check every promise
   soak [--minutes M]                   Repeat spikes, spawns and faults, and check that nothing grows
   growth FIGURES.json... --svg FILE    Plot how costs grow with the number of nodes
@@ -36,7 +37,7 @@ fn dispatch(args: &[String]) -> Result<()> {
         ["faults", ref options @ ..] => {
             tools::ensure_etcd().and_then(|()| Err(faults(options)?.exec().into()))
         }
-        ["demo" | "bench" | "soak" | "growth", ..] => {
+        ["demo" | "bench" | "random" | "soak" | "growth", ..] => {
             // Only scenarios with several controllers need it, and they say so if it is missing.
             tools::ensure_etcd().unwrap_or_else(|error| eprintln!("xtask: {error:#}"));
             harness(args)

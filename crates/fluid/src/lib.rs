@@ -14,9 +14,12 @@ mod ledger;
 mod network;
 mod node;
 mod saves;
+mod spawns;
+mod work;
 mod world;
 
 pub use ledger::Ledger;
 pub use network::{Hardware, Network};
 pub use node::{Node, Thread};
-pub use world::{BIRTH_BYTES, Habit, MB, TICK, World};
+pub use work::{Exchange, Habit};
+pub use world::{BIRTH_BYTES, MB, TICK, World};

@@ -1,6 +1,6 @@
 //! One simulated node: a real governor, and workers and moves that do as they are told.
 
-use crate::world::{BIRTH_BYTES, Habit, Running, TICK};
+use crate::world::{BIRTH_BYTES, Running, TICK};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{Cpu, JobId, Member, NodeId, NodeSpec, SessionId, TenantId, ThreadId};
@@ -11,10 +11,11 @@ use tidewater_scheduler::{Governor, Planner, Sample};
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// The part of a thread that has changed since its checkpoint.
 pub(crate) const REWRITTEN: f64 = 0.1;
-const TALK_EVERY_S: f64 = 5.0;
 
 pub struct Node {
     pub member: Member,
+    /// The part of the CPUs that it offers which its workers can really have. Nobody is told.
+    pub delivers: f64,
     pub workers: BTreeMap<JobId, Worker>,
     pub transfers: Vec<Transfer>,
     pub cpu_used: BTreeMap<TenantId, Duration>,
@@ -31,10 +32,13 @@ pub struct Node {
 #[derive(Default)]
 pub struct Worker {
     pub threads: Vec<Thread>,
-    rate: f64,
-    cpu_time: Duration,
-    runnable_time: Duration,
-    runnable_now: u64,
+    pub(crate) rate: f64,
+    /// In this tick: the CPUs that its threads could use, and what its rate and its node allow.
+    pub(crate) wanted: f64,
+    pub(crate) allowed: f64,
+    pub(crate) cpu_time: Duration,
+    pub(crate) runnable_time: Duration,
+    pub(crate) runnable_now: u64,
     /// The part of its talkers that are waiting for a CPU.
     pub behind: f64,
 }
@@ -47,6 +51,13 @@ pub struct Thread {
     pub holders: Vec<NodeId>,
     /// The order that has picked it.
     pub bound_for: Option<u64>,
+    /// The part of a CPU that it uses when its job runs at its best pace.
+    pub work: f64,
+    /// The CPU time that it has had.
+    pub cpu_s: f64,
+    /// Its last move keeps it from running until then.
+    pub paused_until: Duration,
+    pub parent: Option<ThreadId>,
 }
 
 pub struct Transfer {
@@ -63,8 +74,13 @@ impl Thread {
         Self {
             bytes: BIRTH_BYTES,
             wanted_bytes: size.saturating_sub(BIRTH_BYTES),
+            work: 1.0,
             ..Self::default()
         }
+    }
+
+    pub fn can_run(&self, now: Duration) -> bool {
+        self.wanted_bytes == 0 && now >= self.paused_until
     }
 }
 
@@ -83,30 +99,6 @@ impl Worker {
     /// The part of a CPU that each thread could get.
     pub fn pace(&self) -> f64 {
         (self.rate / self.threads.len() as f64).min(1.0)
-    }
-
-    /// Returns the CPUs used.
-    pub fn run(&mut self, now: Duration, habit: Habit, slowest_pace: f64) -> f64 {
-        let busy = match habit {
-            Habit::Busy => 1.0,
-            Habit::BusyFrom(start) => f64::from(now >= start),
-            Habit::Lockstep if self.pace() > slowest_pace => slowest_pace / self.pace(),
-            Habit::Lockstep => 1.0,
-            Habit::Talking(cpus) => {
-                let lack = 1.0 - self.pace() / cpus;
-                self.behind =
-                    (self.behind + lack * TICK.as_secs_f64() / TALK_EVERY_S).clamp(0.0, 1.0);
-                (1.0 + 15.0 * self.behind) / 16.0
-            }
-            Habit::Asleep => 0.0,
-        };
-        let runnable = busy * self.threads.len() as f64;
-        let is_talking = matches!(habit, Habit::Talking(_));
-        let cpus = if is_talking { runnable.min(self.rate) } else { runnable * self.pace() };
-        self.runnable_now = if busy > 0.9 || is_talking { runnable.ceil() as u64 } else { 0 };
-        self.runnable_time += TICK.mul_f64(runnable);
-        self.cpu_time += TICK.mul_f64(cpus);
-        cpus
     }
 }
 
@@ -127,6 +119,7 @@ impl Node {
         };
         Self {
             member: Member { id: NodeId(id), spec, session: Some(SessionId(id)), draining: false },
+            delivers: 1.0,
             workers: BTreeMap::new(),
             transfers: Vec::new(),
             cpu_used: BTreeMap::new(),
@@ -142,6 +135,10 @@ impl Node {
     pub fn with(mut self, change: impl FnOnce(&mut NodeSpec)) -> Self {
         change(&mut self.member.spec);
         self
+    }
+
+    pub fn delivered_cpus(&self) -> f64 {
+        self.delivers * self.member.spec.cpus
     }
 
     pub fn link_bytes_per_s(&self) -> f64 {

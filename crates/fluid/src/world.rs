@@ -6,6 +6,7 @@
 use crate::ledger::Ledger;
 use crate::network::Network;
 use crate::node::{Node, REWRITTEN, Thread};
+use crate::work::{Exchange, Habit};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -16,18 +17,6 @@ pub const TICK: Duration = Duration::from_millis(10);
 pub const MB: u64 = 1_000_000;
 pub const BIRTH_BYTES: u64 = 100_000;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Habit {
-    Busy,
-    /// Until then it is starting up, and is entitled to CPU that it does not use.
-    BusyFrom(Duration),
-    /// Every thread runs at the pace of the slowest.
-    Lockstep,
-    /// One thread in sixteen is busy. The rest each need these CPUs, and pile up while they lack them.
-    Talking(f64),
-    Asleep,
-}
-
 pub struct Running {
     pub job: Job,
     pub habit: Habit,
@@ -35,6 +24,7 @@ pub struct Running {
     pub cpu_s: f64,
     /// The part of each thread that has changed since its checkpoint, to a [`Network`].
     pub rewritten: f64,
+    pub exchange: Option<Exchange>,
 }
 
 pub struct World {
@@ -50,6 +40,9 @@ pub struct World {
     pub threads_moved: Vec<u64>,
     /// No thread is more than this many times the mean size.
     pub tail: f64,
+    /// Threads that were lost with their node, and that the planner has yet to place.
+    pub homeless: Vec<(JobId, Thread)>,
+    pub(crate) next_child: u64,
     plan_at: Duration,
     next_job: u64,
     seed: u64,
@@ -68,6 +61,8 @@ impl World {
             issued: Vec::new(),
             threads_moved: vec![0; weights.len()],
             tail: 32.0,
+            homeless: Vec::new(),
+            next_child: u32::MAX.into(),
             plan_at: Duration::ZERO,
             next_job: 0,
             seed: std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap()),
@@ -142,7 +137,8 @@ impl World {
         self.place(jobs, |_| bytes).unwrap();
     }
 
-    fn admit(&mut self, tenant: usize, ranks: u64, habit: Habit, cpu: CpuNeed) -> JobId {
+    /// Makes a job known. It has no threads until [`Self::place_ranks`] succeeds.
+    pub fn admit(&mut self, tenant: usize, ranks: u64, habit: Habit, cpu: CpuNeed) -> JobId {
         self.next_job += 1;
         let id = JobId(self.next_job);
         let spec = JobSpec {
@@ -158,7 +154,8 @@ impl World {
         let (tenant, birth_bytes) = (TenantId(tenant as u32), BIRTH_BYTES);
         let job = Job { id, tenant, spec, seed: [0; 32], cpu, birth_bytes, home_bytes: 0 };
         self.planner.add_job(&job);
-        self.jobs.insert(id, Running { job, habit, cpu_s: 0.0, rewritten: REWRITTEN });
+        self.jobs
+            .insert(id, Running { job, habit, cpu_s: 0.0, rewritten: REWRITTEN, exchange: None });
         id
     }
 
@@ -170,17 +167,10 @@ impl World {
     ) -> Result<(), Wait> {
         loop {
             for id in std::mem::take(&mut jobs) {
-                let placed = self.planner.place_ranks(self.now, id, self.jobs[&id].job.spec.ranks);
-                if placed == Err(Wait::Crowd) {
-                    jobs.push(id);
-                    continue;
+                match self.place_ranks(id, |world, _| Thread::newborn(size(world))) {
+                    Err(Wait::Crowd) => jobs.push(id),
+                    placed => placed?,
                 }
-                let homes = placed?.into_iter().flat_map(|(node, n)| (0..n).map(move |_| node));
-                for (home, rank) in homes.zip(0..) {
-                    let thread = Thread { id: ThreadId(rank), ..Thread::newborn(size(self)) };
-                    self.nodes[home.0 as usize].admit(id, thread);
-                }
-                self.plan_at = self.now;
             }
             if jobs.is_empty() {
                 return Ok(());
@@ -189,7 +179,40 @@ impl World {
         }
     }
 
+    /// Asks the planner once. No time passes.
+    pub fn place_ranks(
+        &mut self,
+        job: JobId,
+        mut thread: impl FnMut(&mut Self, u64) -> Thread,
+    ) -> Result<(), Wait> {
+        let placed = self.planner.place_ranks(self.now, job, self.jobs[&job].job.spec.ranks)?;
+        let homes = placed.into_iter().flat_map(|(node, n)| (0..n).map(move |_| node));
+        for (home, rank) in homes.zip(0..) {
+            let thread = Thread { id: ThreadId(rank), ..thread(self, rank) };
+            self.house(home, job, thread);
+        }
+        self.plan_at = self.now;
+        Ok(())
+    }
+
+    /// The thread has its memory in the next tick, or waits until the node has room.
+    pub(crate) fn house(&mut self, node: NodeId, job: JobId, thread: Thread) {
+        let wanted_bytes = thread.bytes + thread.wanted_bytes;
+        let thread = Thread { bytes: 0, wanted_bytes, bound_for: None, ..thread };
+        self.nodes[node.0 as usize].admit(job, thread);
+    }
+
+    fn restore(&mut self) {
+        for (job, thread) in std::mem::take(&mut self.homeless) {
+            match self.planner.place_recovered(self.now, job, &thread.holders) {
+                Ok(node) => self.house(node, job, thread),
+                Err(_) => self.homeless.push((job, thread)),
+            }
+        }
+    }
+
     pub fn cancel(&mut self, job: JobId) {
+        self.homeless.retain(|(of, _)| *of != job);
         self.jobs.remove(&job);
         self.planner.remove_job(job);
         self.nodes.iter_mut().for_each(|node| node.end(job));
@@ -219,19 +242,18 @@ impl World {
         self.nodes[node].member.session = None;
         self.planner.set_member(&self.nodes[node].member);
         for (job, worker) in std::mem::take(&mut self.nodes[node].workers) {
-            for thread in worker.threads {
-                let to = self.planner.place_recovered(self.now, job, &thread.holders).unwrap();
-                self.nodes[to.0 as usize].admit(job, Thread { bound_for: None, ..thread });
-            }
+            self.homeless.extend(worker.threads.into_iter().map(|thread| (job, thread)));
         }
+        self.restore();
         self.plan_at = self.now;
     }
 
     /// A lost node joins again, empty.
     pub fn bring_back(&mut self, node: usize) {
         let (spec, sent) = (self.nodes[node].member.spec.clone(), self.nodes[node].sent);
+        let delivers = self.nodes[node].delivers;
         self.nodes[node] = Node::new(node as u32, spec.cpus, 0).with(|new| *new = spec);
-        self.nodes[node].sent = sent;
+        (self.nodes[node].sent, self.nodes[node].delivers) = (sent, delivers);
         self.planner.set_member(&self.nodes[node].member);
         self.plan_at = self.now;
     }
@@ -259,6 +281,8 @@ impl World {
             self.issued.extend(plan.issued);
             self.plan_at = plan.next;
         }
+        self.restore();
+        self.spawn_and_join();
         let mut reserved = vec![0; self.nodes.len()];
         for (to, bytes) in self.nodes.iter().flat_map(Node::reservations) {
             reserved[to.0 as usize] += bytes;
@@ -272,7 +296,8 @@ impl World {
                 node.govern(self.now, &self.jobs);
             }
         }
-        self.compute();
+        let used = self.compute();
+        self.record(&used);
         match self.network.take() {
             Some(mut network) => {
                 network.carry(self, room);
@@ -283,30 +308,16 @@ impl World {
         self.now += TICK;
     }
 
-    fn compute(&mut self) {
-        let mut slowest: BTreeMap<JobId, f64> = BTreeMap::new();
+    fn record(&mut self, used: &[f64]) {
         let mut demands = vec![0.0; self.weights.len()];
         for (job, worker) in self.nodes.iter().flat_map(|node| &node.workers) {
-            let pace = slowest.entry(*job).or_insert(1.0);
-            *pace = pace.min(worker.pace());
             if self.jobs[job].habit != Habit::Asleep {
                 demands[self.jobs[job].job.tenant.0 as usize] += worker.threads.len() as f64;
             }
         }
-        let mut used = vec![0.0; self.weights.len()];
-        for node in self.nodes.iter_mut().filter(|node| node.is_up()) {
-            for (job, worker) in &mut node.workers {
-                let Running { job: Job { tenant, .. }, habit, cpu_s, .. } =
-                    self.jobs.get_mut(job).unwrap();
-                let cpus = worker.run(self.now, *habit, slowest[job]);
-                *cpu_s += cpus * TICK.as_secs_f64();
-                used[tenant.0 as usize] += cpus;
-                *node.cpu_used.entry(*tenant).or_default() += TICK.mul_f64(cpus);
-            }
-        }
         let usable = self.nodes.iter().filter(|n| n.member.session.is_some() && !n.member.draining);
-        let cpus = usable.map(|node| node.member.spec.cpus).sum();
-        self.ledger.record(cpus, &self.weights, &demands, &used);
+        let cpus = usable.map(Node::delivered_cpus).sum();
+        self.ledger.record(cpus, &self.weights, &demands, used);
     }
 
     /// The plain wire: each order is a flow, and flows share links max-min fairly.

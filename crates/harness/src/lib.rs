@@ -20,6 +20,7 @@ pub mod micro;
 mod model;
 mod observe;
 pub mod places;
+pub mod random;
 mod report;
 mod run;
 pub mod scenario;

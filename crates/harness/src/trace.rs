@@ -24,6 +24,9 @@ pub struct Trace {
     pub cycle: Span,
     pub share_window_s: f64,
     pub demands: Vec<Demand>,
+    /// What each kind of job whose threads wait for one another can use.
+    #[serde(default)]
+    pub coupled: Vec<Coupled>,
     pub outages: Vec<Outage>,
     pub samples: Vec<Sample>,
     pub views: Vec<View>,
@@ -94,6 +97,9 @@ pub struct Node {
     pub machine: String,
     pub rack: String,
     pub cpus: f64,
+    /// The part of those that the scenario keeps from it.
+    #[serde(default)]
+    pub shortfall: f64,
     pub memory_bytes: u64,
     pub link_bits_per_s: Option<u64>,
 }
@@ -111,6 +117,8 @@ pub struct Tenant {
 pub struct Job {
     pub tenant: usize,
     pub kind: String,
+    #[serde(default)]
+    pub threads: usize,
     pub lived: Span,
     pub outcome: Outcome,
     /// When all its threads had been seen to run, if its kind says how to tell.
@@ -137,12 +145,33 @@ pub enum Outcome {
 }
 
 /// CPUs that the scenario has a tenant ask for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Demand {
     pub tenant: usize,
     pub during: Span,
     pub cpus: f64,
     pub spike: bool,
+    /// How many threads ask for them, if each runs free and can use a whole CPU.
+    #[serde(default)]
+    pub free_threads: usize,
+    /// What it was measured to want instead, if its threads wait for one another.
+    pub coupled_cpus: Option<f64>,
+}
+
+/// The CPUs that one job of a kind uses with the cluster to itself, and with no cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Coupled {
+    pub kind: String,
+    pub alone_cpus: f64,
+    pub native_cpus: f64,
+}
+
+/// Running totals for the machine that all the nodes are on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Host {
+    pub idle_s: f64,
+    /// Of the nodes and controllers themselves.
+    pub runtime_cpu_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -158,6 +187,10 @@ pub struct Sample {
     pub at: f64,
     /// For each tenant, its workers' CPU time so far.
     pub cpu_s: Vec<f64>,
+    /// For each tenant, the part of that which the runtime spent spinning. Empty if none was seen.
+    #[serde(default)]
+    pub spun_s: Vec<f64>,
+    pub host: Option<Host>,
     /// For each node. Empty if the nodes are on other machines.
     pub memory: Vec<Memory>,
 }
@@ -276,6 +309,25 @@ impl Trace {
         let nodes = (0..self.nodes.len()).filter(|&node| self.usable(view, node));
         let loads = nodes.filter_map(|node| view.nodes[node].loads.get(&tenant));
         loads.map(|load| load.threads).sum::<u64>() >= view.threads[tenant]
+    }
+}
+
+impl Node {
+    pub fn delivered_cpus(&self) -> f64 {
+        self.cpus * (1.0 - self.shortfall)
+    }
+}
+
+impl Coupled {
+    /// A runtime that is slow with the cluster to itself must not lower the bar by much.
+    pub fn demand_cpus(&self) -> f64 {
+        self.alone_cpus.max(0.85 * self.native_cpus)
+    }
+}
+
+impl Sample {
+    pub fn served_s(&self, tenant: usize) -> f64 {
+        self.cpu_s[tenant] - self.spun_s.get(tenant).unwrap_or(&0.0)
     }
 }
 

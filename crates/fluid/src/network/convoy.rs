@@ -19,6 +19,8 @@ pub struct Cargo {
     pub thread: ThreadId,
     pub bytes: u64,
     bulk: u64,
+    /// What it keeps rewriting crosses last, and it cannot run meanwhile.
+    hot_bytes: f64,
     /// What is still to come.
     changed_bytes: f64,
     unchanged_bytes: f64,
@@ -42,11 +44,12 @@ pub struct Load {
 }
 
 impl Cargo {
-    /// `rewritten` is the part that has changed, if the destination has the thread's checkpoint.
-    pub fn new(thread: ThreadId, bytes: u64, rewritten: Option<f64>) -> Self {
-        let changed_bytes = bytes as f64 * rewritten.unwrap_or(1.0);
-        let bulk = lanes::bulk(bytes, rewritten.is_some());
-        Self { thread, bytes, bulk, changed_bytes, unchanged_bytes: bytes as f64 - changed_bytes }
+    /// `rewritten` is the part that keeps changing. If it is warm, the destination has the rest.
+    pub fn new(thread: ThreadId, bytes: u64, rewritten: f64, is_warm: bool) -> Self {
+        let (bulk, hot_bytes) = (lanes::bulk(bytes, is_warm), bytes as f64 * rewritten);
+        let changed_bytes = if is_warm { hot_bytes } else { bytes as f64 };
+        let unchanged_bytes = bytes as f64 - changed_bytes;
+        Self { thread, bytes, bulk, hot_bytes, changed_bytes, unchanged_bytes }
     }
 }
 
@@ -86,6 +89,11 @@ impl Convoy {
 impl Lane {
     pub fn is_idle(&self) -> bool {
         self.window.is_empty()
+    }
+
+    pub fn paused(&self) -> impl Iterator<Item = ThreadId> {
+        let is_paused = |it: &&Cargo| it.unchanged_bytes == 0.0 && it.changed_bytes < it.hot_bytes;
+        self.window.iter().filter(is_paused).map(|cargo| cargo.thread)
     }
 
     fn bulk(&self) -> u64 {

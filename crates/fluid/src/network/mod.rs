@@ -8,7 +8,7 @@ mod ration;
 
 pub use hardware::Hardware;
 
-use crate::world::World;
+use crate::world::{TICK, World};
 use convoy::{Cargo, Convoy};
 use pacing::{Pacers, Wish};
 use ration::Haul;
@@ -17,6 +17,9 @@ use std::time::Duration;
 use tidewater_protocol::lanes;
 use tidewater_protocol::wire::control::Order;
 use tidewater_transport::{Class, Flow, Urge};
+
+/// From a thread's last byte until it runs again.
+const RESUMING: Duration = Duration::from_millis(10);
 
 pub struct Network {
     hardware: Hardware,
@@ -40,10 +43,18 @@ impl Network {
             world.nodes[haul.from].sent.bytes_moved += haul.by_link as u64;
             let convoy = self.convoys.get_mut(&haul.order).expect("it has just been loaded");
             for id in convoy.lanes[haul.lane].carry(haul.by_disk, haul.by_link) {
-                if let Some(thread) = world.nodes[haul.from].release(convoy.job, id) {
+                if let Some(mut thread) = world.nodes[haul.from].release(convoy.job, id) {
+                    thread.paused_until = world.now + TICK + RESUMING;
                     world.threads_moved[wish.flow.tenant.0 as usize] += 1;
                     world.nodes[haul.to].admit(convoy.job, thread);
                 }
+            }
+            for id in convoy.lanes[haul.lane].paused().filter(|_| !self.hardware.never_pauses) {
+                let worker = world.nodes[haul.from].workers.get_mut(&convoy.job);
+                let threads = worker.into_iter().flat_map(|worker| &mut worker.threads);
+                threads
+                    .filter(|it| it.id == id)
+                    .for_each(|it| it.paused_until = world.now + 2 * TICK);
             }
         }
         for transfer in world.nodes.iter_mut().flat_map(|node| &mut node.transfers) {
@@ -103,7 +114,7 @@ impl Network {
         let threads = world.nodes[from].threads().filter(|it| it.bound_for == Some(order.id));
         let mut waiting = Vec::from_iter(threads.map(|thread| {
             let warm = thread.holders.contains(&order.to);
-            Cargo::new(thread.id, thread.bytes, warm.then_some(rewritten))
+            Cargo::new(thread.id, thread.bytes, rewritten, warm)
         }));
         waiting.sort_by_key(|cargo| std::cmp::Reverse(cargo.bytes));
         let starts_at = world.now + Duration::from_secs_f64(self.hardware.start_ms / 1e3);

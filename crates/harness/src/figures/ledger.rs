@@ -3,12 +3,23 @@
 //! Entitlement is weighted max-min over the demand that the scenario creates and the nodes that
 //! are usable. It deliberately shares no code with the scheduler, which it is there to check.
 
-use crate::trace::{Span, Trace};
+use super::measured::Step;
+use crate::trace::{Sample, Span, Trace};
 
 pub struct Ledger {
     times: Vec<f64>,
     /// By time, then by tenant.
     totals: Vec<Vec<Account>>,
+    /// By time.
+    supplies: Vec<Supply>,
+}
+
+/// The cluster over some span.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Supply {
+    pub capacity_cpu_s: f64,
+    /// What went to the runtime itself, or was due to the tenant that is not judged.
+    pub other_cpu_s: f64,
 }
 
 /// One tenant over some span.
@@ -19,6 +30,8 @@ pub struct Account {
     pub wanted_cpu_s: f64,
     /// How long it wanted nothing.
     pub idle_s: f64,
+    /// How long it wanted something.
+    pub wanting_s: f64,
 }
 
 impl Account {
@@ -28,32 +41,76 @@ impl Account {
             used_cpu_s: self.used_cpu_s + times * other.used_cpu_s,
             wanted_cpu_s: self.wanted_cpu_s + times * other.wanted_cpu_s,
             idle_s: self.idle_s + times * other.idle_s,
+            wanting_s: self.wanting_s + times * other.wanting_s,
         }
     }
 }
 
 impl Ledger {
-    /// Nothing is owed or counted during `left_out`.
+    /// With the capacity and the demand that the scenario declares. Nothing is owed or counted
+    /// during `left_out`.
     pub fn new(trace: &Trace, left_out: &[Span]) -> Self {
+        Self::sum(trace, left_out, |earlier, later| {
+            let span = Span { from: earlier.at, until: later.at };
+            let used = earlier.cpu_s.iter().zip(&later.cpu_s);
+            Step {
+                capacity_cpus: capacity_cpus(trace, span.from.midpoint(span.until)),
+                runtime_cpus: 0.0,
+                wanted_cpus: wanted_cpus(trace, span),
+                served_cpus: used.map(|(from, until)| (until - from) / span.seconds()).collect(),
+            }
+        })
+    }
+
+    /// The same, with the capacity and the demand that were measured.
+    pub fn measured(trace: &Trace, left_out: &[Span]) -> Self {
+        Self::sum(trace, left_out, |earlier, later| Step::new(trace, earlier, later))
+    }
+
+    fn sum(trace: &Trace, left_out: &[Span], step: impl Fn(&Sample, &Sample) -> Step) -> Self {
         let mut totals = vec![vec![Account::default(); trace.tenants.len()]];
-        for pair in trace.samples.windows(2) {
-            let step = Span { from: pair[0].at, until: pair[1].at };
-            let middle = step.from.midpoint(step.until);
+        let mut times = Vec::from_iter(trace.samples.first().map(|sample| sample.at));
+        let mut supplies = vec![Supply::default()];
+        for pair in trace.samples.windows(2).filter(|pair| pair[1].at > pair[0].at) {
+            let middle = pair[0].at.midpoint(pair[1].at);
             let counts = !left_out.iter().any(|span| span.contains(middle));
-            let wanted = wanted_cpus(trace, step);
-            let entitled = divide(trace, capacity_cpus(trace, middle), &wanted);
+            let seconds = f64::from(counts) * (pair[1].at - pair[0].at);
+            let step = step(&pair[0], &pair[1]);
+            let (entitled, witness_cpus) = divide(trace, step.capacity_cpus, &step.wanted_cpus);
             let next = totals[totals.len() - 1].iter().enumerate().map(|(tenant, total)| {
-                let added = Account {
-                    entitled_cpu_s: entitled[tenant] * step.seconds(),
-                    used_cpu_s: pair[1].cpu_s[tenant] - pair[0].cpu_s[tenant],
-                    wanted_cpu_s: wanted[tenant] * step.seconds(),
-                    idle_s: if wanted[tenant] > 0.0 { 0.0 } else { step.seconds() },
+                let wants = step.wanted_cpus[tenant] > 0.0;
+                let each_second = Account {
+                    entitled_cpu_s: entitled[tenant],
+                    used_cpu_s: step.served_cpus[tenant],
+                    wanted_cpu_s: step.wanted_cpus[tenant],
+                    idle_s: f64::from(!wants),
+                    wanting_s: f64::from(wants),
                 };
-                total.plus(f64::from(counts), added)
+                total.plus(seconds, each_second)
             });
             totals.push(next.collect());
+            let so_far = supplies[supplies.len() - 1];
+            supplies.push(Supply {
+                capacity_cpu_s: so_far.capacity_cpu_s + seconds * step.capacity_cpus,
+                other_cpu_s: so_far.other_cpu_s + seconds * (step.runtime_cpus + witness_cpus),
+            });
+            times.push(pair[1].at);
         }
-        Self { times: trace.samples.iter().map(|sample| sample.at).collect(), totals }
+        Self { times, totals, supplies }
+    }
+
+    pub fn supply(&self, span: Span) -> Supply {
+        let grown = |field: fn(&Supply) -> f64| {
+            let [from, until] = [span.from, span.until].map(|at| {
+                let (earlier, later, part) = self.around(at);
+                (1.0 - part) * field(&self.supplies[earlier]) + part * field(&self.supplies[later])
+            });
+            until - from
+        };
+        Supply {
+            capacity_cpu_s: grown(|it| it.capacity_cpu_s),
+            other_cpu_s: grown(|it| it.other_cpu_s),
+        }
     }
 
     pub fn account(&self, tenant: usize, span: Span) -> Account {
@@ -76,13 +133,22 @@ impl Ledger {
     }
 
     fn total(&self, tenant: usize, at: f64) -> Account {
+        let (earlier, later, part) = self.around(at);
+        let (earlier, later) = (self.totals[earlier][tenant], self.totals[later][tenant]);
+        earlier.plus(part, later.plus(-1.0, earlier))
+    }
+
+    /// The positions of the times on either side, and how far it is from the first to the second.
+    fn around(&self, at: f64) -> (usize, usize, f64) {
         let after = self.times.partition_point(|&time| time <= at);
         if after == 0 || after == self.times.len() {
-            return self.totals[after.saturating_sub(1)][tenant];
+            return (after.saturating_sub(1), after.saturating_sub(1), 0.0);
         }
-        let part = (at - self.times[after - 1]) / (self.times[after] - self.times[after - 1]);
-        let (earlier, later) = (self.totals[after - 1][tenant], self.totals[after][tenant]);
-        earlier.plus(part, later.plus(-1.0, earlier))
+        (
+            after - 1,
+            after,
+            (at - self.times[after - 1]) / (self.times[after] - self.times[after - 1]),
+        )
     }
 }
 
@@ -104,7 +170,8 @@ fn wanted_cpus(trace: &Trace, step: Span) -> Vec<f64> {
 }
 
 /// Serves the most modest tenants first, and divides what they leave among the rest by weight.
-fn divide(trace: &Trace, mut cpus: f64, wanted: &[f64]) -> Vec<f64> {
+/// Also returns what is due to the tenant that is not judged.
+fn divide(trace: &Trace, mut cpus: f64, wanted: &[f64]) -> (Vec<f64>, f64) {
     let weight = |tenant: usize| trace.tenants[tenant].weight;
     let mut order: Vec<_> = (0..wanted.len()).collect();
     order.sort_by(|&a, &b| (wanted[a] / weight(a)).total_cmp(&(wanted[b] / weight(b))));
@@ -116,5 +183,5 @@ fn divide(trace: &Trace, mut cpus: f64, wanted: &[f64]) -> Vec<f64> {
         cpus -= entitled[tenant];
         weights -= weight(tenant);
     }
-    entitled
+    (entitled, if trace.witness_weight > 0.0 { cpus } else { 0.0 })
 }

@@ -5,8 +5,11 @@
 mod borrower;
 mod costs;
 mod delays;
+mod explain;
+mod fairness;
 mod floor;
 mod ledger;
+mod measured;
 mod placement;
 mod share;
 mod summary;
@@ -15,12 +18,14 @@ mod tests;
 mod work;
 
 pub use delays::{Pauses, percentile};
+pub use explain::explain;
 pub use ledger::Ledger;
 pub use share::recoveries;
+pub use summary::shown;
 
 use crate::{
     scenario::Bystander,
-    trace::{Conditions, Outcome, Span, Trace},
+    trace::{Conditions, Coupled, Outcome, Span, Trace},
 };
 use serde::Serialize;
 
@@ -42,6 +47,16 @@ pub struct Figures {
     pub share_error: Option<f64>,
     pub share_error_tenant: Option<String>,
     pub share_error_uncontended: Option<f64>,
+    pub fair_error: Option<f64>,
+    pub fair_error_tenant: Option<String>,
+    /// When the worst window ended.
+    pub fair_error_at_s: Option<f64>,
+    /// That tenant got too much, and not too little.
+    pub fair_error_is_excess: bool,
+    pub coupled_jobs: Vec<Coupled>,
+    pub idle: Option<f64>,
+    pub short_job_delay_p99_s: Option<f64>,
+    pub moves_per_thread: Option<f64>,
     /// For each fault, the time that the share figures leave out.
     pub recovery_s: Vec<f64>,
     pub nodes: usize,
@@ -97,14 +112,16 @@ impl Figures {
         let small_pauses = delays::pauses(trace, "small", |bytes| bytes <= 8 << 20);
         let sent = trace.view_at(f64::INFINITY).sent();
         let work = work::work(trace);
-        let views = trace.views.iter();
+        let measured = Ledger::measured(trace, &recoveries);
+        let unfair = fairness::worst(trace, &measured);
+        let threads = trace.views.iter().map(|view| view.threads.iter().sum()).max().unwrap_or(0);
         let jobs =
             |test: fn(&Outcome) -> bool| trace.jobs.iter().filter(|it| test(&it.outcome)).count();
         Self {
             conditions: trace.conditions.clone(),
             spike: trace
                 .spike
-                .map(|it| SpikeFigures::of(trace, &fault_free, it))
+                .map(|it| SpikeFigures::of(trace, &recoveries, it))
                 .unwrap_or_default(),
             costs: costs::Costs::of(trace),
             useful_work: work.as_ref().map(|work| work.useful),
@@ -116,9 +133,17 @@ impl Figures {
             share_error: contending.map(|worst| worst.error),
             share_error_tenant: contending.map(|worst| trace.tenants[worst.tenant].name.clone()),
             share_error_uncontended: others.map(|worst| worst.error),
+            fair_error: unfair.map(|worst| worst.error.abs()),
+            fair_error_tenant: unfair.map(|worst| trace.tenants[worst.tenant].name.clone()),
+            fair_error_at_s: unfair.map(|worst| worst.window.until),
+            fair_error_is_excess: unfair.is_some_and(|worst| worst.error > 0.0),
+            coupled_jobs: trace.coupled.clone(),
+            idle: fairness::idle(trace, &measured),
+            short_job_delay_p99_s: fairness::short_job_delay_p99_s(trace, &measured, &recoveries),
+            moves_per_thread: (threads > 0).then(|| sent.threads_moved as f64 / threads as f64),
             recovery_s: recoveries.iter().map(|span| span.seconds()).collect(),
             nodes: trace.nodes.len(),
-            threads: views.map(|view| view.threads.iter().sum()).max().unwrap_or(0),
+            threads,
             threads_moved: sent.threads_moved,
             bytes_moved: sent.bytes_moved,
             bytes_replicated: sent.bytes_replicated,
@@ -132,13 +157,16 @@ impl Figures {
 }
 
 impl SpikeFigures {
-    fn of(trace: &Trace, fault_free: &Ledger, spike: Span) -> Self {
+    fn of(trace: &Trace, recoveries: &[Span], spike: Span) -> Self {
+        // What is declared says little of the entitlement of coupled jobs, or on nodes that fall short.
+        let is_plain = trace.coupled.is_empty() && trace.nodes.iter().all(|it| it.shortfall == 0.0);
+        let ledger = if is_plain { Ledger::new } else { Ledger::measured };
         let spiking = trace.demands.iter().filter(|demand| demand.spike);
         let mut spiking: Vec<_> = spiking.map(|demand| demand.tenant).collect();
         spiking.sort_unstable();
         spiking.dedup();
-        let borrowers = borrower::borrowers(trace, &Ledger::new(trace, &[]), &spiking, spike);
-        let gained = share::gained(trace, fault_free, &spiking, spike);
+        let borrowers = borrower::borrowers(trace, &ledger(trace, &[]), &spiking, spike);
+        let gained = share::gained(trace, &ledger(trace, recoveries), &spiking, spike);
         let floor = floor::floor(trace, &borrowers, spike);
 
         let last_borrower = |reached: fn(_, _, _) -> Option<f64>, from: f64| {

@@ -5,12 +5,12 @@ use std::fmt;
 use tidewater_model::units::Size;
 
 /// A figure to so many decimals, or a dash if it was never reached or cannot be known.
-fn shown(value: Option<f64>, decimals: usize) -> String {
+pub fn shown(value: Option<f64>, decimals: usize) -> String {
     value.map_or("-".into(), |value| format!("{value:.decimals$}"))
 }
 
 /// The rest are in the JSON.
-const MOST_BORROWERS: usize = 3;
+const MOST_LISTED: usize = 3;
 
 impl Figures {
     /// Each headline figure's key, its value, and what else helps in reading it.
@@ -33,6 +33,12 @@ impl Figures {
             none if none.is_empty() => none,
             tenants => format!("an upper bound: the native runs of {tenants} were disturbed"),
         };
+        let coupled = self.coupled_jobs.iter().take(MOST_LISTED).map(|it| {
+            format!(
+                "{} uses {:.2} CPUs alone, {:.2} natively",
+                it.kind, it.alone_cpus, it.native_cpus
+            )
+        });
         let mut rows = vec![
             (
                 "handover_s",
@@ -64,7 +70,7 @@ impl Figures {
             (
                 "regrow_s",
                 shown(spike.regrow_s, 2),
-                Vec::from_iter(borrowers.take(MOST_BORROWERS)).join("; "),
+                Vec::from_iter(borrowers.take(MOST_LISTED)).join("; "),
             ),
             ("useful_work", shown(self.useful_work, 3), doubts),
             ("pause_p99_ms", shown(self.pause_p99_ms, 1), Vec::from_iter(by_size).join(", ")),
@@ -95,6 +101,19 @@ impl Figures {
                     shown(self.share_error_uncontended, 3)
                 ),
             ),
+            (
+                "fair_error",
+                shown(self.fair_error, 3),
+                format!(
+                    "{} got too {} in the window to {} s",
+                    self.fair_error_tenant.as_deref().unwrap_or("nobody"),
+                    if self.fair_error_is_excess { "much" } else { "little" },
+                    shown(self.fair_error_at_s, 0)
+                ),
+            ),
+            ("idle", shown(self.idle, 3), Vec::from_iter(coupled).join("; ")),
+            ("short_job_delay_p99_s", shown(self.short_job_delay_p99_s, 2), String::new()),
+            ("moves_per_thread", shown(self.moves_per_thread, 2), String::new()),
             ("threads", self.threads.to_string(), format!("on {} nodes", self.nodes)),
             ("threads_moved", self.threads_moved.to_string(), String::new()),
             ("bytes_moved", Size(self.bytes_moved).to_string(), String::new()),

@@ -35,15 +35,19 @@ fn run() -> Trace {
         cycle: CYCLE,
         share_window_s: 60.0,
         demands: vec![
-            Demand { tenant: BORROWER, during: CYCLE, cpus: 80.0, spike: false },
-            Demand { tenant: OWNER, during: SPIKE, cpus: 20.0, spike: true },
+            Demand { tenant: BORROWER, during: CYCLE, cpus: 80.0, ..Demand::default() },
+            Demand { tenant: OWNER, during: SPIKE, cpus: 20.0, spike: true, ..Demand::default() },
         ],
         before: threads.collect(),
         ..Trace::default()
     };
     for at in (0..=2400).map(|tick| f64::from(tick) / 20.0) {
         let owner_s = 6.0 * SPIKE.overlap_s(Span { from: 0.0, until: at });
-        trace.samples.push(Sample { at, cpu_s: vec![8.0 * at - owner_s, owner_s], memory: vec![] });
+        trace.samples.push(Sample {
+            at,
+            cpu_s: vec![8.0 * at - owner_s, owner_s],
+            ..Sample::default()
+        });
         trace.views.push(View { at, nodes: vec![], threads: vec![80, 0] });
     }
     place(&mut trace, 0.0..121.0, [10; 8]);

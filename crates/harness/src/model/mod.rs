@@ -3,6 +3,7 @@
 //! Invariant: it yields a [`Trace`] like any other run, so the same code works out its figures, and
 //! they are always labelled as a model. What it does not model is absent from the trace, and so `null`.
 
+mod alone;
 mod observe;
 mod play;
 #[cfg(test)]
@@ -48,27 +49,36 @@ pub fn run(scenario: &Scenario, hardware: Hardware, mut conditions: Conditions) 
         ..Trace::default()
     };
 
-    let modelled = trace.nodes.iter().zip(0..).map(|(node, id)| {
-        tidewater_fluid::Node::new(id, node.cpus, node.memory_bytes).with(|spec| {
-            (spec.machine, spec.rack) = (node.machine.clone(), node.rack.clone());
-            spec.link_bits_per_s = node.link_bits_per_s;
-        })
-    });
-    let mut world = World::new(modelled, &Vec::from_iter(trace.tenants.iter().map(|it| it.weight)));
+    trace.coupled = alone::coupled(scenario, &trace, &hardware)?;
     let placing_s = hardware.placing_us_per_node / 1e6 * trace.nodes.len() as f64;
-    world.network = Some(Network::new(hardware));
-    for (tenant, id) in trace.tenants.iter().zip(0..) {
-        let id = tidewater_model::TenantId(id);
-        world.planner.set_tenant(id, &tenant.name, tenant.weight, tenant.max_threads);
-    }
-
+    let world = world(&trace, hardware);
     let ended_s = play::play(scenario, &schedule, world, placing_s, &mut trace)?;
     trace.close(scenario.margin_s, ended_s);
     Ok(trace)
 }
 
+/// An empty cluster with the trace's nodes and tenants.
+fn world(trace: &Trace, hardware: Hardware) -> World {
+    let nodes = trace.nodes.iter().zip(0..).map(|(node, id)| {
+        let mut modelled = tidewater_fluid::Node::new(id, node.cpus, node.memory_bytes);
+        modelled.delivers = 1.0 - node.shortfall;
+        modelled.with(|spec| {
+            (spec.machine, spec.rack) = (node.machine.clone(), node.rack.clone());
+            spec.link_bits_per_s = node.link_bits_per_s;
+        })
+    });
+    let mut world = World::new(nodes, &Vec::from_iter(trace.tenants.iter().map(|it| it.weight)));
+    world.network = Some(Network::new(hardware));
+    for (tenant, id) in trace.tenants.iter().zip(0..) {
+        let id = tidewater_model::TenantId(id);
+        world.planner.set_tenant(id, &tenant.name, tenant.weight, tenant.max_threads);
+    }
+    world
+}
+
 fn nodes(scenario: &Scenario) -> Vec<Node> {
-    let node = |options: tidewater_local::NodeOptions| Node {
+    let node = |(options, shortfall): (tidewater_local::NodeOptions, f64)| Node {
+        shortfall,
         name: options.name,
         machine: options.machine,
         rack: options.rack.unwrap_or_default(),
@@ -76,5 +86,5 @@ fn nodes(scenario: &Scenario) -> Vec<Node> {
         memory_bytes: options.memory_bytes,
         link_bits_per_s: options.link_bits_per_s,
     };
-    testbed::nodes(&scenario.nodes).into_iter().map(node).collect()
+    testbed::nodes(&scenario.nodes).into_iter().zip(scenario.shortfalls()).map(node).collect()
 }

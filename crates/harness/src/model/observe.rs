@@ -22,7 +22,7 @@ impl Clocks {
         }
         let mut cpu_s = vec![0.0; world.weights.len()];
         self.cpu_s.iter().for_each(|(&(_, tenant), (total, _))| cpu_s[tenant] += total);
-        Sample { at, cpu_s, memory: Vec::new() }
+        Sample { at, cpu_s, ..Sample::default() }
     }
 }
 
@@ -45,7 +45,9 @@ pub fn view(world: &World, at: f64) -> View {
         };
         NodeView { up: node.member.session.is_some(), loads, sent }
     });
-    View { at, nodes: nodes.collect(), threads }
+    let nodes = nodes.collect();
+    world.homeless.iter().for_each(|(job, _)| threads[world.jobs[job].job.tenant.0 as usize] += 1);
+    View { at, nodes, threads }
 }
 
 pub fn census(world: &World) -> Vec<PlacedThread> {

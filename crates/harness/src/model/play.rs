@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     interrupt,
-    run::{faults, jobs::demands},
+    run::{faults, jobs::add_demand},
     scenario::{Action, Fault, Label, Scenario, Schedule},
     trace::{Demand, Job, Outage, Outcome, Span, Trace},
 };
@@ -14,7 +14,7 @@ use anyhow::{Result, ensure};
 use rand::{SeedableRng, rngs::StdRng};
 use std::collections::{BTreeMap, VecDeque};
 use tidewater_fluid::{Habit, TICK, World};
-use tidewater_model::{CpuNeed, JobId};
+use tidewater_model::JobId;
 
 /// Ticks between looks. Views are large, so they are fewer while no thread moves.
 const SAMPLE_TICKS: u64 = 5;
@@ -38,6 +38,7 @@ struct Running<'a> {
     line: Line<'a>,
     id: JobId,
     since: f64,
+    is_placed: bool,
     checkpoint_at: f64,
 }
 
@@ -88,7 +89,7 @@ pub fn play(
         }
         player.tend_nodes();
         player.tend_jobs();
-        player.submit()?;
+        player.submit();
         if player.now >= schedule.end_s && player.running.is_empty() {
             break;
         }
@@ -145,32 +146,35 @@ impl<'a> Player<'a> {
         }
     }
 
-    fn submit(&mut self) -> Result<()> {
+    fn submit(&mut self) {
         while self.leader_free_at < self.now + TICK.as_secs_f64()
             && let Some(line) = self.queue.pop_front()
         {
             self.leader_free_at = self.leader_free_at.max(self.now) + self.placing_s;
-            let (workload, world) = (&self.workloads[line.kind], &mut self.world);
-            let chosen = self.scenario.jobs[line.kind].start_on.as_ref();
-            let barred = |node: &usize| chosen.is_some_and(|chosen| !chosen.contains(node));
-            let barred = Vec::from_iter((0..world.nodes.len()).filter(barred));
-            barred.iter().for_each(|&node| world.set_draining(node, true));
-            let mut sizes = workload.sizes(&mut self.random);
-            let (ranks, size) = (sizes.len() as u64, |_: &mut World| sizes.pop().unwrap_or(0));
-            let id =
-                world.submit_sized(line.tenant, ranks, size, workload.habit, CpuNeed::Level(1))?;
-            barred.iter().for_each(|&node| world.set_draining(node, false));
-            world.jobs.entry(id).and_modify(|job| job.rewritten = workload.rewritten);
+            let workload = &self.workloads[line.kind];
+            let id = workload.admit(&mut self.world, line.tenant);
             let first_s = workload.checkpoints_at_once.then_some(FILLING_S);
             let first_s = first_s.or(workload.checkpoint_every_s.map(|it| PERIOD_PART * it));
             let checkpoint_at = self.now + first_s.unwrap_or(f64::INFINITY);
-            self.running.push(Running { line, id, since: self.now, checkpoint_at });
+            let is_placed = self.place(line.kind, id);
+            self.running.push(Running { line, id, since: self.now, is_placed, checkpoint_at });
         }
-        Ok(())
+    }
+
+    /// False if the job must wait. It wants its CPU meanwhile.
+    fn place(&mut self, kind: &str, id: JobId) -> bool {
+        let (chosen, world) = (self.scenario.jobs[kind].start_on.as_ref(), &mut self.world);
+        let barred = |node: &usize| chosen.is_some_and(|chosen| !chosen.contains(node));
+        let barred = Vec::from_iter((0..world.nodes.len()).filter(barred));
+        barred.iter().for_each(|&node| world.set_draining(node, true));
+        let placed = self.workloads[kind].place(world, id, &mut self.random);
+        barred.iter().for_each(|&node| world.set_draining(node, false));
+        placed.is_ok()
     }
 
     fn tend_jobs(&mut self) {
         for mut job in std::mem::take(&mut self.running) {
+            job.is_placed = job.is_placed || self.place(job.line.kind, job.id);
             let (workload, age_s) = (&self.workloads[job.line.kind], self.now - job.since);
             let is_done = match workload.ends {
                 Ends::AfterSeconds(seconds) => age_s >= seconds,
@@ -196,22 +200,22 @@ impl<'a> Player<'a> {
 
     fn end(&mut self, Running { line, id, since, .. }: Running<'a>, outcome: Outcome) {
         self.world.cancel(id);
+        let kind = &self.scenario.jobs[line.kind];
         let (tenant, lived) = (line.tenant, Span { from: since, until: self.now });
         self.trace.jobs.push(Job {
             tenant,
             kind: line.kind.into(),
+            threads: kind.run.threads,
             lived,
             outcome,
+            worth_cpu_s: kind.expect.native_cpu_s,
             ..Job::default()
         });
         if line.keep_until.is_some_and(|until| self.now < until) {
             return self.queue.push_back(line);
         }
-        let (kind, during) = (&self.scenario.jobs[line.kind], Span { from: line.due_at, ..lived });
-        let largest = self.trace.nodes.iter().map(|node| node.cpus).fold(0.0, f64::max);
-        let cpus = kind.demand_cpus(largest);
-        self.trace
-            .demands
-            .extend(demands(kind, Demand { tenant, during, cpus, spike: line.spike }));
+        let during = Span { from: line.due_at, ..lived };
+        let demand = Demand { tenant, during, spike: line.spike, ..Demand::default() };
+        add_demand(self.trace, (line.kind, kind), demand);
     }
 }

@@ -3,10 +3,11 @@
 //! The shipped workloads say it in their arguments. Any other program is taken to fill
 //! `run.memory_mib` in each thread, and to compute until it has used `expect.native_cpu_s`.
 
-use crate::scenario::JobKind;
+use crate::scenario::{Coupling, JobKind, Pattern, value_of};
 use anyhow::Result;
 use rand::{Rng, seq::SliceRandom};
-use tidewater_fluid::Habit;
+use tidewater_fluid::{Exchange, Habit, Thread, World};
+use tidewater_model::{CpuNeed, JobId};
 
 /// What a thread has beside its heap.
 const BASE_BYTES: f64 = 300e3;
@@ -18,7 +19,8 @@ const CELL_STEP_S: f64 = 2.3e-9;
 
 pub struct Workload {
     pub habit: Habit,
-    pub rewritten: f64,
+    pattern: Option<Pattern>,
+    rewritten: f64,
     pub ends: Ends,
     /// It takes a checkpoint as soon as it has started.
     pub checkpoints_at_once: bool,
@@ -38,9 +40,8 @@ pub enum Ends {
 impl Workload {
     pub fn of(kind: &JobKind) -> Result<Self> {
         let (run, words) = (&kind.run, Vec::from_iter(kind.run.args.split_whitespace()));
-        let number = |flag: &str| {
-            words.windows(2).find(|pair| pair[0] == flag).and_then(|it| it[1].parse::<f64>().ok())
-        };
+        let (number, pattern) =
+            (|flag| value_of::<f64>(&run.args, flag), Pattern::parse(&run.args));
         let cells = number("--width").zip(number("--height")).map(|(across, down)| across * down);
         let grid_cpu_s = cells.zip(number("--steps")).map(|(it, steps)| it * steps * CELL_STEP_S);
         let mean_bytes = (number("--mean-kib").map(|kib| kib * 1024.0))
@@ -48,11 +49,16 @@ impl Workload {
             .or(run.memory_mib.map(|mib| (mib << 20) as f64 - BASE_BYTES));
         let in_step = cells.is_some() || words.contains(&"--lockstep");
         Ok(Self {
-            habit: match kind.wants_cpus {
-                Some(0.0) => Habit::Asleep,
-                _ if in_step => Habit::Lockstep,
-                _ => Habit::Busy,
+            habit: match pattern {
+                _ if kind.wants_cpus == Some(0.0) => Habit::Asleep,
+                Some(Pattern { coupling: Coupling::RequestReply, .. }) => Habit::Serving,
+                Some(Pattern { coupling: Coupling::Spawning, children, step_ms, .. }) => {
+                    Habit::Spawning { children: children as u64, cpu_s: step_ms / 1e3 }
+                }
+                None if !in_step => Habit::Busy,
+                _ => Habit::Lockstep,
             },
+            pattern,
             rewritten: number("--rewritten-percent")
                 .map_or(cells.map_or(0.1, |_| 1.0), |it| it / 100.0),
             ends: (number("--plus").map(Ends::AfterSeconds))
@@ -66,8 +72,32 @@ impl Workload {
         })
     }
 
+    /// Makes a job known to the planner.
+    pub fn admit(&self, world: &mut World, tenant: usize) -> JobId {
+        let id = world.admit(tenant, self.threads as u64, self.habit, CpuNeed::Level(1));
+        let exchange = self.pattern.map(|pattern| Exchange {
+            step_s: pattern.step_ms / 1e3,
+            bytes: pattern.message_kib * 1024.0,
+            to_all: pattern.coupling != Coupling::Lockstep,
+        });
+        world
+            .jobs
+            .entry(id)
+            .and_modify(|it| (it.rewritten, it.exchange) = (self.rewritten, exchange));
+        id
+    }
+
+    /// Starts its threads, unless the planner says that they must wait.
+    pub fn place(&self, world: &mut World, job: JobId, random: &mut impl Rng) -> Result<()> {
+        let mut sizes = None;
+        Ok(world.place_ranks(job, |_, rank| Thread {
+            work: self.pattern.map_or(1.0, |pattern| pattern.work(rank as usize, self.threads)),
+            ..Thread::newborn(sizes.get_or_insert_with(|| self.sizes(random)).pop().unwrap_or(0))
+        })?)
+    }
+
     /// Each rank's size: the quantiles of a capped Pareto distribution, in a random order.
-    pub fn sizes(&self, random: &mut impl Rng) -> Vec<u64> {
+    fn sizes(&self, random: &mut impl Rng) -> Vec<u64> {
         let Some(largest) = self.largest_bytes else {
             return vec![(BASE_BYTES + self.mean_bytes) as u64; self.threads];
         };

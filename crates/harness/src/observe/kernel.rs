@@ -69,7 +69,12 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
             let memory = (workers.iter_mut().zip(pids).zip(files_bytes))
                 .map(|((workers, pid), files)| memory(recorder, workers, pid, files))
                 .collect();
-            recorder.trace().samples.push(Sample { at, cpu_s: cpu_s.clone(), memory });
+            recorder.trace().samples.push(Sample {
+                at,
+                cpu_s: cpu_s.clone(),
+                memory,
+                ..Sample::default()
+            });
         });
     });
 }

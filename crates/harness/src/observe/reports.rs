@@ -135,7 +135,11 @@ pub fn samples(trace: &Trace, histories: &[History], began_at: f64) -> Vec<Sampl
     let sample = |view: &View| {
         let total =
             |tenant| histories.iter().map(|it| it.cpu_s_at(tenant, began_at + view.at)).sum();
-        Sample { at: view.at, cpu_s: (0..trace.tenants.len()).map(total).collect(), memory: vec![] }
+        Sample {
+            at: view.at,
+            cpu_s: (0..trace.tenants.len()).map(total).collect(),
+            ..Sample::default()
+        }
     };
     trace.views.iter().map(sample).collect()
 }

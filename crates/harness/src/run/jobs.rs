@@ -3,7 +3,7 @@
 use super::{Stage, bystander::Placements, kind::Kind, native::fields};
 use crate::{
     scenario::JobKind,
-    trace::{Demand, Job, Outcome, Span},
+    trace::{Demand, Job, Outcome, Span, Trace},
 };
 use anyhow::{Result, bail};
 use std::time::Duration;
@@ -25,15 +25,24 @@ pub(super) struct Submitter<'a> {
     pub keep_until: Option<f64>,
 }
 
-/// The parts of a job's demand in which it is awake.
-pub fn demands(kind: &JobKind, whole: Demand) -> impl Iterator<Item = Demand> {
-    let (Span { from, until }, naps_s) = (whole.during, kind.naps_s);
-    let awake_s = naps_s.unwrap_or(until - from);
-    let wakings = std::iter::successors(Some(from), move |from| Some(from + 2.0 * awake_s));
-    wakings.take_while(move |&from| from < until).map(move |from| Demand {
-        during: Span { from, until: until.min(from + awake_s) },
+/// Notes the demand of one job of a kind, for the parts of `whole` in which it is awake.
+pub fn add_demand(trace: &mut Trace, (name, kind): (&str, &JobKind), whole: Demand) {
+    let largest = trace.nodes.iter().map(|node| node.cpus).fold(0.0, f64::max);
+    let whole = Demand {
+        cpus: kind.demand_cpus(largest),
+        free_threads: if kind.wants_cpus.is_some() { 0 } else { kind.busy_threads() },
+        coupled_cpus: trace.coupled.iter().find(|it| it.kind == name).map(|it| it.demand_cpus()),
         ..whole
-    })
+    };
+    let Span { from, until } = whole.during;
+    let awake_s = kind.naps_s.unwrap_or(until - from);
+    let wakings = std::iter::successors(Some(from), |from| Some(from + 2.0 * awake_s));
+    trace.demands.extend(
+        wakings.take_while(|&from| from < until).map(|from| Demand {
+            during: Span { from, until: until.min(from + awake_s) },
+            ..whole
+        }),
+    );
 }
 
 impl Submitter<'_> {
@@ -59,10 +68,11 @@ impl Submitter<'_> {
         }
         // A job that is kept going wants CPU in the gaps between its copies as well.
         let during = Span { from: due_at, until: self.keep_until.unwrap_or(ended_at) };
-        let largest = recorder.trace().nodes.iter().map(|node| node.cpus).fold(0.0, f64::max);
-        let cpus = if admitted { self.kind().spec.demand_cpus(largest) } else { 0.0 };
-        let demand = Demand { tenant: self.tenant, during, cpus, spike: self.spike };
-        recorder.trace().demands.extend(demands(&self.kind().spec, demand));
+        let demand = Demand { tenant: self.tenant, during, spike: self.spike, ..Demand::default() };
+        match admitted {
+            true => add_demand(&mut recorder.trace(), (self.kind, &self.kind().spec), demand),
+            false => recorder.trace().demands.push(demand),
+        }
     }
 
     fn kind(&self) -> &Kind {
@@ -75,7 +85,8 @@ impl Submitter<'_> {
         let index = {
             let lived = Span { from: recorder.now(), until: f64::INFINITY };
             let jobs = &mut recorder.trace().jobs;
-            jobs.push(Job { tenant: self.tenant, kind: self.kind.into(), lived, ..Job::default() });
+            let (kind, threads) = (self.kind.into(), self.kind().spec.run.threads);
+            jobs.push(Job { tenant: self.tenant, kind, threads, lived, ..Job::default() });
             jobs.len() - 1
         };
         let outcome = self.follow(index).unwrap_or_else(|error| match error.downcast_ref() {

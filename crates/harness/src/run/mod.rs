@@ -241,6 +241,7 @@ fn nodes(client: &Client, testbed: Option<&Testbed>) -> Result<Vec<Node>> {
         machine: info.machine,
         rack: info.rack,
         cpus: info.cpus,
+        shortfall: 0.0,
         memory_bytes: info.memory_capacity_bytes,
         link_bits_per_s: info.link_bits_per_s,
     };

@@ -3,8 +3,12 @@
 //! Invariant: a scenario that parses names only tenants and jobs that it defines, and an unknown
 //! key is an error, so a misspelt setting cannot quietly change what is measured.
 
+mod pattern;
+mod random;
 mod schedule;
 
+pub use pattern::{Coupling, Pattern, value_of};
+pub use random::{Budget, draw};
 pub use schedule::{Action, Schedule};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -50,6 +54,9 @@ pub struct NodeGroup {
     #[serde(default = "one")]
     pub count: usize,
     pub cpus: f64,
+    /// The part of those CPUs that its workers can really have. The node is not told.
+    #[serde(default = "all")]
+    pub delivers: f64,
     pub memory_mib: u64,
     pub link_mbit: Option<u64>,
     /// How many of the group's nodes share each machine.
@@ -125,6 +132,8 @@ pub struct JobKind {
     pub expect: Expect,
     /// The CPUs that one such job can use. By default, one for each thread.
     pub wants_cpus: Option<f64>,
+    /// Says that its threads wait for one another, and how many CPUs it can use natively.
+    pub native_cpus: Option<f64>,
     /// The job works for this many seconds from its submission, sleeps for as many, and so on.
     pub naps_s: Option<f64>,
     /// Put rank `r` on node `r % nodes` once the job has started.
@@ -180,6 +189,10 @@ fn one() -> usize {
     1
 }
 
+fn all() -> f64 {
+    1.0
+}
+
 fn default_weight() -> f64 {
     1.0
 }
@@ -201,6 +214,7 @@ impl Scenario {
                 group.count > 0 && group.per_machine > 0 && group.cpus > 0.0,
                 "a group of nodes needs `count`, `per_machine` and `cpus` above 0"
             );
+            ensure!(group.delivers > 0.0 && group.delivers <= 1.0, "`delivers` must be in (0, 1]");
         }
         for (name, kind) in &scenario.jobs {
             kind.run.checkpoint_every_s().with_context(|| format!("in job `{name}`"))?;
@@ -252,6 +266,11 @@ impl Scenario {
             .collect()
     }
 
+    /// For each node, the part of its CPUs that it fails to deliver.
+    pub fn shortfalls(&self) -> impl Iterator<Item = f64> {
+        self.nodes.iter().flat_map(|group| std::iter::repeat_n(1.0 - group.delivers, group.count))
+    }
+
     /// Whether nodes are to be cut off although none has a link of its own.
     pub fn needs_a_firewall(&self) -> bool {
         self.timeline.iter().any(|entry| entry.fault == Some(Fault::Isolate))
@@ -273,7 +292,12 @@ impl Scenario {
 impl JobKind {
     /// A thread can use one CPU, or all of the largest node if that is less.
     pub fn demand_cpus(&self, largest_node_cpus: f64) -> f64 {
-        self.wants_cpus.unwrap_or(self.run.threads as f64 * largest_node_cpus.min(1.0))
+        self.wants_cpus.unwrap_or(self.busy_threads() as f64 * largest_node_cpus.min(1.0))
+    }
+
+    /// How many of its threads have work to do at a time.
+    pub fn busy_threads(&self) -> usize {
+        self.run.threads * Pattern::parse(&self.run.args).map_or(1, |pattern| pattern.children)
     }
 }
 

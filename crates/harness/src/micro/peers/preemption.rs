@@ -180,6 +180,7 @@ impl<'a> Moves<'a> {
             cpus: 1.0,
             memory_mib: 4096,
             link_mbit: Some(1000),
+            delivers: 1.0,
             per_machine: 1,
             rack: None,
             per_rack: None,

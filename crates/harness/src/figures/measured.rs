@@ -1,0 +1,81 @@
+//! Capacity and demand as `fair_error` takes them: what the machines delivered, and what the jobs
+//! could have used of it.
+
+use crate::trace::{Sample, Span, Trace};
+
+/// Use is believed to show a greater demand only if it lasted about this long.
+const STEADY_S: f64 = 1.0;
+
+/// What one step between samples had to give, and who wanted it.
+pub struct Step {
+    pub capacity_cpus: f64,
+    /// What the runtime used of that.
+    pub runtime_cpus: f64,
+    pub wanted_cpus: Vec<f64>,
+    /// By tenant, without the time that the runtime spun for its threads.
+    pub served_cpus: Vec<f64>,
+}
+
+impl Step {
+    pub fn new(trace: &Trace, earlier: &Sample, later: &Sample) -> Self {
+        let span = Span { from: earlier.at, until: later.at };
+        let middle = span.from.midpoint(span.until);
+        let around = [-0.5, 0.5].map(|side| trace.sample_at(middle + side * STEADY_S));
+        let served = |tenant, from: &Sample, until: &Sample| {
+            (until.served_s(tenant) - from.served_s(tenant)) / (until.at - from.at).max(1e-9)
+        };
+        let tenants = 0..trace.tenants.len();
+        let served_cpus = Vec::from_iter(tenants.clone().map(|it| served(it, earlier, later)));
+
+        let view = trace.view_at(middle);
+        let usable = (0..trace.nodes.len()).filter(|&node| trace.usable(view, node));
+        let nodes = Vec::from_iter(usable.map(|node| trace.nodes[node].delivered_cpus()));
+        let mut capacity_cpus = nodes.iter().sum::<f64>();
+        let mut runtime_cpus = 0.0;
+        // The kernel counts idle time in coarse ticks, so this is a mean over a longer span.
+        if let [Some(from), Some(until)] = around.map(|sample| sample.host) {
+            let seconds = (around[1].at - around[0].at).max(1e-9);
+            let used_s: f64 = tenants.map(|it| around[1].cpu_s[it] - around[0].cpu_s[it]).sum();
+            let runtime_s = until.runtime_cpu_s - from.runtime_cpu_s;
+            let free_s = used_s + until.idle_s - from.idle_s;
+            capacity_cpus = capacity_cpus.min((free_s + runtime_s) / seconds);
+            // If the machine had cores to spare, the runtime took nothing from the tenants.
+            runtime_cpus = (capacity_cpus - free_s / seconds).max(0.0);
+        }
+
+        let mut wanted_cpus = wanted_cpus(trace, span, nodes);
+        for (tenant, wanted) in wanted_cpus.iter_mut().enumerate().filter(|it| *it.1 > 0.0) {
+            // A tenant wanted at least what it used, whatever its jobs used alone.
+            *wanted = wanted.max(served_cpus[tenant].min(served(tenant, around[0], around[1])));
+        }
+        Self { capacity_cpus, runtime_cpus, wanted_cpus, served_cpus }
+    }
+}
+
+fn wanted_cpus(trace: &Trace, span: Span, nodes: Vec<f64>) -> Vec<f64> {
+    // For each tenant: the threads that run free, and the CPUs that its other jobs want.
+    let mut wants = vec![(0.0, 0.0); trace.tenants.len()];
+    for demand in trace.demands.iter().filter(|it| it.during.overlap_s(span) > 0.0) {
+        let part = demand.during.overlap_s(span) / span.seconds();
+        match demand.coupled_cpus {
+            Some(cpus) => wants[demand.tenant].1 += part * cpus,
+            None if demand.free_threads > 0 => {
+                wants[demand.tenant].0 += part * demand.free_threads as f64
+            }
+            None => wants[demand.tenant].1 += part * demand.cpus,
+        }
+    }
+    let whole: f64 = nodes.iter().map(|cpus| cpus.floor()).sum();
+    let mut fractions = Vec::from_iter(nodes.iter().map(|cpus| cpus.fract()));
+    fractions.sort_by(|a, b| b.total_cmp(a));
+    let wanted = wants.into_iter().zip(&trace.tenants).map(|((threads, others), tenant)| {
+        // A thread runs on one node at a time, so beyond the whole CPUs it gets only a node's remainder.
+        let rest = fractions
+            .iter()
+            .zip(0..)
+            .map(|(cpus, nth)| cpus * (threads - whole - f64::from(nth)).clamp(0.0, 1.0));
+        let cpus = others + whole.min(threads) + if threads > whole { rest.sum() } else { 0.0 };
+        tenant.max_threads.map_or(cpus, |quota| cpus.min(quota as f64))
+    });
+    wanted.collect()
+}

@@ -1,0 +1,170 @@
+//! `cargo xtask random`: plays many drawn scenarios on the model, and says which miss P4.
+
+use crate::{
+    faults::ALLOWED_ERROR,
+    figures::{self, Figures, percentile},
+    model, places,
+    scenario::{Budget, Scenario, draw},
+    trace::{Conditions, Trace},
+};
+use anyhow::{Context, Result, anyhow, ensure};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        atomic::{AtomicU64, Ordering},
+        mpsc,
+    },
+    thread,
+};
+use tidewater_fluid::Hardware;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// One seed, or a range such as `0..300`. By default, a hundred that are new.
+    #[arg(value_parser = parse_seeds)]
+    seeds: Option<Range<u64>>,
+    /// Prints each scenario, and plays none.
+    #[arg(long)]
+    toml: bool,
+    /// Prints each tenant's service and entitlement, second by second.
+    #[arg(long)]
+    explain: bool,
+    /// Draws scenarios that fit so many CPUs and GiB, as `bench random` does: `6,8`, say.
+    #[arg(long, value_name = "CPUS,GIB")]
+    fit: Option<Budget>,
+    /// The model's hardware.
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
+}
+
+/// What is kept of one seed's run.
+struct Played {
+    figures: Figures,
+    tenants: usize,
+    /// The kinds of job of the tenant with the worst error.
+    culprit: String,
+    explanation: String,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>> {
+    Ok(match text.split_once("..") {
+        Some((from, until)) => from.parse()?..until.parse()?,
+        None => text.parse()?..text.parse::<u64>()? + 1,
+    })
+}
+
+pub fn main(args: Args) -> Result<()> {
+    let first = u64::from(rand::random::<u32>());
+    let seeds = args.seeds.clone().unwrap_or(first..first + 100);
+    if args.toml {
+        seeds.for_each(|seed| print!("{}", draw(seed, args.fit)));
+        return Ok(());
+    }
+    let file = args.model.clone().unwrap_or(places::scenarios().join("hardware/machines.toml"));
+    let (hardware, next) = (model::hardware(&file)?, AtomicU64::new(seeds.start));
+    let (sender, results) = mpsc::channel();
+    let mut all = BTreeMap::new();
+    println!(
+        "      seed nodes tenants threads faults   fair  share   idle handover  short  moves      GB  worst"
+    );
+    thread::scope(|scope| {
+        for sender in vec![sender; crate::observe::host::cores()] {
+            let (args, hardware, next, end) = (&args, &hardware, &next, seeds.end);
+            scope.spawn(move || {
+                let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+                for seed in seeds.take_while(|&seed| seed < end) {
+                    let played = thread::scope(|it| it.spawn(|| play(seed, args, hardware)).join());
+                    _ = sender.send((seed, played.unwrap_or_else(|_| Err(anyhow!("it panicked")))));
+                }
+            });
+        }
+        let mut due = seeds.start;
+        for (seed, played) in results {
+            all.insert(seed, played);
+            while let Some(played) = all.get(&due) {
+                match played {
+                    Ok(played) => println!("{}{due:>10} {played}", played.explanation),
+                    Err(error) => println!("{due:>10} MISS: {error:#}"),
+                }
+                due += 1;
+            }
+        }
+    });
+    summarise(&Vec::from_iter(all.into_values()))
+}
+
+fn play(seed: u64, args: &Args, hardware: &Hardware) -> Result<Played> {
+    let scenario = Scenario::parse(&draw(seed, args.fit)).context("the draw is faulty")?;
+    let conditions = Conditions { scenario: "random".into(), seed, ..Conditions::default() };
+    let trace = model::run(&scenario, hardware.clone(), conditions)?;
+    let figures = Figures::of(&trace);
+    Ok(Played {
+        tenants: trace.tenants.len(),
+        culprit: kinds_of(&trace, figures.fair_error_tenant.as_deref().unwrap_or_default()),
+        explanation: if args.explain { figures::explain(&trace) } else { String::new() },
+        figures,
+    })
+}
+
+fn kinds_of(trace: &Trace, tenant: &str) -> String {
+    let jobs = trace.jobs.iter().filter(|job| trace.tenants[job.tenant].name == tenant);
+    let kinds = std::collections::BTreeSet::from_iter(jobs.map(|job| job.kind.as_str()));
+    Vec::from_iter(kinds).join(" + ")
+}
+
+impl Played {
+    fn is_fair(&self) -> bool {
+        self.figures.fair_error.is_some_and(|error| error <= ALLOWED_ERROR)
+    }
+}
+
+impl std::fmt::Display for Played {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (it, shown) = (&self.figures, figures::shown);
+        write!(
+            f,
+            "{:>5} {:>7} {:>7} {:>6} {:>6} {:>6} {:>6} {:>8} {:>6} {:>6} {:>7.2}  {}{} {} in the minute to {} s",
+            it.nodes,
+            self.tenants,
+            it.threads,
+            it.recovery_s.len(),
+            shown(it.fair_error, 3),
+            shown(it.share_error, 3),
+            shown(it.idle, 3),
+            shown(it.spike.handover_s, 2),
+            shown(it.short_job_delay_p99_s, 2),
+            shown(it.moves_per_thread, 2),
+            it.bytes_moved as f64 / 1e9,
+            if self.is_fair() { "" } else { "MISS " },
+            self.culprit,
+            if it.fair_error_is_excess { "over" } else { "under" },
+            shown(it.fair_error_at_s, 0),
+        )
+    }
+}
+
+fn summarise(all: &[Result<Played>]) -> Result<()> {
+    type Figure = fn(&Figures) -> Option<f64>;
+    let rows: [(&str, Figure); 7] = [
+        ("fair_error", |it| it.fair_error),
+        ("share_error", |it| it.share_error),
+        ("idle", |it| it.idle),
+        ("handover_s", |it| it.spike.handover_s),
+        ("short_job_delay_p99_s", |it| it.short_job_delay_p99_s),
+        ("moves_per_thread", |it| it.moves_per_thread),
+        ("GB moved", |it| Some(it.bytes_moved as f64 / 1e9)),
+    ];
+    println!("\n{:<22} {:>6} {:>8} {:>8} {:>8}", "a MODEL", "seeds", "median", "p90", "worst");
+    for (name, figure) in rows {
+        let values = Vec::from_iter(all.iter().flatten().filter_map(|it| figure(&it.figures)));
+        let [median, p90, worst] =
+            [0.5, 0.9, 1.0].map(|part| figures::shown(percentile(values.clone(), part), 3));
+        println!("{name:<22} {:>6} {median:>8} {p90:>8} {worst:>8}", values.len());
+    }
+    let misses = all.len() - all.iter().flatten().filter(|played| played.is_fair()).count();
+    println!("{misses} of {} missed P4", all.len());
+    ensure!(misses == 0, "`cargo xtask random SEED --explain` shows one in detail");
+    Ok(())
+}
