@@ -30,7 +30,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 |---|---|
 | [The controller](controller.md) | One leader decides in memory and commits in batches. There are no shards. |
 | [The catalog](catalog.md) | etcd holds a log of commits, and not a key for each entry. |
-| [etcd's lost write](etcd-lost-write.md) | Some versions of etcd lose a write when they are killed, and Tidewater works round that. |
+| [etcd's lost write](etcd-lost-write.md) | Some versions of etcd lose a write when they are killed, so Tidewater runs only the version that it was tested on. |
 | [Rebuilding etcd](etcd-rebuild.md) | When no majority can resume, the cluster is rebuilt from its best log. |
 | [Health](health.md) | One command says whether a machine may be lost, from answers given after it was asked. |
 | [The user's side](the-users-side.md) | Every request is short and safe to repeat, so a client outlives its controller. |

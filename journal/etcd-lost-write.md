@@ -11,7 +11,7 @@ is inference.
 etcd 3.5.0 to 3.5.2 have a [known fault](https://github.com/etcd-io/etcd/issues/13766) of just this shape.
 They advance the index of the last applied entry before they apply it. If the timer that saves the database
 fires in between and the process is then killed, that member skips the entry for good. The only etcd on
-PyPI that we know of, and so the one that our tests fetch, is 3.5.1.
+PyPI that we know of, and so the one that our tests fetched at first, is 3.5.1.
 
 ## Measured, without Tidewater
 
@@ -27,10 +27,11 @@ at a load of over 100 on 32 cores, which probably widens the window.
 
 ## What we do
 
-For those three releases the supervisor passes `--backend-batch-limit=1`, so that the timer never has
-anything to save, and warns. It halves etcd's rate of writes, which group commit mostly hides. It is not a
-proof: compaction also saves the database, and could still fall in the window, though the entry's own save
-now follows within milliseconds. Real clusters should run a release without the fault.
+The supervisor now runs only versions that its tests have passed on, and that is 3.4.23 alone. It also edits etcd's private log, so a
+release that merely changed that format could lose a write as well.
+
+Until then it ran those three releases with `--backend-batch-limit=1`, so that the timer never had anything to save, and warned.
+That halved etcd's rate of writes, and was no proof: compaction also saves the database, and could still fall in the window.
 
 Our numbering catches a lost chunk unless it is the last one, so this fault could have lost a confirmed
 decision silently.

@@ -22,10 +22,26 @@ That this lost the lease is inferred from the timing: the node fell silent two o
 Six more runs of the old code beside CPU hogs did not show it again. In two runs of each under `strace`, on four cores with eight
 hogs, the thread's longest stretch without polling fell from 195 and 148 ms to 32 and 63 ms.
 
+## Supervisors that could never be heard again
+
+`a_corrupt_disk_loses_no_commit` had failed once, and what it printed had not been kept. Run 24 at a time on four cores, with each
+failure's output saved, it failed 18 times in 98. In the ten failures that we read, no commit was lost: the cluster never came back, and
+its supervisors went on logging that `not every member can be heard`, or kept waiting for one another's reports.
+
+A supervisor answered questions about its log one at a time, and for each it read all 64 MB of etcd's log file, nearly all of it
+zeros. An asker gives up after 3 s and asks again. So once an answer took about a second, questions came faster than they were
+answered, and from then on every answer went to someone who had stopped listening. The load that began it could pass, and the
+queue still had to drain. A slow disk or a busy head could do the same to a real cluster, just when it has no quorum.
+
+Now one reading answers everyone who was waiting when it began, and it stops where the records do. Under the same load the test
+passed 192 times in 192. `a_backlog_of_questions_does_not_silence_a_supervisor` builds the queue on purpose, and fails on the old code.
+We cannot prove that the one failure of old had this cause, only that it is the one way in which the test failed here.
+
+Reading that code showed one more fault: a report read the log first and asked afterwards whether etcd was running, so it could
+call a log final that had grown since. It now asks both before and after.
+
 ## Not explained, or left as it is
 
-- `a_corrupt_disk_loses_no_commit` failed once, with 60 catalog tests at once on 8 cores, and its output was lost. It passed
-  nine other such runs.
 - With 32 cluster tests at once on the slower VM, two ran into their deadline of 240 s: `seismic_is_right_while_moved` and
   `losing_every_controller_and_etcd_member_delays_work_and_loses_none`. The first was still moving and saving its threads, and the
   second is taken to have been slow too. With 8 at once, on the other VM, they take 47 and 42 s.

@@ -2,14 +2,9 @@
 //! run unsupervised.
 
 use super::{Args, disk::Disk};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{self, Signal};
-use std::{
-    env,
-    os::unix::process::CommandExt,
-    path::{Path, PathBuf},
-    process::Stdio,
-};
+use std::{env, os::unix::process::CommandExt, path::PathBuf, process::Stdio};
 use tidewater_model::api::CONTROLLER_NAME;
 use tidewater_transport::Credentials;
 use tokio::process::{Child, Command};
@@ -30,8 +25,30 @@ const TUNING: [&str; 9] = [
     "--log-level=error",
 ];
 
-/// `$TIDEWATER_ETCD`, or else `etcd` beside this program or on `PATH`.
+/// The supervisor reads and edits etcd's log, whose format is private to etcd. Add a version only
+/// when this crate's tests have passed on it. Never add 3.5.0 to 3.5.2, which can lose a confirmed
+/// write: see `journal/etcd-lost-write.md`.
+const TESTED_VERSIONS: [&str; 1] = ["3.4.23"];
+
+/// `$TIDEWATER_ETCD`, or else `etcd` beside this program or on `PATH`, if it is a tested version.
 pub fn find_etcd() -> Result<PathBuf> {
+    let program = locate_etcd()?;
+    let shown = program.display();
+    let said = std::process::Command::new(&program).arg("--version").output();
+    let said = said.with_context(|| format!("cannot run {shown}"))?.stdout;
+    let said = String::from_utf8_lossy(&said);
+    let version = said.lines().find_map(|line| line.strip_prefix("etcd Version: "));
+    let version = version.unwrap_or("of an unknown version");
+    ensure!(
+        TESTED_VERSIONS.contains(&version),
+        "{shown} is etcd {version}, and Tidewater edits etcd's log, so it runs only a version that \
+         it was tested on: {}; install that one, and name it in TIDEWATER_ETCD",
+        TESTED_VERSIONS.join(", ")
+    );
+    Ok(program)
+}
+
+fn locate_etcd() -> Result<PathBuf> {
     if let Some(named) = env::var_os("TIDEWATER_ETCD") {
         return Ok(named.into());
     }
@@ -92,14 +109,6 @@ pub(super) fn start(args: &Args, disk: &Disk, cluster: Cluster) -> Result<Child>
         command.arg(format!("{side}cert-file")).arg(file(Credentials::CERTIFICATE_FILE));
         command.arg(format!("{side}key-file")).arg(file(Credentials::KEY_FILE));
     }
-    if forgets_writes(&program) {
-        tracing::warn!(
-            "{} can lose a write when it is killed, so it is run in a slower way that makes this \
-             very unlikely; for real work use a late etcd 3.4, or 3.5.6 or newer",
-            program.display()
-        );
-        command.arg("--backend-batch-limit=1");
-    }
     // The role is checked instead. As a flag, this would stop a release that has renamed it.
     command.env("ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
     command.stdin(Stdio::null()).kill_on_drop(true);
@@ -108,17 +117,6 @@ pub(super) fn start(args: &Args, disk: &Disk, cluster: Cluster) -> Result<Child>
     let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
     disk.note_pid(child.id().unwrap_or_default())?;
     Ok(child)
-}
-
-/// These releases mark an entry as applied just before they apply it. If their timer saves the
-/// database in between and they are then killed, that member skips the entry for good. With a batch
-/// of one nothing is ever left for the timer to save. See `journal/etcd-lost-write.md`.
-fn forgets_writes(program: &Path) -> bool {
-    let said = std::process::Command::new(program).arg("--version").output();
-    let said = said.map(|said| said.stdout).unwrap_or_default();
-    let version = String::from_utf8_lossy(&said);
-    let version = version.lines().find_map(|line| line.strip_prefix("etcd Version: "));
-    matches!(version, Some("3.5.0" | "3.5.1" | "3.5.2"))
 }
 
 /// Has the kernel kill the child when the kernel thread that spawns it ends.

@@ -8,12 +8,14 @@ use crate::etcd::api::{
     AddMember, ListMembers, Member, Op, PromoteMember, Range, RemoveMember, Txn,
 };
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
+use std::iter;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use tidewater_transport::{Credentials, Endpoint, Inbound, Incoming, Options, Role};
 use tokio::process::Child;
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout};
 
 const QUORUM: &str = "tidewater/quorum";
@@ -74,22 +76,32 @@ async fn once_free<T>(take: impl AsyncFn() -> Result<T>) -> Result<T> {
 }
 
 impl Supervisor {
+    /// One reading of the log answers all who asked before it began. With a reading for each, a slow
+    /// machine would fall ever further behind, answering only those who had given up and asked again.
     async fn answer(&self, mut incoming: Incoming) {
-        while let Some(inbound) = incoming.recv().await {
-            if let Inbound::Call { role: Role::Controller, responder, .. } = inbound {
-                match self.report().await {
-                    Ok(report) => responder.reply(&report),
-                    Err(error) => tracing::warn!("cannot read etcd's log: {error:#}"),
-                }
+        while let Some(first) = incoming.recv().await {
+            let waiting = iter::from_fn(|| unconstrained(incoming.recv()).now_or_never()?);
+            let askers =
+                Vec::from_iter(waiting.chain([first]).filter_map(|inbound| match inbound {
+                    Inbound::Call { role: Role::Controller, responder, .. } => Some(responder),
+                    _ => None,
+                }));
+            if askers.is_empty() {
+                continue;
+            }
+            match self.report().await {
+                Ok(report) => askers.into_iter().for_each(|asker| asker.reply(&report)),
+                Err(error) => tracing::warn!("cannot read etcd's log: {error:#}"),
             }
         }
     }
 
     async fn report(&self) -> Result<Report> {
-        let disk = self.disk.clone();
+        // If etcd stops during the reading, the log may have grown past what was read.
+        let (disk, was_running) = (self.disk.clone(), self.running.load(SeqCst));
         let holding = tokio::task::spawn_blocking(move || disk.holding()).await??;
         let rebuilding_port = *self.rebuilding_port.lock();
-        let (running, alone) = (self.running.load(SeqCst), self.disk.is_alone()?);
+        let (running, alone) = (was_running || self.running.load(SeqCst), self.disk.is_alone()?);
         Ok(Report { holding, running, rebuilding_port, alone })
     }
 

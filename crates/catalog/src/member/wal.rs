@@ -10,8 +10,9 @@
 use super::admission::Position;
 use bytes::{Buf, Bytes};
 use prost::Message;
+use std::fs;
+use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
-use std::{fs, io, io::Write};
 
 const METADATA: i64 = 1;
 const ENTRY: i64 = 2;
@@ -91,7 +92,7 @@ struct Scan {
 pub(super) fn last_position(data_dir: &Path) -> io::Result<Option<Position>> {
     let mut snapshot = None;
     for file in files(data_dir)?.iter().rev() {
-        let found = scan(fs::read(file)?.into());
+        let found = scan(file)?;
         // A snapshot from the leader stands for entries that this member never saw.
         snapshot = snapshot.max(found.snapshot);
         if found.entry.is_some() {
@@ -108,7 +109,7 @@ pub(super) fn commit_everything(data_dir: &Path) -> io::Result<()> {
     let unreadable = || io::Error::new(io::ErrorKind::InvalidData, "etcd's log is unreadable");
     let last = last_position(data_dir)?.ok_or_else(unreadable)?;
     let path = files(data_dir)?.pop().ok_or_else(unreadable)?;
-    let Scan { metadata, state, mut checksum, good_bytes, .. } = scan(fs::read(&path)?.into());
+    let Scan { metadata, state, mut checksum, good_bytes, .. } = scan(&path)?;
     let member = metadata.ok_or_else(unreadable)?.member;
     let (term, index) = (state.term.max(last.term), last.index + 1);
     let json = format!(r#"{{"id":{member},"isPromote":true}}"#);
@@ -138,13 +139,14 @@ fn files(data_dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-fn scan(mut file: Bytes) -> Scan {
-    let (mut found, file_bytes) = (Scan::default(), file.len());
-    while let Some(Record { kind, checksum, data }) = next_record(&mut file) {
+/// Reads no further than the records go: etcd makes each file 64 MB long before it writes any.
+fn scan(path: &Path) -> io::Result<Scan> {
+    let (mut found, mut file) = (Scan::default(), BufReader::new(fs::File::open(path)?));
+    while let Some((Record { kind, checksum, data }, frame_bytes)) = next_record(&mut file)? {
         if kind != CHECKSUM && checksum != crc32c::crc32c_append(found.checksum, &data) {
             break;
         }
-        (found.checksum, found.good_bytes) = (checksum, file_bytes - file.len());
+        (found.checksum, found.good_bytes) = (checksum, found.good_bytes + frame_bytes);
         match kind {
             METADATA => found.metadata = Metadata::decode(data).ok(),
             STATE => found.state = State::decode(data).unwrap_or(found.state),
@@ -161,7 +163,7 @@ fn scan(mut file: Bytes) -> Scan {
             _ => {}
         }
     }
-    found
+    Ok(found)
 }
 
 fn put_record(file: &mut Vec<u8>, record: &Record) {
@@ -173,11 +175,16 @@ fn put_record(file: &mut Vec<u8>, record: &Record) {
     file.resize(file.len() + padding, 0);
 }
 
-fn next_record(file: &mut Bytes) -> Option<Record> {
-    let word = file.try_get_u64_le().ok()?;
+/// The next record and the length of its frame, unless it is torn or absent.
+fn next_record(file: &mut impl Read) -> io::Result<Option<(Record, usize)>> {
+    let mut read = |len: usize| {
+        let mut bytes = Vec::new();
+        file.by_ref().take(len as u64).read_to_end(&mut bytes)?;
+        io::Result::Ok((bytes.len() == len).then(|| Bytes::from(bytes)))
+    };
+    let Some(word) = read(8)?.map(|mut bytes| bytes.get_u64_le()) else { return Ok(None) };
     let (length, padding) = ((word << 8 >> 8) as usize, (word >> 56 & 7) as usize);
-    if length == 0 || length + padding > file.len() {
-        return None;
-    }
-    Record::decode(file.split_to(length + padding).slice(..length)).ok()
+    let frame = read(length + padding)?.filter(|_| length > 0);
+    let record = frame.and_then(|frame| Record::decode(frame.slice(..length)).ok());
+    Ok(record.map(|record| (record, 8 + length + padding)))
 }

@@ -5,11 +5,12 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{fs, future::poll_fn, pin::pin, process::Command, sync::Arc, task::Poll, thread};
 use tempfile::TempDir;
 use tidewater_catalog::Catalog;
 use tidewater_catalog::member::{Address, Args, find_etcd, supervise};
-use tidewater_transport::{Authority, Credentials, Role};
+use tidewater_transport::{Authority, Credentials, Endpoint, Options, Role};
 use tokio::sync::oneshot;
 use tracing_subscriber::fmt::{TestWriter, writer::MakeWriterExt};
 
@@ -146,6 +147,17 @@ impl Cluster {
         })
         .await;
         (folder, port.unwrap())
+    }
+
+    /// Asks a supervisor how far its log goes, as the others do. Returns whether it answered in time.
+    pub async fn asker(&self, member: usize) -> impl AsyncFn(Duration) -> bool + use<> {
+        let credentials = Credentials::load(self.dir.path().join("keys")).unwrap();
+        let bind = Endpoint::bind(([127, 0, 0, 1], 0).into(), credentials, Options::default());
+        let (endpoint, _) = bind.await.unwrap();
+        let Address { host, supervisor_port, .. } = &self.addresses[member];
+        let address = format!("{host}:{supervisor_port}");
+        // The first byte of a report will do.
+        async move |patience| endpoint.call::<u8>(&address, &(), patience).await.is_ok()
     }
 
     pub fn is_joining(&self, member: usize) -> bool {

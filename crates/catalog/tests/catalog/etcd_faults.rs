@@ -175,3 +175,20 @@ async fn a_node_cannot_read_the_catalog() {
 
     assert_eq!(cluster.catalog_as(&node, &[0]).await.leader().await, None);
 }
+
+/// On a slow machine, questions whose askers have given up pile up just like this. If each is answered
+/// in turn, no supervisor is ever heard again, and a cluster that has no quorum never gets one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backlog_of_questions_does_not_silence_a_supervisor() {
+    let cluster = Cluster::start(1).await;
+    let catalog = cluster.catalog().await;
+    for _ in 0..20 {
+        save(&catalog, vec![set("key", &"x".repeat(1 << 20))]).await;
+    }
+    let ask = cluster.asker(0).await;
+    assert!(ask(crate::DEADLINE).await);
+    for _ in 0..100 {
+        futures::future::join_all((0..200).map(|_| ask(Duration::from_millis(10)))).await;
+    }
+    assert!(ask(crate::DEADLINE).await);
+}

@@ -159,3 +159,21 @@ fn garbage_on_every_port_disturbs_nothing() {
         assert_eq!(cluster.tidewater(&run("greet")).ok(), "rank 0 of 1\n");
     });
 }
+
+#[test]
+fn a_member_of_the_catalog_refuses_a_version_that_it_was_not_tested_on() {
+    use std::os::unix::fs::PermissionsExt;
+    let dir = crate::support::scratch();
+    let newer = dir.path().join("etcd");
+    std::fs::write(&newer, "#!/bin/sh\necho 'etcd Version: 3.7.0'\n").unwrap();
+    std::fs::set_permissions(&newer, PermissionsExt::from_mode(0o755)).unwrap();
+    let ran = std::process::Command::new(crate::support::TIDEWATER)
+        .args("etcd --dir data --credentials keys --index 0 --member 127.0.0.1".split(' '))
+        .env("TIDEWATER_ETCD", &newer)
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&ran.stderr);
+    assert!(said.contains("is etcd 3.7.0") && said.contains("3.4.23"), "{said}");
+    assert!(!ran.status.success() && !dir.path().join("data").exists());
+}
