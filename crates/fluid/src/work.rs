@@ -125,7 +125,8 @@ impl Node {
         }
     }
 
-    /// If the workers would use more than the node delivers, all fall short alike.
+    /// If the workers would use more than the node delivers, each is held to the same part of its
+    /// rate. That does not touch a coupled job which was going to use less than that part anyway.
     fn squeeze(
         &mut self,
         now: Duration,
@@ -139,10 +140,16 @@ impl Node {
             }
             None => worker.allowed,
         };
-        let cpus: f64 = self.workers.iter().map(|(id, worker)| would_use(id, worker)).sum();
-        let part = self.delivered_cpus() / cpus;
-        for (id, worker) in self.workers.iter_mut().filter(|_| part < 1.0 - 1e-9) {
-            worker.allowed = part * would_use(id, worker);
+        let asking = self.workers.iter().filter(|(_, worker)| worker.allowed > 0.0);
+        let mut uses = Vec::from_iter(asking.map(|(id, it)| (would_use(id, it), it.allowed)));
+        uses.sort_by(|a, b| (a.0 / a.1).total_cmp(&(b.0 / b.1)));
+        let (mut left, mut asked) =
+            (self.delivered_cpus(), uses.iter().map(|it| it.1).sum::<f64>());
+        for (cpus, allowed) in uses {
+            if cpus > allowed * left / asked {
+                return self.workers.values_mut().for_each(|worker| worker.allowed *= left / asked);
+            }
+            (left, asked) = (left - cpus, asked - allowed);
         }
     }
 

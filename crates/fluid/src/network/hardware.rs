@@ -11,9 +11,6 @@ pub struct Hardware {
     /// Links help disks even when CPU is short, as they did in the oldest runs that this is fitted to.
     #[serde(default)]
     pub always_helps: bool,
-    /// Threads run on while the pages that they rewrite are sent, which shows what planning alone loses.
-    #[serde(default)]
-    pub never_pauses: bool,
     /// The part of a link's bytes that are a thread's.
     pub payload: f64,
     /// A rack's links together are this many times its uplink.

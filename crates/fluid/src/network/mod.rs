@@ -49,7 +49,7 @@ impl Network {
                     world.nodes[haul.to].admit(convoy.job, thread);
                 }
             }
-            for id in convoy.lanes[haul.lane].paused().filter(|_| !self.hardware.never_pauses) {
+            for id in convoy.lanes[haul.lane].paused() {
                 let worker = world.nodes[haul.from].workers.get_mut(&convoy.job);
                 let threads = worker.into_iter().flat_map(|worker| &mut worker.threads);
                 threads

@@ -57,10 +57,9 @@ fn a_warm_handover_sends_what_the_disks_do_not_bring() {
 fn a_borrower_of_large_hot_threads_has_its_share_back_as_fast_as_the_links_allow() {
     let text = std::fs::read_to_string(places::scenarios().join("spike-hot.toml")).unwrap();
     let hardware = hardware(&places::scenarios().join("hardware/one-machine.toml")).unwrap();
-    let hardware = Hardware { never_pauses: true, ..hardware };
     let trace = run(&Scenario::parse(&text).unwrap(), hardware, Conditions::default());
     let figures = serde_json::to_value(Figures::of(&trace.unwrap())).unwrap();
-    // Real nodes lose about 0.04 more, to pauses.
+    // Real nodes lose about 0.04 more than the model's do.
     assert!(figures["share_error"].as_f64().unwrap() < 0.06, "{figures}");
 }
 
