@@ -23,6 +23,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Mail](mail.md) | Reliability is end to end, between mailboxes that move and roll back with their threads. |
 | [Logging](logging.md) | Logging is synchronous and messages stay with their senders. Two faster designs were built, and lost. |
 | [Recovery](recovery.md) | A restored thread does not repeat a long sleep, and starts only where all that it will need fits. |
+| [Clocks and absent machines](clocks-and-absence.md) | No one wall clock sets the time, a thread names the machine that it waits for, and a leader that few nodes reach gives way. |
 
 ## Control
 

@@ -106,6 +106,14 @@ Examples:
     Undrain {
         node: String,
     },
+    /// Declare a node gone for good, with its disk, so that no thread waits for it
+    #[command(after_help = "Example: tidewater forget n01")]
+    Forget {
+        node: String,
+        /// Do it even if the node has the last copy of a checkpoint, whose job will fail
+        #[arg(long)]
+        force: bool,
+    },
     /// Manage tenants, their weights, quotas and tokens
     #[command(subcommand)]
     #[command(after_help = "\
@@ -194,6 +202,7 @@ impl Command {
             Self::Decisions(format) => cluster::decisions(format),
             Self::Drain { node } => cluster::drain(&node),
             Self::Undrain { node } => Ok(connect()?.undrain(&node)?),
+            Self::Forget { node, force } => Ok(connect()?.forget(&node, force)?),
             Self::Tenant(command) => command.run(),
             Self::Dev(args) => args.run(),
             Self::Etcd(args) => {

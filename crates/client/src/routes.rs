@@ -171,6 +171,11 @@ impl Client {
         self.bytes(Method::POST, &format!("nodes/{}/undrain", escape(node))).map(drop)
     }
 
+    /// Declares a node that is down gone for good. With `force`, even if jobs will fail for it.
+    pub fn forget(&self, node: &str, force: bool) -> Result<(), Error> {
+        self.bytes(Method::POST, &format!("nodes/{}/forget?force={force}", escape(node))).map(drop)
+    }
+
     pub fn arrivals(&self, node: &str, from_serial: u64) -> Result<Vec<ArrivalInfo>, Error> {
         self.get(&format!("nodes/{}/arrivals?from_serial={from_serial}", escape(node)))
     }

@@ -3,6 +3,7 @@
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::leader::Leader;
+use crate::reach::{Boots, Callers};
 use crate::state::{Settings, State, TokenHash};
 use crate::steward::Steward;
 use crate::store::Store;
@@ -22,6 +23,7 @@ pub struct Controller {
     pub admin_token: TokenHash,
     pub store: Arc<Store>,
     pub steward: Arc<Steward>,
+    pub callers: Callers,
     endpoint: Endpoint,
     pub catalog: Catalog,
     leader: RwLock<Option<Arc<Leader>>>,
@@ -37,12 +39,20 @@ impl Controller {
     ) -> Self {
         let (store, leader) = (Arc::new(store), RwLock::default());
         let steward = Steward::start(endpoint.clone(), settings.address.clone(), settings.lease);
-        Self { settings, admin_token, store, steward, endpoint, catalog, leader }
+        let callers = Callers::new(settings.lease);
+        Self { callers, settings, admin_token, store, steward, endpoint, catalog, leader }
     }
 
     /// This controller's term, if no other can have begun yet.
     pub fn leader(&self) -> Result<Arc<Leader>> {
         self.leader.read().clone().filter(|leader| leader.is_valid()).ok_or(Error::NotLeader)
+    }
+
+    /// The nodes that are asking this controller for a lease. None if it cannot reach the catalog.
+    pub async fn nodes_it_could_lead(&self) -> Boots {
+        let asking = self.callers.asking();
+        let could_lead = !asking.is_empty() && self.catalog.leader().await.is_some();
+        if could_lead { asking } else { Boots::new() }
     }
 
     /// Leads whenever it can. Returns only if the catalog holds a record that it cannot read.
@@ -74,8 +84,19 @@ impl Controller {
         let leader =
             Arc::new(Leader::new(term.clone(), state, self.endpoint.clone(), self.store.clone()));
         *self.leader.write() = Some(leader.clone());
-        let why = leader.run(term, &self.settings).await;
+        let (others, mut gave_way) = (Vec::from_iter(self.store.others()), false);
+        let outnumbered = async {
+            let why = self.callers.outnumbered(&self.endpoint, &others).await;
+            gave_way = true;
+            why
+        };
+        let why = leader.run(term, &self.settings, outnumbered).await;
         *self.leader.write() = None;
+        if gave_way {
+            tracing::warn!("{why}");
+            // The next to win may be cut off too, and must give way before this one stands again.
+            tokio::time::sleep(self.settings.lease).await;
+        }
         Ok(why)
     }
 }

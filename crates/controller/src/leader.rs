@@ -137,9 +137,15 @@ impl Leader {
         reply.map_err(|error| Error::Unavailable(error.to_string()))
     }
 
-    /// Does the leader's standing work, and returns why the term ended.
-    pub async fn run(&self, term: Term, settings: &Settings) -> String {
+    /// Does the leader's standing work, and returns why the term ended. It resigns when `resign` returns.
+    pub async fn run(
+        &self,
+        term: Term,
+        settings: &Settings,
+        resign: impl Future<Output = String>,
+    ) -> String {
         let why = tokio::select! {
+            why = resign => why,
             why = self.save_batches(&term) => why,
             () = term.lost() => "the catalog no longer names this controller".into(),
             never = self.tick() => never,

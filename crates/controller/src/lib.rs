@@ -21,6 +21,7 @@ mod member_list;
 mod output;
 mod peers;
 mod port;
+mod reach;
 mod records;
 mod sources;
 mod state;

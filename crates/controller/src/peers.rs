@@ -10,6 +10,8 @@ use tidewater_protocol::wire::control::Reply;
 pub enum Request {
     /// Answered with a [`store::Reply`].
     Store(store::Request),
+    /// Answered with the [nodes](crate::reach::Boots) that are asking, if this one could lead them.
+    Callers,
     /// Answered with a [`RoundAnswer`](tidewater_protocol::wire::cell::RoundAnswer).
     Round(Round),
     /// Answered with [`Passed`].

@@ -46,6 +46,11 @@ struct Call {
 
 impl Call {
     fn answer(self, request: Request) {
+        match &request {
+            Request::Heartbeat(heartbeat) => self.controller.callers.hear(heartbeat.boot),
+            Request::Join(spec) => self.controller.callers.hear(spec.boot),
+            _ => {}
+        }
         match (request, self.controller.leader()) {
             // The term was valid after the request was sent, so a lease that runs from then is
             // one that the next leader will wait out.
@@ -91,6 +96,7 @@ impl Call {
         match (request, self.controller.leader()) {
             // As for a heartbeat, the term was valid after the round was sent.
             (peers::Request::Round(round), leader) => {
+                round.heartbeats.iter().for_each(|it| self.controller.callers.hear(it.boot));
                 let answer = leader.map(|it| it.decide_at_once(|state| state.round(round)));
                 self.responder.reply(&answer.ok());
             }
@@ -98,6 +104,10 @@ impl Call {
             (peers::Request::Pass(questions), leader) => {
                 let replies = leader.map(|leader| answer_all(leader, questions));
                 self.reply_with(async move { replies.ok()?.await.ok() });
+            }
+            (peers::Request::Callers, _) => {
+                let controller = self.controller.clone();
+                self.reply_with(async move { controller.nodes_it_could_lead().await });
             }
             (peers::Request::Store(request), _) => {
                 let store = self.controller.store.clone();

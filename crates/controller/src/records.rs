@@ -10,7 +10,7 @@ use tidewater_model::{Amount, Digest, Job, JobId, Member, NodeId, SessionId, Ten
 use tidewater_protocol::directory::Outcome;
 
 /// Raised whenever a record changes shape.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 6;
 
 /// Each names the type of its value. A record comes after those that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub enum Key {
     Thread(ThreadKey),
     /// [`Upload`], by a tenant or by the administrator
     Upload(Option<TenantId>, Digest),
+    /// `Duration`: for how long the cluster has had a leader.
+    Uptime,
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -94,6 +96,8 @@ pub struct History {
     pub output: Vec<Segment>,
     /// How and when.
     pub end: Option<(Outcome, f64)>,
+    /// The cluster's uptime when it ended. No wall clock has a say in when it is deleted.
+    pub ended_at_uptime: Duration,
 }
 
 /// A file that a client has been told is stored.

@@ -118,7 +118,13 @@ impl Node {
             boot: 0,
         };
         Self {
-            member: Member { id: NodeId(id), spec, session: Some(SessionId(id)), draining: false },
+            member: Member {
+                id: NodeId(id),
+                spec,
+                session: Some(SessionId(id)),
+                draining: false,
+                forgotten: false,
+            },
             delivers: 1.0,
             workers: BTreeMap::new(),
             transfers: Vec::new(),

@@ -31,6 +31,8 @@ pub struct Member {
     /// `None` once its lease is certainly over.
     pub session: Option<SessionId>,
     pub draining: bool,
+    /// The operator has said that it is gone for good, and its disk with it.
+    pub forgotten: bool,
 }
 
 /// A node's processor.

@@ -10,7 +10,7 @@
 //!
 //! | about | modules |
 //! |---|---|
-//! | the controllers | [`lease`], [`report`], [`sync`], [`output`]; [`controllers`] finds the leader |
+//! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader |
 //! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages |
 //! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`] |
@@ -24,6 +24,7 @@
 mod args;
 mod blobs;
 mod claims;
+mod clock;
 mod controllers;
 mod cpu;
 mod dispatch;
@@ -70,6 +71,7 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 /// What outlives sessions.
 struct Node {
     spec: NodeSpec,
+    clock: clock::Clock,
     method: moves::Method,
     turns: moves::Turns,
     readers: moves::Readers,
@@ -130,6 +132,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let node = Arc::new(Node {
         readers: moves::Readers::new(spec.cpus),
         spec,
+        clock: clock::Clock::new(),
         method: args.move_method,
         turns: moves::Turns::new(args.link),
         single_machine: args.single_machine,

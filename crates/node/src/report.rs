@@ -40,6 +40,7 @@ impl Session {
             seat: self.seat,
             boot: self.node.spec.boot,
             turn: Default::default(),
+            wall_clock: crate::clock::read_wall(),
             members_version: self.members_version,
             report,
             also_jobs,
@@ -98,6 +99,7 @@ impl Session {
         if advice.has_news {
             self.sync.request();
         }
+        advice.agreed_time.into_iter().for_each(|agreed| self.on_agreed_time(agreed));
         self.members_version = advice.members_version;
         if !advice.members.is_empty() {
             self.roster.update(advice.members);

@@ -4,7 +4,7 @@ use crate::errand::CHUNK_BYTES;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Save, Stamp};
 use tidewater_protocol::durability::History;
@@ -58,7 +58,7 @@ pub struct Release {
     pub missing: PageSet,
     pub effects: Effects,
     pub sent_bytes: u64,
-    pub frozen_at: SystemTime,
+    pub frozen_at: Duration,
     pub frozen_for: Duration,
 }
 

@@ -92,7 +92,7 @@ impl Session {
     fn shrink(&mut self) {
         self.threads.shrink_to(2 * self.threads.len());
         self.locations.shrink();
-        self.moves.forget_old_arrivals();
+        self.moves.forget_old_arrivals(self.node.clock.now());
     }
 
     pub fn on_holding(&mut self, holder: NodeId, sound: &[ThreadKey], corrupt: &[ThreadKey]) {

@@ -43,7 +43,8 @@ impl Roster {
 
     /// The most memory that any node has, up or not.
     pub fn largest_memory_bytes(&self) -> u64 {
-        self.members.values().map(|member| member.spec.memory_bytes).max().unwrap_or(0)
+        let remembered = self.members.values().filter(|member| !member.forgotten);
+        remembered.map(|member| member.spec.memory_bytes).max().unwrap_or(0)
     }
 
     fn copies(&self) -> usize {
@@ -137,6 +138,7 @@ mod tests {
             id: NodeId(id),
             session: up.then_some(SessionId(id + 1)),
             draining: false,
+            forgotten: false,
             spec: NodeSpec {
                 name: format!("node-{id}"),
                 address: String::new(),

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | Who may run a thread? (P1) | [`entry`], [`directory`] at the leader, [`custody`] at a node |
 //! | Until when? | [`leases`]; in a large cluster, [`cells`] and [`warrants`] |
+//! | What time is it? | [`time`] |
 //! | Which threads move, and which pages when? | [`deal`], [`lanes`], [`precopy`], [`postcopy`] |
 //! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
 //! | What is a lost thread restored from? | [`recovery`] |
@@ -33,5 +34,6 @@ pub mod precopy;
 pub mod purse;
 pub mod recovery;
 pub mod thread_io;
+pub mod time;
 pub mod warrants;
 pub mod wire;

@@ -21,6 +21,8 @@ pub fn charge_bytes(record: &[u8], log: &[u8]) -> u64 {
 pub enum Testimony {
     Silent,
     Corrupt,
+    /// It was not asked, because the operator has declared it gone for good.
+    Forgotten,
     /// Who the holder is now, and its sealed chain.
     Sealed(Holder, Chain),
 }
@@ -45,7 +47,7 @@ pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
                 unbroken |= now.boot == recorded.boot;
                 chains.push((recorded.node, chain));
             }
-            Testimony::Sealed(..) | Testimony::Corrupt => faulty += 1,
+            Testimony::Sealed(..) | Testimony::Corrupt | Testimony::Forgotten => faulty += 1,
         }
     }
     if faulty == heard.len() {

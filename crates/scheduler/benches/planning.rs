@@ -111,7 +111,7 @@ fn member(id: u32) -> Member {
         disk: 0,
         boot: 0,
     };
-    Member { id: NodeId(id), spec, session: Some(SessionId(id)), draining: false }
+    Member { id: NodeId(id), spec, session: Some(SessionId(id)), draining: false, forgotten: false }
 }
 
 fn job(tenant: u32) -> Job {

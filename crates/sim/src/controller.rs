@@ -90,7 +90,10 @@ impl Controller {
     pub fn join(&mut self, id: NodeId, spec: NodeSpec, now: Duration) -> Option<Seat> {
         let seat = self.leases.join(id, now.mul_f64(self.clock_rate)).ok()?;
         self.last_session = seat.session;
-        self.members.insert(id, Member { id, spec, session: Some(seat.session), draining: false });
+        self.members.insert(
+            id,
+            Member { id, spec, session: Some(seat.session), draining: false, forgotten: false },
+        );
         self.directory.open_session(seat);
         Some(seat)
     }

@@ -4,7 +4,7 @@
 //! waits on the page, and takes the load as a claim.
 
 use crate::chute::Chute;
-use crate::kernel::futex_wake;
+use crate::kernel::{futex_wake, lease_clock};
 use crate::thread_times::ThreadTimes;
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
@@ -16,6 +16,8 @@ use std::{io, ops::Deref, ptr, time::Duration};
 #[derive(Debug)]
 pub struct Fields {
     lease_ns: AtomicU64,
+    /// The Unix time at which the lease clock read zero.
+    clock_origin_ns: AtomicU64,
     rate_bits: AtomicU64,
     mail_room_bytes: AtomicU64,
     /// Counts changes of the limits. Runners that are held back sleep on it.
@@ -40,6 +42,15 @@ pub struct Fields {
 impl Fields {
     pub fn set_lease(&self, deadline: Duration) {
         self.set_limit(&self.lease_ns, deadline.as_nanos().try_into().unwrap_or(u64::MAX));
+    }
+
+    pub fn set_clock_origin(&self, origin: Duration) {
+        self.clock_origin_ns.store(origin.as_nanos() as u64, Relaxed);
+    }
+
+    /// The node's time, in nanoseconds since the Unix epoch.
+    pub fn unix_ns(&self) -> u64 {
+        self.clock_origin_ns.load(Relaxed).saturating_add(lease_clock().as_nanos() as u64)
     }
 
     pub fn set_rate(&self, cpus: f64) {

@@ -104,6 +104,30 @@ fn losing_any_one_controller_or_etcd_member_stops_no_thread() {
     assert!(!a_lease_lapsed(&cluster));
 }
 
+#[test]
+fn a_leader_that_most_nodes_cannot_reach_gives_way_to_another_on_the_same_etcd() {
+    // Two of the nodes start under a shell that strikes an address from their list of controllers.
+    let dir = crate::support::scratch();
+    let edit = dir.path().join("edit");
+    fs::write(&edit, "").unwrap();
+    let shell = format!("exec $(echo \"$@\" | sed -f {})", edit.display());
+    let cluster = TestCluster::with(3, |layout| {
+        layout.controllers = 3;
+        for node in &mut layout.nodes[1..] {
+            node.prefix = ["sh", "-c", &shell, "sh"].map(String::from).into();
+        }
+    });
+    let (first, address) = (leader(&cluster), cluster.client().cluster().unwrap().leader);
+    fs::write(&edit, format!("s/{address}/127.0.0.1:1/")).unwrap();
+    for node in ["node-1", "node-2"] {
+        cluster.kill(node).unwrap();
+        cluster.restart(node).unwrap();
+    }
+    until("another controller leads", || leader(&cluster) != first);
+    cluster.wait_until_up().unwrap();
+    still_counting(&cluster, cluster.submit(&counting()));
+}
+
 /// Three nodes: the leader serves one, and each other controller is steward to another.
 fn in_cells(lease: &str) -> TestCluster {
     let cluster = TestCluster::with(3, |layout| {

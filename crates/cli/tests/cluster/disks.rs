@@ -177,6 +177,49 @@ fn jobs_carry_on_after_every_process_is_killed_at_once() {
 }
 
 #[test]
+fn a_thread_names_the_machine_that_it_waits_for_and_goes_on_once_that_is_forgotten() {
+    let diary = Diary::start(3, 1);
+    diary.is_protected();
+    let holders = diary.cluster.running(diary.job).remove(0).holders;
+    let (gone, back) = (holders[0].as_str(), holders[1].as_str());
+    diary.cluster.tidewater(&format!("forget {gone}")).refused(&["is up"]);
+    [gone, back].iter().for_each(|name| diary.cluster.pause(name).unwrap());
+    diary.kill(&[gone, back]);
+    diary.restart(&[back]);
+    until("the job says what it waits for", || {
+        let why = diary.cluster.alive(diary.job).waiting.unwrap_or_default();
+        why.contains(&format!("tidewater forget {gone}")) && !why.contains(back)
+    });
+    diary.cluster.tidewater(&format!("forget {gone}")).ok();
+    diary.is_protected();
+
+    diary.kill(&["controller-0"]);
+    diary.restart(&["controller-0"]);
+    assert!(diary.cluster.client().nodes().unwrap().iter().all(|node| node.name != gone));
+    // If it turns up after all, it is a new node.
+    diary.restart(&[gone]);
+    diary.cluster.client().move_threads(diary.job, gone, None).unwrap();
+    diary.is_protected();
+}
+
+#[test]
+fn the_last_copy_of_a_checkpoint_is_forgotten_only_by_force_and_its_job_fails() {
+    let diary = Diary::start(3, 1);
+    diary.is_protected();
+    let holders = diary.cluster.running(diary.job).remove(0).holders;
+    holders.iter().for_each(|name| diary.cluster.pause(name).unwrap());
+    diary.kill(&[&holders[0], &holders[1]]);
+    until("both are down", || {
+        let nodes = diary.cluster.client().nodes().unwrap();
+        nodes.iter().filter(|node| node.session.is_none()).count() == 2
+    });
+    diary.cluster.tidewater(&format!("forget {}", holders[0])).ok();
+    diary.cluster.tidewater(&format!("forget {}", holders[1])).refused(&["last copy", "--force"]);
+    diary.cluster.tidewater(&format!("forget --force {}", holders[1])).ok();
+    assert!(diary.cluster.ended(diary.job).reason.unwrap().contains("lost"));
+}
+
+#[test]
 fn a_stale_disk_is_not_believed_while_the_other_holder_is_down() {
     let diary = Diary::start(2, 1);
     let (owner, other) = diary.owner_and_other();

@@ -5,6 +5,7 @@
 //! which is how `cargo xtask test` can leave it out.
 
 mod bad_input;
+mod clocks;
 mod commands;
 mod controllers;
 mod dev;

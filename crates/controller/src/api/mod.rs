@@ -52,6 +52,7 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/overview", get(nodes::overview))
         .route("/nodes", get(nodes::list))
         .route("/nodes/{name}/drain", post(moves::drain))
+        .route("/nodes/{name}/forget", post(nodes::forget))
         .route("/nodes/{name}/undrain", post(moves::undrain))
         .route("/nodes/{name}/arrivals", get(nodes::arrivals))
         .route("/share", get(nodes::shares))

@@ -7,6 +7,7 @@ use crate::error::{Error, Result};
 use crate::state::Scope;
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,6 +64,21 @@ pub async fn overview(caller: Caller, Query(known): Query<Known>) -> Result<Json
 
 pub async fn list(caller: Caller) -> Result<Json<Vec<NodeInfo>>> {
     caller.leader.decide(|state| state.nodes(caller.scope)).await.map(Json)
+}
+
+#[derive(Deserialize)]
+pub struct Forget {
+    #[serde(default)]
+    force: bool,
+}
+
+pub async fn forget(
+    Admin(leader): Admin,
+    Path(name): Path<String>,
+    Query(Forget { force }): Query<Forget>,
+) -> Result<StatusCode> {
+    leader.decide(|state| state.forget_node(&name, force)).await??;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 pub async fn shares(caller: Caller) -> Result<Json<Vec<ShareInfo>>> {

@@ -46,6 +46,7 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("get /v1/nodes", "-", "[NodeInfo]", "List nodes"),
     ("post /v1/nodes/{name}/drain?wait_s", "-", "Drained", "Empty a node (administrator)"),
     ("post /v1/nodes/{name}/undrain", "-", "-", "Let a node take threads (administrator)"),
+    ("post /v1/nodes/{name}/forget?force", "-", "-", "Remove a node for good (administrator)"),
     ("get /v1/nodes/{name}/arrivals?from_serial", "-", "[ArrivalInfo]", "Moves in (administrator)"),
     ("get /v1/share", "-", "[ShareInfo]", "CPU against entitlement, over the last 60 s"),
     ("get /v1/decisions?from_serial", "-", "[Decision]", "Orders to move threads, and why"),

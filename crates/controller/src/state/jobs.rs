@@ -4,12 +4,13 @@ use super::{Scope, State};
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::records::{History, Key, Submission};
+use std::time::Duration;
 use tidewater_model::{Amount, JobId};
 use tidewater_protocol::directory::{Outcome, Tally};
 use tokio::sync::watch;
 
-/// A job's record and output are kept for this long after it has ended.
-const KEPT_S: f64 = 14.0 * 24.0 * 3600.0;
+/// A job's record and output are kept until the cluster has been up for this long after its end.
+const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
 
 pub(super) struct JobState {
     pub submission: Submission,
@@ -93,7 +94,10 @@ impl State {
         self.planner.remove_job(id);
         self.plan_soon();
         self.jobs[&id].ring();
-        self.change_history(id, |history| history.end = Some((outcome, clock::unix_s())));
+        let uptime = self.uptime();
+        self.change_history(id, |history| {
+            (history.end, history.ended_at_uptime) = (Some((outcome, clock::unix_s())), uptime);
+        });
     }
 
     pub(super) fn change_history(&mut self, id: JobId, change: impl FnOnce(&mut History)) {
@@ -108,8 +112,10 @@ impl State {
     }
 
     pub(super) fn forget_old_jobs(&mut self) {
-        let oldest = clock::unix_s() - KEPT_S;
-        let is_old = |job: &JobState| job.history.end.as_ref().is_some_and(|end| end.1 < oldest);
+        let uptime = self.uptime();
+        let is_old = |JobState { history, .. }: &JobState| {
+            history.end.is_some() && history.ended_at_uptime + KEPT_FOR < uptime
+        };
         for (id, _) in self.jobs.extract_if(.., |_, job| is_old(job)) {
             self.writes.delete(Key::Submission(id));
             self.writes.delete(Key::History(id));

@@ -62,9 +62,14 @@ impl State {
                 self.last_ids = from_bytes(value)?;
                 self.leases = Leases::new(self.leases.lease(), self.last_ids.session, self.now);
             }
+            Key::Uptime => self.uptime_at_start.0 = from_bytes(value)?,
             Key::Tenant(id) => self.install_tenant(id, from_bytes(value)?),
             Key::Node(id) => {
                 let Membership { member, lease, version } = from_bytes(value)?;
+                if member.forgotten {
+                    self.published.members.set(version, member);
+                    return Ok(());
+                }
                 let route = if self.cells.is_leaders(id) { Route::Direct } else { Route::Unknown };
                 let node = Node { route, ..Node::new(member, lease, self.now) };
                 if let Some(seat) = node.seat() {
@@ -98,6 +103,9 @@ impl State {
         let last_ids = LastIds::default();
         Self {
             now,
+            uptime_at_start: (Duration::ZERO, now),
+            wall_clocks: Default::default(),
+            next_clock_count: now,
             address: settings.address.clone(),
             cells: Cells::new(settings.cell_nodes),
             directory: Default::default(),

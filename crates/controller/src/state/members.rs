@@ -32,6 +32,8 @@ pub(super) struct Node {
     pub last_sync: Option<u64>,
     pub report: Report,
     pub reported_at: f64,
+    /// The Unix time at which this leader's steady clock read zero, by the node's wall clock.
+    pub clock_origin: Option<Duration>,
     /// When it last had an order to carry out, or began to drain.
     pub last_ordered: Duration,
 }
@@ -49,6 +51,7 @@ impl Node {
             last_sync: None,
             report: Report::default(),
             reported_at: 0.0,
+            clock_origin: None,
             last_ordered: now,
         }
     }
@@ -84,7 +87,7 @@ impl State {
         tracing::info!("{} joined as {id} in session {}", spec.name, seat.session);
         (self.last_ids.node, self.last_ids.session) = (self.last_ids.node.max(id), seat.session);
         self.node_names.insert(spec.name.clone(), id);
-        let member = Member { id, spec, session: Some(seat.session), draining };
+        let member = Member { id, spec, session: Some(seat.session), draining, forgotten: false };
         let node = Node { unheard: true, ..Node::new(member, lease, self.now) };
         self.nodes.insert(id, node);
 
@@ -180,7 +183,7 @@ impl State {
         self.next_capacity_check = self.now + CAPACITY_CHECK_EVERY;
     }
 
-    fn save_member(&mut self, id: NodeId) {
+    pub(super) fn save_member(&mut self, id: NodeId) {
         self.last_ids.members_version += 1;
         self.writes.put(Key::LastIds, &self.last_ids);
         let (Node { member, lease, .. }, version) =

@@ -6,6 +6,7 @@
 //!
 //! A heartbeat's reply does not wait for the catalog, so it reads only from `published`.
 
+mod absent;
 mod admission;
 mod gauges;
 mod health;
@@ -41,9 +42,11 @@ use tidewater_protocol::cells::Cells;
 use tidewater_protocol::directory::Directory;
 use tidewater_protocol::leases::Leases;
 use tidewater_protocol::ledger::Ledger;
+use tidewater_protocol::time::Majority;
 use tidewater_scheduler::Planner;
 
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
+const COUNT_CLOCKS_EVERY: Duration = Duration::from_secs(1);
 
 /// What a controller was started with.
 pub struct Settings {
@@ -55,6 +58,10 @@ pub struct Settings {
 
 pub struct State {
     now: Duration,
+    /// The cluster's uptime when this term began, and when that was.
+    uptime_at_start: (Duration, Duration),
+    wall_clocks: Majority,
+    next_clock_count: Duration,
     address: String,
     cells: Cells,
     directory: Directory,
@@ -107,9 +114,17 @@ impl State {
         if self.now >= self.next_capacity_check {
             self.check_capacity();
         }
+        if self.now >= self.next_clock_count {
+            self.next_clock_count = self.now + COUNT_CLOCKS_EVERY;
+            let live = self.nodes.values().filter(|node| node.member.session.is_some());
+            self.wall_clocks.count(
+                live.filter_map(|it| Some((it.member.spec.machine.as_str(), it.clock_origin?))),
+            );
+        }
         if self.now >= self.next_housekeeping {
             self.next_housekeeping = self.now + HOUSEKEEPING_EVERY;
             self.directory.forgive_losses();
+            self.writes.put(Key::Uptime, &self.uptime());
             self.forget_old_jobs();
         }
     }
@@ -155,6 +170,12 @@ impl State {
         }
         changes.tallies.into_iter().for_each(|(job, tally)| self.count_job(job, tally));
         changes.ended.into_iter().for_each(|(job, outcome)| self.record_end(job, outcome));
+    }
+
+    /// For how long the cluster has had a leader, counted on steady clocks. What a leader had not
+    /// saved is lost with it, so this can only fall short.
+    fn uptime(&self) -> Duration {
+        self.uptime_at_start.0 + self.now.saturating_sub(self.uptime_at_start.1)
     }
 
     fn plan_soon(&mut self) {

@@ -6,6 +6,7 @@ use crate::clock;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::{Epoch, JobId, NodeId, ThreadKey};
 use tidewater_protocol::entry::{Op, Seat};
+use tidewater_protocol::time::Reading;
 use tidewater_protocol::wire::control::{
     Advice, Heartbeat, JobAdvice, Reply, Report, Sync, Synced,
 };
@@ -33,7 +34,7 @@ impl State {
 
     /// Takes in a live session's report. The advice says nothing of the members.
     pub(super) fn advise(&mut self, heartbeat: Heartbeat, route: Route) -> Advice {
-        let Heartbeat { seat, turn, report, also_jobs, .. } = heartbeat;
+        let Heartbeat { seat, turn, wall_clock, report, also_jobs, .. } = heartbeat;
         let is_newest = turn.number >= self.nodes[&seat.node].last_heartbeat;
         if is_newest {
             self.planner.report(self.now, seat.node, &report);
@@ -63,6 +64,10 @@ impl State {
             recall: if is_newest { self.ledger.heartbeat(seat.session) } else { Vec::new() },
             has_news: self.directory.has_news(seat),
             steward: self.cells.steward_of(seat.node).map(String::from),
+            agreed_time: self
+                .wall_clocks
+                .unix_at(self.now)
+                .map(|unix| Reading { unix, ..wall_clock }),
         };
         if !is_newest {
             return advice;
@@ -75,6 +80,7 @@ impl State {
         (node.report, node.reported_at, node.unheard) = (report, clock::unix_s(), false);
         node.reports += 1;
         (node.last_heartbeat, node.route) = (turn.number, route);
+        node.clock_origin = Some(Reading { steady: self.now, ..wall_clock }.origin());
         if !advice.orders.is_empty() {
             node.last_ordered = self.now;
         }

@@ -175,7 +175,10 @@ impl State {
             progress: history.progress,
             moves: history.moves,
             waiting: tally.and_then(|tally| {
-                self.lost_upload(job).or_else(|| why_waiting(job, tally, load.unsaved_threads))
+                let awaited = (tally.restoring > 0).then(|| self.awaited_nodes(id)).flatten();
+                self.lost_upload(job)
+                    .or(awaited)
+                    .or_else(|| why_waiting(job, tally, load.unsaved_threads))
             }),
             exit_status,
             reason,

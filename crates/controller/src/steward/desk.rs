@@ -203,6 +203,7 @@ mod tests {
             seat: Seat { node: NodeId(1), session: SessionId(1) },
             boot: 1,
             turn: Turn { number: now_ms, advised, is_urgent },
+            wall_clock: Default::default(),
             members_version: 0,
             report: Default::default(),
             also_jobs: Vec::new(),

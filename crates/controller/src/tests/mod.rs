@@ -4,6 +4,7 @@
 mod measure;
 mod output;
 mod processors;
+mod retention;
 mod sessions;
 
 use crate::Args;
@@ -160,6 +161,7 @@ impl Rig {
             seat,
             boot,
             turn: Default::default(),
+            wall_clock: Default::default(),
             members_version: 0,
             report: Default::default(),
             also_jobs,

@@ -18,10 +18,11 @@ pub enum Kind {
     EmptyDisk,
     OldDisk,
     CorruptDisk,
+    ClockJump,
 }
 
 /// Each with its odds. A child is a node's worker, or etcd itself under its supervisor.
-const KINDS: [(Kind, u32); 16] = [
+const KINDS: [(Kind, u32); 17] = [
     (Kind::Kill, 10),
     (Kind::KillTwo, 4),
     (Kind::KillAll, 1),
@@ -38,6 +39,7 @@ const KINDS: [(Kind, u32); 16] = [
     (Kind::EmptyDisk, 6),
     (Kind::OldDisk, 6),
     (Kind::CorruptDisk, 6),
+    (Kind::ClockJump, 6),
 ];
 
 /// What one round is made of. Little moves or is restored while the catalog has no quorum, so some

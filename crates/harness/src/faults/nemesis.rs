@@ -20,6 +20,7 @@ const MOST_AT_ONCE: usize = 3;
 /// A trap that nothing has walked into by then is taken away, and not counted.
 const TRAP_PATIENCE_S: f64 = 4.0;
 const TICK: Duration = Duration::from_millis(20);
+const CLOCK_JUMPS_S: [i64; 6] = [-15 * 86_400, -3_600, -1, 1, 3_600, 15 * 86_400];
 
 struct Wound {
     victims: Vec<String>,
@@ -37,6 +38,7 @@ enum Cure {
     Continue(u32),
     Mend(Vec<Cut>),
     MakeRoom,
+    SetClock,
 }
 
 pub struct Nemesis<'a> {
@@ -146,6 +148,11 @@ impl<'a> Nemesis<'a> {
             Kind::FullDisk if site.can_fill(victim) => {
                 site.set_full(victim, true).map(|()| Cure::MakeRoom)?
             }
+            // etcd reads the clock without the C library, so its own cannot be made to jump.
+            Kind::ClockJump if tier_name != "etcd" => {
+                let seconds = *CLOCK_JUMPS_S.choose(&mut self.rng).expect("some");
+                site.set_clock_ahead(victim, seconds).map(|()| Cure::SetClock)?
+            }
             Kind::EmptyDisk | Kind::OldDisk | Kind::CorruptDisk
                 if self.doomed.get(tier_name).is_some_and(|name| well.contains(name)) =>
             {
@@ -244,6 +251,7 @@ impl<'a> Nemesis<'a> {
                 Cure::Continue(pid) => signal(pid, Signal::CONT),
                 Cure::Mend(_) => self.apply_cuts()?,
                 Cure::MakeRoom => site.set_full(victim, false)?,
+                Cure::SetClock => site.set_clock_ahead(victim, 0)?,
             }
             recorder.note(Event::Healed { victims: wound.victims });
         }

@@ -67,9 +67,16 @@ impl Site {
             ip: node_ip(index),
             ..NodeOptions::new(index, NODE_CPUS, NODE_MEMORY_BYTES)
         }));
+        let library = dir.join("clock_jump.so").display().to_string();
+        let source = places::repository().join("tests/programs/native/clock_jump.c");
+        run("gcc", &["-shared", "-fPIC", "-o", &library, &source.to_string_lossy()])?;
         let mut marks = String::new();
         for (index, name) in processes().into_iter().enumerate() {
             let mut prefix = vec!["env".into(), format!("{TRAP_VARIABLE}={}/trap", dir.display())];
+            let clock = clock_file(&dir, &name);
+            fs::write(&clock, 0i64.to_ne_bytes())?;
+            prefix.push(format!("LD_PRELOAD={library}"));
+            prefix.push(format!("CLOCK_JUMP_FILE={}", clock.display()));
             prefix.extend(bug.map(|bug| format!("{BUG_VARIABLE}={}", bug.name())));
             prefix.extend(NODES.get(index).map(|it| format!("TIDEWATER_MOVE_METHOD={it}")));
             if is_enclosed {
@@ -121,6 +128,13 @@ impl Site {
         let ports = all[if kind == "etcd" { "etcd" } else { "controllers" }][index].as_table();
         let ports = Vec::from_iter(ports.context("no ports")?.values().map(|it| it.to_string()));
         Ok(format!("tcp {end}port {{ {} }}", ports.join(", ")))
+    }
+
+    /// Sets the wall clock that this process and its workers see. The machine's own is not touched.
+    pub fn set_clock_ahead(&self, name: &str, seconds: i64) -> Result<()> {
+        let file =
+            fs::File::options().write(true).open(clock_file(self.folder.dir.path(), name))?;
+        Ok(file.write_all_at(&seconds.to_ne_bytes(), 0)?)
     }
 
     pub fn can_fill(&self, name: &str) -> bool {
@@ -212,6 +226,10 @@ pub fn tier(kind: &str) -> Vec<String> {
 
 pub fn processes() -> Vec<String> {
     TIERS.into_iter().flat_map(tier).collect()
+}
+
+fn clock_file(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.clock"))
 }
 
 fn node_ip(index: usize) -> std::net::IpAddr {

@@ -5,7 +5,7 @@ use super::receive::Receipts;
 use crate::errand::{Errand, Kind, Waiting};
 use crate::session::Session;
 use crate::streams::{Offer, Receipt, Release};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
 use tidewater_model::{Job, NodeId, PAGE_BYTES, ThreadKey};
 use tidewater_protocol::durability::Keeper;
@@ -17,7 +17,7 @@ use tidewater_protocol::wire::worker::Command;
 pub struct Landing {
     /// Its `pause` is the source's part only, until the thread runs.
     arrival: Arrival,
-    frozen_at: SystemTime,
+    frozen_at: Duration,
     released_at: Instant,
     /// While pages are missing: how to ask for them, and how many more times an honest worker could.
     faults: Option<(Receipts, u64)>,
@@ -123,11 +123,12 @@ impl Session {
     }
 
     pub fn on_running(&mut self, key: ThreadKey) {
+        let now = self.node.clock.now();
         let landing = self.thread(key).copy.arrival.as_mut().expect("it has landed");
         // The machines' own clocks miss the time in transit, and wall clocks may differ: take
         // the worse.
         let by_own_clocks = landing.arrival.pause + landing.released_at.elapsed();
-        landing.arrival.pause = by_own_clocks.max(landing.frozen_at.elapsed().unwrap_or_default());
+        landing.arrival.pause = by_own_clocks.max(now.saturating_sub(landing.frozen_at));
         if landing.faults.is_none() {
             self.on_whole(key, Duration::ZERO);
         } else if let Some(Waiting::Landing(answer)) =
@@ -144,7 +145,7 @@ impl Session {
         };
         self.end_errand(key);
         arrival.pause += stalled.min(released_at.elapsed());
-        arrival.at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        arrival.at = self.node.clock.now();
         arrival.serial = self.counters.threads_moved;
         self.counters.threads_moved += 1;
         self.counters.count_pause(arrival.pause);

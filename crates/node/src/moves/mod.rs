@@ -26,7 +26,7 @@ pub use receive::receive;
 pub use turns::Turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use tidewater_protocol::wire::peer::Arrival;
 
 /// Enough for a storm. In calm times it would take hours to fill, so the old ones go too.
@@ -67,8 +67,7 @@ impl State {
         self.orders.iter().filter(|(_, done)| **done).map(|(id, _)| *id).collect()
     }
 
-    pub fn forget_old_arrivals(&mut self) {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    pub fn forget_old_arrivals(&mut self, now: Duration) {
         while self.arrivals.pop_front_if(|it| it.at + ARRIVALS_KEPT_FOR < now).is_some() {}
         self.arrivals.shrink_to(2 * self.arrivals.len());
     }

@@ -11,7 +11,7 @@ use super::turns::{Turn, Way};
 use crate::errand::{CHUNK_BYTES, Errand};
 use crate::session::Session;
 use crate::streams::{Release, Shipment};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use tidewater_model::PageSet;
 use tidewater_protocol::postcopy::Postcopy;
 use tidewater_protocol::precopy::Precopy;
@@ -91,7 +91,7 @@ impl<'a> Lane<'a> {
         mut sent_bytes: u64,
         post_copy: bool,
     ) -> Result<(), Halt> {
-        let (frozen_at, pause) = (SystemTime::now(), Instant::now());
+        let (frozen_at, pause) = (self.node.clock.now(), Instant::now());
         let record = errand.freeze(Purpose::Move)?.record;
         reach(Step::Frozen);
         let Scan { present, written } = errand.scan()?;

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidewater_model::{NodeId, PageSet};
 use tidewater_protocol::chain::{Refusal, Stamp};
 use tidewater_protocol::durability::History;
-use tidewater_protocol::entry::Op;
+use tidewater_protocol::entry::{Holder, Op};
 use tidewater_protocol::recovery::{self, Recovery, Testimony};
 use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_protocol::wire::worker::Command;
@@ -27,14 +27,24 @@ use tokio::task::spawn_blocking;
 const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The batch's threads all have the same holders. Any that is not restored is tried again later.
-pub(super) async fn restore(node: Arc<Node>, batch: Vec<Patient>, addresses: Addresses) {
-    let decisions = consult(&node, &batch, &addresses).await;
+pub(super) async fn restore(
+    node: Arc<Node>,
+    batch: Vec<Patient>,
+    addresses: Addresses,
+    known: Vec<(Holder, Testimony)>,
+) {
+    let decisions = consult(&node, &batch, &addresses, known).await;
     reach(Step::Sealed);
     let _ = spawn_blocking(move || carry_out(&node, batch, decisions, &addresses)).await;
 }
 
 /// Seals the batch's holders, and stops listening as soon as every thread's fate is clear.
-async fn consult(node: &Arc<Node>, batch: &[Patient], addresses: &Addresses) -> Vec<Recovery> {
+async fn consult(
+    node: &Arc<Node>,
+    batch: &[Patient],
+    addresses: &Addresses,
+    known: Vec<(Holder, Testimony)>,
+) -> Vec<Recovery> {
     let keys: Vec<_> = batch.iter().map(|patient| (patient.errand.key, patient.epoch)).collect();
     let seal = async |(id, address): (NodeId, Option<String>)| {
         let (keys, node) = (keys.clone(), node.clone());
@@ -47,9 +57,7 @@ async fn consult(node: &Arc<Node>, batch: &[Patient], addresses: &Addresses) -> 
         (id, reply)
     };
     let mut calls: FuturesUnordered<_> = addresses.clone().into_iter().map(seal).collect();
-    let silence: Vec<_> =
-        batch[0].holders.iter().map(|holder| (*holder, Testimony::Silent)).collect();
-    let mut heard = vec![silence; batch.len()];
+    let mut heard = vec![known; batch.len()];
     loop {
         let decisions: Vec<_> = heard.iter().map(|heard| recovery::decide(heard)).collect();
         if !decisions.contains(&Recovery::Wait) {

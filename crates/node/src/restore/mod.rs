@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::{Epoch, Extent, NodeId, ThreadKey};
 use tidewater_protocol::durability::{History, Keeper};
 use tidewater_protocol::entry::Holder;
+use tidewater_protocol::recovery::Testimony;
 use tidewater_protocol::wire::worker::Command;
 use tidewater_transport::{Class, Flow};
 
@@ -130,17 +131,22 @@ impl Session {
             };
             let batch: Vec<_> = self.restores.waiting.extract_if(.., same).collect();
             let address = |holder: &Holder| {
-                let member = self.roster.get(holder.node)?;
+                let member = self.roster.get(holder.node).filter(|member| !member.forgotten)?;
                 Some((
                     holder.node,
                     (holder.node != self.seat.node).then(|| member.spec.address.clone()),
                 ))
             };
             let addresses = holders.iter().filter_map(address).collect();
+            let before_asking = |holder: &Holder| match self.roster.get(holder.node) {
+                Some(member) if member.forgotten => (*holder, Testimony::Forgotten),
+                _ => (*holder, Testimony::Silent),
+            };
+            let known = holders.iter().map(before_asking).collect();
             let (node, handle) = (self.node.clone(), self.handle.clone());
             self.restores.batches += 1;
             tokio::spawn(async move {
-                fetch::restore(node, batch, addresses).await;
+                fetch::restore(node, batch, addresses, known).await;
                 handle.post(|session| session.restores.batches -= 1);
             });
         }

@@ -7,6 +7,7 @@
 
 use super::cell::Question;
 use crate::entry::{Entry, Op, Seat};
+use crate::time::Reading;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -75,6 +76,8 @@ pub struct Heartbeat {
     /// As in its spec. A node can outlive a catalog, and the next may give its seat to another.
     pub boot: u64,
     pub turn: Turn,
+    /// Of its wall clock, as it sent this.
+    pub wall_clock: Reading,
     /// From the last [`Advice`], or 0.
     pub members_version: u64,
     pub report: Report,
@@ -195,6 +198,8 @@ pub struct Advice {
     pub has_news: bool,
     /// The address of the controller to talk to from now on. `None`: the leader.
     pub steward: Option<String>,
+    /// The time of the heartbeat by most machines' wall clocks, if they agree.
+    pub agreed_time: Option<Reading>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -88,6 +88,8 @@ impl Worker {
     fn launch(setup: Setup, dirty_tracking: bool) -> io::Result<(Self, Sender, Receiver)> {
         let (page, page_file) = SharedPage::create()?;
         let page = Arc::new(page);
+        let unix = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        page.set_clock_origin(unix.saturating_sub(crate::lease_clock()));
         page.set_rate(f64::INFINITY);
         page.set_mail_room(u64::MAX);
         let (channel, their_channel) = UnixStream::pair()?;
@@ -123,6 +125,11 @@ impl Worker {
     /// they stop a few milliseconds before it.
     pub fn set_lease(&self, deadline: Duration) {
         self.page.set_lease(deadline);
+    }
+
+    /// Sets the Unix time at which [`lease_clock`] read zero. At first the wall clock says.
+    pub fn set_clock_origin(&self, origin: Duration) {
+        self.page.set_clock_origin(origin);
     }
 
     /// Has the worker pace itself to this many CPUs.

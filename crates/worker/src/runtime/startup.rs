@@ -55,7 +55,7 @@ fn start() -> Result<Infallible> {
     send_handles(hatch, tracker.as_ref())?;
     let files = JobFiles::open(&greeting.program, &greeting.job.spec.inputs, &greeting.inputs)?;
     let world = &*Box::leak(Box::new(World {
-        program: Program { job: greeting.job, files },
+        program: Program { job: greeting.job, files, page },
         tracker,
         page,
         slots: Default::default(),

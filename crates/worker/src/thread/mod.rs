@@ -17,13 +17,14 @@ mod linux;
 
 use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
+use crate::shared_page::SharedPage;
 use crate::space::{Backing, BadAddress, Layout, Space};
 use arrival::{Stalls, Wanted};
 use budget::Budget;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::task::Poll;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use std::{io, mem};
 use tidewater_model::{Exit, Extent, Job, PageSet};
 use tidewater_protocol::thread_io::{Effects, ThreadIo};
@@ -31,12 +32,13 @@ use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
 
 /// In every record, after the charge. Raised whenever a record or a log changes shape or meaning.
-pub const RECORD_VERSION: u32 = 3;
+pub const RECORD_VERSION: u32 = 4;
 
 /// What all the threads of a worker have in common.
 pub struct Program {
     pub job: Job,
     pub files: JobFiles,
+    pub page: &'static SharedPage,
 }
 
 pub struct Thread {
@@ -130,10 +132,6 @@ fn ready<T>(poll: Poll<T>) -> Outcome<T> {
     }
 }
 
-fn wall_ns() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
-}
-
 /// Says why the kernel's refusal ends the job, and what to do about it.
 pub fn broken(doing: &str, error: &io::Error) -> Event {
     let advice = match error.raw_os_error() {
@@ -208,7 +206,7 @@ impl Thread {
 
     /// How long it has left to sleep, if it is asleep.
     pub fn alarm(&self) -> Option<Duration> {
-        self.state.process.clocks.alarm().filter(|_| !self.is_parked())
+        self.sleep_left().filter(|_| !self.is_parked())
     }
 
     pub fn add_cpu_time(&mut self, time: Duration) {

@@ -1,15 +1,18 @@
 //! Clocks, sleeps and futexes.
 //!
-//! Machines share no clock but the wall clock, so it serves as the monotonic one too: the log never
-//! lets it go back for a thread. Reading a clock is logged.
+//! A thread has one clock, which serves as both the wall clock and the monotonic one. It shows the
+//! [node's time](tidewater_protocol::time), which does not follow a jump of the machine's own clock.
+//! If the thread already knows a later time, as after a move between two nodes that disagree, its
+//! clock runs on from there. It never goes back or stands still. Reading it is logged.
 //!
 //! A sleep tells the thread nothing, so no answer depends on logging it. But time that a crash takes
 //! back would have to be slept again, so every [`NOTED_SLEEP_NS`] of sleep the clock is put in the log.
 
 use super::{TICKS_PER_SECOND, fail};
 use crate::cpu::Reg;
-use crate::thread::{Outcome, Stop, Thread, ready, wall_ns};
+use crate::thread::{Outcome, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
 use std::time::Duration;
 use syscalls::Sysno;
 use tidewater_protocol::thread_io::Effects;
@@ -20,8 +23,11 @@ const NOTED_SLEEP_NS: u64 = 10 * SECOND_NS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Clocks {
-    /// The latest time that the thread has read or slept until. It knows it to be past.
+    /// The latest time that the thread has read, or begun or ended a sleep at. It is past.
     known_ns: u64,
+    /// How far the thread's clock is ahead of this node's.
+    #[serde(skip)]
+    lead_ns: Cell<u64>,
     /// When the sleep in hand ends.
     wake_at_ns: Option<u64>,
     /// The sleep that it has asked for since the clock was last noted. A replay counts the same.
@@ -31,16 +37,24 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn alarm(&self) -> Option<Duration> {
-        self.wake_at_ns.map(|at_ns| Duration::from_nanos(at_ns.saturating_sub(wall_ns())))
-    }
-
     pub fn add_cpu_time(&mut self, time: Duration) {
         self.cpu_ns += time.as_nanos() as u64;
     }
 }
 
 impl Thread {
+    /// What the thread's clock shows. It must not reach the thread except through the log.
+    fn peek_ns(&self) -> u64 {
+        let (clocks, node_ns) = (&self.state.process.clocks, self.program.page.unix_ns());
+        clocks.lead_ns.update(|lead_ns| lead_ns.max(clocks.known_ns.saturating_sub(node_ns)));
+        node_ns.saturating_add(clocks.lead_ns.get())
+    }
+
+    pub(in crate::thread) fn sleep_left(&self) -> Option<Duration> {
+        let at_ns = self.state.process.clocks.wake_at_ns?;
+        Some(Duration::from_nanos(at_ns.saturating_sub(self.peek_ns())))
+    }
+
     pub(super) fn clock_gettime(&mut self, clock: i32, into: u64, fx: &mut Effects) -> Outcome {
         let ns = match clock {
             ..0 | libc::CLOCK_PROCESS_CPUTIME_ID | libc::CLOCK_THREAD_CPUTIME_ID => {
@@ -69,7 +83,7 @@ impl Thread {
         // One entry holds both, because a call that blocked between two would log the first twice.
         const CPU_BITS: u32 = 28;
         let clocks = &self.state.process.clocks;
-        let now = (wall_ns().max(clocks.known_ns) / TICK_NS) << CPU_BITS;
+        let now = (self.peek_ns() / TICK_NS) << CPU_BITS;
         let both =
             ready(self.io.try_observe(now | (clocks.cpu_ns / TICK_NS % (1 << CPU_BITS)), fx))?;
         self.put_if_wanted(into, &[both % (1 << CPU_BITS), 0, 0, 0]).and(Ok(both >> CPU_BITS))
@@ -164,20 +178,20 @@ impl Thread {
                 // The log goes on after this sleep, so it was over.
                 return Ok(0);
             }
-            wall_ns().max(clocks.known_ns)
+            self.peek_ns()
         };
         self.sleep_until(from_ns.saturating_add(time_ns), fx)
     }
 
     pub(super) fn sleep_until(&mut self, at_ns: u64, fx: &mut Effects) -> Outcome {
-        let clocks = &mut self.state.process.clocks;
-        let left_ns = at_ns.saturating_sub(wall_ns().max(clocks.known_ns));
+        let now_ns = self.peek_ns();
+        let (clocks, left_ns) = (&mut self.state.process.clocks, at_ns.saturating_sub(now_ns));
         if !self.io.is_replaying() && left_ns > 0 {
             if clocks.wake_at_ns.is_none() && left_ns >= NOTED_SLEEP_NS {
                 // The thread may have worked the time out from a reading of the clock.
                 self.io.secure_log(fx);
             }
-            clocks.wake_at_ns = Some(at_ns);
+            (clocks.wake_at_ns, clocks.known_ns) = (Some(at_ns), now_ns);
             return Err(Stop::Blocked);
         }
         (clocks.wake_at_ns, clocks.known_ns) = (None, clocks.known_ns.max(at_ns));
@@ -185,9 +199,9 @@ impl Thread {
     }
 
     pub(super) fn now_ns(&mut self, fx: &mut Effects) -> Outcome {
-        let known_ns = &mut self.state.process.clocks.known_ns;
-        *known_ns = ready(self.io.try_clock(wall_ns().max(*known_ns), fx))?;
-        Ok(*known_ns)
+        let now_ns = ready(self.io.try_clock(self.peek_ns(), fx))?;
+        self.state.process.clocks.known_ns = now_ns;
+        Ok(now_ns)
     }
 
     fn cpu_ns(&mut self, fx: &mut Effects) -> Outcome {

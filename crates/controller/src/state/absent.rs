@@ -1,0 +1,84 @@
+//! Nodes that are down: which of them a thread waits for, and forgetting one that is gone for good.
+//!
+//! Invariant: a forgotten node's id is never used again, and its copies are never read. If the
+//! machine turns up after all, it joins as a new node.
+
+use super::State;
+use crate::error::{Error, Result};
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::{JobId, NodeId};
+use tidewater_protocol::entry::{Entry, Holder};
+
+/// A job's status names no more nodes than this.
+const MOST_NAMED: usize = 3;
+
+impl State {
+    /// Says which nodes that are down the job's threads cannot be restored without.
+    pub(super) fn awaited_nodes(&self, job: JobId) -> Option<String> {
+        let (mut threads, mut nodes) = (0, BTreeMap::new());
+        for (_, entry) in self.directory.entries(job).filter(|(_, it)| self.is_waiting(it)) {
+            let holders = entry.holders.iter().filter_map(|holder| self.nodes.get(&holder.node));
+            let down = holders.filter(|node| node.member.session.is_none());
+            let down = Vec::from_iter(down.map(|node| &node.member.spec));
+            threads += u64::from(!down.is_empty());
+            nodes.extend(down.into_iter().map(|spec| (&spec.name, &spec.machine)));
+        }
+        let first = *nodes.keys().next()?;
+        let name = |(node, machine)| format!("{node} (machine {machine})");
+        let mut names = Vec::from_iter(nodes.iter().take(MOST_NAMED).map(name)).join(", ");
+        if nodes.len() > MOST_NAMED {
+            names += &format!(" and {} more", nodes.len() - MOST_NAMED);
+        }
+        Some(format!(
+            "{threads} threads wait for {names}, which may have their newest checkpoints; start \
+             each again, or if one is gone for good, say so as in `tidewater forget {first}`"
+        ))
+    }
+
+    /// One holder is enough to restore from only if it has not restarted.
+    fn is_waiting(&self, entry: &Entry) -> bool {
+        let is_unbroken = |holder: &Holder| {
+            let member = self.nodes.get(&holder.node).map(|node| &node.member);
+            member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
+        };
+        entry.restoring && !entry.holders.iter().any(is_unbroken)
+    }
+
+    pub fn forget_node(&mut self, name: &str, force: bool) -> Result<()> {
+        let member = &self.node_named(name)?.member;
+        let id = member.id;
+        if member.session.is_some() {
+            return Err(Error::Refused(format!(
+                "node {name} is up; drain it and stop it, and forget it once `tidewater nodes` \
+                 shows it down"
+            )));
+        }
+        let doomed = self.jobs_that_need(id);
+        if let Some(job) = doomed.first().filter(|_| !force) {
+            return Err(Error::Refused(format!(
+                "node {name} has the last copy of a checkpoint of {} jobs, such as {job}, which \
+                 would fail; bring it back, or add --force",
+                doomed.len()
+            )));
+        }
+        tracing::warn!("{name} is forgotten");
+        self.nodes.get_mut(&id).expect("it was just found").member.forgotten = true;
+        self.save_member(id);
+        self.nodes.remove(&id);
+        self.node_names.remove(name);
+        self.check_capacity();
+        Ok(())
+    }
+
+    /// The jobs with a lost thread whose other holders are known to have lost their copies.
+    fn jobs_that_need(&self, node: NodeId) -> BTreeSet<JobId> {
+        let may_have_it = |holder: &&Holder| {
+            self.nodes.get(&holder.node).is_some_and(|it| it.member.spec.disk == holder.disk)
+        };
+        let needs = |entry: &Entry| {
+            entry.restoring && entry.holders.iter().filter(may_have_it).map(|it| it.node).eq([node])
+        };
+        let running = self.jobs.keys().copied().filter(|job| self.is_running(*job));
+        running.filter(|job| self.directory.entries(*job).any(|(_, entry)| needs(entry))).collect()
+    }
+}

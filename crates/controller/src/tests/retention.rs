@@ -1,0 +1,41 @@
+//! How long an ended job is kept.
+
+use super::*;
+use crate::records::{History, Key};
+use crate::state::{Scope, Settings, State};
+use tidewater_catalog::{Catalog, Contents};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// Leads for `time` from what is `saved`, and returns how many jobs are left.
+fn lead(saved: &mut Contents, time: Duration) -> usize {
+    let settings =
+        Settings { address: String::new(), lease: LONG_LEASE, cell_nodes: DEFAULT_CELL_NODES };
+    let mut state = State::load(saved, 1, &settings, DAY).unwrap();
+    state.set_time(DAY + time);
+    state.tick();
+    for (key, value) in state.take_batch().into_iter().flat_map(|(changes, _)| changes) {
+        saved.retain(|(other, _)| *other != key);
+        saved.extend(value.map(|value| (key, value)));
+    }
+    state.jobs(Scope::Admin).len()
+}
+
+#[test]
+fn an_ended_job_is_kept_for_two_weeks_of_leading_whatever_the_wall_clock_says() {
+    let (mut rig, _, job) = Rig::with_job(1);
+    rig.client.cancel(job).unwrap();
+    rig.controller = None;
+    let catalog = eventually(|| Catalog::embedded(rig.args.dir.join("catalog")).ok());
+    let load = async { catalog.campaign("test").await.unwrap().load().await.unwrap() };
+    let mut saved = rig.nodes.1.block_on(load);
+
+    // This is how its end looks to a leader whose clock has jumped fifteen days ahead.
+    let key = postcard::to_stdvec(&Key::History(job)).unwrap();
+    let (_, record) = saved.iter_mut().find(|(other, _)| *other == key).unwrap();
+    let mut history: History = postcard::from_bytes(record).unwrap();
+    history.end.as_mut().unwrap().1 -= (15 * DAY).as_secs_f64();
+    *record = postcard::to_stdvec(&history).unwrap();
+
+    assert_eq!([1, 12, 2].map(|days| lead(&mut saved, days * DAY)), [1, 1, 0]);
+}

@@ -1,0 +1,49 @@
+//! The node's time of day. [`tidewater_protocol::time`] says why it is not the wall clock's.
+
+use crate::session::Session;
+use parking_lot::Mutex;
+use std::time::{Duration, SystemTime};
+use tidewater_protocol::time::{self, Reading};
+use tidewater_worker::lease_clock;
+
+pub struct Clock {
+    /// The Unix time at which the lease clock read zero.
+    origin: Mutex<Duration>,
+}
+
+impl Clock {
+    pub fn new() -> Self {
+        // The process may be preempted in the middle of a reading, which can only lower the origin.
+        let origin = [(); 3].map(|()| read_wall().origin()).into_iter().max();
+        Self { origin: Mutex::new(origin.expect("there are three")) }
+    }
+
+    pub fn origin(&self) -> Duration {
+        *self.origin.lock()
+    }
+
+    /// Since the Unix epoch.
+    pub fn now(&self) -> Duration {
+        self.origin() + lease_clock()
+    }
+}
+
+pub fn read_wall() -> Reading {
+    let unix = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Reading { unix, steady: lease_clock() }
+}
+
+impl Session {
+    pub fn on_agreed_time(&mut self, agreed: Reading) {
+        let kept = self.node.clock.origin();
+        let Some(origin) = time::correct(kept, read_wall(), agreed) else { return };
+        tracing::warn!(
+            "moving this node's time by {:+.1} s, to agree with most machines' clocks",
+            origin.as_secs_f64() - kept.as_secs_f64()
+        );
+        *self.node.clock.origin.lock() = origin;
+        for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {
+            worker.process.set_clock_origin(origin);
+        }
+    }
+}
