@@ -24,6 +24,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Logging](logging.md) | Logging is synchronous and messages stay with their senders. Two faster designs were built, and lost. |
 | [Recovery](recovery.md) | A restored thread does not repeat a long sleep, and starts only where all that it will need fits. |
 | [Clocks and absent machines](clocks-and-absence.md) | No one wall clock sets the time, a thread names the machine that it waits for, and a leader that few nodes reach gives way. |
+| [Ending early](ending-early.md) | A job that fails or is cancelled stops its threads and collects their files. A join returns once the exit is recorded. |
 
 ## Control
 

@@ -1,12 +1,10 @@
-//! Staying with a job: its output as it comes, why it waits, and what it leaves behind.
+//! Staying with a job: its output as it comes, why it waits, and how it ended.
 
 use crate::{show, status_line::StatusLine};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
+    collections::BTreeMap,
     io::{self, Write},
-    path::{Component, Path, PathBuf},
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::Duration,
@@ -127,40 +125,9 @@ pub fn exit_status(job: &JobInfo) -> Result<u8> {
     Ok(status)
 }
 
-/// Copies the job's files into `dir`, and returns their paths. Where threads chose the same name,
-/// the lowest keeps it and the others get `NAME.thread-ID`.
-pub fn fetch_files(client: &Client, job: JobId, dir: &Path) -> Result<Vec<PathBuf>> {
-    let mut files = client.files(job)?;
-    files.sort_by_key(|file| file.thread);
-    let mut taken = BTreeSet::new();
-    for file in &files {
-        ensure!(stays_inside(&file.name), "the job's file {:?} leads out of the folder", file.name);
-        let mut path = dir.join(&file.name);
-        while !taken.insert(path.clone()) {
-            path.as_mut_os_string().push(format!(".thread-{}", file.thread));
-        }
-        let parent = path.parent().unwrap_or(dir);
-        fs::create_dir_all(parent).with_context(|| parent.display().to_string())?;
-        client.download(job, file, &path)?;
-    }
-    Ok(taken.into_iter().collect())
-}
-
-fn stays_inside(name: &str) -> bool {
-    let name = Path::new(name);
-    name.file_name().is_some()
-        && name.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_job_cannot_name_a_file_outside_the_folder() {
-        assert!(["out.sam", "./a/b.png"].into_iter().all(stays_inside));
-        assert!(!["", ".", "/etc/passwd", "../x", "a/../../x"].into_iter().any(stays_inside));
-    }
 
     #[test]
     fn every_line_gets_its_label() {

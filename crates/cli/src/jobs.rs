@@ -1,7 +1,7 @@
 //! The commands that act on a job that has been submitted.
 
 use crate::{
-    connect,
+    connect, fetch,
     follow::{self, Explainer, Printer},
     show::{self, Format, or_dash},
     status_line,
@@ -39,19 +39,22 @@ pub struct Wait {
 
 impl Wait {
     pub fn run(self) -> Result<u8> {
-        let (client, mut job) = self.job.attach()?;
-        let bar = show::bar("{spinner} {elapsed} {wide_msg}");
-        let mut explainer = Explainer::default();
-        while !job.state.has_ended() {
-            bar.set_message(status_line::summary(&job));
-            if let Some(why) = explainer.news(&job) {
-                bar.suspend(|| show::note(why));
-            }
-            job = client.wait_for(job.id, follow::GLANCE)?;
-        }
-        drop(bar);
-        follow::exit_status(&job)
+        let (client, job) = self.job.attach()?;
+        follow::exit_status(&wait_for_end(&client, job)?)
     }
+}
+
+fn wait_for_end(client: &Client, mut job: JobInfo) -> Result<JobInfo> {
+    let bar = show::bar("{spinner} {elapsed} {wide_msg}");
+    let mut explainer = Explainer::default();
+    while !job.state.has_ended() {
+        bar.set_message(status_line::summary(&job));
+        if let Some(why) = explainer.news(&job) {
+            bar.suspend(|| show::note(why));
+        }
+        job = client.wait_for(job.id, follow::GLANCE)?;
+    }
+    Ok(job)
 }
 
 /// Print a job's standard output and error, each to its own stream
@@ -89,6 +92,9 @@ pub struct Fetch {
     /// Where to put them
     #[arg(long, default_value = ".", value_name = "DIR")]
     output_dir: PathBuf,
+    /// Replace local files of the same names, instead of writing NAME.job-ID beside them
+    #[arg(long)]
+    overwrite: bool,
 }
 
 impl Fetch {
@@ -97,21 +103,27 @@ impl Fetch {
         if !job.state.has_ended() {
             show::note(format_args!("job {} has not ended, so its files may be partial", job.id));
         }
-        let paths = follow::fetch_files(&client, job.id, &self.output_dir)?;
-        paths.iter().try_for_each(|path| show::line(path.display()))
+        let paths = fetch::files(&client, job.id, &self.output_dir, self.overwrite)?;
+        paths.iter().try_for_each(|path| show::line(path.display()))?;
+        fetch::check_complete(&job)
     }
 }
 
-/// End a job now; its output so far is kept
+/// End a job now; its output and files so far are kept
 #[derive(clap::Args)]
 pub struct Cancel {
     #[command(flatten)]
     job: Job,
+    /// Give up the job's files, instead of waiting while its threads deliver them
+    #[arg(long)]
+    force: bool,
 }
 
 impl Cancel {
     pub fn run(self) -> Result<()> {
-        let job = connect()?.cancel(&self.job.job)?;
+        let client = connect()?;
+        let job = client.begin_cancel(&self.job.job, self.force)?;
+        let job = wait_for_end(&client.with_patience(follow::PATIENCE), job)?;
         if matches!(job.state, JobState::Succeeded | JobState::Failed) {
             show::note(format_args!("job {} had already {}", job.id, show::word(job.state)));
         }

@@ -9,12 +9,14 @@ mod cluster;
 mod compile;
 mod dev;
 mod doctor;
+mod fetch;
 mod follow;
 mod health;
 mod jobs;
 mod run;
 mod show;
 mod status_line;
+mod stdin;
 mod tenant;
 mod top;
 

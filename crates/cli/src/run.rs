@@ -2,7 +2,8 @@
 //!
 //! Invariant: an interrupt either comes before the job is submitted, or cancels it.
 
-use crate::{follow, is_broken_pipe, show};
+use crate::stdin::{self, Stdin};
+use crate::{fetch, follow, is_broken_pipe, show};
 use anyhow::{Context, Result};
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
@@ -43,7 +44,7 @@ pub struct Args {
     /// A file or folder that the job can read by its base name; may be repeated
     #[arg(long = "input", value_name = "PATH")]
     inputs: Vec<PathBuf>,
-    /// A file for rank 0 to read as its standard input; it is an input too
+    /// What rank 0 reads as its standard input, or - to wait for yours [default: what is piped in]
     #[arg(long, value_name = "FILE")]
     stdin: Option<PathBuf>,
     /// Set an environment variable, or with no value pass yours on; may be repeated
@@ -61,6 +62,9 @@ pub struct Args {
     /// Where to put the files that the job writes
     #[arg(long, default_value = ".", value_name = "DIR", conflicts_with = "detach")]
     output_dir: PathBuf,
+    /// Replace local files of the same names, instead of writing NAME.job-ID beside them
+    #[arg(long, conflicts_with = "detach")]
+    overwrite: bool,
     /// Start each line of output with the thread that wrote it
     #[arg(long, conflicts_with = "detach")]
     label: bool,
@@ -75,12 +79,16 @@ struct Every(Option<Duration>);
 
 impl Args {
     pub fn run(mut self) -> Result<u8> {
-        if let Some(file) = self.stdin.take() {
-            let name = file.file_name().filter(|_| file.is_file());
-            let name = name.with_context(|| format!("--stdin {} is not a file", file.display()))?;
-            self.env.push((STDIN_VARIABLE.into(), name.to_string_lossy().into()));
-            self.inputs.retain(|input| *input != file);
-            self.inputs.push(file);
+        let scratch = TempDir::with_prefix("tidewater-")?;
+        match stdin::prepare(self.stdin.as_deref(), self.detach, scratch.path())? {
+            Stdin::Empty => {}
+            Stdin::Unsent => self.env.push((STDIN_VARIABLE.into(), String::new())),
+            Stdin::File(file) => {
+                let name = file.file_name().expect("a file has a name");
+                self.env.push((STDIN_VARIABLE.into(), name.to_string_lossy().into()));
+                self.inputs.retain(|input| *input != file);
+                self.inputs.push(file);
+            }
         }
         let private = (!self.detach && env::var_os(CONFIG_VARIABLE).is_none())
             .then(private_cluster)
@@ -110,6 +118,7 @@ impl Args {
 
         let interrupts = Signals::new([SIGINT, SIGTERM])?;
         let job = client.start_prepared(&launch, prepared)?.id;
+        drop(scratch);
         if self.detach {
             return show::line(job).map(|()| 0);
         }
@@ -121,14 +130,17 @@ impl Args {
         let printer = follow::Printer::new(self.label, None);
         if let Err(error) = follow::stream(&attached, job, printer) {
             if is_broken_pipe(&error) {
-                client.cancel(job)?;
+                client.begin_cancel(job, false)?;
             }
             return Err(error.context(lost()));
         }
         let ended = attached.wait(job).with_context(lost)?;
-        follow::fetch_files(&attached, job, &self.output_dir).with_context(|| {
+        fetch::files(&attached, job, &self.output_dir, self.overwrite).with_context(|| {
             format!("cannot fetch the job's files; try `tidewater fetch {job}`")
         })?;
+        if let Err(missing) = fetch::check_complete(&ended) {
+            show::note(missing);
+        }
         follow::exit_status(&ended)
     }
 }

@@ -58,8 +58,15 @@ impl Client {
         }
     }
 
+    /// Returns once the job has ended, which is when its threads have delivered their files.
     pub fn cancel(&self, job: impl Display) -> Result<JobInfo, Error> {
-        parse(&self.bytes(Method::POST, &format!("jobs/{}/cancel", escape(job)))?)
+        let info = self.begin_cancel(job, false)?;
+        if info.state.has_ended() { Ok(info) } else { self.wait(info.id) }
+    }
+
+    /// Does not wait for the job's files. With `force` it ends at once, without them.
+    pub fn begin_cancel(&self, job: impl Display, force: bool) -> Result<JobInfo, Error> {
+        parse(&self.bytes(Method::POST, &format!("jobs/{}/cancel?force={force}", escape(job)))?)
     }
 
     /// The output after `offset`, waiting up to `at_most` if there is none yet.

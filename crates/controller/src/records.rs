@@ -10,7 +10,7 @@ use tidewater_model::{Amount, Digest, Job, JobId, Member, NodeId, SessionId, Ten
 use tidewater_protocol::directory::Outcome;
 
 /// Raised whenever a record changes shape.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 /// Each names the type of its value. A record comes after those that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,6 +94,10 @@ pub struct History {
     pub progress: u64,
     /// The witness of how much output was confirmed, against which any disk is checked.
     pub output: Vec<Segment>,
+    /// How it will end, once its files are delivered.
+    pub stopping: Option<Outcome>,
+    /// How many of its threads had files that were given up.
+    pub undelivered_threads: u64,
     /// How and when.
     pub end: Option<(Outcome, f64)>,
     /// The cluster's uptime when it ended. No wall clock has a say in when it is deleted.

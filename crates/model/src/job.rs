@@ -4,7 +4,8 @@ use crate::{CpuNeed, Digest, JobId, TenantId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// The variable of a job that names the input which is rank 0's standard input.
+/// The variable of a job that names the input which is rank 0's standard input. If it names none,
+/// the user had a standard input that was not sent, and rank 0 fails if it reads it.
 pub const STDIN_VARIABLE: &str = "TIDEWATER_STDIN";
 
 /// What a user asked to run.

@@ -79,7 +79,10 @@ impl Session {
             Event::Whole { stalled } => self.on_whole(key, stalled),
             Event::Log { from, bytes } => return take_log(copy, from, &bytes),
             Event::WantSave { urgent } => copy.saving.want(urgent),
-            Event::Need(need) => copy.wishes.need = Some((need, Instant::now())),
+            Event::Need(need) => {
+                (copy.wishes.need, copy.wishes.first_asked) = (Some((need, Instant::now())), None)
+            }
+            Event::Stopped => copy.wishes.stopped = true,
             Event::Shrunk { charge_bytes } => self.shrink_charge(key, charge_bytes),
             Event::Spawn { ordinal, child } => {
                 if child.rank().is_some() || copy.wishes.children.len() > BACKLOG_CHILDREN {
@@ -93,7 +96,7 @@ impl Session {
                 }
             }
             Event::Exited { exit, holds_mail } => {
-                copy.wishes.exit = Some(exit);
+                (copy.wishes.exit, copy.wishes.exit_told) = (Some(exit), false);
                 copy.wishes.drained |= !holds_mail;
                 self.shrink_charge(key, 0);
             }

@@ -149,7 +149,7 @@ impl Session {
         let spare = Amount::bytes((purse.leased() - purse.used()).bytes);
         let short = |bytes| Amount::bytes(growth.takes(bytes)) - spare;
         let need = short(growth.least_bytes.min(most_bytes));
-        Some(Want { tenant, need, extra: short(most_bytes) - need })
+        Some(Want { tenant, need, extra: short(most_bytes) - need, first_asked: 0 })
     }
 
     /// What was granted is in the purse.

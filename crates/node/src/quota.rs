@@ -166,7 +166,7 @@ impl Session {
                 Some(Amount::bytes(charge_bytes.saturating_sub(copy.charge_bytes)))
             }
             Need::Child => Some(self.tickets(key, 1)),
-            Need::Extent { .. } => None,
+            Need::Extent { .. } | Need::Files => None,
         }
     }
 
@@ -234,8 +234,8 @@ impl Session {
         }
     }
 
-    /// What to ask the controller for, and for whom.
-    pub fn take_wants(&mut self) -> Vec<(Asker, Want)> {
+    /// What to ask the controller for, and for whom, in the sync with this number.
+    pub fn take_wants(&mut self, sequence: u64) -> Vec<(Asker, Want)> {
         let mut purses = BTreeMap::new();
         let mut wants = Vec::new();
         for key in std::mem::take(&mut self.quota.short) {
@@ -254,10 +254,9 @@ impl Session {
                 Amount::bytes(AHEAD_BYTES)
             };
             let asker = Asker::Thread(key, self.thread(key).copy.wishes.need);
-            wants.push((
-                asker,
-                Want { tenant, need, extra: if first { ahead } else { Amount::ZERO } },
-            ));
+            let first_asked = *self.thread(key).copy.wishes.first_asked.get_or_insert(sequence);
+            let extra = if first { ahead } else { Amount::ZERO };
+            wants.push((asker, Want { tenant, need, extra, first_asked }));
         }
         for job in std::mem::take(&mut self.quota.short_of_mail_room) {
             wants.extend(self.mail_want(job).map(|want| (Asker::Mail(job), want)));

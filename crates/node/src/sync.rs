@@ -46,9 +46,10 @@ impl Session {
         {
             return;
         }
-        let (askers, wants): (Vec<_>, Vec<_>) = self.take_wants().into_iter().unzip();
-        (self.sync.in_flight, self.sync.requested) = (true, false);
         self.sync.sequence += 1;
+        let (askers, wants): (Vec<_>, Vec<_>) =
+            self.take_wants(self.sync.sequence).into_iter().unzip();
+        (self.sync.in_flight, self.sync.requested) = (true, false);
         let request = Question::Sync(Sync {
             seat: self.seat,
             sequence: self.sync.sequence,

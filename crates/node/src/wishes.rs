@@ -6,15 +6,18 @@
 
 use crate::output::Backlog;
 use crate::session::Session;
+use std::mem::replace;
 use std::time::Instant;
 use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
-use tidewater_protocol::entry::Op;
+use tidewater_protocol::entry::{Files, Op};
 use tidewater_protocol::wire::worker::{Command, Need};
 
 #[derive(Default)]
 pub struct Wishes {
     /// And since when.
     pub need: Option<(Need, Instant)>,
+    /// The sync in which quota was first asked for to meet it.
+    pub first_asked: Option<u64>,
     /// Ordinals and ids, in order.
     pub children: Vec<(u64, ThreadId)>,
     children_sent: usize,
@@ -23,10 +26,17 @@ pub struct Wishes {
     pub exit: Option<Exit>,
     /// A confirmed checkpoint holds the thread as it was after its exit.
     pub exit_saved: bool,
+    /// The worker has been told that the exit is recorded, since it last spoke of the exit.
+    pub exit_told: bool,
     pub drained: bool,
+    /// The worker has been told to stop the thread, and has delivered its files.
+    stop_told: bool,
+    pub stopped: bool,
     pub broken: Option<String>,
     end_sent: End,
     restored_sent: bool,
+    files_sent: bool,
+    stopped_sent: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -64,7 +74,7 @@ impl Extents {
 impl Wishes {
     /// The worker will say again whatever it still wants.
     pub fn forget_requests(&mut self) {
-        self.need = None;
+        (self.need, self.stop_told) = (None, false);
         self.children.clear();
         self.children_sent = 0;
         self.output = Backlog::default();
@@ -73,7 +83,7 @@ impl Wishes {
     /// Ops that were sent may have been ignored.
     pub fn forget_petitions(&mut self) {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
-        self.restored_sent = false;
+        (self.restored_sent, self.files_sent, self.stopped_sent) = (false, false, false);
     }
 }
 
@@ -90,6 +100,7 @@ impl Session {
             self.record_restored(key);
             self.record_children(key);
             self.adjust_extents(key);
+            self.record_files(key);
             self.record_end(key);
         }
     }
@@ -104,6 +115,26 @@ impl Session {
         if thread.entry().restoring && thread.copy.started && !thread.copy.wishes.restored_sent {
             thread.copy.wishes.restored_sent = true;
             self.petition_now(key, Op::Restored);
+        }
+    }
+
+    /// Records that the thread has files, and stops it for them if its job ends early.
+    fn record_files(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let (files, must_stop) = (thread.entry().files, thread.entry().must_stop);
+        let (started, wishes) = (thread.copy.started, &mut thread.copy.wishes);
+        let is_asking = matches!(wishes.need, Some((Need::Files, _)));
+        if must_stop {
+            if wishes.stopped && !replace(&mut wishes.stopped_sent, true) {
+                self.petition_now(key, Op::Stopped);
+            } else if started && !replace(&mut wishes.stop_told, true) {
+                self.command(key, Command::Stop { deliver: files == Files::Held });
+            }
+        } else if is_asking && files == Files::Held {
+            wishes.need = None;
+            self.command(key, Command::FilesRecorded);
+        } else if is_asking && !replace(&mut wishes.files_sent, true) {
+            self.petition_now(key, Op::HoldFiles);
         }
     }
 
@@ -188,6 +219,9 @@ impl Session {
                 wishes.end_sent = End::Final;
                 ops.push(Op::Retire);
             }
+        }
+        if recorded && wishes.exit.is_some() && !replace(&mut wishes.exit_told, true) {
+            self.command(key, Command::ExitRecorded);
         }
         ops.into_iter().for_each(|op| self.petition_now(key, op));
     }

@@ -208,6 +208,8 @@ mod tests {
             unbroken_since: None,
             holders: Vec::new(),
             holders_version: 0,
+            files: Default::default(),
+            must_stop: false,
             extents: Vec::new(),
             extents_version: 0,
             parent: None,

@@ -39,6 +39,22 @@ pub struct Entry {
     /// The thread was given up for lost while it had holders or was moving, so its charge may be in
     /// nobody's lease. Quota is held back for it until the owner says `Restored`.
     pub restoring: bool,
+    pub files: Files,
+    /// Its job has failed or been cancelled, and lasts only until its files are delivered.
+    pub must_stop: bool,
+}
+
+/// Whether a living thread has made files that its job's user is to get.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Files {
+    #[default]
+    None,
+    /// They are in its memory.
+    Held,
+    /// It was stopped, and they are stored.
+    Delivered,
+    /// It cannot be restored.
+    Lost,
 }
 
 /// A node, for as long as one lease lasts.
@@ -99,4 +115,8 @@ pub enum Op {
     Retire,
     /// Ends the job with an error, because going on could give a wrong answer.
     FailJob { reason: String },
+    /// The thread is about to make its first file.
+    HoldFiles,
+    /// The thread has obeyed `must_stop`, and its files are stored.
+    Stopped,
 }

@@ -436,10 +436,13 @@ impl World {
         );
         ops.extend(wishes.exit.as_ref().filter(|exit| exit.status == 0).map(|_| Op::Finish));
         ops.extend(wishes.drained.then_some(Op::Retire));
-        let (chunks, serial) = (wishes.output.clone(), copy.writes.serial);
+        let (chunks, serial, exited) = (wishes.output.clone(), copy.writes.serial, entry.exited);
         ops.into_iter().for_each(|op| self.session(at).petition(thread, (epoch, op)));
         if recorded > 0 {
             self.command(at, thread, Command::Spawned(spawned));
+        }
+        if exited {
+            self.command(at, thread, Command::ExitRecorded);
         }
         if chunks.is_empty() {
             return;

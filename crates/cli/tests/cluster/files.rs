@@ -1,12 +1,16 @@
 //! Input and output files, on a cluster that shares no file system with its user.
 
 use crate::support::{
-    TestCluster, eventually, launch,
+    TIDEWATER, TestCluster,
+    command::Running,
+    eventually, launch,
     programs::{behave, compiled},
 };
 use rand::RngCore;
-use std::fs;
-use tidewater_client::Launch;
+use std::io::{self, Write};
+use std::process::Command;
+use std::{fs, thread, time::Duration};
+use tidewater_client::{CONFIG_VARIABLE, Launch};
 
 fn random_bytes(len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
@@ -154,4 +158,55 @@ fn a_rotten_input_on_one_node_is_not_passed_on() {
             fs::write(copy, vec![0; 3 << 20]).unwrap();
         }
     });
+}
+
+#[test]
+fn a_local_file_is_replaced_only_when_that_is_asked_for() {
+    let cluster = TestCluster::start(1);
+    let text = |name: &str| fs::read_to_string(cluster.path(name)).unwrap();
+    fs::write(cluster.path("rows-0.csv"), "years of work\n").unwrap();
+    let run = format!("run '{}' 1 exit", compiled("rows.c").display());
+    cluster.tidewater(&run).failed(0, &["rows-0.csv", "--overwrite"]);
+    let job = cluster.client().jobs().unwrap()[0].id;
+    let beside = format!("rows-0.csv.job-{job}");
+    assert_eq!([text("rows-0.csv"), text(&beside)], ["years of work\n", "0,0\n"]);
+
+    assert_eq!(cluster.tidewater(&format!("fetch {job}")).ok(), format!("./{beside}\n"));
+    fs::write(cluster.path(&beside), "edited\n").unwrap();
+    cluster.tidewater(&format!("fetch {job}")).ok();
+    assert_eq!([text("rows-0.csv"), text(&beside)], ["years of work\n", "edited\n"]);
+
+    cluster.tidewater(&format!("fetch {job} --overwrite")).ok();
+    assert_eq!(text("rows-0.csv"), "0,0\n");
+}
+
+#[test]
+fn piped_standard_input_is_delivered_however_late_it_comes() {
+    let (cluster, bytes) = (TestCluster::start(1), random_bytes(300_000));
+    let (from, mut pipe) = io::pipe().unwrap();
+    let words = format!("run '{}' copy /dev/stdin", behave().display());
+    let config = cluster.config_path();
+    let mut run = Running::reading(from.into(), &cluster.path(""), Some(&config), &words);
+    thread::sleep(Duration::from_secs(1));
+    pipe.write_all(&bytes).unwrap();
+    drop(pipe);
+
+    let ran = run.finish();
+    assert!(ran.status == Some(0) && ran.stdout == bytes, "{:?}", ran.status);
+}
+
+/// As under `ssh` or a test runner, whose pipe may never be closed.
+#[test]
+fn a_silent_inherited_pipe_holds_up_no_job_and_is_never_shown_as_empty() {
+    let cluster = TestCluster::start(1);
+    let run = |args: &str| {
+        let (from, _open) = io::pipe().unwrap();
+        let line = format!("'{}' run '{}' {args}; exit $?", TIDEWATER, behave().display());
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &line]).env(CONFIG_VARIABLE, cluster.config_path());
+        shell.current_dir(cluster.path("")).stdin(from).output().unwrap()
+    };
+    assert!(run("leave result 1").status.success());
+    let read = run("copy /dev/stdin");
+    assert!(!read.status.success() && String::from_utf8_lossy(&read.stderr).contains("--stdin -"));
 }

@@ -24,6 +24,7 @@ mod quota;
 mod replay;
 mod sharing;
 mod spawning;
+mod stopping;
 mod support;
 mod tenants;
 mod tutorial;

@@ -219,3 +219,15 @@ fn room_is_made_for_a_lost_thread_when_free_memory_is_scattered() {
     cluster.kill("node-0").unwrap();
     comes_back(&cluster, jobs[0]);
 }
+
+#[test]
+fn once_join_or_wait_returns_that_quota_is_free() {
+    let cluster = TestCluster::start(3);
+    // Exactly four ranks and eight children fit, and the heaps of eight children but not of nine.
+    cluster.tidewater("tenant set default --max-threads 12 --max-memory 4GiB").ok();
+    for (jobs, args) in [(1, ["100", "0"]), (1, ["30", "420"]), (10, ["1", "420"])] {
+        for _ in 0..jobs {
+            cluster.succeeded(cluster.submit(&launch(&rust("relay"), 4, &args)));
+        }
+    }
+}

@@ -34,9 +34,19 @@ pub async fn wait(
     }
 }
 
-pub async fn cancel(caller: Caller, Path(job): Path<String>) -> Result<Json<JobInfo>> {
+#[derive(serde::Deserialize)]
+pub struct Force {
+    #[serde(default)]
+    force: bool,
+}
+
+pub async fn cancel(
+    caller: Caller,
+    Path(job): Path<String>,
+    Query(Force { force }): Query<Force>,
+) -> Result<Json<JobInfo>> {
     let cancelled = caller.with_job(&job, |state, job| {
-        state.cancel(job);
+        state.cancel(job, force);
         state.job(job)
     });
     cancelled.await.map(Json)

@@ -58,7 +58,7 @@ fn in_log(Record { thread, chunk }: Record) -> Option<LogRecord> {
     let stream = match chunk.stream {
         Stream::Stdout => LogStream::Stdout,
         Stream::Stderr => LogStream::Stderr,
-        Stream::File(_) | Stream::EmptyFile(_) => return None,
+        Stream::File(_) | Stream::EmptyFile(_) | Stream::Restart => return None,
     };
     Some(LogRecord { thread: thread.0, stream, bytes: chunk.bytes.into() })
 }

@@ -84,6 +84,10 @@ impl Files {
                     file.records.push(offset);
                 } else if let Stream::EmptyFile(name) = chunk.stream {
                     self.files.entry((thread, name)).or_default();
+                } else if chunk.stream == Stream::Restart {
+                    let of_thread = self.files.range((thread, String::new())..).map(|(key, _)| key);
+                    let void = Vec::from_iter(of_thread.take_while(|key| key.0 == thread).cloned());
+                    void.iter().for_each(|key| _ = self.files.remove(key));
                 }
             }
             self.listed_to = reader.offset;

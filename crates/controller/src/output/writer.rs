@@ -142,7 +142,7 @@ impl Open {
         while let Some(records) = reader.next(PIECE_BYTES).await? {
             for (_, Record { thread, chunk }) in records {
                 let end = ends.entry(thread).or_default();
-                *end = end.after(&chunk.bytes);
+                *end = end.before(&chunk).after(&chunk.bytes);
             }
         }
         Ok(Self {
@@ -158,6 +158,9 @@ impl Open {
 fn take_new(Record { thread, chunk }: Record, end: &mut Mark, frames: &mut Vec<u8>, start: u64) {
     if planted(Bug::SkipOutputDedup) {
         end.offset = chunk.offset;
+    }
+    if !chunk.bytes.is_empty() {
+        *end = end.before(&chunk);
     }
     let Some(known) = end.offset.checked_sub(chunk.offset) else { return };
     if chunk.stream.name_bytes() > Stream::LONGEST_NAME_BYTES {

@@ -52,11 +52,6 @@ impl State {
         }
     }
 
-    pub fn cancel(&mut self, job: JobId) {
-        self.directory.end_job(job, Outcome::Cancelled);
-        self.absorb_directory();
-    }
-
     /// Rings when the job has more output, or ends.
     pub fn bell(&self, job: JobId) -> watch::Receiver<()> {
         self.jobs[&job].bell.subscribe()
@@ -90,6 +85,7 @@ impl State {
 
     pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
         tracing::info!(job = %id, ?outcome, "job ended");
+        self.stopping.remove(&id);
         self.ledger.remove_job(id);
         self.planner.remove_job(id);
         self.plan_soon();

@@ -37,6 +37,9 @@ impl State {
             let (spec, recoveries) = (&job.submission.job, job.history.recoveries);
             let entries = entries.remove(&id).unwrap_or_default();
             state.directory.load_job(id, spec.home_bytes, recoveries, entries)?;
+            if let Some(outcome) = job.history.stopping.clone() {
+                state.directory.stop_job(id, outcome);
+            }
             state.planner.add_job(spec);
             state.published.recoveries.insert(id, recoveries);
         }
@@ -121,6 +124,7 @@ impl State {
             jobs: Default::default(),
             uploads: Uploads::new(now),
             lost: Default::default(),
+            stopping: Default::default(),
             gauges: Default::default(),
             gather_until: now,
             next_plan: now,

@@ -18,6 +18,7 @@ mod placement;
 mod published;
 mod rounds;
 mod sessions;
+mod stopping;
 mod storage;
 mod tenants;
 mod uploads;
@@ -79,6 +80,8 @@ pub struct State {
     uploads: uploads::Uploads,
     /// What no controller held when all of them last answered.
     lost: BTreeSet<Item>,
+    /// Jobs that are delivering their files, and when each last stored any.
+    stopping: BTreeMap<JobId, Duration>,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
@@ -111,6 +114,7 @@ impl State {
         self.cells.forget_silent(self.now);
         self.sample_gauges();
         self.age_uploads();
+        self.end_stalled_stops();
         if self.now >= self.next_capacity_check {
             self.check_capacity();
         }
@@ -169,6 +173,10 @@ impl State {
             }
         }
         changes.tallies.into_iter().for_each(|(job, tally)| self.count_job(job, tally));
+        changes.stopping.into_iter().for_each(|(job, outcome)| self.record_stop(job, outcome));
+        for (job, threads) in changes.undelivered {
+            self.job_mut(job).history.undelivered_threads = threads;
+        }
         changes.ended.into_iter().for_each(|(job, outcome)| self.record_end(job, outcome));
     }
 

@@ -182,6 +182,7 @@ impl State {
             }),
             exit_status,
             reason,
+            undelivered_threads: history.undelivered_threads,
             submitted_at: submission.submitted_at,
             ended_at: history.end.as_ref().map(|end| end.1),
         }
@@ -259,9 +260,16 @@ fn counters(counted: Counters) -> NodeCounters {
 
 fn why_waiting(
     job: &JobState,
-    Tally { unplaced, restoring, .. }: Tally,
+    Tally { unplaced, restoring, with_files, .. }: Tally,
     unsaved: u64,
 ) -> Option<String> {
+    if job.history.stopping.is_some() {
+        return Some(format!(
+            "it is ending, and {} threads have yet to deliver their files; `tidewater cancel \
+             --force` gives them up",
+            with_files
+        ));
+    }
     if unplaced > 0 {
         let why = job.unplaceable.as_deref().unwrap_or("most nodes are down, and expected back");
         Some(format!("{unplaced} threads have no node: {why}"))

@@ -64,6 +64,9 @@ pub struct JobInfo {
     pub exit_status: Option<u8>,
     /// Why it failed: "rank 3: stack overflow", say.
     pub reason: Option<String>,
+    /// How many of its threads had files that could not be delivered, or only in part.
+    #[serde(default)]
+    pub undelivered_threads: u64,
     pub submitted_at: f64,
     pub ended_at: Option<f64>,
 }

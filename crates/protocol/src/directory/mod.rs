@@ -9,10 +9,11 @@
 //! shows nobody an answer until the changes made before it are saved.
 
 mod ops;
+mod stopping;
 #[cfg(test)]
 mod tests;
 
-use crate::entry::{Entry, Op, Seat};
+use crate::entry::{Entry, Files, Op, Seat};
 use crate::wire::control::Location;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,8 @@ pub struct Directory {
     news: BTreeSet<Seat>,
     changed_entries: BTreeSet<ThreadKey>,
     changed_jobs: BTreeSet<JobId>,
+    stopping: Vec<(JobId, Outcome)>,
+    undelivered: Vec<(JobId, u64)>,
     ended: Vec<(JobId, Outcome)>,
 }
 
@@ -46,6 +49,8 @@ struct Threads {
     tally: Tally,
     /// Living ranks whose present copies have sent [`Op::Finish`].
     finished: BTreeSet<ThreadId>,
+    /// How the job will end, once its files are delivered.
+    stopping: Option<Outcome>,
 }
 
 /// A job's counts. All but `recoveries` follow from its entries.
@@ -57,6 +62,8 @@ pub struct Tally {
     pub restoring: u64,
     /// Living threads that have no owner.
     pub unplaced: u64,
+    /// Living threads that hold files.
+    pub with_files: u64,
     pub recoveries: u64,
 }
 
@@ -89,6 +96,10 @@ pub struct Changes {
     pub entries: Vec<(ThreadKey, Option<Entry>)>,
     /// Running jobs whose counts changed.
     pub tallies: Vec<(JobId, Tally)>,
+    /// Jobs that have begun to stop. After a load, tell the directory again.
+    pub stopping: Vec<(JobId, Outcome)>,
+    /// For jobs among `ended`, how many threads' files were given up, if any were.
+    pub undelivered: Vec<(JobId, u64)>,
     pub ended: Vec<(JobId, Outcome)>,
 }
 
@@ -145,9 +156,17 @@ impl Directory {
         Ok(())
     }
 
-    /// Removes all of a running job. Its first outcome is its only one.
+    /// Removes all of a running job at once, with any files that its threads hold. Its first outcome
+    /// is its only one.
     pub fn end_job(&mut self, job: JobId, outcome: Outcome) {
         let Some(threads) = self.jobs.get(&job) else { return };
+        let outcome = threads.stopping.clone().unwrap_or(outcome);
+        let is_undelivered =
+            |it: &&Entry| !it.exited && matches!(it.files, Files::Held | Files::Lost);
+        let undelivered = threads.entries.values().filter(is_undelivered).count() as u64;
+        if undelivered > 0 && outcome != Outcome::Succeeded {
+            self.undelivered.push((job, undelivered));
+        }
         for thread in Vec::from_iter(threads.entries.keys().copied()) {
             self.put(ThreadKey { job, thread }, None);
         }
@@ -216,6 +235,8 @@ impl Directory {
         Changes {
             entries: keys.into_iter().map(|key| (key, self.entry(key).cloned())).collect(),
             tallies: jobs.into_iter().map(|job| (job, self.jobs[&job].tally)).collect(),
+            stopping: take(&mut self.stopping),
+            undelivered: take(&mut self.undelivered),
             ended: take(&mut self.ended),
         }
     }
@@ -277,10 +298,11 @@ impl Directory {
 
     /// False if the job has no addresses left for a home. The thread will be one of `among`.
     fn give_birth(&mut self, key: ThreadKey, parent: Option<ThreadId>, among: u64) -> bool {
-        let Threads { addresses, home_bytes, .. } = self.threads(key.job);
+        let Threads { addresses, home_bytes, stopping, .. } = self.threads(key.job);
+        let must_stop = stopping.is_some();
         let roomy = addresses.reserve(home_class(*home_bytes, among));
         let Some(home) = roomy.or_else(|| addresses.reserve(*home_bytes)) else { return false };
-        self.put(key, Some(Entry { extents: vec![home], parent, ..Entry::default() }));
+        self.put(key, Some(Entry { extents: vec![home], parent, must_stop, ..Entry::default() }));
         true
     }
 
@@ -354,6 +376,7 @@ impl Tally {
             (&mut self.living, living),
             (&mut self.living_ranks, living && thread.rank().is_some()),
             (&mut self.restoring, entry.restoring),
+            (&mut self.with_files, living && entry.files == Files::Held),
             (&mut self.unplaced, living && entry.owner.is_none()),
         ] {
             *count = count.strict_add_signed(if applies { by } else { 0 });

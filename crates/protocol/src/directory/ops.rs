@@ -1,7 +1,7 @@
 //! What each [`Op`] does to an entry.
 
 use super::{Directory, Outcome};
-use crate::entry::{Entry, MOST_EXTENTS, Op, Seat};
+use crate::entry::{Entry, Files, MOST_EXTENTS, Op, Seat};
 use tidewater_model::{Epoch, Exit, JobId, ThreadId, ThreadKey};
 
 /// A thread whose worker has died this often, less what has been forgiven, fails its job.
@@ -24,6 +24,7 @@ impl Directory {
         };
         if entitled {
             self.carry_out(asker, key, entry.clone(), op);
+            self.end_if_stopped(key.job);
         }
     }
 
@@ -90,7 +91,16 @@ impl Directory {
             }
             Op::Retire if entry.exited => return self.put(key, None),
             Op::FailJob { reason } => {
-                return self.end_job(key.job, Outcome::Broken(reason.clone()));
+                if entry.restoring {
+                    self.lose_files(key);
+                }
+                return self.stop_job(key.job, Outcome::Broken(reason.clone()));
+            }
+            Op::HoldFiles if entry.files == Files::None && !entry.must_stop => {
+                entry.files = Files::Held;
+            }
+            Op::Stopped if entry.files == Files::Held && entry.must_stop => {
+                entry.files = Files::Delivered;
             }
             // A repeat, or one that was overtaken.
             _ => return,
@@ -111,7 +121,7 @@ impl Directory {
                  several jobs, each of which gets addresses of its own"
             )
         };
-        self.end_job(key.job, Outcome::Broken(trouble));
+        self.stop_job(key.job, Outcome::Broken(trouble));
     }
 
     fn exit(&mut self, key: ThreadKey, mut entry: Entry, exit: &Exit) {
@@ -121,7 +131,7 @@ impl Directory {
         self.put(key, Some(Entry { exited: true, restoring: false, ..entry }));
         let Some(rank) = key.thread.rank() else { return };
         if exit.status != 0 {
-            self.end_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
+            self.stop_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
         } else {
             self.end_if_finished(key.job);
         }
@@ -129,7 +139,8 @@ impl Directory {
 
     fn end_if_finished(&mut self, job: JobId) {
         let threads = self.threads(job);
-        if threads.tally.living_ranks == threads.finished.len() as u64 {
+        if threads.stopping.is_none() && threads.tally.living_ranks == threads.finished.len() as u64
+        {
             self.end_job(job, Outcome::Succeeded);
         }
     }
@@ -137,8 +148,14 @@ impl Directory {
     fn lose(&mut self, key: ThreadKey, owner: Seat) {
         let losses = self.losses.entry(key).or_default();
         *losses += 1;
-        if *losses < MOST_LOSSES {
-            return self.give_up(key, owner);
+        let losses = *losses;
+        self.give_up(key, owner);
+        if losses < MOST_LOSSES {
+            return;
+        }
+        // It gets one more worker, in which it is stopped for its files.
+        if losses > MOST_LOSSES {
+            self.lose_files(key);
         }
         let reason = format!(
             "the worker that ran thread {} has died {MOST_LOSSES} times; the program may be \
@@ -146,6 +163,12 @@ impl Directory {
              and the nodes' logs say how each one died",
             key.thread
         );
-        self.end_job(key.job, Outcome::Broken(reason));
+        self.stop_job(key.job, Outcome::Broken(reason));
+    }
+
+    fn lose_files(&mut self, key: ThreadKey) {
+        if let Some(entry) = self.entry(key).filter(|entry| entry.files == Files::Held) {
+            self.put(key, Some(Entry { files: Files::Lost, ..entry.clone() }));
+        }
     }
 }

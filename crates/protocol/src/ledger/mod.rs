@@ -62,7 +62,8 @@ pub struct Capacity {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Asker {
-    Node(SessionId),
+    /// With [`Want::first_asked`].
+    Node(SessionId, u64),
     Submission(JobId),
 }
 
@@ -155,17 +156,24 @@ impl Ledger {
         self.recall.reported(session);
         self.start_recall();
 
-        let asker = Asker::Node(session);
+        let asker = |want: &Want| Asker::Node(session, want.first_asked);
         let mut grants = Vec::with_capacity(wants.len());
         for want in wants {
-            let grant = self.decide(asker, want, want.need.bytes, now);
+            let grant = self.decide(asker(want), want, want.need.bytes, now);
             if let Grant::Granted(amount) = grant {
                 self.lease(session, want.tenant, amount);
             }
             grants.push(grant);
         }
         let answered = wants.iter().zip(&grants).filter(|(_, grant)| **grant != Grant::Later);
-        answered.for_each(|(want, _)| _ = self.tickets.remove(&(asker, want.tenant)));
+        answered.for_each(|(want, _)| _ = self.tickets.remove(&(asker(want), want.tenant)));
+        // What was granted goes to the node's purse, and may meet its other wants unasked.
+        for (want, _) in wants.iter().zip(&grants).filter(|(_, it)| matches!(it, Grant::Granted(_)))
+        {
+            self.tickets.retain(|&(asker, tenant), _| {
+                tenant != want.tenant || !matches!(asker, Asker::Node(of, _) if of == session)
+            });
+        }
         grants
     }
 
@@ -179,7 +187,8 @@ impl Ledger {
         now: Duration,
     ) -> Grant {
         let need = Amount { threads: ranks, bytes: ranks.saturating_mul(birth_bytes) };
-        let (asker, want) = (Asker::Submission(job), Want { tenant, need, extra: Amount::ZERO });
+        let (asker, want) =
+            (Asker::Submission(job), Want { tenant, need, extra: Amount::ZERO, first_asked: 0 });
         let grant = self.decide(asker, &want, birth_bytes, now);
         if let Grant::Granted(_) = grant {
             self.set_job(job, tenant, need, 0);

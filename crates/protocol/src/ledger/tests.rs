@@ -21,7 +21,8 @@ fn ledger() -> Ledger {
 
 /// A session that holds `held` bytes asks for `need` more.
 fn ask(ledger: &mut Ledger, session: SessionId, held: u64, need: u64) -> Grant {
-    let want = Want { tenant: TENANT, need: Amount::bytes(need), extra: Amount::ZERO };
+    let want =
+        Want { tenant: TENANT, need: Amount::bytes(need), extra: Amount::ZERO, first_asked: 0 };
     ledger.sync(session, &[(TENANT, Amount::bytes(held))], &[want], NOW).remove(0)
 }
 
@@ -72,7 +73,8 @@ fn racing_nodes_never_get_more_than_the_quota_between_them() {
     let (mut ledger, mut held) = (ledger(), [Amount::ZERO; 8]);
     let (need, extra) = (Amount { threads: 1, bytes: 30 }, Amount { threads: 4, bytes: 400 });
     for turn in 0..200 {
-        let (node, want) = (turn % held.len(), Want { tenant: TENANT, need, extra });
+        let (node, want) =
+            (turn % held.len(), Want { tenant: TENANT, need, extra, first_asked: 0 });
         for grant in ledger.sync(SessionId(node as u32), &[(TENANT, held[node])], &[want; 2], NOW) {
             if let Grant::Granted(amount) = grant {
                 held[node] += amount;
@@ -147,7 +149,8 @@ fn a_new_leader_assumes_the_worst_of_threads_that_were_already_lost() {
 fn children_that_a_lost_threads_log_may_name_are_not_granted_again() {
     let (mut ledger, threads) = (ledger(), |threads| Amount { threads, bytes: 0 });
     let ask = |ledger: &mut Ledger, session, count| {
-        let want = Want { tenant: TENANT, need: threads(count), extra: Amount::ZERO };
+        let want =
+            Want { tenant: TENANT, need: threads(count), extra: Amount::ZERO, first_asked: 0 };
         ledger.sync(session, &[], &[want], Duration::ZERO).remove(0)
     };
     ledger.set_tenant(TENANT, "t", Amount { threads: 8, bytes: 1000 });

@@ -4,6 +4,7 @@
 //! can be made again with the same arguments, here or after a move. It is worth making again when
 //! [`Effects::wake`] is set. Whether a call blocks is never logged, since the thread cannot tell.
 
+use super::exit::Life;
 use super::limits::{CRAMPED_DELAY, LARGEST_WRITE_BYTES, log_bytes};
 use super::log::Entry;
 use super::post::Key;
@@ -90,6 +91,9 @@ impl ThreadIo {
     /// Returns how many bytes were taken, which depends on their number alone.
     pub fn try_write(&mut self, stream: &Stream, bytes: &[u8], fx: &mut Effects) -> Poll<usize> {
         let bytes = &bytes[..bytes.len().min(LARGEST_WRITE_BYTES as usize)];
+        if self.life == Life::Stopped {
+            return self.write_after_stop(stream, bytes, fx);
+        }
         self.call(fx, |io, fx| {
             if io.output.is_full() {
                 return Poll::Pending;

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! A parent hears of the exit only after the output is stored, so what it prints after a join
-//! comes after all that the child printed.
+//! comes after all that the child printed. It also hears only after the directory has recorded the
+//! exit, so the child's quota is free when a join returns, and no crash can bring the child back.
 
 use super::post::Key;
 use super::{Effects, ThreadIo};
@@ -21,6 +22,8 @@ pub enum Life {
     Ended(Exit, Told),
     /// Going on could give a wrong answer, so nothing more leaves.
     Broken,
+    /// Its job is ending early, so nothing leaves but its files: see `stop`.
+    Stopped,
 }
 
 /// What the node has been told.
@@ -32,6 +35,10 @@ pub enum Told {
 }
 
 impl Life {
+    pub fn is_silent(&self) -> bool {
+        matches!(self, Self::Broken | Self::Stopped)
+    }
+
     /// The node may have forgotten what it was told.
     pub fn repeat(&mut self) {
         if let Self::Ended(_, told) = self {
@@ -56,6 +63,9 @@ impl ThreadIo {
             }
             (io.life, io.wait, io.sending) = (Life::Flushing(exit), None, false);
             io.output.finish_line();
+            if io.parent.is_some() {
+                io.log.need();
+            }
             io.inbox.close(&mut fx.post(io.identity));
         });
     }
@@ -70,19 +80,28 @@ impl ThreadIo {
         if let Life::Flushing(exit) = &self.life
             && self.output.is_stored()
             && self.children.are_recorded(self.children.spawned())
+            && (self.parent.is_none() || self.log.is_safe(self.log.end()))
         {
             let reason = exit.reason.as_deref().unwrap_or_default();
             let status = [&[join::EXITED, exit.status], reason.as_bytes()].concat();
             self.life = Life::Ended(exit.clone(), Told::Nothing);
             if let Some(peer) = self.parent {
-                self.hold(Key { peer, port: port::JOIN }, &status, fx);
-                self.release_mail(fx);
+                let key = Key { peer, port: port::JOIN };
+                match self.outbox.push(key, &status, false, &mut fx.post(self.identity)) {
+                    Ok(upto) => self.exit_message = Some(upto),
+                    Err(_) => return self.diverged(self.me(), "sent other messages", fx),
+                }
             }
+        }
+        // The parent has ended, or has heard already from an earlier copy of this thread.
+        if self.outbox.bytes() == 0 {
+            self.tell_parent_of_exit(fx);
         }
         // That there is no more mail is news like any other, and must not be taken back.
         // A rank that failed keeps quiet, or its receivers might fail first and hide the cause.
         if let Life::Ended(exit, _) = &self.life
             && (exit.status == 0 || self.parent.is_some())
+            && self.exit_message.is_none()
             && !self.outbox.is_finished()
             && self.log.is_safe(self.log.end())
         {
@@ -100,6 +119,12 @@ impl ThreadIo {
         if *told == Told::Exited && !holds_mail {
             *told = Told::Drained;
             fx.events.push(Event::Drained);
+        }
+    }
+
+    pub(super) fn tell_parent_of_exit(&mut self, fx: &mut Effects) {
+        if let Some((upto, peer)) = self.exit_message.take().zip(self.parent) {
+            self.outbox.release(Key { peer, port: port::JOIN }, upto, &mut fx.post(self.identity));
         }
     }
 

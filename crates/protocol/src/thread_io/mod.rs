@@ -27,6 +27,7 @@ mod post;
 mod receive;
 mod saves;
 mod slack;
+mod stop;
 #[cfg(test)]
 mod tests;
 
@@ -64,7 +65,12 @@ pub struct ThreadIo {
     outbox: Outbox,
     /// Messages that may not leave yet, oldest first.
     held: VecDeque<Held>,
+    /// The message that tells its parent of the exit, as a count of that stream's fragments, until
+    /// the exit is recorded.
+    exit_message: Option<u64>,
     output: Output,
+    /// The directory knows that the thread has files.
+    files_recorded: bool,
     children: Children,
     saves: Saves,
     /// The receive that the thread is blocked in.
@@ -158,7 +164,9 @@ impl ThreadIo {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             held: VecDeque::new(),
+            exit_message: None,
             output: Output::default(),
+            files_recorded: false,
             children: Children::default(),
             saves: Saves::default(),
             wait: None,
@@ -256,8 +264,15 @@ impl ThreadIo {
 
     /// Takes the node's answers and confirmations, and ignores its other commands.
     pub fn command(&mut self, command: Command, fx: &mut Effects) {
+        if let (Life::Stopped, Command::Stored(mark)) = (&self.life, &command) {
+            return self.stored_after_stop(*mark, fx);
+        }
         self.step(fx, |io, fx| {
             match (command, io.need) {
+                (Command::ExitRecorded, _) => io.tell_parent_of_exit(fx),
+                (Command::FilesRecorded, Some(Need::Files)) => {
+                    (io.need, io.files_recorded, fx.wake) = (None, true, true);
+                }
                 (Command::Epoch(epoch), _) => io.set_epoch(epoch),
                 (Command::Logged(offset), _) => io.log.logged(offset),
                 (Command::Saved, _) => io.saved(fx),
@@ -343,7 +358,7 @@ impl ThreadIo {
             .into_iter()
             .flatten()
             .min()
-            .filter(|_| self.life != Life::Broken)
+            .filter(|_| !self.life.is_silent())
     }
 
     pub fn tick(&mut self, fx: &mut Effects) {
@@ -373,13 +388,13 @@ impl ThreadIo {
         fx.wake = true;
     }
 
-    /// Makes a change, then lets out all that may now leave. Does nothing once broken.
+    /// Makes a change, then lets out all that may now leave. Does nothing once broken or stopped.
     fn step<T>(
         &mut self,
         fx: &mut Effects,
         change: impl FnOnce(&mut Self, &mut Effects) -> T,
     ) -> Option<T> {
-        if self.life == Life::Broken {
+        if self.life.is_silent() {
             return None;
         }
         let first_packet = fx.packets.len();

@@ -37,6 +37,12 @@ pub struct Output {
 }
 
 impl Output {
+    pub fn starting_at(mark: Mark) -> Self {
+        let at = mark.offset;
+        let (stored, let_go) = (mark, mark);
+        Self { stored, let_go, sent: at, cleared: at, whole: at, written: at, ..Self::default() }
+    }
+
     pub fn is_full(&self) -> bool {
         self.unstored.len() as u64 >= OUTPUT_BYTES
     }

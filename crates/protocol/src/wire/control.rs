@@ -247,6 +247,9 @@ pub struct Want {
     pub tenant: TenantId,
     pub need: Amount,
     pub extra: Amount,
+    /// The sequence number of the sync that first asked for this. A refusal must rest on what nodes
+    /// have said since then, or it could count quota that the asker knows to be free.
+    pub first_asked: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -300,6 +303,19 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// Where a copy that is stopped at this epoch begins to deliver its files. That is past all
+    /// ordinary output, and past all that a copy at an earlier epoch can have delivered.
+    pub fn restart(epoch: Epoch) -> Self {
+        Self { offset: (1u64 << 60).saturating_add(epoch.0.saturating_mul(1 << 40)), crc: 0 }
+    }
+
+    /// The point that this chunk follows on from, if the store had got to `self` before it.
+    #[must_use]
+    pub fn before(self, chunk: &OutputChunk) -> Self {
+        let jumps = chunk.stream == Stream::Restart && chunk.offset > self.offset;
+        if jumps { Self { offset: chunk.offset, crc: 0 } } else { self }
+    }
+
     #[must_use]
     pub fn after(self, bytes: &[u8]) -> Self {
         Self {
@@ -317,6 +333,8 @@ pub enum Stream {
     File(String),
     /// Output is numbered by byte, so a file with none is told by one byte that means nothing.
     EmptyFile(String),
+    /// One byte at a [`Mark::restart`]. The thread's files so far are void, and follow anew.
+    Restart,
 }
 
 impl Stream {
@@ -326,7 +344,7 @@ impl Stream {
     /// The length of the file's name, or 0 for a standard stream.
     pub fn name_bytes(&self) -> usize {
         match self {
-            Self::Stdout | Self::Stderr => 0,
+            Self::Stdout | Self::Stderr | Self::Restart => 0,
             Self::File(name) | Self::EmptyFile(name) => name.len(),
         }
     }

@@ -89,6 +89,15 @@ pub enum Command {
     /// For a prepared thread: the next piece of the mail that the record in `Land` leaves out. An
     /// empty one ends it.
     Luggage(Bytes),
+    /// Answers `Exited`: the directory has the exit, so the thread no longer counts against quota.
+    ExitRecorded,
+    /// Answers `Need::Files`.
+    FilesRecorded,
+    /// The job has failed or been cancelled, so the thread never runs again. With `deliver`, it sends
+    /// its files out as they are, and then says `Stopped`.
+    Stop {
+        deliver: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +179,8 @@ pub enum Event {
     Whole {
         stalled: Duration,
     },
+    /// After `Stop`: all of the thread's files are stored.
+    Stopped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +191,8 @@ pub enum Need {
     Child,
     /// An extent of this class.
     Extent { len: u64 },
+    /// Record that the thread has files, which a job that ends early must wait for.
+    Files,
 }
 
 /// All of a thread that is not in its pages.

@@ -200,6 +200,11 @@ impl Seat {
                     thread.io.set_epoch(epoch);
                 }
             }
+            Command::Stop { deliver } => {
+                if let Some(thread) = self.thread() {
+                    thread.stop(deliver, fx);
+                }
+            }
             Command::Delivered(pages) => {
                 if let Some(thread) = self.thread() {
                     thread.deliver(&pages, fx);

@@ -32,7 +32,7 @@ use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
 
 /// In every record, after the charge. Raised whenever a record or a log changes shape or meaning.
-pub const RECORD_VERSION: u32 = 4;
+pub const RECORD_VERSION: u32 = 5;
 
 /// What all the threads of a worker have in common.
 pub struct Program {
@@ -81,6 +81,10 @@ enum Next {
     /// Hand over the written files, and end.
     Exit(Exit),
     Nothing,
+    /// Its job is ending early. It hands over its files if they are wanted, and never runs again.
+    Stop {
+        deliver: bool,
+    },
 }
 
 /// Where a thread stands once its calls have been answered as far as they can be.
@@ -204,9 +208,20 @@ impl Thread {
         !matches!(self.state.next, Next::Nothing)
     }
 
+    /// Its job has failed or been cancelled. A thread that is exiting delivers its files anyway.
+    pub fn stop(&mut self, deliver: bool, fx: &mut Effects) {
+        let is_under_way = matches!(self.state.next, Next::Exit(_) | Next::Stop { .. });
+        if !is_under_way && !self.io.has_exited() {
+            self.state.next = Next::Stop { deliver };
+            self.state.notices.clear();
+            self.io.stop(fx);
+        }
+    }
+
     /// How long it has left to sleep, if it is asleep.
     pub fn alarm(&self) -> Option<Duration> {
-        self.sleep_left().filter(|_| !self.is_parked())
+        let is_stopped = matches!(self.state.next, Next::Stop { .. });
+        self.sleep_left().filter(|_| !self.is_parked() && !is_stopped)
     }
 
     pub fn add_cpu_time(&mut self, time: Duration) {
@@ -262,7 +277,13 @@ impl Thread {
                     return Err(Stop::Missing(Wanted::Page(address)));
                 }
             }
-            Next::Nothing => return Err(Stop::Blocked),
+            Next::Nothing | Next::Stop { deliver: false } => return Err(Stop::Blocked),
+            Next::Stop { deliver: true } => {
+                self.require_all_pages()?;
+                self.hand_over_files(fx)?;
+                self.io.finish_stopping(fx);
+                return Err(Stop::Blocked);
+            }
             Next::Gate => {
                 let result = self.gate_call(fx)?;
                 self.finish_call(result as u64);

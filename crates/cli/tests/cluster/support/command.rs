@@ -22,6 +22,10 @@ pub struct Running {
 impl Running {
     /// `words` are split at spaces, except inside single quotes.
     pub fn tidewater(dir: &Path, config: Option<&Path>, words: &str) -> Self {
+        Self::reading(Stdio::null(), dir, config, words)
+    }
+
+    pub fn reading(stdin: Stdio, dir: &Path, config: Option<&Path>, words: &str) -> Self {
         let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
         let mut command = Command::new(TIDEWATER);
         for (index, part) in words.split('\'').enumerate() {
@@ -30,7 +34,7 @@ impl Running {
                 _ => command.arg(part),
             };
         }
-        command.current_dir(dir).env_remove(CONFIG_VARIABLE).stdin(Stdio::null());
+        command.current_dir(dir).env_remove(CONFIG_VARIABLE).stdin(stdin);
         command.envs(config.map(|config| (CONFIG_VARIABLE, config)));
         command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
         Self { child: command.spawn().unwrap(), stdout, stderr }

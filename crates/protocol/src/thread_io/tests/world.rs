@@ -280,6 +280,7 @@ impl World {
                 thread.wants_save = true;
                 return self.save_if_wanted(id);
             }
+            Event::Exited { .. } => Command::ExitRecorded,
             Event::Drained => {
                 (thread.io, thread.retired, thread.epoch) = (None, true, thread.epoch.settled());
                 return;

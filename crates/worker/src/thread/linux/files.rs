@@ -120,7 +120,7 @@ impl Thread {
 
     pub(super) fn lseek(&mut self, descriptor: u64, offset: i64, whence: i32) -> Outcome {
         let node = self.open_file(descriptor)?.node.clone();
-        if matches!(node, Node::Stdin | Node::Stdout | Node::Stderr) {
+        if matches!(node, Node::Stdin | Node::UnsentStdin | Node::Stdout | Node::Stderr) {
             return fail(libc::ESPIPE);
         }
         let len = self.node_len(&node);
@@ -194,7 +194,7 @@ impl Thread {
 pub fn identify(node: &Node) -> (u64, u32) {
     let (pipe, device) = (libc::S_IFIFO | 0o600, libc::S_IFCHR | 0o666);
     match node {
-        Node::Stdin => (1, pipe),
+        Node::Stdin | Node::UnsentStdin => (1, pipe),
         Node::Stdout => (2, pipe),
         Node::Stderr => (3, pipe),
         Node::Null => (4, device),

@@ -1,8 +1,8 @@
 //! The calls that take a path.
 
 use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER};
-use super::{fail, files::identify};
-use crate::thread::{Outcome, Stop, Thread};
+use super::{fail, files::identify, standard_input};
+use crate::thread::{Outcome, Stop, Thread, ready};
 use tidewater_protocol::thread_io::Effects;
 
 /// A folder's descriptor or `AT_FDCWD`, and the address of a path that starts there.
@@ -29,7 +29,7 @@ impl Thread {
             Ok(_) if has(libc::O_DIRECTORY) => return fail(libc::ENOTDIR),
             // The thread's own file then hides the input, as when a case's folder has old results.
             Ok(Node::Input(_)) if writes && has(libc::O_TRUNC) => {
-                self.check_can_make(&path)?;
+                self.check_can_make(&path, fx)?;
                 if self.io.ranks() > 1 {
                     let text =
                         || format!("it has replaced {path}, but other ranks still read the input");
@@ -42,9 +42,10 @@ impl Thread {
                 self.resize(file, 0, fx)?;
                 Node::Written(file)
             }
+            Ok(Node::Stdin) => standard_input(&self.program.job, self.io.me()),
             Ok(node) => node,
             Err(_) if has(libc::O_CREAT) => {
-                self.check_can_make(&path)?;
+                self.check_can_make(&path, fx)?;
                 self.state.process.tree.create(path)
             }
             Err(missing) => {
@@ -113,12 +114,12 @@ impl Thread {
         Ok(len)
     }
 
-    pub(super) fn mkdir(&mut self, path: PathArg) -> Outcome {
+    pub(super) fn mkdir(&mut self, path: PathArg, fx: &mut Effects) -> Outcome {
         let path = self.resolve(path)?;
         if self.find(&path).is_ok() {
             return fail(libc::EEXIST);
         }
-        self.check_can_make(&path)?;
+        self.check_can_make(&path, fx)?;
         self.state.process.tree.made.insert(path.clone(), Node::Folder(path));
         Ok(0)
     }
@@ -151,7 +152,7 @@ impl Thread {
             }
             (Ok(Node::Written(_) | Node::Input(_)), true) => return fail(libc::ENOTDIR),
             (Ok(Node::Written(_)), false) => {}
-            _ => self.check_can_make(&to)?,
+            _ => self.check_can_make(&to, fx)?,
         }
         let tree = &self.state.process.tree;
         if (tree.longest_below(&from) + to.len()) as u64 >= LONGEST_PATH_BYTES {
@@ -240,7 +241,10 @@ impl Thread {
         Ok(0)
     }
 
-    fn check_can_make(&mut self, path: &str) -> Outcome<()> {
+    fn check_can_make(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
+        if path.starts_with(JOB_FOLDER) {
+            ready(self.io.try_record_files(fx))?;
+        }
         if !is_writable(path) {
             self.notice("write", || {
                 format!("it cannot write {path}: give a relative path, or one in /tmp")

@@ -43,19 +43,26 @@ pub struct Process {
 
 impl Process {
     pub fn new(job: &Job, me: ThreadId, heap_start: u64) -> Self {
-        let named = job.spec.env.iter().find(|(name, _)| name == STDIN_VARIABLE && me.0 == 0);
-        let input =
-            named.and_then(|(_, file)| job.spec.inputs.iter().position(|it| it.name == *file));
-        let stdin = input.map_or(Node::Stdin, Node::Input);
         Self {
             clocks: Default::default(),
             fibres: Default::default(),
             random: machine::Random::new(&job.seed, me),
             yielded: false,
             heap: heap_start..heap_start,
-            descriptors: files::Descriptors::standard(stdin),
+            descriptors: files::Descriptors::standard(standard_input(job, me)),
             tree: tree::Tree::new(),
             signals: Default::default(),
+        }
+    }
+}
+
+/// Rank 0 reads the input that the job names for that. Every other thread's is empty.
+fn standard_input(job: &Job, me: ThreadId) -> Node {
+    match job.spec.env.iter().find(|(name, _)| name == STDIN_VARIABLE && me.0 == 0) {
+        None => Node::Stdin,
+        Some((_, file)) => {
+            let input = job.spec.inputs.iter().position(|input| input.name == *file);
+            input.map_or(Node::UnsentStdin, Node::Input)
         }
     }
 }
@@ -183,8 +190,8 @@ impl Thread {
             Sysno::truncate => self.truncate((HERE, a), b, fx),
             Sysno::readlink => self.readlink((HERE, a), b, c),
             Sysno::readlinkat => self.readlink((a, b), c, d),
-            Sysno::mkdir => self.mkdir((HERE, a)),
-            Sysno::mkdirat => self.mkdir((a, b)),
+            Sysno::mkdir => self.mkdir((HERE, a), fx),
+            Sysno::mkdirat => self.mkdir((a, b), fx),
             Sysno::unlink => self.unlink((HERE, a), 0, fx),
             Sysno::rmdir => self.unlink((HERE, a), libc::AT_REMOVEDIR, fx),
             Sysno::unlinkat => self.unlink((a, b), c as i32, fx),

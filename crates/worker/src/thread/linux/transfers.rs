@@ -3,7 +3,7 @@
 use super::fail;
 use super::tree::{Contents, JOB_FOLDER, Node};
 use crate::thread::{Outcome, Stop, Thread, ready};
-use tidewater_model::PAGE_BYTES;
+use tidewater_model::{Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -57,6 +57,11 @@ impl Thread {
         let range = offset.min(size)..offset.saturating_add(len).min(size);
         match node {
             Node::Folder(_) => return fail(libc::EISDIR),
+            Node::UnsentStdin => {
+                let reason = "it read its standard input, which was not sent; run it with \
+                              `--stdin -` to wait for that, or with `< /dev/null`";
+                return Err(Stop::Exit(Exit { status: 1, reason: Some(reason.into()) }));
+            }
             Node::Random => return self.getrandom(address, len),
             Node::Zero => {
                 return Ok(self

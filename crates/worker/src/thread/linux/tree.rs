@@ -34,6 +34,8 @@ pub enum Node {
     Written(u64),
     /// By its absolute path.
     Folder(String),
+    /// The user has a standard input that was not sent, so it must not be shown as empty.
+    UnsentStdin,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -251,6 +251,8 @@ impl Rig {
             // The thread asks again wherever it lands.
             _ if seen.moving || seen.place != place => return,
             Event::Drained => return,
+            Event::Stopped => panic!("no thread is stopped here"),
+            Event::Need(Need::Files) => vec![Command::FilesRecorded],
             Event::Spawn { .. } | Event::Need(Need::Child) => panic!("these programs do not spawn"),
             Event::Log { from, bytes } => {
                 let range = from as usize..from as usize + bytes.len();
@@ -274,6 +276,7 @@ impl Rig {
                     Stream::Stderr => seen.stderr.extend(new),
                     Stream::EmptyFile(name) => drop(seen.files.insert(name, Vec::new())),
                     Stream::File(name) => seen.files.entry(name).or_default().extend(new),
+                    Stream::Restart => panic!("no thread is stopped here"),
                 }
                 vec![Command::Stored(Mark::default().after(&seen.output))]
             }

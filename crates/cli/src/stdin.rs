@@ -1,0 +1,85 @@
+//! What becomes of `run`'s own standard input.
+//!
+//! A job's standard input is one of its input files, so it is read to its end before the job starts.
+//! That must not hang on a pipe which a script has merely inherited, and which nobody will close.
+//! Such a pipe is left alone, and the job fails if it reads from it. It is never shown as empty.
+
+use crate::show;
+use anyhow::{Context, Result};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use std::fs::{self, File, Metadata};
+use std::io::{self, Seek};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::{thread, time::Duration};
+
+/// The name of the input that holds what was piped in.
+const INPUT_NAME: &str = ".stdin";
+/// How long an inherited pipe is given to show that it has something for the job.
+const FIRST_BYTE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
+
+pub enum Stdin {
+    Empty,
+    File(PathBuf),
+    Unsent,
+}
+
+/// Decides what the job reads. `chosen` is the value of `--stdin`. A copy is made in `scratch`.
+pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<Stdin> {
+    let mut own = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let about = own.metadata()?;
+    match chosen {
+        Some(path) if path == "-" => copy(own, scratch),
+        Some(path) if path.is_file() => Ok(Stdin::File(path.into())),
+        Some(path) => {
+            let file = File::open(path).map_err(anyhow::Error::from);
+            let copied = file.and_then(|file| copy(file, scratch));
+            copied.with_context(|| format!("--stdin {} is not a file", path.display()))
+        }
+        None if about.file_type().is_char_device() || about.is_dir() => Ok(Stdin::Empty),
+        None if !is_inherited(&about) => copy(own, scratch),
+        // The script may be reading its list of jobs from it.
+        None if about.is_file() => {
+            let position = own.stream_position()?;
+            let copied = copy(own.try_clone()?, scratch);
+            own.seek(io::SeekFrom::Start(position))?;
+            copied
+        }
+        None => match wait_for_first_byte(&own)? {
+            PollFlags::HUP => Ok(Stdin::Empty),
+            ready if ready.is_empty() || detach => Ok(Stdin::Unsent),
+            _ => copy(own, scratch),
+        },
+    }
+}
+
+/// Whether the parent process reads the same, so that it was not set up for this command alone.
+/// A shell's pipeline is never made of a socket, but runtimes give their children one unasked.
+fn is_inherited(about: &Metadata) -> bool {
+    let parents = fs::metadata(format!("/proc/{}/fd/0", std::os::unix::process::parent_id()));
+    let is_same = |it: Metadata| (it.dev(), it.ino()) == (about.dev(), about.ino());
+    about.file_type().is_socket() || parents.map_or(true, is_same)
+}
+
+fn wait_for_first_byte(pipe: &File) -> io::Result<PollFlags> {
+    let mut watched = [PollFd::new(pipe, PollFlags::IN)];
+    poll(&mut watched, Some(&FIRST_BYTE_TIMEOUT))?;
+    Ok(watched[0].revents())
+}
+
+fn copy(mut from: File, scratch: &Path) -> Result<Stdin> {
+    let (_copying, copied) = mpsc::channel::<()>();
+    thread::spawn(move || {
+        if copied.recv_timeout(EXPLAIN_AFTER) == Err(RecvTimeoutError::Timeout) {
+            show::note("the job starts when standard input ends; `< /dev/null` gives it none");
+        }
+    });
+    let path = scratch.join(INPUT_NAME);
+    let bytes = io::copy(&mut from, &mut File::create(&path)?);
+    let bytes =
+        bytes.with_context(|| format!("cannot copy standard input to {}", path.display()))?;
+    Ok(if bytes == 0 { Stdin::Empty } else { Stdin::File(path) })
+}
