@@ -35,6 +35,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [etcd's lost write](etcd-lost-write.md) | Some versions of etcd lose a write when they are killed, so Tidewater runs only the version that it was tested on. |
 | [Rebuilding etcd](etcd-rebuild.md) | When no majority can resume, the cluster is rebuilt from its best log. |
 | [Health](health.md) | One command says whether a machine may be lost, from answers given after it was asked. |
+| [Limits on the API](api-limits.md) | A tenant is charged for the time that its requests took, and a flood displaces only its own connections. |
 | [The user's side](the-users-side.md) | Every request is short and safe to repeat, so a client outlives its controller. |
 | [Scale](scale.md) | What broke on the way to 1,000 nodes, in order, and how each was mended. |
 | [Separate machines](fleet.md) | What 16 and 100 VMs showed that one machine had not, and a checkpoint carried from Intel to AMD. |

@@ -162,7 +162,9 @@ impl Threads {
 #[command(after_help = "\
 Examples:
   tidewater move 3fa9 --to node-2
-  tidewater move 3fa9 --to node-1 --rank 0 --rank 5")]
+  tidewater move 3fa9 --to node-1 --rank 0 --rank 5
+
+A tenant's moves are rate limited, and the planner may undo them.")]
 pub struct Move {
     #[command(flatten)]
     job: Job,

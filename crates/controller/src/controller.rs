@@ -1,5 +1,6 @@
 //! What a controller has whether or not it leads, and its turns at leading.
 
+use crate::api::Limits;
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::leader::Leader;
@@ -24,6 +25,7 @@ pub struct Controller {
     pub store: Arc<Store>,
     pub steward: Arc<Steward>,
     pub callers: Callers,
+    pub limits: Limits,
     endpoint: Endpoint,
     pub catalog: Catalog,
     leader: RwLock<Option<Arc<Leader>>>,
@@ -39,8 +41,9 @@ impl Controller {
     ) -> Self {
         let (store, leader) = (Arc::new(store), RwLock::default());
         let steward = Steward::start(endpoint.clone(), settings.address.clone(), settings.lease);
+        let limits = Limits::default();
         let callers = Callers::new(settings.lease);
-        Self { callers, settings, admin_token, store, steward, endpoint, catalog, leader }
+        Self { callers, settings, admin_token, store, steward, limits, endpoint, catalog, leader }
     }
 
     /// This controller's term, if no other can have begun yet.

@@ -99,7 +99,7 @@ async fn run(args: Args) -> anyhow::Result<()> {
     let controller = Arc::new(Controller::new(settings, admin_token, endpoint, catalog, store));
     tokio::spawn(keep_trimming());
     tokio::spawn(port::serve(controller.clone(), incoming));
-    tokio::spawn(api::serve(controller.clone(), https, credentials.https_server_config()));
+    let _api = api::Server::start(controller.clone(), https, credentials.https_server_config())?;
     tokio::select! {
         outcome = controller.take_turns() => outcome,
         _ = interrupt.recv() => Ok(()),

@@ -72,7 +72,7 @@ pub struct Membership {
     pub version: u64,
 }
 
-/// The part of a job that never changes.
+/// The part of a job that does not change while it runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submission {
     pub job: Job,

@@ -55,3 +55,12 @@ pub struct Exit {
     /// Why, if the thread did not choose to end: "stack overflow", say.
     pub reason: Option<String>,
 }
+
+impl JobSpec {
+    /// About how much the arguments, the environment and the list of inputs take in a record.
+    pub fn description_bytes(&self) -> u64 {
+        let env = self.env.iter().flat_map(|(name, value)| [name, value]);
+        let texts = self.args.iter().chain(env).chain(self.inputs.iter().map(|input| &input.name));
+        (texts.map(|text| text.len() + 2).sum::<usize>() + 40 * self.inputs.len()) as u64
+    }
+}

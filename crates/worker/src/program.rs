@@ -53,7 +53,12 @@ pub enum BadProgram {
 }
 
 pub fn inspect(file: &[u8]) -> Result<Footprint, BadProgram> {
-    Ok(Image::parse(file)?.footprint())
+    inspect_head(file, file.len() as u64)
+}
+
+/// As [`inspect`], from just the start of the file, which must have its headers.
+pub fn inspect_head(head: &[u8], file_bytes: u64) -> Result<Footprint, BadProgram> {
+    Ok(Image::parse_head(head, file_bytes)?.footprint())
 }
 
 /// A checked program. Addresses count from the start of the image.
@@ -82,10 +87,15 @@ pub(crate) struct Segment {
 
 impl Image {
     pub fn parse(file: &[u8]) -> Result<Self, BadProgram> {
+        Self::parse_head(file, file.len() as u64)
+    }
+
+    fn parse_head(head: &[u8], file_bytes: u64) -> Result<Self, BadProgram> {
         use BadProgram::Corrupt;
-        let (header, headers) = read_headers(file)?;
+        let (header, headers) = read_headers(head)?;
         let loads = || headers.iter().filter(|h| h.p_type(LE) == elf::PT_LOAD && h.p_memsz(LE) > 0);
-        let segments = loads().map(|h| Segment::parse(h, file)).collect::<Result<Vec<_>, _>>()?;
+        let segments =
+            loads().map(|h| Segment::parse(h, file_bytes)).collect::<Result<Vec<_>, _>>()?;
         let last = segments.last().ok_or(Corrupt("it has nothing to load"))?;
         if segments.len() > MAX_SEGMENTS
             || segments.windows(2).any(|pair| pair[0].memory.end > pair[1].memory.start)
@@ -140,10 +150,10 @@ impl Image {
 }
 
 impl Segment {
-    fn parse(header: &elf::ProgramHeader64<LE>, file: &[u8]) -> Result<Self, BadProgram> {
+    fn parse(header: &elf::ProgramHeader64<LE>, file_bytes: u64) -> Result<Self, BadProgram> {
         let (at, len) = (header.p_vaddr(LE), header.p_memsz(LE));
         let (offset, file_len) = header.file_range(LE);
-        if offset.saturating_add(file_len) > file.len() as u64 {
+        if offset.saturating_add(file_len) > file_bytes {
             return Err(BadProgram::Corrupt("a segment lies beyond the end of the file"));
         }
         if at.saturating_add(len) > MAX_IMAGE_BYTES

@@ -2,53 +2,96 @@
 
 use super::Caller;
 use crate::error::{Error, Result};
+use crate::state::State;
 use crate::store::{Item, PIECE_BYTES};
 use axum::body::{Body, HttpBody};
 use axum::extract::Path;
 use axum::http::StatusCode;
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::time::Duration;
-use tidewater_model::{Digest, INPUT_SPACE};
+use tidewater_model::{Digest, INPUT_SPACE, TenantId};
 use tokio::task::block_in_place;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const SILENCE: Duration = Duration::from_secs(120);
 /// No larger file could be mapped by a job.
 const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
+/// A file that could not be confirmed is garbage, and has been collected by then.
+const UNCONFIRMED_COUNTS_FOR: Duration = Duration::from_secs(3600);
 
 pub async fn has(caller: Caller, Path(digest): Path<String>) -> Result<()> {
-    let digest = parse(&digest)?;
-    caller.leader.store.hold(Item::Blob(digest)).await.map_err(store_error)?;
-    match keep(&caller, digest).await {
+    match keep(&caller, caller.scope.tenant(), &[parse(&digest)?]).await {
         // A refusal has no body here, so it is left for the upload to make.
         Err(Error::Refused(why)) => Err(Error::NotFound(why)),
         outcome => outcome.map(drop),
     }
 }
 
-/// Returns a stored file's size, once a majority of the controllers hold it and the catalog has it
-/// as the caller's. Only then may the caller be told that it is stored.
-pub async fn keep(caller: &Caller, digest: Digest) -> Result<u64> {
-    let (leader, store) = (&caller.leader, &caller.leader.store);
-    store.secure(Item::Blob(digest)).await.map_err(store_error)?;
-    let bytes = std::fs::metadata(store.blobs().path(digest)).map_err(store_error)?.len();
-    let kept = leader.decide(|state| {
-        state.check_upload(caller.scope, digest, Some(bytes))?;
-        state.keep_upload(caller.scope, digest, bytes);
-        Ok(bytes)
+/// Returns the sizes of stored files, once a majority of the controllers hold them and the catalog
+/// has them as `owner`'s. Only then may the caller be told that they are stored.
+pub async fn keep(
+    caller: &Caller,
+    owner: Option<TenantId>,
+    digests: &[Digest],
+) -> Result<Vec<u64>> {
+    let store = &caller.leader.store;
+    let size = |digest| std::fs::metadata(store.blobs().path(digest)).map(|file| file.len());
+    // Asking for a file keeps it from being collected, so the room for it must come first.
+    let here = Vec::from_iter(digests.iter().filter_map(|&it| Some((it, size(it).ok()?))));
+    caller.decide(|state| state.check_uploads(caller.scope, &here)).await??;
+    let mut files = Vec::new();
+    for &digest in digests {
+        store.secure(Item::Blob(digest)).await.map_err(store_error)?;
+        files.push((digest, size(digest).map_err(store_error)?));
+    }
+    let kept = caller.decide(|state| {
+        state.check_uploads(caller.scope, &files)?;
+        files.iter().for_each(|&(digest, bytes)| state.keep_upload(owner, digest, bytes));
+        Ok(files.iter().map(|(_, bytes)| *bytes).collect())
     });
     kept.await?
 }
 
 pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> Result<StatusCode> {
-    let (store, digest) = (&caller.leader.store, parse(&digest)?);
-    let declared = body.size_hint().exact();
-    let counted =
-        caller.leader.decide_at_once(|state| state.check_upload(caller.scope, digest, declared));
-    let writer = counted.clone().map_err(io::Error::other);
-    let writer = writer.and_then(|()| block_in_place(|| store.blobs().writer(digest)));
-    let mut writer = writer.map(|writer| BufWriter::with_capacity(PIECE_BYTES, writer));
+    let digest = parse(&digest)?;
+    let (store, declared) = (&caller.leader.store, body.size_hint().exact());
+    // A file that is here already is only checked. A second copy would need room of its own.
+    let is_here = block_in_place(|| store.has_sound_blob(digest)).map_err(store_error)?;
+    let reserve = |state: &mut State| state.reserve_upload(caller.scope, digest, declared);
+    let room = if is_here { Ok(None) } else { caller.decide(reserve).await?.map(Some) };
+    let room = match room {
+        Ok(room) => room,
+        Err(refusal) => return receive(body, io::sink()).await.and(Err(refusal)),
+    };
+    if is_here {
+        let found = Digest(receive(body, blake3::Hasher::new()).await?.finalize().into());
+        if found != digest {
+            let text = format!("the bytes hash to {found}, not {digest}; send the file again");
+            return Err(Error::Invalid(text));
+        }
+    } else {
+        let writer = match block_in_place(|| store.blobs().writer(digest)) {
+            Ok(writer) => receive(body, writer).await?,
+            Err(error) => return receive(body, io::sink()).await.and(Err(store_error(error))),
+        };
+        block_in_place(|| writer.finish()).map_err(store_error)?;
+    }
+    // The file is on the disk now, so a client that hangs up must not escape its charge.
+    let confirm = tokio::spawn(async move {
+        let kept = keep(&caller, caller.scope.tenant(), &[digest]).await;
+        if kept.is_err() {
+            tokio::spawn(sleep(UNCONFIRMED_COUNTS_FOR).map(move |()| drop(room)));
+        }
+        kept
+    });
+    confirm.await.map_err(|_| Error::NotLeader)?.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Copies the body into `writer`. After a failure the rest is still read, or the client would never
+/// hear why.
+async fn receive<W: Write>(body: Body, writer: W) -> Result<W> {
+    let mut writer = Ok(BufWriter::with_capacity(PIECE_BYTES, writer));
     let (mut body, mut bytes) = (body.into_data_stream(), 0);
     let broken = || Error::Invalid("the upload broke off; send it again".into());
     while let Some(piece) = timeout(SILENCE, body.next()).await.map_err(|_| broken())? {
@@ -57,13 +100,9 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
         if bytes > MOST_BYTES {
             return Err(Error::Invalid(format!("an upload is at most {MOST_BYTES} bytes")));
         }
-        // After a failure the rest is still read, or the client would never hear why.
         writer = writer.and_then(|mut to| block_in_place(|| to.write_all(&piece)).map(|()| to));
     }
-    counted?;
-    block_in_place(|| writer?.into_inner()?.finish()).map_err(store_error)?;
-    keep(&caller, digest).await?;
-    Ok(StatusCode::NO_CONTENT)
+    block_in_place(|| writer?.into_inner().map_err(io::Error::from)).map_err(store_error)
 }
 
 pub fn store_error(error: io::Error) -> Error {

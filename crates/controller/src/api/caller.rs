@@ -1,24 +1,56 @@
-//! Who is asking.
+//! Who is asking, and what the request holds of its tenant's [limits](super::limits).
 
+use super::connections::Connection;
+use super::limits::TenantLimits;
+use crate::clock;
 use crate::controller::Controller;
 use crate::error::{Error, Result};
 use crate::leader::Leader;
 use crate::state::{Scope, State, TokenHash};
-use axum::extract::FromRequestParts;
-use axum::http::{header, request::Parts};
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequestParts, Request};
+use axum::http::{Method, header, request::Parts};
+use axum::middleware::Next;
+use axum::response::Response;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_model::JobId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The holder of a valid token, who has reached the leader.
+#[derive(Clone)]
 pub struct Caller {
     pub leader: Arc<Leader>,
     pub scope: Scope,
+    /// `None` for the administrator.
+    pub limits: Option<Arc<TenantLimits>>,
+    slot: Slot,
 }
 
 /// The holder of the administrator's token.
 pub struct Admin(pub Arc<Leader>);
 
+/// A request's place among those that its tenant may have under way.
+#[derive(Clone, Default)]
+struct Slot(Arc<Mutex<Option<OwnedSemaphorePermit>>>);
+
 impl Caller {
+    /// As [`Leader::decide`], and charges the time to the caller's tenant.
+    pub async fn decide<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Result<T> {
+        let Some(limits) = &self.limits else { return self.leader.decide(decision).await };
+        let turn = limits.leader_time.turn().await;
+        let mut began = Duration::ZERO;
+        let held = self.leader.hold(|state| {
+            began = clock::now();
+            decision(state)
+        });
+        turn.charge(began, clock::now());
+        self.leader.release(held).await
+    }
+
     /// Decides something about the caller's job whose id starts with `prefix`.
     pub async fn with_job<T>(
         &self,
@@ -29,8 +61,46 @@ impl Caller {
             let job = state.find_job(self.scope, prefix)?;
             Ok(decision(state, job))
         };
-        self.leader.decide(decision).await?
+        self.decide(decision).await?
     }
+
+    /// As [`Leader::wait_for`]. A request that only waits holds nothing, so it gives up its slot.
+    pub async fn wait_for<T>(&self, future: impl Future<Output = T>, patience: Duration) {
+        let slots = self.slot.0.lock().take().map(|permit| permit.semaphore().clone());
+        self.leader.wait_for(future, patience).await;
+        if let Some(slots) = slots {
+            self.slot.take_from(slots).await;
+        }
+    }
+}
+
+impl Slot {
+    async fn take_from(&self, slots: Arc<Semaphore>) {
+        let permit = slots.acquire_owned().await.expect("it is never closed");
+        *self.0.lock() = Some(permit);
+    }
+}
+
+/// Keeps a request's slot taken until its reply has left, so that unread replies cannot pile up.
+pub async fn hold_slot(mut request: Request, next: Next) -> Response {
+    struct Reply {
+        bytes: Bytes,
+        _slot: Slot,
+    }
+    impl AsRef<[u8]> for Reply {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    let slot = Slot::default();
+    request.extensions_mut().insert(slot.clone());
+    let (head, body) = next.run(request).await.into_parts();
+    let attach = move |bytes| Bytes::from_owner(Reply { bytes, _slot: slot.clone() });
+    let body = match body.size_hint().exact() {
+        Some(_) => attach(axum::body::to_bytes(body, usize::MAX).await.unwrap_or_default()).into(),
+        None => Body::from_stream(body.into_data_stream().map_ok(attach)),
+    };
+    Response::from_parts(head, body)
 }
 
 impl FromRequestParts<Arc<Controller>> for Caller {
@@ -47,7 +117,17 @@ impl FromRequestParts<Arc<Controller>> for Caller {
             // Nobody has a token before it is durable, and a revocation may safely act early.
             false => leader.decide_at_once(|state| state.scope_of(token))?,
         };
-        Ok(Self { leader, scope })
+        request.extensions.get::<Arc<Connection>>().inspect(|it| it.identify(scope));
+        let slot: Slot = request.extensions.remove().expect("`hold_slot` wraps every route");
+        let limits = scope.tenant().map(|tenant| controller.limits.of(tenant));
+        if let Some(limits) = &limits {
+            let path = request.uri.path();
+            let is_long =
+                request.method == Method::PUT || path.ends_with("/file") || path.ends_with("/move");
+            let slots = if is_long { &limits.long_requests } else { &limits.short_requests };
+            slot.take_from(slots.clone()).await;
+        }
+        Ok(Self { leader, scope, limits, slot })
     }
 }
 
@@ -56,7 +136,7 @@ impl FromRequestParts<Arc<Controller>> for Admin {
 
     async fn from_request_parts(request: &mut Parts, controller: &Arc<Controller>) -> Result<Self> {
         match Caller::from_request_parts(request, controller).await? {
-            Caller { leader, scope: Scope::Admin } => Ok(Self(leader)),
+            Caller { leader, scope: Scope::Admin, .. } => Ok(Self(leader)),
             _ => Err(Error::Forbidden("only the administrator's token may do this".into())),
         }
     }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 const INSPECT_PATIENCE: Duration = Duration::from_secs(3);
 
 pub async fn list(caller: Caller) -> Result<Json<Vec<JobInfo>>> {
-    caller.leader.decide(|state| state.jobs(caller.scope)).await.map(Json)
+    caller.decide(|state| state.jobs(caller.scope)).await.map(Json)
 }
 
 pub async fn wait(
@@ -30,7 +30,7 @@ pub async fn wait(
         if info.state.has_ended() || Instant::now() >= deadline {
             return Ok(Json(info));
         }
-        caller.leader.wait_for(bell.changed(), deadline - Instant::now()).await;
+        caller.wait_for(bell.changed(), deadline - Instant::now()).await;
     }
 }
 

@@ -19,7 +19,7 @@ pub async fn metrics(
     caller: Caller,
     extract::State(controller): extract::State<Arc<Controller>>,
 ) -> Result<impl IntoResponse> {
-    let mut page = caller.leader.decide(|state| render(state, caller.scope)).await?;
+    let mut page = caller.decide(|state| render(state, caller.scope)).await?;
     if caller.scope == Scope::Admin {
         page += &render_health(&crate::health::check(&caller.leader, &controller.catalog).await?);
     }

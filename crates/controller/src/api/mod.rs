@@ -1,12 +1,14 @@
 //! The HTTPS API. `docs/API.md` describes the routes.
 //!
 //! Invariant: every handler outside [`public`] takes a [`Caller`], so none runs without a token, and
-//! every answer comes through
-//! [`Leader::decide`](crate::leader::Leader::decide), so none shows what is not durable.
+//! every answer comes through [`Caller::decide`], so none shows what is not durable, and its cost is
+//! charged to whoever asked.
 
 mod blobs;
 mod caller;
+mod connections;
 mod jobs;
+mod limits;
 mod metrics;
 mod moves;
 mod nodes;
@@ -17,7 +19,8 @@ mod server;
 mod submit;
 mod tenants;
 
-pub use server::serve;
+pub use limits::Limits;
+pub use server::Server;
 
 use crate::controller::Controller;
 use crate::error::Error;
@@ -65,6 +68,7 @@ fn router(controller: Arc<Controller>) -> Router {
         .nest("/v1", routes)
         .layer(DefaultBodyLimit::max(MOST_JSON_BYTES))
         .layer(middleware::map_response(as_problem))
+        .layer(middleware::from_fn(caller::hold_slot))
         .with_state(controller)
 }
 

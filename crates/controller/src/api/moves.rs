@@ -1,7 +1,10 @@
 //! Moves asked for by hand, and drains. Both are done when the directory says so, and not before.
 
+use super::limits::Turn;
 use super::{Admin, Caller, Patience};
+use crate::clock;
 use crate::error::{Error, Result};
+use crate::state::PendingMove;
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
@@ -14,34 +17,33 @@ use tokio::time::{Instant, sleep};
 /// After this the nodes are asked again, which also renews the planner's hands-off.
 const MOVE_PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+const MOST_NAMED_THREADS: usize = 100_000;
 
 pub async fn move_threads(
     caller: Caller,
     Path(job): Path<String>,
-    Json(asked): Json<Move>,
+    Json(Move { to, threads }): Json<Move>,
 ) -> Result<Json<Moved>> {
-    let begun = caller.with_job(&job, |state, job| {
-        let (to, mut pending) = state.begin_move(job, &asked.to, asked.threads.as_deref())?;
-        let sources = state.continue_move(job, to, &mut pending)?;
-        state.remember_move_by_hand(job, to, &pending);
-        Ok((job, to, pending, sources))
-    });
-    let (job, to, mut pending, mut sources) = begun.await??;
-    let (leader, threads) = (&caller.leader, pending.len() as u64);
-    let mut wait = Duration::ZERO;
-    while !pending.is_empty() {
-        let replies = join_all(sources.into_iter().map(async |(address, threads)| {
-            leader.ask_node(&address, &Request::Move { job, threads, to }, MOVE_PATIENCE).await
-        }));
-        let refusal = replies.await.into_iter().find_map(|reply| match reply {
-            Ok(Reply::Moved(Err(why))) => Some(why),
-            _ => None,
-        });
-        sources = leader.decide(|state| state.continue_move(job, to, &mut pending)).await??;
-        match (pending.len(), refusal) {
-            (0, _) => {}
+    if threads.as_ref().is_some_and(|threads| threads.len() > MOST_NAMED_THREADS) {
+        let text = format!("a move names at most {MOST_NAMED_THREADS} threads; make several");
+        return Err(Error::Invalid(text));
+    }
+    let begun =
+        caller.with_job(&job, |state, job| state.begin_move(caller.scope, job, &to, threads));
+    let mut pending = begun.await??;
+    let (threads, mut wait) = (pending.threads_left(), Duration::ZERO);
+    loop {
+        let turn = match &caller.limits {
+            Some(limits) => Some(limits.moving_time.turn().await),
+            None => None,
+        };
+        // A client that hangs up must not escape the charge for what it has set going.
+        let step = tokio::spawn(step(caller.clone(), turn, pending));
+        let refusal;
+        (pending, refusal) = step.await.map_err(|_| Error::NotLeader)??;
+        match (pending.threads_left(), refusal) {
+            (0, _) => return Ok(Json(Moved { threads })),
             (left, Some(why)) => {
-                let to = &asked.to;
                 let text = format!("{left} of {threads} threads could not move to {to}: {why}");
                 return Err(Error::Refused(text));
             }
@@ -53,7 +55,26 @@ pub async fn move_threads(
             }
         }
     }
-    Ok(Json(Moved { threads }))
+}
+
+/// Has the nodes move the next of the threads. Returns the rest, and any reason why one could not go.
+async fn step(
+    caller: Caller,
+    turn: Option<Turn>,
+    mut pending: PendingMove,
+) -> Result<(PendingMove, Option<String>)> {
+    let sources = caller.decide(|state| state.continue_move(&mut pending)).await??;
+    let (job, to, began) = (pending.job, pending.to, clock::now());
+    let replies = join_all(sources.into_iter().map(async |(address, threads)| {
+        caller.leader.ask_node(&address, &Request::Move { job, threads, to }, MOVE_PATIENCE).await
+    }));
+    let refusal = replies.await.into_iter().find_map(|reply| match reply {
+        Ok(Reply::Moved(Err(why))) => Some(why),
+        _ => None,
+    });
+    turn.into_iter().for_each(|turn| turn.charge(began, clock::now()));
+    caller.decide(|state| state.drop_arrived(&mut pending)).await?;
+    Ok((pending, refusal))
 }
 
 pub async fn drain(

@@ -28,7 +28,7 @@ pub async fn cluster(
     caller: Caller,
     State(controller): State<Arc<Controller>>,
 ) -> Result<Json<ClusterInfo>> {
-    let tenant = caller.leader.decide(|state| match caller.scope {
+    let tenant = caller.decide(|state| match caller.scope {
         Scope::Admin => None,
         Scope::Tenant(id) => Some(state.tenant_name(id)),
     });
@@ -55,15 +55,11 @@ pub struct Known {
 }
 
 pub async fn overview(caller: Caller, Query(known): Query<Known>) -> Result<Json<Overview>> {
-    caller
-        .leader
-        .decide(|state| state.overview(caller.scope, known.shares_after_at))
-        .await
-        .map(Json)
+    caller.decide(|state| state.overview(caller.scope, known.shares_after_at)).await.map(Json)
 }
 
 pub async fn list(caller: Caller) -> Result<Json<Vec<NodeInfo>>> {
-    caller.leader.decide(|state| state.nodes(caller.scope)).await.map(Json)
+    caller.decide(|state| state.nodes(caller.scope)).await.map(Json)
 }
 
 #[derive(Deserialize)]
@@ -82,11 +78,11 @@ pub async fn forget(
 }
 
 pub async fn shares(caller: Caller) -> Result<Json<Vec<ShareInfo>>> {
-    caller.leader.decide(|state| state.shares(caller.scope)).await.map(Json)
+    caller.decide(|state| state.shares(caller.scope)).await.map(Json)
 }
 
 pub async fn decisions(caller: Caller, Query(since): Query<Since>) -> Result<Json<Vec<Decision>>> {
-    caller.leader.decide(|state| state.decisions(caller.scope, since.from_serial)).await.map(Json)
+    caller.decide(|state| state.decisions(caller.scope, since.from_serial)).await.map(Json)
 }
 
 pub async fn arrivals(

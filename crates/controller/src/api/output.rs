@@ -39,7 +39,7 @@ pub async fn log(
             caller.with_job(&job, |state, job| (state.output(job), state.bell(job))).await?;
         let mut reader = Reader::new(caller.leader.store.clone(), segments, offset);
         if reader.is_at_end() && !ended && Instant::now() < deadline {
-            caller.leader.wait_for(bell.changed(), deadline - Instant::now()).await;
+            caller.wait_for(bell.changed(), deadline - Instant::now()).await;
             continue;
         }
         // A page is empty only at the end, however much of the output went to files.
@@ -84,7 +84,7 @@ pub async fn file(
     let (leader, store) = (&caller.leader, &caller.leader.store);
     // Locked first, so that the listing cannot get ahead of these segments.
     let mut listing = leader.outputs.listing(job).lock_owned().await;
-    let (segments, _) = leader.decide(|state| state.output(job)).await?;
+    let (segments, _) = caller.decide(|state| state.output(job)).await?;
     listing.catch_up(store.clone(), segments.clone()).await?;
     let file = listing.files.get(&(ThreadId(thread), name.clone())).cloned().ok_or_else(|| {
         Error::NotFound(format!("thread {thread} of job {job} has written no file named {name}"))

@@ -1,28 +1,67 @@
-//! Accepts HTTPS connections. A stranger can hold a socket for a few seconds, and nothing more.
+//! Accepts HTTPS connections.
+//!
+//! They are served by threads of their own, so that no flood of handshakes or requests is ever queued
+//! ahead of a node's heartbeat.
 
+use super::connections::Connections;
 use crate::controller::Controller;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
-/// Further clients wait in the kernel's queue, so that descriptors are left for nodes.
-const MOST_CONNECTIONS: usize = 4096;
+/// Connections that have shown a token. Strangers may have half as many.
+const MOST_CONNECTIONS: u64 = 4096;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 const IDLE_PATIENCE: Duration = Duration::from_secs(60);
+/// For each connection, each way. It also bounds a request's headers.
+const BUFFER_BYTES: usize = 64 << 10;
 
-pub async fn serve(controller: Arc<Controller>, listener: TcpListener, tls: ServerConfig) {
+/// Serves clients until it is dropped.
+pub struct Server(Option<Runtime>);
+
+impl Server {
+    pub fn start(
+        controller: Arc<Controller>,
+        listener: TcpListener,
+        tls: ServerConfig,
+    ) -> io::Result<Self> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut runtime = Builder::new_multi_thread();
+        runtime.worker_threads((cores / 2).clamp(1, 4)).thread_name("api").enable_all();
+        let (listener, runtime) = (listener.into_std()?, runtime.build()?);
+        runtime.spawn(async move {
+            let listener = TcpListener::from_std(listener).expect("it was just a tokio socket");
+            serve(controller, listener, tls).await
+        });
+        Ok(Self(Some(runtime)))
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+async fn serve(controller: Arc<Controller>, listener: TcpListener, tls: ServerConfig) {
     let (tls, router) = (TlsAcceptor::from(Arc::new(tls)), super::router(controller));
-    let connections = Arc::new(Semaphore::new(MOST_CONNECTIONS));
-    while let Ok(permit) = connections.clone().acquire_owned().await {
-        let socket = match listener.accept().await {
-            Ok((socket, _)) => socket,
+    // Most descriptors are left for nodes and files.
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let most = MOST_CONNECTIONS.min(files / 4) as usize;
+    let connections = Connections::new(most / 2, most);
+    loop {
+        let (socket, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!("cannot accept a client: {error}");
                 sleep(Duration::from_millis(100)).await;
@@ -30,15 +69,30 @@ pub async fn serve(controller: Arc<Controller>, listener: TcpListener, tls: Serv
             }
         };
         _ = socket.set_nodelay(true);
-        let (handshake, service) = (tls.accept(socket), TowerToHyperService::new(router.clone()));
-        tokio::spawn(async move {
-            if let Ok(Ok(stream)) = timeout(HANDSHAKE_PATIENCE, handshake).await {
+        let connection = Arc::new(connections.accept(from.ip()));
+        let (router, known_as) = (TowerToHyperService::new(router.clone()), connection.clone());
+        let service = service_fn(move |mut request: hyper::Request<_>| {
+            request.extensions_mut().insert(known_as.clone());
+            router.call(request)
+        });
+        let handshake = timeout(HANDSHAKE_PATIENCE, tls.accept(socket));
+        let converse = async move {
+            if let Ok(Ok(stream)) = handshake.await {
                 let mut http = http1::Builder::new();
                 http.timer(TokioTimer::new()).header_read_timeout(IDLE_PATIENCE);
+                // A reply is queued and not copied, so it keeps its slot until it has been sent.
+                http.max_buf_size(BUFFER_BYTES).writev(true);
                 // A client that hangs up or talks garbage is its own concern.
                 _ = http.serve_connection(TokioIo::new(stream), service).await;
             }
-            drop(permit);
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                () = converse => {}
+                () = connection.evicted() => {}
+            }
         });
+        // Lets an evicted connection close before the next is opened.
+        tokio::task::yield_now().await;
     }
 }

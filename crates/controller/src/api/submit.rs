@@ -1,17 +1,16 @@
 //! Checks a request for a job, makes its files safe, and has it admitted.
 
 use super::Caller;
-use super::blobs::store_error;
+use super::blobs::{keep, store_error};
 use crate::error::{Error, Result};
-use crate::state::Admission;
-use crate::store::{Item, Store};
+use crate::state::{Admission, Scope};
+use crate::store::Store;
 use axum::Json;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::api::{JobInfo, Submit};
 use tidewater_model::units::Size;
-use tidewater_model::{Digest, Extent, INPUT_SPACE, Input, JobSpec};
+use tidewater_model::{Extent, INPUT_SPACE, Input, JobSpec};
 use tidewater_sabotage::{Bug, Step, planted, reach};
 use tidewater_worker::program::{self, Footprint};
 use tokio::task::block_in_place;
@@ -19,35 +18,42 @@ use tokio::time::{Instant, sleep};
 
 /// A job's description is one record of the catalog, and goes to every node that runs it.
 const MOST_DESCRIPTION_BYTES: usize = 256 << 10;
+const LONGEST_NAME_BYTES: usize = 255;
 const MOST_PROGRAM_BYTES: u64 = 2 << 30;
+/// All that is read of a program. Linkers put its headers first.
+const HEAD_BYTES: usize = 256 << 10;
 /// How long to hold a request while the free quota is found out. The client then asks again.
 const PATIENCE: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(5);
 
 pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<JobInfo>> {
-    let leader = &caller.leader;
+    check(&submit).map_err(Error::Invalid)?;
     let find = |state: &mut crate::state::State| {
         let tenant = state.tenant_for(caller.scope, submit.tenant.as_deref())?;
         Ok((tenant, state.submitted(tenant, &submit.key)?.map(|job| state.job(job))))
     };
-    let tenant = match leader.decide(find).await?? {
+    let tenant = match caller.decide(find).await?? {
         (_, Some(earlier)) => return Ok(Json(earlier)),
         (tenant, None) => tenant,
     };
-    check(&submit).map_err(Error::Invalid)?;
-    let footprint = inspect(&leader.store, &submit).await?;
+    let digests = [submit.program].into_iter().chain(submit.inputs.iter().map(|it| it.digest));
+    let sizes = keep(&caller, Some(tenant), &Vec::from_iter(digests)).await?;
+    let footprint = inspect(&caller.leader.store, &submit, sizes[0])?;
     let key = if planted(Bug::SkipSubmissionDedup) {
         rand::random::<u64>().to_string()
     } else {
         submit.key.clone()
     };
     let one_cpu_kind = submit.one_cpu_kind;
-    let spec = specify(&leader.store, submit).await?;
+    let spec = specify(submit, &sizes[1..])?;
     let admission = Admission { tenant, key, spec, footprint, seed: rand::random(), one_cpu_kind };
 
     let deadline = Instant::now() + PATIENCE;
     loop {
-        let admitted = leader.decide(|state| {
+        let admitted = caller.decide(|state| {
+            if caller.scope != Scope::Admin && state.submitted(tenant, &admission.key)?.is_none() {
+                state.check_records(tenant, 1, admission.spec.description_bytes())?;
+            }
             let job = state.admit(&admission)?;
             state.settle();
             Ok(state.job(job))
@@ -68,6 +74,10 @@ fn check(submit: &Submit) -> Result<(), String> {
         return Err("a job needs at least one thread; raise -n".into());
     } else if submit.key.is_empty() || submit.name.is_empty() {
         return Err("a job needs a name, and a key that its retries share".into());
+    } else if submit.key.len().max(submit.name.len()) > LONGEST_NAME_BYTES {
+        return Err(format!(
+            "a job's name and its key are at most {LONGEST_NAME_BYTES} bytes each"
+        ));
     } else if bytes > MOST_DESCRIPTION_BYTES {
         return Err(format!(
             "the job's arguments, environment and input names take {}, and at most {} fit; pass \
@@ -92,16 +102,17 @@ fn check(submit: &Submit) -> Result<(), String> {
     Ok(())
 }
 
-async fn inspect(store: &Arc<Store>, submit: &Submit) -> Result<Footprint> {
-    let (name, bytes) = (&submit.name, secure(store, submit.program).await?);
+fn inspect(store: &Store, submit: &Submit, bytes: u64) -> Result<Footprint> {
+    let name = &submit.name;
     if bytes > MOST_PROGRAM_BYTES {
         let (size, most) = (Size(bytes), Size(MOST_PROGRAM_BYTES));
         let text = format!("{name} is {size}, and a program is at most {most}; strip it");
         return Err(Error::Invalid(text));
     }
     let footprint = block_in_place(|| {
-        let file = std::fs::read(store.blobs().path(submit.program)).map_err(store_error)?;
-        program::inspect(&file).map_err(|bad| Error::Invalid(format!("cannot run {name}: {bad}")))
+        let head = store.blobs().read(submit.program, 0, HEAD_BYTES).map_err(store_error)?;
+        program::inspect_head(&head, bytes)
+            .map_err(|bad| Error::Invalid(format!("cannot run {name}: {bad}")))
     })?;
     if let Some(cap) = submit.memory_cap_bytes.filter(|&cap| cap < footprint.birth_bytes) {
         return Err(Error::Invalid(format!(
@@ -114,7 +125,7 @@ async fn inspect(store: &Arc<Store>, submit: &Submit) -> Result<Footprint> {
     Ok(Footprint { home_bytes, ..footprint })
 }
 
-async fn specify(store: &Arc<Store>, submit: Submit) -> Result<JobSpec> {
+fn specify(submit: Submit, input_sizes: &[u64]) -> Result<JobSpec> {
     let Submit { name, program, args, env, ranks, memory_cap_bytes, .. } = submit;
     let every = submit.checkpoint_every_s.map(|seconds| {
         let every = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds < 1e9);
@@ -123,11 +134,9 @@ async fn specify(store: &Arc<Store>, submit: Submit) -> Result<JobSpec> {
         })
     });
     let checkpoint_every = every.transpose()?;
-    let mut inputs = Vec::new();
-    for input in submit.inputs {
-        let bytes = secure(store, input.digest).await?;
-        inputs.push(Input { name: input.name, digest: input.digest, bytes });
-    }
+    let sized = submit.inputs.into_iter().zip(input_sizes);
+    let inputs =
+        Vec::from_iter(sized.map(|(it, &bytes)| Input { name: it.name, digest: it.digest, bytes }));
     let (total, most) =
         (inputs.iter().map(|input| input.bytes).sum(), INPUT_SPACE.end - INPUT_SPACE.start);
     if total > most {
@@ -136,10 +145,4 @@ async fn specify(store: &Arc<Store>, submit: Submit) -> Result<JobSpec> {
         return Err(Error::Invalid(text));
     }
     Ok(JobSpec { name, program, args, env, inputs, ranks, memory_cap_bytes, checkpoint_every })
-}
-
-/// Returns the blob's size once a majority of the controllers hold it.
-async fn secure(store: &Arc<Store>, digest: Digest) -> Result<u64> {
-    store.secure(Item::Blob(digest)).await.map_err(store_error)?;
-    Ok(std::fs::metadata(store.blobs().path(digest)).map_err(store_error)?.len())
 }

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use tidewater_model::api::{TenantChange, TenantInfo, Token};
 
 pub async fn list(caller: Caller) -> Result<Json<Vec<TenantInfo>>> {
-    caller.leader.decide(|state| state.tenants(caller.scope)).await.map(Json)
+    caller.decide(|state| state.tenants(caller.scope)).await.map(Json)
 }
 
 pub async fn add(

@@ -15,6 +15,8 @@ const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
 pub(super) struct JobState {
     pub submission: Submission,
     pub history: History,
+    /// The size of the submission's arguments, environment and list of inputs.
+    pub description_bytes: u64,
     /// Why the planner last had no node for its threads.
     pub unplaceable: Option<String>,
     /// Why its output last could not be stored.
@@ -26,7 +28,8 @@ pub(super) struct JobState {
 impl JobState {
     pub fn new(submission: Submission) -> Self {
         let (history, unplaceable, output_trouble, bell) = Default::default();
-        Self { submission, history, unplaceable, output_trouble, bell }
+        let description_bytes = submission.job.spec.description_bytes();
+        Self { submission, history, description_bytes, unplaceable, output_trouble, bell }
     }
 
     pub fn ring(&self) {
@@ -90,10 +93,21 @@ impl State {
         self.planner.remove_job(id);
         self.plan_soon();
         self.jobs[&id].ring();
+        self.drop_description(id);
         let uptime = self.uptime();
         self.change_history(id, |history| {
             (history.end, history.ended_at_uptime) = (Some((outcome, clock::unix_s())), uptime);
         });
+    }
+
+    /// An ended job is on record for weeks, and nothing shows these.
+    fn drop_description(&mut self, id: JobId) {
+        let job = self.jobs.get_mut(&id).expect("the job is on record");
+        if std::mem::take(&mut job.description_bytes) > 0 {
+            let spec = &mut job.submission.job.spec;
+            (spec.args, spec.env, spec.inputs) = Default::default();
+            self.writes.put(Key::Submission(id), &job.submission);
+        }
     }
 
     pub(super) fn change_history(&mut self, id: JobId, change: impl FnOnce(&mut History)) {

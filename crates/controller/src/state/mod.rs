@@ -25,6 +25,7 @@ mod uploads;
 mod views;
 
 pub use admission::Admission;
+pub use moves::PendingMove;
 pub use published::Batch;
 pub use tenants::{Scope, TokenHash};
 

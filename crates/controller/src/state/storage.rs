@@ -4,16 +4,19 @@
 //! Nothing that was confirmed is ever deleted to make room. An upload past a tenant's limit is
 //! refused, and a job that writes past it fails.
 
-use super::{Scope, State};
+use super::State;
 use crate::error::{Error, Result};
 use crate::store::{Item, Segment};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use tidewater_model::units::Size;
 use tidewater_model::{Digest, JobId, TenantId};
 use tidewater_protocol::directory::Outcome;
 
-/// What even an empty file costs.
-const LEAST_UPLOAD_BYTES: u64 = 4096;
+/// The catalog is small, and every leader holds all of it in memory. So each tenant has this much of
+/// it, whatever its limit on the disks.
+const MOST_RECORD_BYTES: u64 = 128 << 20;
+/// What a job or an upload takes of that, apart from a running job's description.
+const RECORD_BYTES: u64 = 512;
 
 impl State {
     /// The job's confirmed output, and whether the job has ended.
@@ -65,59 +68,65 @@ impl State {
         })
     }
 
-    /// Checks that the caller has room for a file that it is about to upload, or to keep.
-    pub fn check_upload(&self, scope: Scope, digest: Digest, bytes: Option<u64>) -> Result<()> {
-        let Some(tenant) = scope.tenant().filter(|&it| self.storage_limit(it).is_some()) else {
-            return Ok(());
-        };
-        let unsized_upload = || Error::Invalid("an upload needs a Content-Length".into());
-        let bytes = bytes.ok_or_else(unsized_upload)?.max(LEAST_UPLOAD_BYTES);
-        let counted = self.uploads.get(Some(tenant), digest).map_or(0, |upload| upload.bytes);
-        let shortfall = self.storage_shortfall(tenant, bytes.saturating_sub(counted));
-        shortfall.map_or(Ok(()), |why| Err(Error::Refused(why)))
-    }
-
     /// Fails the job unless its tenant has room for `bytes` more of output.
     pub fn make_room_for_output(&mut self, job: JobId, bytes: u64) -> Result<()> {
         let tenant = self.jobs.get(&job).map(|job| job.submission.job.tenant);
-        let Some(why) = tenant.and_then(|it| self.storage_shortfall(it, bytes)) else {
-            return Ok(());
-        };
-        self.directory.end_job(job, Outcome::Broken(why.clone()));
+        let Some(Err(why)) = tenant.map(|it| self.check_storage(it, bytes)) else { return Ok(()) };
+        self.directory.end_job(job, Outcome::Broken(why.to_string()));
         self.absorb_directory();
-        Err(Error::Refused(why))
+        Err(why)
     }
 
+    /// A running job's program and inputs are among its tenant's uploads.
     pub(super) fn storage_bytes(&self, tenant: TenantId) -> u64 {
-        let mut files = BTreeMap::from_iter(self.uploads.of(tenant));
-        let mut output_bytes = 0;
-        for job in self.jobs.values().filter(|job| job.submission.job.tenant == tenant) {
-            output_bytes += job.history.output.iter().map(|segment| segment.len).sum::<u64>();
-            if job.history.end.is_none() {
-                files.extend(job.submission.job.spec.inputs.iter().map(|it| (it.digest, it.bytes)));
-            }
-        }
-        files
-            .into_values()
-            .map(|bytes| bytes.max(LEAST_UPLOAD_BYTES))
-            .fold(output_bytes, u64::saturating_add)
+        let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == tenant);
+        let output = theirs.flat_map(|job| &job.history.output).map(|segment| segment.len);
+        output.fold(self.uploads.bytes_of(tenant), u64::saturating_add)
     }
 
-    fn storage_limit(&self, tenant: TenantId) -> Option<u64> {
+    pub(super) fn storage_limit(&self, tenant: TenantId) -> Option<u64> {
         self.tenants.get(&tenant)?.max_storage_bytes
     }
 
-    fn storage_shortfall(&self, tenant: TenantId, more_bytes: u64) -> Option<String> {
-        let (limit, used) = (self.storage_limit(tenant)?, self.storage_bytes(tenant));
-        (more_bytes > limit.saturating_sub(used)).then(|| {
-            let name = self.tenant_name(tenant);
-            format!(
-                "tenant {name} stores {} of output and uploads, and {} more would pass its limit \
-                 of {}; raise it with `tidewater tenant set {name} --max-storage`",
-                Size(used),
-                Size(more_bytes),
-                Size(limit)
-            )
-        })
+    pub(super) fn check_storage(&self, tenant: TenantId, more_bytes: u64) -> Result<()> {
+        let Some(limit) = self.storage_limit(tenant).filter(|_| more_bytes > 0) else {
+            return Ok(());
+        };
+        let used = self.storage_bytes(tenant);
+        if more_bytes <= limit.saturating_sub(used) {
+            return Ok(());
+        }
+        let name = self.tenant_name(tenant);
+        Err(Error::Refused(format!(
+            "tenant {name} stores {} of output and uploads, and {} more would pass its limit of \
+             {}; raise it with `tidewater tenant set {name} --max-storage`",
+            Size(used),
+            Size(more_bytes),
+            Size(limit)
+        )))
+    }
+
+    /// Checks that the tenant has room in the catalog for more jobs or uploads.
+    pub fn check_records(
+        &self,
+        tenant: TenantId,
+        count: u64,
+        description_bytes: u64,
+    ) -> Result<()> {
+        if count == 0 {
+            return Ok(());
+        }
+        let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == tenant);
+        let used = theirs.map(|job| RECORD_BYTES + job.description_bytes).sum::<u64>()
+            + RECORD_BYTES * self.uploads.count_of(tenant);
+        if used + count * RECORD_BYTES + description_bytes <= MOST_RECORD_BYTES {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "tenant {}'s jobs and uploads fill its {} of the catalog; pass long arguments in a file \
+             with --input, do more work in each job, or wait for jobs to end and be forgotten",
+            self.tenant_name(tenant),
+            Size(MOST_RECORD_BYTES)
+        )))
     }
 }

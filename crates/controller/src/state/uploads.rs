@@ -1,26 +1,39 @@
 //! The uploads that clients have been told are stored.
 //!
 //! Each is in the catalog until nobody has used it for an hour. For that long it is copied to every
-//! controller, and counts against its tenant's limit.
+//! controller, and counts against its tenant's limit. One that is still arriving counts too, at the
+//! size that it declared.
 
 use super::{Scope, State};
+use crate::error::{Error, Result};
 use crate::records::{Key, Upload};
+use crate::store::Item;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tidewater_model::{Digest, TenantId};
 
 const KEPT_FOR: Duration = Duration::from_secs(3600);
 const AGE_EVERY: Duration = Duration::from_secs(300);
+/// What even an empty file costs.
+const LEAST_BYTES: u64 = 4096;
+
+/// Room on the disks for a file that is arriving. It is free again once this is dropped.
+pub struct Reservation {
+    digest: Digest,
+    bytes: u64,
+}
 
 pub(super) struct Uploads {
     /// By tenant. The administrator's are under `None`.
     kept: BTreeMap<Option<TenantId>, BTreeMap<Digest, Upload>>,
+    arriving: BTreeMap<TenantId, Vec<Weak<Reservation>>>,
     next_ageing: Duration,
 }
 
 impl Uploads {
     pub fn new(now: Duration) -> Self {
-        Self { kept: BTreeMap::new(), next_ageing: now + AGE_EVERY }
+        Self { kept: BTreeMap::new(), arriving: BTreeMap::new(), next_ageing: now + AGE_EVERY }
     }
 
     pub fn insert(&mut self, owner: Option<TenantId>, digest: Digest, upload: Upload) {
@@ -31,22 +44,79 @@ impl Uploads {
         self.kept.values().flat_map(BTreeMap::keys).copied()
     }
 
-    pub fn of(&self, tenant: TenantId) -> impl Iterator<Item = (Digest, u64)> {
-        let theirs = self.kept.get(&Some(tenant)).into_iter().flatten();
-        theirs.map(|(digest, upload)| (*digest, upload.bytes))
+    pub fn count_of(&self, tenant: TenantId) -> u64 {
+        self.kept.get(&Some(tenant)).map_or(0, |theirs| theirs.len() as u64)
     }
 
-    pub fn get(&self, owner: Option<TenantId>, digest: Digest) -> Option<Upload> {
+    pub fn bytes_of(&self, tenant: TenantId) -> u64 {
+        let kept = self.kept.get(&Some(tenant)).into_iter().flat_map(BTreeMap::values);
+        let arriving = self.arriving(tenant).map(|it| it.bytes);
+        kept.map(|it| it.bytes.max(LEAST_BYTES)).chain(arriving).fold(0, u64::saturating_add)
+    }
+
+    fn arriving(&self, tenant: TenantId) -> impl Iterator<Item = Arc<Reservation>> {
+        self.arriving.get(&tenant).into_iter().flatten().filter_map(Weak::upgrade)
+    }
+
+    /// Where the tenant's reservation for this very file is in its list.
+    fn find_reservation(&self, tenant: TenantId, digest: Digest, bytes: u64) -> Option<usize> {
+        let is_its =
+            |it: Arc<Reservation>| (it.digest, it.bytes) == (digest, bytes.max(LEAST_BYTES));
+        self.arriving.get(&tenant)?.iter().position(|it| it.upgrade().is_some_and(is_its))
+    }
+
+    fn get(&self, owner: Option<TenantId>, digest: Digest) -> Option<Upload> {
         self.kept.get(&owner)?.get(&digest).copied()
     }
 }
 
 impl State {
+    /// Sets aside the caller's room for a file that it is about to send.
+    pub fn reserve_upload(
+        &mut self,
+        scope: Scope,
+        digest: Digest,
+        declared_bytes: Option<u64>,
+    ) -> Result<Arc<Reservation>> {
+        let bytes = declared_bytes.unwrap_or(0).max(LEAST_BYTES);
+        let reservation = Arc::new(Reservation { digest, bytes });
+        let Some(tenant) = scope.tenant() else { return Ok(reservation) };
+        if declared_bytes.is_none() && self.storage_limit(tenant).is_some() {
+            return Err(Error::Invalid("an upload needs a Content-Length".into()));
+        }
+        self.check_storage(tenant, bytes)?;
+        self.check_records(tenant, 1, 0)?;
+        let arriving = self.uploads.arriving.entry(tenant).or_default();
+        arriving.retain(|it| it.strong_count() > 0);
+        arriving.push(Arc::downgrade(&reservation));
+        Ok(reservation)
+    }
+
+    /// Checks that the caller has room to keep these files, which have these sizes.
+    pub fn check_uploads(&self, scope: Scope, files: &[(Digest, u64)]) -> Result<()> {
+        let Some(tenant) = scope.tenant() else { return Ok(()) };
+        let new = files.iter().filter(|(it, _)| self.uploads.get(Some(tenant), *it).is_none());
+        let new = BTreeMap::from_iter(new.copied());
+        let more = new
+            .iter()
+            .filter(|&(&it, &bytes)| self.uploads.find_reservation(tenant, it, bytes).is_none())
+            .map(|(_, bytes)| LEAST_BYTES.max(*bytes));
+        self.check_storage(tenant, more.fold(0, u64::saturating_add))?;
+        self.check_records(tenant, new.len() as u64, 0)
+    }
+
     /// Keeps a file, which a majority of the controllers hold, for another hour.
-    pub fn keep_upload(&mut self, scope: Scope, digest: Digest, bytes: u64) {
-        let (owner, upload) = (scope.tenant(), Upload { bytes, idle: Duration::ZERO });
-        self.lost.remove(&crate::store::Item::Blob(digest));
-        if self.uploads.get(owner, digest) != Some(upload) {
+    pub fn keep_upload(&mut self, owner: Option<TenantId>, digest: Digest, bytes: u64) {
+        let upload = Upload { bytes, idle: Duration::ZERO };
+        self.lost.remove(&Item::Blob(digest));
+        let before = self.uploads.get(owner, digest);
+        // A new record takes over the room that was reserved for it.
+        if let Some(tenant) = owner.filter(|_| before.is_none())
+            && let Some(index) = self.uploads.find_reservation(tenant, digest, bytes)
+        {
+            self.uploads.arriving.entry(tenant).or_default().swap_remove(index);
+        }
+        if before != Some(upload) {
             self.writes.put(Key::Upload(owner, digest), &upload);
             self.uploads.insert(owner, digest, upload);
         }
@@ -60,13 +130,7 @@ impl State {
         let in_use = BTreeSet::from_iter(self.blobs_in_use());
         for (&owner, uploads) in &mut self.uploads.kept {
             uploads.retain(|&digest, upload| {
-                let is_used = match owner {
-                    Some(tenant) => in_use.contains(&(digest, tenant)),
-                    None => in_use
-                        .range((digest, TenantId(0))..)
-                        .next()
-                        .is_some_and(|it| it.0 == digest),
-                };
+                let is_used = owner.is_some_and(|tenant| in_use.contains(&(digest, tenant)));
                 let (key, before) = (Key::Upload(owner, digest), upload.idle);
                 upload.idle = if is_used { Duration::ZERO } else { before + AGE_EVERY };
                 if upload.idle > KEPT_FOR {

@@ -137,6 +137,12 @@ impl Disk {
         let sweep = self.sweeps.fetch_add(1, Relaxed);
         // Held throughout, so that nobody is told that a file is here just before it goes.
         let mut files = self.files.lock();
+        // A client can ask for any number of files that do not exist.
+        names.sort();
+        files.retain(|name, (slot, _)| {
+            let is_known = Arc::strong_count(slot) > 1 || slot.sound_bytes.lock().is_some();
+            is_known || names.binary_search(name).is_ok()
+        });
         for name in names {
             files.entry(name).or_insert_with(|| (Arc::default(), sweep));
         }

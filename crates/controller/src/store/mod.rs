@@ -183,6 +183,11 @@ impl Store {
         self.disk.blobs.has(digest)
     }
 
+    /// As [`Store::has_blob`], but reads the file back if this process never has. It blocks.
+    pub fn has_sound_blob(&self, digest: Digest) -> io::Result<bool> {
+        Ok(self.disk.blob_bytes(digest)?.is_some())
+    }
+
     /// Part of a blob and the size of the whole, for a node. If it is not here, starts to fetch it.
     pub fn serve_blob(
         self: &Arc<Self>,

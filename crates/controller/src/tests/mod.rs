@@ -1,6 +1,7 @@
 //! One real controller, spoken to over its real ports. Each test plays the nodes' side of the
 //! conversation itself, so that it can say things in orders that a live node seldom would.
 
+mod limits;
 mod measure;
 mod output;
 mod processors;
@@ -33,6 +34,7 @@ const LONG_LEASE: Duration = Duration::from_secs(3600);
 struct Rig {
     controller: Option<Runtime>,
     args: Args,
+    config: Config,
     client: Client,
     program: PathBuf,
     nodes: (Endpoint, Runtime),
@@ -109,12 +111,14 @@ impl Rig {
             cell_nodes: DEFAULT_CELL_NODES,
         };
         let (controllers, ca) = (vec![format!("https://{http}")], authority.ca_pem().into());
-        let client = Client::new(&Config { controllers, token: token.into(), ca }).unwrap();
+        let config = Config { controllers, token: token.into(), ca };
+        let client = Client::new(&config).unwrap();
         let (nodes, credentials) = (runtime(), authority.issue(Role::Node, "any").unwrap());
         let bind = Endpoint::bind(([127, 0, 0, 1], 0).into(), credentials, Options::default());
         let mut rig = Self {
             controller: None,
             args,
+            config,
             client: client.with_patience(DEADLINE),
             program: path("program"),
             nodes: (nodes.block_on(bind).unwrap().0, nodes),

@@ -2,6 +2,7 @@
 //!
 //! Each test ends by checking on a bystander, who has been running on the same nodes throughout.
 
+mod api;
 mod channel;
 mod peers;
 mod resources;
