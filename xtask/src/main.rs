@@ -18,6 +18,7 @@ Usage: cargo xtask COMMAND
   test                                 Check formatting and lints, and run every test
   bench SCENARIO [--json FILE]         Run a scenario, by name or path
   random [SEEDS] [--explain]           Play drawn scenarios on the model, and judge their shares
+  pack FOLDER                          Make a folder in which scenarios run without a compiler
   faults [--seed N] [--minutes M]      Inject random faults under load, and check every promise
   soak [--minutes M]                   Repeat spikes, spawns and faults, and check that nothing grows
   growth FIGURES.json... --svg FILE    Plot how costs grow with the number of nodes
@@ -37,7 +38,7 @@ fn dispatch(args: &[String]) -> Result<()> {
         ["faults", ref options @ ..] => {
             tools::ensure_etcd().and_then(|()| Err(faults(options)?.exec().into()))
         }
-        ["demo" | "bench" | "random" | "soak" | "growth", ..] => {
+        ["demo" | "bench" | "random" | "pack" | "soak" | "growth", ..] => {
             // Only scenarios with several controllers need it, and they say so if it is missing.
             tools::ensure_etcd().unwrap_or_else(|error| eprintln!("xtask: {error:#}"));
             harness(args)

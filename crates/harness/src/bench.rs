@@ -3,9 +3,9 @@
 use crate::{
     enclosure,
     faults::{self, Witnesses},
-    figures::Figures,
+    figures::{self, Figures},
     micro, model, places, report, run,
-    scenario::Scenario,
+    scenario::{Budget, Scenario, draw},
     testbed::Subject,
     trace::{Conditions, Trace},
 };
@@ -18,7 +18,7 @@ use std::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file, a name from `scenarios/`, `micro`, `peers`, or one part of those such as `micro-moves`.
+    /// A file, a name from `scenarios/`, `random`, `micro`, `peers`, or one part of those such as `micro-moves`.
     /// A `.json` file from `--trace` is not run again, but has its figures worked out anew.
     scenario: String,
     /// Writes the figures here.
@@ -33,6 +33,12 @@ pub struct Args {
     /// Repeats an earlier run's data and arrivals.
     #[arg(long)]
     seed: Option<u64>,
+    /// What `random` may use of this machine. By default, most of its cores and a quarter of its memory.
+    #[arg(long, value_name = "CPUS,GIB")]
+    fit: Option<Budget>,
+    /// Also prints each tenant's service and entitlement, second by second.
+    #[arg(long)]
+    explain: bool,
     /// Divides the timeline by this, for a quick look. The figures are marked as not comparable.
     #[arg(long, value_name = "FACTOR")]
     shorten: Option<f64>,
@@ -59,18 +65,30 @@ pub fn main(args: Args) -> Result<()> {
     if args.scenario.ends_with(".json") {
         let bytes = fs::read(&args.scenario).context(args.scenario.clone())?;
         let trace = serde_json::from_slice(&bytes).context("that is not a file from --trace")?;
-        return conclude(&trace, args.json.as_deref(), args.report.as_deref());
+        return judge(&trace, &args);
     }
 
-    let path = find(&args.scenario)?;
-    let mut scenario = Scenario::parse(&fs::read_to_string(&path)?)
-        .with_context(|| format!("cannot use {}", path.display()))?;
+    let mut notes = Vec::new();
+    let (path, text) = if args.scenario == "random" {
+        let budget = args.fit.unwrap_or_else(Budget::of_this_machine);
+        notes.push(format!(
+            "drawn with --fit {},{}",
+            budget.cpus,
+            budget.memory_mib as f64 / 1024.0
+        ));
+        (places::scenarios().join("random"), draw(seed, Some(budget)))
+    } else {
+        let path = find(&args.scenario)?;
+        (path.clone(), fs::read_to_string(path)?)
+    };
+    let mut scenario =
+        Scenario::parse(&text).with_context(|| format!("cannot use {}", path.display()))?;
     let folder = path.parent().context("a file has a folder")?;
-    let model = args.model.or(scenario.model.as_ref().map(|file| folder.join(file)));
+    let model = args.model.clone().or(scenario.model.as_ref().map(|file| folder.join(file)));
     if scenario.needs_a_firewall() && args.cluster.is_none() && model.is_none() {
         enclosure::enter()?;
     }
-    let (mut notes, is_witnessed) = (Vec::new(), scenario.witnesses.is_some() && model.is_none());
+    let is_witnessed = scenario.witnesses.is_some() && model.is_none();
     if let Some(factor) = args.shorten {
         ensure!(factor >= 1.0, "--shorten must be at least 1");
         scenario.shorten(factor);
@@ -93,29 +111,32 @@ pub fn main(args: Args) -> Result<()> {
             folder: folder.into(),
             scenario,
             seed,
-            cluster: args.cluster,
+            cluster: args.cluster.clone(),
             faults_by_hand: args.faults_by_hand,
-            subject: args.subject,
+            subject: args.subject.clone(),
             notes,
         })?,
     };
     if let Some(path) = &args.trace {
         fs::write(path, serde_json::to_vec(&trace)?).with_context(|| path.display().to_string())?;
     }
-    let concluded = conclude(&trace, args.json.as_deref(), args.report.as_deref());
-    concluded.and(if is_witnessed { judge(&trace) } else { Ok(()) })
+    let judged = judge(&trace, &args);
+    // The history compares only the tenants that contended throughout. The figures cover the rest.
+    judged.and(if is_witnessed { faults::judge(&Witnesses::path()?, None) } else { Ok(()) })
 }
 
-/// The history compares only the tenants that contended throughout. `share_error` covers the rest.
-fn judge(trace: &Trace) -> Result<()> {
-    faults::judge(&Witnesses::path()?, None)?;
-    let error = Figures::of(trace).share_error.unwrap_or(0.0);
-    ensure!(error <= faults::ALLOWED_ERROR, "P4 was broken: share_error is {error:.3}");
+/// Fails if an answer was wrong, P4 was broken or a figure is missing.
+fn judge(trace: &Trace, args: &Args) -> Result<()> {
+    if args.explain {
+        print!("{}", figures::explain(trace));
+    }
+    let failures = conclude(trace, args.json.as_deref(), args.report.as_deref())?.failures(trace);
+    ensure!(failures.is_empty(), "{}", failures.join("; "));
     Ok(())
 }
 
 /// Shows and saves the figures, and fails if an answer was wrong.
-pub(crate) fn conclude(trace: &Trace, json: Option<&Path>, html: Option<&Path>) -> Result<()> {
+pub(crate) fn conclude(trace: &Trace, json: Option<&Path>, html: Option<&Path>) -> Result<Figures> {
     let figures = Figures::of(trace);
     print!("\n{figures}");
     if let Some(path) = json {
@@ -127,7 +148,7 @@ pub(crate) fn conclude(trace: &Trace, json: Option<&Path>, html: Option<&Path>) 
         println!("The report is in {}", path.display());
     }
     ensure!(figures.wrong_answers == 0, "{} jobs gave no right answer", figures.wrong_answers);
-    Ok(())
+    Ok(figures)
 }
 
 fn write_json(path: &Path, figures: &impl Serialize) -> Result<()> {

@@ -30,7 +30,7 @@ pub fn main(args: Args) -> Result<()> {
     })?;
     let report =
         args.report.map_or_else(|| places::results().map(|it| it.join("demo.html")), Ok)?;
-    bench::conclude(&trace, args.json.as_deref(), Some(&report))
+    bench::conclude(&trace, args.json.as_deref(), Some(&report)).map(drop)
 }
 
 /// A quarter of the machine is left for the nodes themselves, the controller and the harness.

@@ -19,6 +19,7 @@ pub mod interrupt;
 pub mod micro;
 mod model;
 mod observe;
+pub mod pack;
 pub mod places;
 pub mod random;
 mod report;

@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use std::process::ExitCode;
-use tidewater_harness::{bench, demo, faults, growth, interrupt, random, soak};
+use tidewater_harness::{bench, demo, faults, growth, interrupt, pack, random, soak};
 
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
@@ -15,6 +15,8 @@ enum Command {
     Faults(faults::Args),
     /// Plots how the costs in several runs' figures grow with the number of nodes.
     Growth(growth::Args),
+    /// Makes a folder in which scenarios run without a compiler.
+    Pack(pack::Args),
     /// Plays scenarios that are drawn from seeds on the model, and judges their shares.
     Random(random::Args),
     /// Repeats spikes, spawns and faults for an hour, and checks that nothing keeps growing.
@@ -27,6 +29,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => demo::main(args),
         Command::Faults(args) => faults::main(args),
         Command::Growth(args) => growth::main(args),
+        Command::Pack(args) => pack::main(args),
         Command::Random(args) => random::main(args),
         Command::Soak(args) => soak::main(args),
     });

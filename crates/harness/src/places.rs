@@ -7,12 +7,21 @@ use std::{
 };
 use tempfile::TempDir;
 
+/// In a folder from `cargo xtask pack`.
+pub const PACKED_PROGRAMS: &str = "programs";
+
 pub fn repository() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("crates/harness is two deep")
 }
 
+/// The folder from `cargo xtask pack` that this program is in, if it is in one.
+pub fn packed() -> Option<PathBuf> {
+    let folder = env::current_exe().ok()?.parent()?.to_owned();
+    folder.join(PACKED_PROGRAMS).is_dir().then_some(folder)
+}
+
 pub fn scenarios() -> PathBuf {
-    repository().join("scenarios")
+    packed().unwrap_or_else(|| repository().into()).join("scenarios")
 }
 
 /// The `tidewater` binary, which is built beside this one.
@@ -34,7 +43,7 @@ pub fn tidewater_in(dir: &Path) -> Result<PathBuf> {
 
 /// For reports and logs.
 pub fn results() -> Result<PathBuf> {
-    let path = repository().join("target/bench");
+    let path = packed().unwrap_or_else(|| repository().into()).join("target/bench");
     fs::create_dir_all(&path).with_context(|| path.display().to_string())?;
     Ok(path)
 }

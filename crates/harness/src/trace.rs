@@ -4,7 +4,7 @@
 //! *complete*, so that nothing is seen earlier than it happened. Nodes, tenants and jobs are
 //! named by their positions in the lists here.
 
-use crate::scenario::{Bystander, Fault, Schedule};
+use crate::scenario::{Bystander, Fault, Hindrance, Scenario, Schedule};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -23,10 +23,17 @@ pub struct Trace {
     pub spike_ran_out: bool,
     pub cycle: Span,
     pub share_window_s: f64,
+    /// The figures that the scenario need not give, and the kinds of bystander that it has.
+    #[serde(default)]
+    pub may_lack: Vec<String>,
+    #[serde(default)]
+    pub bystanders: Vec<Bystander>,
     pub demands: Vec<Demand>,
     /// What each kind of job whose threads wait for one another can use.
     #[serde(default)]
     pub coupled: Vec<Coupled>,
+    #[serde(default)]
+    pub hindered: Vec<Hindered>,
     pub outages: Vec<Outage>,
     pub samples: Vec<Sample>,
     pub views: Vec<View>,
@@ -170,8 +177,20 @@ pub struct Coupled {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Host {
     pub idle_s: f64,
+    pub workers_cpu_s: f64,
     /// Of the nodes and controllers themselves.
     pub runtime_cpu_s: f64,
+    /// The part of that which came out of the quotas of nodes that fall short.
+    pub throttled_cpu_s: f64,
+    /// Of the nodes that share their cores with a stranger, with their workers.
+    pub crowded_cpu_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hindered {
+    pub node: usize,
+    pub hindrance: Hindrance,
+    pub from: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -268,6 +287,28 @@ pub struct Trip {
 }
 
 impl Trace {
+    /// With nothing yet but the scenario's rules for judging it.
+    pub fn of(scenario: &Scenario) -> Self {
+        Self {
+            share_window_s: scenario.share_window_s,
+            may_lack: scenario.may_lack.clone(),
+            bystanders: scenario.jobs.values().filter_map(|kind| kind.bystander).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Whether capacity and demand are meant to be just what the scenario declares.
+    pub fn is_as_declared(&self) -> bool {
+        self.coupled.is_empty()
+            && self.hindered.is_empty()
+            && self.nodes.iter().all(|node| node.shortfall == 0.0)
+    }
+
+    pub fn has_stranger(&self, node: usize, at: f64) -> bool {
+        let strangers = self.hindered.iter().filter(|it| it.hindrance == Hindrance::Stranger);
+        strangers.into_iter().any(|it| it.node == node && it.from <= at)
+    }
+
     /// Puts right the ends of the spike and the cycle, where it was the jobs that decided them.
     pub fn close(&mut self, margin_s: f64, ended_s: f64) {
         if let Some(spike) = self.spike.as_mut().filter(|_| self.spike_ran_out) {
@@ -342,6 +383,11 @@ impl View {
 }
 
 impl Job {
+    pub fn progress_at(&self, at: f64) -> f64 {
+        let seen = self.progress.partition_point(|&(time, _)| time <= at);
+        self.progress[..seen].last().map_or(0.0, |&(_, units)| units as f64)
+    }
+
     pub fn add_progress(&mut self, at: f64, units: u64) {
         if self.progress.last().map_or(0, |&(_, last)| last) < units {
             self.progress.push((at, units));

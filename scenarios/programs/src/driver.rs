@@ -36,6 +36,8 @@ pub struct Options {
     checkpoint: bool,
     /// No rank begins a pass until all have finished the last.
     lockstep: bool,
+    /// Each pass reads all of the inputs.
+    sweep: bool,
     /// Every rank sleeps through every other spell of this many seconds, counted from `since`.
     naps_s: Option<f64>,
     since: f64,
@@ -59,6 +61,7 @@ impl Options {
             passes: args.opt_value_from_str("--passes")?.unwrap_or(1),
             checkpoint: args.contains("--checkpoint"),
             lockstep: args.contains("--lockstep"),
+            sweep: args.contains("--sweep"),
             native: args.opt_value_from_str("--native")?.zip(args.opt_value_from_str("--cpus")?),
             part: args.opt_value_from_str("--part")?,
         };
@@ -71,7 +74,8 @@ impl Options {
         let kib = self.largest_kib.map_or(self.mean_kib, |largest| {
             sizes::heavy_tailed(self.seed, rank, ranks, self.mean_kib, largest)
         });
-        Heap::new(fold(self.seed, rank), kib as usize * 1024, self.rewritten_percent)
+        let heap = Heap::new(fold(self.seed, rank), kib as usize * 1024, self.rewritten_percent);
+        if self.sweep { heap.sweeping() } else { heap }
     }
 }
 
@@ -170,7 +174,7 @@ fn run_rank<W: Work>(options: &Options, work: &W) {
 }
 
 /// Waits for every rank, and gives them all rank 0's verdict.
-fn agree(verdict: impl FnOnce() -> bool) -> bool {
+pub fn agree(verdict: impl FnOnce() -> bool) -> bool {
     if rank() > 0 {
         send(peer(0), &[]);
         return recv_from(peer(0)) == [1];

@@ -19,6 +19,7 @@ pub struct Heap {
     /// How many pages have been rewritten, in all passes.
     visits: u64,
     damage: u64,
+    sweeps: bool,
 }
 
 impl Heap {
@@ -28,7 +29,12 @@ impl Heap {
         let mut results = Vec::with_capacity(hot * PAGE_WORDS);
         (0..hot).for_each(|page| results.extend(stamp(key, page, 0)));
         let inputs = words(key, (pages - hot) * PAGE_WORDS).collect();
-        Self { key, inputs, results, visits: 0, damage: 0 }
+        Self { key, inputs, results, visits: 0, damage: 0, sweeps: false }
+    }
+
+    /// Makes each pass read every word of the inputs, and not just a few for each result.
+    pub fn sweeping(self) -> Self {
+        Self { sweeps: true, ..self }
     }
 
     pub fn pages(&self) -> u64 {
@@ -43,7 +49,12 @@ impl Heap {
     pub fn visit(&mut self, work: impl FnOnce(&[u64; 8]) -> u64) {
         let (page, pass) = ((self.visits % self.pages()) as usize, self.passes());
         let offset = page * ((self.inputs.len() - 8) / self.pages() as usize);
-        let result = work(self.inputs[offset..].first_chunk().expect("eight words were left"));
+        let mut result = work(self.inputs[offset..].first_chunk().expect("eight words were left"));
+        if self.sweeps {
+            let edge = |page: usize| page * self.inputs.len() / self.pages() as usize;
+            let part = self.inputs[edge(page)..edge(page + 1)].iter();
+            result = part.fold(result, |sum, word| sum.wrapping_add(*word));
+        }
         let repeats = pass == 0 || self.page(page)[0] == result;
         self.damage += u64::from(!repeats || !self.is_intact(page, pass));
 
@@ -60,6 +71,14 @@ impl Heap {
             let page = page as usize;
             fold(fold(digest, self.page(page)[0]), self.is_intact(page, pass).into())
         })
+    }
+
+    /// Whether every page is as it should be, and always was. It needs no native run to compare with.
+    pub fn is_sound(&self) -> bool {
+        let pass = |page| self.passes() + u64::from(page < self.visits % self.pages());
+        self.damage == 0
+            && self.inputs.iter().copied().eq(words(self.key, self.inputs.len()))
+            && (0..self.pages()).all(|page| self.is_intact(page as usize, pass(page)))
     }
 
     fn page(&self, page: usize) -> &[u64] {
@@ -99,7 +118,9 @@ mod tests {
         for later_visits in [0, 50] {
             let mut heap = after(20, fresh());
             heap.results[..PAGE_WORDS].copy_from_slice(after(10, fresh()).page(0));
-            assert_ne!(after(later_visits, heap).digest(), after(10, fresh()).digest());
+            let heap = after(later_visits, heap);
+            assert_ne!(heap.digest(), after(10, fresh()).digest());
+            assert!(!heap.is_sound() && after(13, fresh()).is_sound());
         }
     }
 

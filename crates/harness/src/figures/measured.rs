@@ -1,7 +1,7 @@
 //! Capacity and demand as `fair_error` takes them: what the machines delivered, and what the jobs
 //! could have used of it.
 
-use crate::trace::{Sample, Span, Trace};
+use crate::trace::{Host, Sample, Span, Trace};
 
 /// Use is believed to show a greater demand only if it lasted about this long.
 const STEADY_S: f64 = 1.0;
@@ -25,22 +25,25 @@ impl Step {
             (until.served_s(tenant) - from.served_s(tenant)) / (until.at - from.at).max(1e-9)
         };
         let tenants = 0..trace.tenants.len();
-        let served_cpus = Vec::from_iter(tenants.clone().map(|it| served(it, earlier, later)));
+        let served_cpus = Vec::from_iter(tenants.map(|it| served(it, earlier, later)));
 
         let view = trace.view_at(middle);
-        let usable = (0..trace.nodes.len()).filter(|&node| trace.usable(view, node));
-        let nodes = Vec::from_iter(usable.map(|node| trace.nodes[node].delivered_cpus()));
-        let mut capacity_cpus = nodes.iter().sum::<f64>();
-        let mut runtime_cpus = 0.0;
-        // The kernel counts idle time in coarse ticks, so this is a mean over a longer span.
-        if let [Some(from), Some(until)] = around.map(|sample| sample.host) {
+        let rate = |total: fn(Host) -> f64| {
             let seconds = (around[1].at - around[0].at).max(1e-9);
-            let used_s: f64 = tenants.map(|it| around[1].cpu_s[it] - around[0].cpu_s[it]).sum();
-            let runtime_s = until.runtime_cpu_s - from.runtime_cpu_s;
-            let free_s = used_s + until.idle_s - from.idle_s;
-            capacity_cpus = capacity_cpus.min((free_s + runtime_s) / seconds);
-            // If the machine had cores to spare, the runtime took nothing from the tenants.
-            runtime_cpus = (capacity_cpus - free_s / seconds).max(0.0);
+            Some((total(around[1].host?) - total(around[0].host?)) / seconds)
+        };
+        let usable = (0..trace.nodes.len()).filter(|&node| trace.usable(view, node));
+        let nodes = Vec::from_iter(usable.map(|node| match trace.has_stranger(node, middle) {
+            // Its cores are never idle.
+            true => trace.nodes[node].cpus.min(rate(|it| it.crowded_cpu_s).unwrap_or(0.0)),
+            false => trace.nodes[node].delivered_cpus(),
+        }));
+        let (mut capacity_cpus, mut runtime_cpus) = (nodes.iter().sum::<f64>(), 0.0);
+        // The kernel counts idle time in coarse ticks, so these are means over a longer span.
+        if let Some(free) = rate(|it| it.workers_cpu_s + it.idle_s) {
+            capacity_cpus = capacity_cpus.min(free + rate(|it| it.runtime_cpu_s).unwrap_or(0.0));
+            // On a machine with cores to spare, the runtime takes nothing from tenants but quota.
+            runtime_cpus = (capacity_cpus - free).max(rate(|it| it.throttled_cpu_s).unwrap_or(0.0));
         }
 
         let mut wanted_cpus = wanted_cpus(trace, span, nodes);

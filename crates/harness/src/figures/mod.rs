@@ -11,10 +11,12 @@ mod floor;
 mod ledger;
 mod measured;
 mod placement;
+mod recovered;
 mod share;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod verdict;
 mod work;
 
 pub use delays::{Pauses, percentile};
@@ -28,6 +30,7 @@ use crate::{
     trace::{Conditions, Coupled, Outcome, Span, Trace},
 };
 use serde::Serialize;
+use std::collections::BTreeMap;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Figures {
@@ -54,6 +57,8 @@ pub struct Figures {
     /// That tenant got too much, and not too little.
     pub fair_error_is_excess: bool,
     pub coupled_jobs: Vec<Coupled>,
+    /// For each tenant, its mean CPUs in the cycle, without the runtime's spinning.
+    pub served_cpus: BTreeMap<String, f64>,
     pub idle: Option<f64>,
     pub short_job_delay_p99_s: Option<f64>,
     pub moves_per_thread: Option<f64>,
@@ -75,6 +80,9 @@ pub struct Figures {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct SpikeFigures {
     pub handover_s: Option<f64>,
+    pub resident_s: Option<f64>,
+    /// Until the packed borrower was back at work.
+    pub working_s: Option<f64>,
     pub floor_s: Option<f64>,
     pub share_s: Option<f64>,
     pub regrow_s: Option<f64>,
@@ -138,6 +146,10 @@ impl Figures {
             fair_error_at_s: unfair.map(|worst| worst.window.until),
             fair_error_is_excess: unfair.is_some_and(|worst| worst.error > 0.0),
             coupled_jobs: trace.coupled.clone(),
+            served_cpus: BTreeMap::from_iter(trace.tenants.iter().zip(0..).map(|(it, tenant)| {
+                let cpu_s = measured.account(tenant, trace.cycle).used_cpu_s;
+                (it.name.clone(), cpu_s / trace.cycle.seconds())
+            })),
             idle: fairness::idle(trace, &measured),
             short_job_delay_p99_s: fairness::short_job_delay_p99_s(trace, &measured, &recoveries),
             moves_per_thread: (threads > 0).then(|| sent.threads_moved as f64 / threads as f64),
@@ -158,14 +170,13 @@ impl Figures {
 
 impl SpikeFigures {
     fn of(trace: &Trace, recoveries: &[Span], spike: Span) -> Self {
-        // What is declared says little of the entitlement of coupled jobs, or on nodes that fall short.
-        let is_plain = trace.coupled.is_empty() && trace.nodes.iter().all(|it| it.shortfall == 0.0);
-        let ledger = if is_plain { Ledger::new } else { Ledger::measured };
+        let ledger = if trace.is_as_declared() { Ledger::new } else { Ledger::measured };
         let spiking = trace.demands.iter().filter(|demand| demand.spike);
         let mut spiking: Vec<_> = spiking.map(|demand| demand.tenant).collect();
         spiking.sort_unstable();
         spiking.dedup();
-        let borrowers = borrower::borrowers(trace, &ledger(trace, &[]), &spiking, spike);
+        let whole = ledger(trace, &[]);
+        let borrowers = borrower::borrowers(trace, &whole, &spiking, spike);
         let gained = share::gained(trace, &ledger(trace, recoveries), &spiking, spike);
         let floor = floor::floor(trace, &borrowers, spike);
 
@@ -176,6 +187,20 @@ impl SpikeFigures {
         let packed_s = last_borrower(placement::packed_at, spike.from);
 
         let emptied_s = last_borrower(placement::emptied_at, spike.from);
+
+        let latest = |reached: &dyn Fn(usize) -> Option<f64>| {
+            let mut times = borrowers.iter().map(|borrower| reached(borrower.tenant));
+            times.try_fold(0.0_f64, |latest, at| Some(latest.max(at? - spike.from)))
+        };
+        let working_s = packed_s.and_then(|packed_s| {
+            latest(&|it| recovered::working_at(trace, &whole, it, spike, spike.from + packed_s))
+        });
+        let handover_s = working_s.zip(gained.kept_s).map(|(working, share)| working.max(share));
+        let resident_s = handover_s.and_then(|handover_s| {
+            let loaded_s =
+                latest(&|it| recovered::resident_at(trace, it, spike, spike.from + handover_s));
+            Some(loaded_s?.max(handover_s))
+        });
 
         // The links are busy until the borrower has left. Any later time would dilute the trips.
         let storm = Span { until: emptied_s.map_or(spike.until, |it| spike.from + it), ..spike };
@@ -196,7 +221,9 @@ impl SpikeFigures {
             ),
         };
         Self {
-            handover_s: packed_s.zip(gained.kept_s).map(|(packed, share)| packed.max(share)),
+            handover_s,
+            resident_s,
+            working_s,
             floor_s: floor.seconds,
             share_s: gained.kept_s,
             regrow_s: last_borrower(placement::spread_at, spike.until),

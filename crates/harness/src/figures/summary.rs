@@ -39,6 +39,8 @@ impl Figures {
                 it.kind, it.alone_cpus, it.native_cpus
             )
         });
+        let served =
+            self.served_cpus.iter().take(MOST_LISTED).map(|(name, it)| format!("{name} {it:.2}"));
         let mut rows = vec![
             (
                 "handover_s",
@@ -48,6 +50,11 @@ impl Figures {
                     shown(spike.packed_s, 2),
                     shown(spike.emptied_s, 2)
                 ),
+            ),
+            (
+                "resident_s",
+                shown(spike.resident_s, 2),
+                format!("borrower back at work after {} s", shown(spike.working_s, 2)),
             ),
             (
                 "floor_s",
@@ -112,6 +119,11 @@ impl Figures {
                 ),
             ),
             ("idle", shown(self.idle, 3), Vec::from_iter(coupled).join("; ")),
+            (
+                "served_cpus",
+                shown(Some(self.served_cpus.values().sum()), 2),
+                Vec::from_iter(served).join(", "),
+            ),
             ("short_job_delay_p99_s", shown(self.short_job_delay_p99_s, 2), String::new()),
             ("moves_per_thread", shown(self.moves_per_thread, 2), String::new()),
             ("threads", self.threads.to_string(), format!("on {} nodes", self.nodes)),

@@ -43,7 +43,7 @@ pub fn work(trace: &Trace) -> Option<Work> {
 }
 
 fn part_within(job: &Job, span: Span) -> f64 {
-    match progress_at(job, f64::INFINITY) {
+    match job.progress_at(f64::INFINITY) {
         0.0 => job.lived.overlap_s(span) / job.lived.seconds(),
         total => (progress_within(job, span) / total).min(1.0),
     }
@@ -54,16 +54,11 @@ fn cancelled_worth_cpu_s(trace: &Trace, job: &Job) -> f64 {
     let finished = trace.jobs.iter().filter(|other| {
         other.kind == job.kind && matches!(other.outcome, Outcome::Right | Outcome::Unchecked)
     });
-    let rates = finished.filter_map(|it| Some(it.worth_cpu_s? / progress_at(it, f64::INFINITY)));
+    let rates = finished.filter_map(|it| Some(it.worth_cpu_s? / it.progress_at(f64::INFINITY)));
     let rate = rates.filter(|rate| rate.is_finite()).reduce(f64::min);
     rate.unwrap_or(0.0) * progress_within(job, trace.cycle)
 }
 
 fn progress_within(job: &Job, span: Span) -> f64 {
-    (progress_at(job, span.until) - progress_at(job, span.from)).max(0.0)
-}
-
-fn progress_at(job: &Job, at: f64) -> f64 {
-    let seen = job.progress.partition_point(|&(time, _)| time <= at);
-    job.progress[..seen].last().map_or(0.0, |&(_, units)| units as f64)
+    (job.progress_at(span.until) - job.progress_at(span.from)).max(0.0)
 }

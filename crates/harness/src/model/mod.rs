@@ -45,8 +45,7 @@ pub fn run(scenario: &Scenario, hardware: Hardware, mut conditions: Conditions) 
         tenants: scenario.each_tenant().map(tenant).collect(),
         spike,
         spike_ran_out: matches!(schedule.spike, Some((_, None))),
-        share_window_s: scenario.share_window_s,
-        ..Trace::default()
+        ..Trace::of(scenario)
     };
 
     trace.coupled = alone::coupled(scenario, &trace, &hardware)?;

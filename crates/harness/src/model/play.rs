@@ -130,6 +130,7 @@ impl<'a> Player<'a> {
                     self.trace.outages.push(Outage { node, fault: *fault, during });
                 }
             }
+            Action::Hinder { .. } => anyhow::bail!("the model cannot `hinder` a node"),
         }
         Ok(())
     }

@@ -41,7 +41,7 @@ pub fn watch(recorder: &Recorder, client: &Client, testbed: Option<&Testbed>) {
 }
 
 /// Those of the nodes, and those of the controllers.
-fn pids(testbed: &Testbed) -> [Vec<u32>; 2] {
+pub fn pids(testbed: &Testbed) -> [Vec<u32>; 2] {
     let (cluster, layout) = (&testbed.cluster, testbed.cluster.layout());
     let controllers = (0..layout.controllers).map(|nth| format!("controller-{nth}"));
     [

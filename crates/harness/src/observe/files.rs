@@ -4,7 +4,7 @@ use rustix::fs::{Advice, fadvise};
 use std::{
     fs::{self, File},
     io,
-    os::fd::AsRawFd,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
     path::Path,
 };
 use tidewater_model::PAGE_BYTES;
@@ -15,6 +15,12 @@ const SYS_CACHESTAT: libc::c_long = 451;
 pub fn drop_from_page_cache(folder: &Path) {
     // Advice cannot fail in any way that matters more than the file's having vanished.
     each_file(folder, &mut |file| _ = fadvise(file, 0, None, Advice::DontNeed));
+}
+
+pub fn disk_bytes(folder: &Path) -> u64 {
+    let mut total = 0;
+    each_file(folder, &mut |file| total += file.metadata().map_or(0, |it| it.blocks() * 512));
+    total
 }
 
 /// Bytes written but not yet on the disk. Kernels before 6.5 cannot say.

@@ -5,6 +5,8 @@ use crate::{faults::Witnesses, figures::percentile, testbed::Testbed};
 use std::{fs, thread};
 
 const PERIOD_S: f64 = 0.5;
+/// Of the times in `/proc/stat`, on every x86-64 Linux.
+const TICKS_PER_S: f64 = 100.0;
 const FULL_BYTES: u64 = 1 << 30;
 
 /// The part of the machine's process ids that a run may let be used.
@@ -15,6 +17,19 @@ const CROWDED: f64 = 1.25;
 
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// How long the cores that this process may use have been idle, together.
+pub fn idle_s() -> Option<f64> {
+    let (ours, stat) =
+        (rustix::thread::sched_getaffinity(None).ok()?, fs::read_to_string("/proc/stat").ok()?);
+    let ticks = stat.lines().filter_map(|line| {
+        let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
+        // After user, nice and system time come idle time and waiting for a disk.
+        let idle = times.split(' ').skip(3).take(2).filter_map(|it| it.parse::<f64>().ok());
+        ours.is_set(core.parse().ok()?).then(|| idle.sum::<f64>())
+    });
+    Some(ticks.sum::<f64>() / TICKS_PER_S)
 }
 
 pub fn watch(recorder: &Recorder, testbed: &Testbed, witnesses: Option<&Witnesses>) {

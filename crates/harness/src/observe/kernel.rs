@@ -3,10 +3,10 @@
 //! A worker that ends loses the CPU time that it used since the last sample. That counts against
 //! the cluster, never for it.
 
-use super::{Recorder, files, process};
+use super::{Recorder, costs, files, host, process};
 use crate::{
     testbed::Testbed,
-    trace::{Memory, Sample, Trace},
+    trace::{Host, Memory, Sample, Trace},
 };
 use parking_lot::Mutex;
 use std::{collections::HashMap, thread, time::Duration};
@@ -20,6 +20,8 @@ const FILES_S_PER_NODE: f64 = 0.003;
 #[derive(Default)]
 struct Worker {
     job: Option<JobId>,
+    /// Its CPU time at the last sample, and how much of that has been put down to its tenant.
+    seen: Duration,
     counted: Duration,
     memory_bytes: u64,
 }
@@ -49,7 +51,8 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
         });
 
         let mut workers: Vec<HashMap<u32, Worker>> = (0..nodes).map(|_| HashMap::new()).collect();
-        let mut cpu_s = vec![0.0; tenants];
+        let (mut cpu_s, mut totals, mut counted) =
+            (vec![0.0; tenants], Host::default(), HashMap::new());
         recorder.every(PERIOD_S.max(nodes as f64 * 2e-4), || {
             let pids = (0..nodes).map(|node| testbed.cluster.pid(testbed.node_name(node)));
             let pids: Vec<_> = pids.collect();
@@ -57,14 +60,30 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
                 find_workers(workers, pid.map(process::children).unwrap_or_default());
             }
             // The clocks are read in one quick pass, so that they are all of the same moment.
-            for (&pid, worker) in workers.iter_mut().flatten() {
-                let tenant = worker.job.and_then(|job| recorder.tenant_of(job));
-                if let (Some(tenant), Some(total)) = (tenant, process::cpu_time(pid)) {
-                    cpu_s[tenant] += total.saturating_sub(worker.counted).as_secs_f64();
-                    worker.counted = total;
+            let mut by_node = vec![0.0; nodes];
+            for (workers, by_node) in workers.iter_mut().zip(&mut by_node) {
+                for (&pid, worker) in workers {
+                    let tenant = worker.job.and_then(|job| recorder.tenant_of(job));
+                    let total = process::cpu_time(pid).unwrap_or(worker.seen);
+                    // The witnesses' workers belong to no tenant of the scenario, but use the machine.
+                    *by_node += total.saturating_sub(worker.seen).as_secs_f64();
+                    worker.seen = total;
+                    if let Some(tenant) = tenant {
+                        cpu_s[tenant] += total.saturating_sub(worker.counted).as_secs_f64();
+                        worker.counted = total;
+                    }
                 }
             }
             let at = recorder.now();
+            let mut used_s = |pid: u32| {
+                let total = process::cpu_time(pid).unwrap_or_default();
+                total.saturating_sub(counted.insert(pid, total).unwrap_or(total)).as_secs_f64()
+            };
+            let own_s = Vec::from_iter(pids.iter().map(|pid| pid.map_or(0.0, &mut used_s)));
+            totals.runtime_cpu_s +=
+                costs::pids(testbed)[1].iter().map(|&pid| used_s(pid)).sum::<f64>();
+            add_nodes(&mut totals, &recorder.trace(), at, &by_node, &own_s);
+            let host = host::idle_s().map(|idle_s| Host { idle_s, ..totals });
             let files_bytes = files_bytes.lock().clone();
             let memory = (workers.iter_mut().zip(pids).zip(files_bytes))
                 .map(|((workers, pid), files)| memory(recorder, workers, pid, files))
@@ -73,10 +92,21 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
                 at,
                 cpu_s: cpu_s.clone(),
                 memory,
+                host,
                 ..Sample::default()
             });
         });
     });
+}
+
+/// Adds what each node's workers and its own process have used since the last sample.
+fn add_nodes(totals: &mut Host, trace: &Trace, at: f64, workers_s: &[f64], own_s: &[f64]) {
+    for (node, (workers_s, own_s)) in workers_s.iter().zip(own_s).enumerate() {
+        totals.workers_cpu_s += workers_s;
+        totals.runtime_cpu_s += own_s;
+        totals.throttled_cpu_s += f64::from(trace.nodes[node].shortfall > 0.0) * own_s;
+        totals.crowded_cpu_s += f64::from(trace.has_stranger(node, at)) * (workers_s + own_s);
+    }
 }
 
 /// The kernel's list of children can skip one while another exits, so a worker is forgotten only

@@ -8,7 +8,7 @@ pub mod moves;
 pub mod process;
 pub mod reports;
 
-pub use files::drop_from_page_cache;
+pub use files::{disk_bytes, drop_from_page_cache};
 
 use crate::{interrupt, trace::Trace};
 use parking_lot::{Mutex, MutexGuard};

@@ -11,13 +11,17 @@ use tidewater_model::api::{JobInfo, NodeInfo, NodeState};
 
 const PERIOD_S: f64 = 0.05;
 
+type Series = Vec<(f64, Vec<f64>)>;
+
 /// A node's counters start again with each session. These do not.
 #[derive(Default)]
 pub struct History {
     last: Option<NodeInfo>,
     view: NodeView,
     /// For each report, its time by the cluster's clock and each tenant's CPU time so far.
-    cpu_s: Vec<(f64, Vec<f64>)>,
+    cpu_s: Series,
+    /// The same for the part of it that the runtime spent spinning.
+    spun_s: Series,
     /// From each lost session's last report to the next one's first, by the same clock.
     absences: Vec<Span>,
 }
@@ -105,6 +109,12 @@ impl History {
                 }
             }
             self.cpu_s.push((info.reported_at, totals));
+            let mut spun = self.spun_s.last().map_or(vec![0.0; tenants.len()], |it| it.1.clone());
+            for (name, total_s) in &info.spun_s {
+                let earlier_s = last.spun_s.get(name).filter(|_| same_session).unwrap_or(&0.0);
+                tenants.get(name).inspect(|&&it| spun[it] += (total_s - earlier_s).max(0.0));
+            }
+            self.spun_s.push((info.reported_at, spun));
         }
         loads.values_mut().for_each(|load| (load.threads, load.bytes) = (0, 0));
         for job in &info.jobs {
@@ -116,16 +126,29 @@ impl History {
         }
         self.last = Some(info);
     }
+}
 
-    /// Between two reports, a tenant is taken to have used CPU evenly.
-    fn cpu_s_at(&self, tenant: usize, at: f64) -> f64 {
-        let after = self.cpu_s.partition_point(|report| report.0 <= at);
-        match (self.cpu_s[..after].last(), self.cpu_s.get(after)) {
-            (Some((from, earlier)), Some((until, later))) => {
-                earlier[tenant] + (later[tenant] - earlier[tenant]) * (at - from) / (until - from)
-            }
-            (earlier, _) => earlier.map_or(0.0, |report| report.1[tenant]),
+/// Between two reports, a tenant is taken to have used CPU evenly.
+fn total_at(series: &Series, tenant: usize, at: f64) -> f64 {
+    let after = series.partition_point(|report| report.0 <= at);
+    match (series[..after].last(), series.get(after)) {
+        (Some((from, earlier)), Some((until, later))) => {
+            earlier[tenant] + (later[tenant] - earlier[tenant]) * (at - from) / (until - from)
         }
+        (earlier, _) => earlier.map_or(0.0, |report| report.1[tenant]),
+    }
+}
+
+/// The kernel cannot tell spinning from work, so that is as the nodes reported it.
+pub fn add_spinning(samples: &mut [Sample], histories: &[History], began_at: f64) {
+    let spinners = histories.iter().map(|history| &history.spun_s);
+    let spinners = Vec::from_iter(
+        spinners.filter(|it| it.last().is_some_and(|it| it.1.iter().any(|&s| s > 0.0))),
+    );
+    for sample in samples.iter_mut().filter(|_| !spinners.is_empty()) {
+        let total =
+            |tenant| spinners.iter().map(|it| total_at(it, tenant, began_at + sample.at)).sum();
+        sample.spun_s = (0..sample.cpu_s.len()).map(total).collect();
     }
 }
 
@@ -133,8 +156,9 @@ impl History {
 /// `began_at` is the start of the timeline by the cluster's clock.
 pub fn samples(trace: &Trace, histories: &[History], began_at: f64) -> Vec<Sample> {
     let sample = |view: &View| {
-        let total =
-            |tenant| histories.iter().map(|it| it.cpu_s_at(tenant, began_at + view.at)).sum();
+        let total = |tenant| {
+            histories.iter().map(|it| total_at(&it.cpu_s, tenant, began_at + view.at)).sum()
+        };
         Sample {
             at: view.at,
             cpu_s: (0..trace.tenants.len()).map(total).collect(),

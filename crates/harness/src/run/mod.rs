@@ -1,7 +1,9 @@
 //! Runs a scenario: native runs first, then the cluster, its tenants and the timeline.
 
+mod alone;
 mod bystander;
 pub mod faults;
+mod hindrance;
 pub mod jobs;
 mod kind;
 pub mod native;
@@ -100,6 +102,8 @@ pub fn run(plan: &Plan) -> Result<Trace> {
             notes.extend(
                 testbed.unshaped_because.iter().map(|why| format!("links are UNSHAPED: {why}")),
             );
+            let why = testbed.unthrottled_because.iter();
+            notes.extend(why.map(|why| format!("nodes deliver ALL their CPUs: {why}")));
             let client = testbed.cluster.client().clone();
             (Some(testbed), client)
         }
@@ -115,15 +119,21 @@ pub fn run(plan: &Plan) -> Result<Trace> {
         links_shaped: testbed.as_ref().is_some_and(Testbed::is_shaped),
         notes,
     };
-    let trace = Trace {
+    let mut trace = Trace {
         conditions,
         up_s: testbed.as_ref().map(|_| began.elapsed().as_secs_f64()),
         nodes: nodes(&client, testbed.as_ref())?,
         tenants: add_tenants(&client, scenario)?,
         witness_weight: scenario.witnesses.as_ref().map_or(0.0, |it| it.weight),
-        share_window_s: scenario.share_window_s,
-        ..Trace::default()
+        ..Trace::of(scenario)
     };
+    if testbed.as_ref().is_some_and(|testbed| testbed.unthrottled_because.is_none()) {
+        trace
+            .nodes
+            .iter_mut()
+            .zip(scenario.shortfalls())
+            .for_each(|(it, part)| it.shortfall = part);
+    }
     record(plan, trace, &client, testbed.as_ref(), &workshop, kinds)
 }
 
@@ -145,7 +155,8 @@ fn record(
         let submit = client.prepare(&kind.launch, &mut |_| ())?;
         Ok((name, (kind, submit)))
     });
-    let kinds = kinds.collect::<Result<_>>()?;
+    let kinds = kinds.collect::<Result<BTreeMap<_, _>>>()?;
+    trace.coupled = alone::coupled(client, workshop, &trace.tenants[0].name, &kinds)?;
     let clock_ahead_s = match testbed {
         Some(_) => 0.0,
         None => client.cluster()?.now_at - observe::unix_now(),
@@ -193,6 +204,7 @@ fn record(
             false => trace.leases_lost = outages.len(),
         }
     }
+    reports::add_spinning(&mut trace.samples, &histories, began_at);
     trace.close(scenario.margin_s, ended_s);
     witnesses.iter().try_for_each(|witnesses| witnesses.close(&trace, recorder.now()))?;
     Ok(trace)

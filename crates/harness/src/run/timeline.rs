@@ -1,6 +1,6 @@
 //! Plays a schedule. Each action gets a thread, so that a slow reply delays no other.
 
-use super::{Stage, faults, jobs::Submitter};
+use super::{Stage, faults, hindrance, jobs::Submitter};
 use crate::{
     observe::drop_from_page_cache,
     scenario::{Action, Schedule},
@@ -63,6 +63,9 @@ pub fn play(stage: &Stage, schedule: &Schedule) {
                 }
                 Action::Fault { fault, node, count, lasts_s } => {
                     complain(faults::inflict(stage, *fault, node, *count, *lasts_s));
+                }
+                Action::Hinder { hindrance, node } => {
+                    complain(hindrance::inflict(stage, *hindrance, node));
                 }
             });
         }

@@ -2,11 +2,12 @@
 
 use super::native;
 use crate::{interrupt, places};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::{
-    env,
+    env, fs,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
+    process::Command,
 };
 use tempfile::TempDir;
 
@@ -19,12 +20,34 @@ pub struct Workshop {
     seed: u64,
 }
 
+/// Builds a cargo package, or an MPI program in one C file, and returns the executables.
+pub fn build(source: &Path) -> Result<Vec<PathBuf>> {
+    eprintln!("building {}", source.display());
+    if source.extension().is_none_or(|it| it != "c") {
+        return tidewater_local::build::cargo(source, &["--quiet"]);
+    }
+    let program = places::results()?.join(source.file_stem().context("it has no name")?);
+    let mut compiler = Command::new(places::tidewater()?);
+    let status =
+        compiler.args(["mpicc", "-O2"]).arg(source).args(["-lm", "-o"]).arg(&program).status()?;
+    ensure!(status.success(), "cannot compile {}; the reasons are above", source.display());
+    Ok(vec![program])
+}
+
 impl Workshop {
     pub fn new(home: &Path, packages: &[PathBuf], seed: u64) -> Result<Self> {
         let mut built = Vec::new();
-        for package in packages {
-            eprintln!("building {}", package.display());
-            built.extend(tidewater_local::build::cargo(&home.join(package), &["--quiet"])?);
+        match places::packed() {
+            Some(folder) => {
+                for program in fs::read_dir(folder.join(places::PACKED_PROGRAMS))? {
+                    built.push(program?.path());
+                }
+            }
+            None => {
+                for package in packages {
+                    built.extend(build(&home.join(package))?);
+                }
+            }
         }
         Ok(Self { home: home.into(), scratch: places::scratch()?, built, seed })
     }

@@ -31,7 +31,10 @@ pub struct Scenario {
     /// The span over which shares are judged.
     #[serde(default = "default_share_window_s")]
     pub share_window_s: f64,
-    /// Cargo packages to build first. Their binaries can then be named without a path.
+    /// Figures that this scenario need not give. Any other that is missing fails the run.
+    #[serde(default)]
+    pub may_lack: Vec<String>,
+    /// Cargo packages and C files to build first. Their binaries can then be named without a path.
     #[serde(default)]
     pub build: Vec<PathBuf>,
     /// Commands that write input files into the run's folder.
@@ -111,6 +114,7 @@ pub struct Entry {
     #[serde(default)]
     pub spike: bool,
     pub fault: Option<Fault>,
+    pub hinder: Option<Hindrance>,
     pub node: Option<Label>,
     /// Without it, the node never comes back.
     pub lasts: Option<f64>,
@@ -124,6 +128,16 @@ pub enum Fault {
     Isolate,
 }
 
+/// What slows a node down for the rest of a run. Nobody is told of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Hindrance {
+    /// A tenth of its link is left.
+    SlowLink,
+    /// A busy thread from outside the cluster runs on each of its cores.
+    Stranger,
+}
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct JobKind {
@@ -133,6 +147,7 @@ pub struct JobKind {
     /// The CPUs that one such job can use. By default, one for each thread.
     pub wants_cpus: Option<f64>,
     /// Says that its threads wait for one another, and how many CPUs it can use natively.
+    /// For a job with a [`Pattern`], it is worked out.
     pub native_cpus: Option<f64>,
     /// The job works for this many seconds from its submission, sleeps for as many, and so on.
     pub naps_s: Option<f64>,
@@ -207,7 +222,7 @@ fn default_share_window_s() -> f64 {
 
 impl Scenario {
     pub fn parse(text: &str) -> Result<Self> {
-        let scenario: Self = toml::from_str(text)?;
+        let mut scenario: Self = toml::from_str(text)?;
         ensure!(!scenario.nodes.is_empty(), "`nodes` is empty; list at least one");
         for group in &scenario.nodes {
             ensure!(
@@ -226,14 +241,22 @@ impl Scenario {
         for entry in &scenario.timeline {
             scenario.check(entry).with_context(|| format!("in the timeline at {} s", entry.at))?;
         }
+        let nodes = Vec::from_iter(scenario.nodes.iter().flat_map(|it| {
+            let link = it.link_mbit.map_or(f64::INFINITY, |mbit| mbit as f64 * 1e6 / 8.0);
+            std::iter::repeat_n((it.cpus * it.delivers, link), it.count)
+        }));
+        for JobKind { run, native_cpus, .. } in scenario.jobs.values_mut() {
+            let worked_out = || Some(Pattern::parse(&run.args)?.native_cpus(run.threads, &nodes));
+            *native_cpus = native_cpus.or_else(worked_out);
+        }
         Ok(scenario)
     }
 
     fn check(&self, entry: &Entry) -> Result<()> {
         ensure!(entry.at >= 0.0, "`at` cannot be negative");
         ensure!(entry.until.is_none_or(|until| until > entry.at), "`until` must come after `at`");
-        match (&entry.submit, &entry.tenant, entry.fault) {
-            (Some(job), Some(tenant), None) => {
+        match (&entry.submit, &entry.tenant, entry.fault.is_some() || entry.hinder.is_some()) {
+            (Some(job), Some(tenant), false) => {
                 ensure!(self.jobs.contains_key(job), "there is no `[job.{job}]`");
                 ensure!(!self.tenants_named(tenant).is_empty(), "`{tenant}` is not in `tenants`");
                 ensure!(
@@ -241,7 +264,7 @@ impl Scenario {
                     "`every` must be above 0, and needs `until`"
                 );
             }
-            (None, None, Some(_)) => ensure!(entry.node.is_some(), "a fault needs a `node`"),
+            (None, None, true) => ensure!(entry.node.is_some(), "a fault needs a `node`"),
             _ => bail!("give either `tenant` and `submit`, or `fault` and `node`"),
         }
         Ok(())

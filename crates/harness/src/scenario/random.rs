@@ -14,6 +14,11 @@ const NODE_CPUS: [f64; 9] = [0.25, 0.5, 1.0, 1.0, 1.5, 2.0, 2.0, 4.0, 8.0];
 const LINKS_MBIT: [u64; 6] = [100, 300, 1000, 1000, 2500, 10_000];
 const FEWEST_NODES: usize = 4;
 const MOST_RANKS: f64 = 32.0;
+/// A spike may be too short to hand anything over, and no long job has a native run.
+const PREAMBLE: &str = r#"may_lack = ["handover_s", "share_s", "regrow_s", "floor_s", "useful_work", "pause_p99_ms"]
+build = ["programs"]
+prepare = ["synthetic calibrate"]
+"#;
 /// What a thread has beside its heap, generously.
 const BASE_KIB: f64 = 1024.0;
 
@@ -22,6 +27,16 @@ const BASE_KIB: f64 = 1024.0;
 pub struct Budget {
     pub cpus: f64,
     pub memory_mib: u64,
+}
+
+impl Budget {
+    /// A quarter of the cores are left to the runtime and the harness. Checkpoints need several times
+    /// the memory on the disk, so that is a quarter of the machine's and 16 GiB at most.
+    pub fn of_this_machine() -> Self {
+        let system = rustix::system::sysinfo();
+        let gib = (system.totalram * u64::from(system.mem_unit)).div_ceil(4 << 30).min(16);
+        Self { cpus: (0.75 * crate::observe::host::cores() as f64).max(1.0), memory_mib: gib << 10 }
+    }
 }
 
 /// From CPUs and GiB, such as `6,8`.
@@ -86,7 +101,7 @@ pub fn draw(seed: u64, budget: Option<Budget>) -> String {
     let faults = draw.faults();
 
     let mut text = format!(
-        "# Drawn from seed {seed}.\nlimit_s = {}\nmargin_s = {margin_s}\nbuild = [\"programs\"]\n\n",
+        "# Drawn from seed {seed}.\nlimit_s = {}\nmargin_s = {margin_s}\n{PREAMBLE}\n",
         (draw.end_s + 90.0).ceil()
     );
     let nodes = draw.nodes.iter().map(|Node { cpus, delivers, memory_mib, link_mbit }| {
@@ -264,8 +279,6 @@ impl Draw {
             self.scale(0.02, 0.6)
         };
         let bulk: f64 = jobs.iter().map(|job| job.bulk).sum();
-        let delivered = |it: &Node| (it.cpus * it.delivers, it.link_mbit as f64 * 1e6 / 8.0);
-        let nodes = Vec::from_iter(self.nodes.iter().map(delivered));
         for job in jobs {
             let each_kib = full * room_kib * job.bulk / bulk / job.threads as f64 - BASE_KIB;
             let mean_kib = each_kib.clamp(64.0, 0.8 * largest_kib).floor();
@@ -285,13 +298,11 @@ impl Draw {
             _ = writeln!(
                 text,
                 "[job.{name}]\nrun.program = \"synthetic\"\nrun.threads = {threads}\nrun.args = \"{args}\"\n\
-                 run.checkpoint_every = \"{every}\"\nexpect.answer = \"intact\""
+                 run.inputs = [\"speed\"]\nrun.checkpoint_every = \"{every}\"\nexpect.answer = \"intact\""
             );
             if let Timing::Short { work_ms, .. } = job.timing {
                 _ = writeln!(text, "expect.native_cpu_s = {}", work_ms * threads as f64 / 1e3);
             }
-            let native_cpus = job.pattern.map(|it| round(it.native_cpus(threads, &nodes)));
-            native_cpus.inspect(|cpus| _ = writeln!(text, "native_cpus = {cpus}"));
             job.naps_s.inspect(|naps_s| _ = writeln!(text, "naps_s = {naps_s}"));
             text.push('\n');
         }

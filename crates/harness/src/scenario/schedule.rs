@@ -1,6 +1,6 @@
 //! Unrolls a timeline into single actions in order of time. The same seed gives the same schedule.
 
-use super::{Entry, Fault, Label, Scenario};
+use super::{Entry, Fault, Hindrance, Label, Scenario};
 use crate::trace::Span;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -27,6 +27,10 @@ pub enum Action {
         node: Label,
         count: usize,
         lasts_s: Option<f64>,
+    },
+    Hinder {
+        hindrance: Hindrance,
+        node: Label,
     },
 }
 
@@ -67,6 +71,9 @@ fn unroll(scenario: &Scenario, entry: &Entry, random: &mut StdRng, into: &mut Ve
                 lasts_s: entry.lasts,
             },
         ));
+    }
+    if let (Some(hindrance), Some(node)) = (entry.hinder, entry.node.clone()) {
+        into.push((entry.at, Action::Hinder { hindrance, node }));
     }
     let (Some(kind), Some(group)) = (&entry.submit, &entry.tenant) else { return };
     let tenants = scenario.tenants_named(group);

@@ -4,15 +4,17 @@
 
 mod firewall;
 mod network;
+mod quota;
 
 use crate::{
     observe::host,
     places,
     scenario::{Fault, Label, NodeGroup},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use firewall::Firewall;
 use network::Network;
+use quota::Quota;
 use std::{fs, path::PathBuf};
 use tempfile::TempDir;
 use tidewater_local::{Cluster, Layout, NodeOptions};
@@ -22,9 +24,12 @@ pub struct Testbed {
     pub cluster: Cluster,
     network: Option<Network>,
     firewall: Option<Firewall>,
+    _quotas: Vec<Option<Quota>>,
     _folder: TempDir,
     /// Why links that should have been shaped are not.
     pub unshaped_because: Option<String>,
+    /// Why nodes that should deliver less than they offer do not.
+    pub unthrottled_because: Option<String>,
 }
 
 /// Which Tidewater is measured.
@@ -51,23 +56,46 @@ impl Testbed {
                 Err(error) => (None, Some(format!("{error:#}"))),
             };
         let firewall = Firewall::around(&mut layout.nodes)?;
+        let parts = groups.iter().flat_map(|it| std::iter::repeat_n(it.delivers, it.count));
+        let quotas = layout.nodes.iter().zip(parts).map(|(node, part)| {
+            (part < 1.0).then(|| Quota::create(&node.name, part * node.cpus)).transpose()
+        });
+        let (quotas, unthrottled_because) = match quotas.collect::<Result<Vec<_>>>() {
+            Ok(quotas) => (quotas, None),
+            Err(error) => (Vec::new(), Some(format!("{error:#}"))),
+        };
         for (index, node) in layout.nodes.iter_mut().enumerate() {
             node.args.extend_from_slice(&subject.node_arg);
             if let Some(network) = &network {
                 layout.controller_ip = network.host_ip();
                 (node.ip, node.prefix) = (network.node_ip(index), network.prefix(index));
             }
+            // This goes first, since `ip netns exec` hides the cgroups.
+            node.prefix
+                .splice(..0, quotas.get(index).into_iter().flatten().flat_map(Quota::prefix));
             // Or a controller would get no more of this machine than any one of a thousand nodes.
             if links.len() > host::cores() {
                 node.prefix.extend(["nice", "-n", "15"].map(String::from));
             }
         }
         let cluster = Cluster::start(layout)?;
-        Ok(Self { cluster, network, firewall, _folder: folder, unshaped_because })
+        Ok(Self {
+            cluster,
+            network,
+            firewall,
+            _quotas: quotas,
+            _folder: folder,
+            unshaped_because,
+            unthrottled_because,
+        })
     }
 
     pub fn is_shaped(&self) -> bool {
         self.network.is_some()
+    }
+
+    pub fn reshape(&self, node: usize, bits_per_s: u64) -> Result<()> {
+        self.network.as_ref().context("only a shaped link can be slowed")?.shape(node, bits_per_s)
     }
 
     pub fn node_name(&self, node: usize) -> &str {

@@ -88,14 +88,15 @@ impl Network {
         batch("ip", &[], &outside)?;
         let inside = format!("addr add {ip}/22 dev eth0\nlink set eth0 up\nlink set lo up");
         batch("ip", &["-n", &name], &inside)?;
-        if let Some(rate) = bits_per_s {
-            // A millisecond's worth, but enough for the largest segment that TCP hands down.
-            let burst_bytes = (rate / 8 / 1000).max(128 << 10);
-            let tbf = format!("root tbf rate {rate}bit burst {burst_bytes} latency {QUEUE}");
-            batch("tc", &[], &format!("qdisc add dev {name} {tbf}"))?;
-            batch("tc", &["-n", &name], &format!("qdisc add dev eth0 {tbf}"))?;
-        }
-        Ok(())
+        bits_per_s.map_or(Ok(()), |rate| self.shape(node, rate))
+    }
+
+    pub fn shape(&self, node: usize, bits_per_s: u64) -> Result<()> {
+        // A millisecond's worth, but enough for the largest segment that TCP hands down.
+        let (name, burst_bytes) = (self.name(node), (bits_per_s / 8 / 1000).max(128 << 10));
+        let tbf = format!("root tbf rate {bits_per_s}bit burst {burst_bytes} latency {QUEUE}");
+        batch("tc", &[], &format!("qdisc replace dev {name} {tbf}"))?;
+        batch("tc", &["-n", &name], &format!("qdisc replace dev eth0 {tbf}"))
     }
 
     fn remove(&self) {

@@ -1,0 +1,56 @@
+//! When a borrower that has been packed is really back at work, and back in memory.
+//!
+//! A thread may run before all its pages are loaded, so being packed proves neither.
+
+use super::ledger::Ledger;
+use crate::trace::{Sample, Span, Trace};
+
+const ENOUGH_WORK: f64 = 0.9;
+/// Progress is reported only a few times a second, so its rate is taken over this long.
+const RATE_OVER_S: f64 = 1.0;
+const STEP_S: f64 = 0.05;
+/// Each worker has a little memory of its own, and there are fewer of them afterwards.
+const ENOUGH_MEMORY: f64 = 0.98;
+
+/// The first moment, from `packed_at` on, after which the tenant works at 90% of its later rate.
+/// Rates are for each CPU that it was entitled to, since other tenants come and go.
+pub fn working_at(
+    trace: &Trace,
+    ledger: &Ledger,
+    tenant: usize,
+    spike: Span,
+    packed_at: f64,
+) -> Option<f64> {
+    let jobs = Vec::from_iter(
+        trace.jobs.iter().filter(|it| it.tenant == tenant && !it.progress.is_empty()),
+    );
+    let rate = |span: Span| {
+        let account = ledger.account(tenant, span);
+        let counted = jobs.iter().map(|job| {
+            let unit_s =
+                job.worth_cpu_s.map_or(1.0, |cpu_s| cpu_s / job.progress_at(f64::INFINITY));
+            unit_s * (job.progress_at(span.until) - job.progress_at(span.from))
+        });
+        // A program that counts no work is judged by its CPU time.
+        (if jobs.is_empty() { account.used_cpu_s } else { counted.sum() }) / account.entitled_cpu_s
+    };
+    let later = Span { from: packed_at.midpoint(spike.until), until: spike.until };
+    let (enough, starts) =
+        (ENOUGH_WORK * rate(later), (0..).map(|nth| packed_at + f64::from(nth) * STEP_S));
+    let mut starts = starts.take_while(|&from| from < spike.until);
+    starts.find(|&from| rate(Span { from, until: spike.until.min(from + RATE_OVER_S) }) >= enough)
+}
+
+/// The first moment, from `from` on, at which the tenant's workers hold what they did before the spike.
+pub fn resident_at(trace: &Trace, tenant: usize, spike: Span, from: f64) -> Option<f64> {
+    let bytes = |sample: &Sample| {
+        sample.memory.iter().filter_map(|it| it.workers_bytes.get(&tenant)).sum::<u64>() as f64
+    };
+    let before = bytes(trace.sample_at(spike.from));
+    let is_resident = |sample| before > 0.0 && bytes(sample) >= ENOUGH_MEMORY * before;
+    if is_resident(trace.sample_at(from)) {
+        return Some(from);
+    }
+    let mut later = trace.samples.iter().filter(|sample| (from..=spike.until).contains(&sample.at));
+    later.find(|sample| is_resident(sample)).map(|sample| sample.at)
+}

@@ -1,0 +1,49 @@
+//! Whether a run has passed.
+
+use super::Figures;
+use crate::{faults::ALLOWED_ERROR, scenario::Bystander, trace::Trace};
+
+impl Figures {
+    /// Each way in which the run broke P4, or lacks a figure that its scenario should give.
+    pub fn failures(&self, trace: &Trace) -> Vec<String> {
+        let (spike, has_spike) = (&self.spike, trace.spike.is_some());
+        let is_real = self.conditions.tier != "model";
+        let was_pushed_back = has_spike && !spike.borrowers.is_empty();
+        let has_links = trace.nodes.iter().all(|node| node.link_bits_per_s.is_some());
+        let stands_by = |kind| is_real && was_pushed_back && trace.bystanders.contains(&kind);
+        let figures = [
+            ("fair_error", self.fair_error, true),
+            ("idle", self.idle, true),
+            ("share_error", self.share_error, true),
+            ("handover_s", spike.handover_s, has_spike),
+            ("share_s", spike.share_s, has_spike),
+            ("regrow_s", spike.regrow_s, has_spike),
+            ("floor_s", spike.floor_s, was_pushed_back && has_links),
+            ("useful_work", self.useful_work, is_real && has_spike),
+            ("pause_p99_ms", self.pause_p99_ms, is_real && spike.handover_bytes_moved > 0),
+            ("bystander_p99_ms", spike.bystander_p99_ms, stands_by(Bystander::Named)),
+            (
+                "bystander_logged_p99_ms",
+                spike.bystander_logged_p99_ms,
+                stands_by(Bystander::Logged),
+            ),
+        ];
+        let missing = figures.into_iter().filter(|&(key, value, is_due)| {
+            is_due
+                && !value.is_some_and(f64::is_finite)
+                && !trace.may_lack.iter().any(|it| it == key)
+        });
+        let mut failures = Vec::from_iter(missing.map(|(key, ..)| format!("{key} is missing")));
+
+        let declared_holds = trace.is_as_declared() && self.conditions.tier != "separate machines";
+        let errors = [
+            ("fair_error", self.fair_error),
+            ("share_error", self.share_error.filter(|_| declared_holds)),
+        ];
+        for (key, error) in errors {
+            let error = error.filter(|&error| error > ALLOWED_ERROR);
+            failures.extend(error.map(|error| format!("P4 was broken: {key} is {error:.3}")));
+        }
+        failures
+    }
+}
