@@ -46,7 +46,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | entry | what was decided |
 |---|---|
 | [Its workload](spike-workload.md) | How a job of 1,900 threads has its answer checked without being run twice. |
-| [The baseline](baseline.md) | The first version that ran it, which is the tag `baseline` (`dee073c`), and what it measured. |
+| [The baseline](baseline.md) | The first version that ran it, which is commit `dee073c`, and what it measured. |
 | [Fair share](fair-share.md) | CPU is handed over by weights, and threads move only to make possible what weights cannot do. |
 | [Shrinking](shrinking.md) | Each tenant gives up machines in a fixed order, so its checkpoints can lie where it will go. |
 | [Keeping the share](keeping-the-share.md) | Why an owner fell short now and then all through a spike, cause by cause. |

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `dee073c`, the first at which the spike ran from start to finish with every answer
+The baseline is commit `dee073c`, the first at which the spike ran from start to finish with every answer
 right. It did so at the first attempt.
 
 ```

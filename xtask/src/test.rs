@@ -1,11 +1,12 @@
 //! `cargo xtask test`: every check, in every workspace.
 //!
 //! Invariant: no test passes for want of a tool. A test that needs one has the tool in its name,
-//! and is left out by that name, which the summary then says.
+//! and is left out by that name, which the summary then says. It also names each test that
+//! skipped itself.
 
-use crate::{cargo, faults, root, run, tools};
+use crate::{cargo, faults, root, run, skips, target_dir, tools};
 use anyhow::{Result, ensure};
-use std::{fs, path::PathBuf, time::Instant};
+use std::{fs, path::PathBuf, process::Command, time::Instant};
 
 /// Tenants' programs are built with other flags than Tidewater is, in workspaces of their own.
 const PROGRAM_FOLDERS: [&str; 3] = ["examples", "tests/programs", "scenarios/programs"];
@@ -23,8 +24,34 @@ const CHECKS: [(&str, &[&str]); 3] = [
     ("format", &["fmt", "--all", "--check"]),
     ("lints", &["clippy", "--workspace", "--all-targets", "--", "-D", "warnings"]),
     // This runs the examples in the documentation too.
-    ("tests", &["test", "--workspace", "--no-fail-fast", "--"]),
+    ("tests", &["test", "--workspace", "--no-fail-fast", "--", "--show-output"]),
 ];
+
+/// No case of the audit starts later than this. A machine of 32 cores has started them all by then.
+const AUDIT_MINUTES: &str = "5";
+
+#[derive(Default)]
+struct Summary {
+    lines: Vec<String>,
+    failures: usize,
+}
+
+impl Summary {
+    fn step(&mut self, name: &str, command: impl FnOnce() -> Result<Command>) {
+        eprintln!("\n── {name}");
+        let began = Instant::now();
+        let outcome = command().and_then(|mut it| skips::run(it.env("PATH", tools::search_path())));
+        let (passed, skipped) = outcome.inspect_err(|it| eprintln!("{it:#}")).unwrap_or_default();
+        self.failures += usize::from(!passed);
+        let verdict = if passed { "ok" } else { "FAILED" };
+        self.lines.push(format!("{verdict:8} {name} ({} s)", began.elapsed().as_secs()));
+        skipped.iter().for_each(|what| self.skip(what));
+    }
+
+    fn skip(&mut self, what: &str) {
+        self.lines.push(format!("SKIPPED  {what}"));
+    }
+}
 
 pub fn run_all() -> Result<()> {
     if let Err(error) = tools::ensure_etcd() {
@@ -32,53 +59,55 @@ pub fn run_all() -> Result<()> {
     }
     let missing: Vec<_> = TOOLS.iter().filter(|(tool, ..)| !tools::is_installed(tool)).collect();
 
-    let (mut summary, mut failures) = (Vec::new(), 0);
+    let mut summary = Summary::default();
     for (check, args) in CHECKS {
         for workspace in workspaces() {
             let mut command = cargo(&root().join(&workspace));
-            command.args(args).env("PATH", tools::search_path());
+            command.args(args);
             if check == "tests" {
                 command.args(missing.iter().flat_map(|(_, word, _)| ["--skip", word]));
             }
-            let step = format!("{check} in {}", workspace.display());
-            eprintln!("\n── {step}");
-            let began = Instant::now();
-            let passed = run(&mut command).is_ok();
-            failures += usize::from(!passed);
-            let verdict = if passed { "ok" } else { "FAILED" };
-            summary.push(format!("{verdict:8} {step} ({} s)", began.elapsed().as_secs()));
+            summary.step(&format!("{check} in {}", workspace.display()), || Ok(command));
         }
     }
     if tools::can_mount_disks() {
-        eprintln!("\n── power loss");
         let mut command = cargo(root());
         command.args(["test", "--workspace", "--test", "chains", "--", "--ignored", "power_loss"]);
-        let passed = run(command.env("PATH", tools::search_path())).is_ok();
-        failures += usize::from(!passed);
-        summary
-            .push(format!("{:8} storage under power loss", if passed { "ok" } else { "FAILED" }));
+        summary.step("storage under power loss", || Ok(command));
     } else {
-        summary.push(
-            "SKIPPED  storage under power loss, which needs root, a loop device, e2fsprogs and perl"
-                .into(),
-        );
+        summary
+            .skip("storage under power loss, which needs root, a loop device, e2fsprogs and perl");
     }
     if tools::is_installed("etcd") {
-        eprintln!("\n── faults");
-        let passed = faults(&["--minutes", "1.5"]).and_then(|mut it| run(&mut it)).is_ok();
-        failures += usize::from(!passed);
-        summary.push(format!("{:8} a short fault campaign", if passed { "ok" } else { "FAILED" }));
+        summary.step("a short fault campaign", || faults(&["--minutes", "1.5"]));
     } else {
-        summary.push("SKIPPED  the fault campaign, because etcd is missing".into());
+        summary.skip("the fault campaign, because etcd is missing");
+    }
+    match ["etcd", "python3"].into_iter().find(|tool| !tools::is_installed(tool)) {
+        None => summary.step("the independent audit", audit),
+        Some(tool) => summary.skip(&format!("the independent audit, because {tool} is missing")),
     }
     for (tool, word, remedy) in missing {
-        summary.push(format!(
-            "SKIPPED  tests with `{word}` in their names, because {tool} is missing: {remedy}"
+        summary.skip(&format!(
+            "tests with `{word}` in their names, because {tool} is missing: {remedy}"
         ));
     }
-    eprintln!("\n{}", summary.join("\n"));
-    ensure!(failures == 0, "{failures} of the steps failed");
+    eprintln!("\n{}", summary.lines.join("\n"));
+    ensure!(summary.failures == 0, "{} of the steps failed", summary.failures);
     Ok(())
+}
+
+/// It judges the build that is released.
+fn audit() -> Result<Command> {
+    run(cargo(root()).args(["build", "--release", "--package", "tidewater-cli"]))?;
+    let folder = target_dir().join("audit");
+    let _ = fs::remove_dir_all(&folder);
+    let mut audit = Command::new(root().join("tests/audit/run"));
+    audit
+        .arg(target_dir().join("release/tidewater"))
+        .arg(folder)
+        .args(["--minutes", AUDIT_MINUTES]);
+    Ok(audit)
 }
 
 /// Relative to the repository. A folder of programs is one workspace, or holds several.

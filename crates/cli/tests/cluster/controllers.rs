@@ -94,12 +94,9 @@ fn losing_any_one_controller_or_etcd_member_ends_no_session() {
     lose_each_in_turn(&with_three_controllers());
 }
 
-/// The lease is twice the default, so that this tests the failover and not the machine's load.
 #[test]
 fn losing_any_one_controller_or_etcd_member_stops_no_thread() {
-    let cluster = TestCluster::with(3, |layout| {
-        (layout.controllers, layout.controller_args) = (3, vec!["--lease=6s".into()]);
-    });
+    let cluster = with_three_controllers();
     lose_each_in_turn(&cluster);
     assert!(!a_lease_lapsed(&cluster));
 }
@@ -129,10 +126,10 @@ fn a_leader_that_most_nodes_cannot_reach_gives_way_to_another_on_the_same_etcd()
 }
 
 /// Three nodes: the leader serves one, and each other controller is steward to another.
-fn in_cells(lease: &str) -> TestCluster {
+fn in_cells() -> TestCluster {
     let cluster = TestCluster::with(3, |layout| {
         layout.controllers = 3;
-        layout.controller_args = vec!["--cell-nodes=1".into(), format!("--lease={lease}")];
+        layout.controller_args = vec!["--cell-nodes=1".into()];
     });
     until("two stewards serve", || stewards(&cluster).len() == 2);
     cluster
@@ -150,7 +147,7 @@ fn stewards(cluster: &TestCluster) -> BTreeMap<String, String> {
 
 #[test]
 fn in_cells_losing_any_one_controller_stops_no_thread() {
-    let cluster = in_cells("6s");
+    let cluster = in_cells();
     let job = cluster.submit(&counting());
     let (before, epoch) = (sessions(&cluster), cluster.running(job)[0].epoch);
     for (is_leader, is_killed) in [(false, true), (false, false), (true, true), (true, false)] {
@@ -174,7 +171,7 @@ fn in_cells_losing_any_one_controller_stops_no_thread() {
 
 #[test]
 fn in_cells_a_node_that_dies_is_given_up_with_or_without_its_steward() {
-    let cluster = in_cells("3s");
+    let cluster = in_cells();
     let job = cluster.submit(&counting());
     for with_steward in [false, true] {
         let (steward, node) = eventually("a steward serves", || stewards(&cluster).pop_first());

@@ -1,12 +1,10 @@
 //! Watches for what would make a local run's figures mean less, and notes it beside them.
 
-use super::Recorder;
+use super::{Recorder, process::TICKS_PER_S};
 use crate::{faults::Witnesses, figures::percentile, testbed::Testbed};
 use std::{fs, thread};
 
 const PERIOD_S: f64 = 0.5;
-/// Of the times in `/proc/stat`, on every x86-64 Linux.
-const TICKS_PER_S: f64 = 100.0;
 const FULL_BYTES: u64 = 1 << 30;
 
 /// The part of the machine's process ids that a run may let be used.

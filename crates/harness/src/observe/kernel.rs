@@ -1,7 +1,7 @@
 //! Samples the CPU time and memory of a local cluster's processes, without asking them.
 //!
-//! A worker that ends loses the CPU time that it used since the last sample. That counts against
-//! the cluster, never for it.
+//! What a worker used between the last sample and its end is found from the time of its node's ended
+//! children. A worker that no sample saw is lost, which counts against the cluster and never for it.
 
 use super::{Recorder, costs, files, host, process};
 use crate::{
@@ -53,14 +53,27 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
         let mut workers: Vec<HashMap<u32, Worker>> = (0..nodes).map(|_| HashMap::new()).collect();
         let (mut cpu_s, mut totals, mut counted) =
             (vec![0.0; tenants], Host::default(), HashMap::new());
+        let (mut reaped_s, mut sampled_at) = (HashMap::new(), 0.0);
         recorder.every(PERIOD_S.max(nodes as f64 * 2e-4), || {
             let pids = (0..nodes).map(|node| testbed.cluster.pid(testbed.node_name(node)));
             let pids: Vec<_> = pids.collect();
-            for (workers, pid) in workers.iter_mut().zip(&pids) {
-                find_workers(workers, pid.map(process::children).unwrap_or_default());
+            let mut by_node = vec![0.0; nodes];
+            for (node, &pid) in pids.iter().enumerate() {
+                let children = pid.map(process::children).unwrap_or_default();
+                let ended = find_workers(&mut workers[node], children);
+                let Some(pid) = pid.filter(|_| !ended.is_empty()) else { continue };
+                let total_s = process::reaped_cpu_s(pid).unwrap_or(0.0);
+                let more_s = total_s - reaped_s.insert(pid, total_s).unwrap_or(0.0);
+                let since_s = recorder.now() - sampled_at;
+                by_node[node] = last_cpu_s(&ended, more_s, since_s);
+                for worker in &ended {
+                    let unclaimed_s = (worker.seen - worker.counted).as_secs_f64();
+                    if let Some(tenant) = worker.job.and_then(|job| recorder.tenant_of(job)) {
+                        cpu_s[tenant] += unclaimed_s + by_node[node] / ended.len() as f64;
+                    }
+                }
             }
             // The clocks are read in one quick pass, so that they are all of the same moment.
-            let mut by_node = vec![0.0; nodes];
             for (workers, by_node) in workers.iter_mut().zip(&mut by_node) {
                 for (&pid, worker) in workers {
                     let tenant = worker.job.and_then(|job| recorder.tenant_of(job));
@@ -75,6 +88,7 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
                 }
             }
             let at = recorder.now();
+            sampled_at = at;
             let mut used_s = |pid: u32| {
                 let total = process::cpu_time(pid).unwrap_or_default();
                 total.saturating_sub(counted.insert(pid, total).unwrap_or(total)).as_secs_f64()
@@ -110,13 +124,22 @@ fn add_nodes(totals: &mut Host, trace: &Trace, at: f64, workers_s: &[f64], own_s
 }
 
 /// The kernel's list of children can skip one while another exits, so a worker is forgotten only
-/// when it is really gone.
-fn find_workers(workers: &mut HashMap<u32, Worker>, pids: Vec<u32>) {
-    workers.retain(|pid, _| pids.contains(pid) || process::cpu_time(*pid).is_some());
+/// when it is really gone. Returns those that are.
+fn find_workers(workers: &mut HashMap<u32, Worker>, pids: Vec<u32>) -> Vec<Worker> {
+    let is_gone = |pid: &u32| !pids.contains(pid) && process::cpu_time(*pid).is_none();
+    let ended = workers.extract_if(|pid, _| is_gone(pid)).map(|(_, worker)| worker).collect();
     for pid in pids {
         let worker = workers.entry(pid).or_default();
         worker.job = worker.job.or_else(|| process::job_of_worker(pid));
     }
+    ended
+}
+
+/// What these workers used unseen, if their node's ended children have gained `reaped_s`. That may
+/// include others, so each is allowed one CPU since the last sample at most.
+fn last_cpu_s(ended: &[Worker], reaped_s: f64, since_s: f64) -> f64 {
+    let seen_s: f64 = ended.iter().map(|worker| worker.seen.as_secs_f64()).sum();
+    (reaped_s - seen_s).clamp(0.0, since_s * ended.len() as f64)
 }
 
 fn memory(

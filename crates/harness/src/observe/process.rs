@@ -4,6 +4,9 @@ use nix::{time, unistd::Pid};
 use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 use tidewater_model::JobId;
 
+/// Of the times in `/proc`, on every x86-64 Linux.
+pub const TICKS_PER_S: f64 = 100.0;
+
 /// A node starts its workers from its main thread.
 pub fn children(pid: u32) -> Vec<u32> {
     let list = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
@@ -38,6 +41,13 @@ pub fn job_of_worker(pid: u32) -> Option<JobId> {
 pub fn cpu_time(pid: u32) -> Option<Duration> {
     let clock = time::clock_getcpuclockid(Pid::from_raw(pid as i32)).ok()?;
     Some(clock.now().ok()?.into())
+}
+
+/// The CPU time of the children that it has waited for, to 10 ms.
+pub fn reaped_cpu_s(pid: u32) -> Option<f64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let ticks = stat.rsplit_once(") ")?.1.split(' ').skip(13).take(2);
+    Some(ticks.map(|it| it.parse::<f64>().ok()).sum::<Option<f64>>()? / TICKS_PER_S)
 }
 
 /// How long its kernel threads, together, have been ready to run with no core to run on.
