@@ -4,7 +4,7 @@
 use crate::support::{TestCluster, eventually, launch, programs::behave, system::cpu_time, until};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
+    fs, thread,
     time::{Duration, Instant},
 };
 use tidewater_client::Launch;
@@ -42,31 +42,31 @@ fn cpu_s(cluster: &TestCluster, job: JobId) -> f64 {
     workers.filter(is_its).map(|pid| cpu_time(pid).as_secs_f64()).sum()
 }
 
-/// Waits for a time in which each job gets within 10% of these CPUs.
+/// Each job must get within 10% of these CPUs, in the one window that begins a moment from now.
 #[track_caller]
-fn until_each_gets(cluster: &TestCluster, shares: &[(JobId, f64)]) {
-    const ENOUGH_TO_TELL: Duration = Duration::from_secs(5);
+fn assert_each_gets(cluster: &TestCluster, shares: &[(JobId, f64)]) {
+    const SETTLING: Duration = Duration::from_secs(2);
+    const WINDOW: Duration = Duration::from_secs(20);
     let read = || Vec::from_iter(shares.iter().map(|&(job, _)| cpu_s(cluster, job)));
-    let (mut since, mut before) = (Instant::now(), read());
-    eventually(&format!("the jobs get {shares:?} CPUs"), || {
-        let elapsed_s = Some(since.elapsed()).filter(|&it| it >= ENOUGH_TO_TELL)?.as_secs_f64();
-        let after = read();
-        let got = Vec::from_iter(after.iter().zip(&before).map(|(a, b)| (a - b) / elapsed_s));
-        eprintln!("the jobs got {got:.3?} CPUs");
-        (since, before) = (Instant::now(), after);
-        got.iter().zip(shares).all(|(got, (_, due))| (got / due - 1.0).abs() <= 0.1).then_some(())
-    })
+    shares.iter().for_each(|&(job, _)| drop(cluster.running(job)));
+    thread::sleep(SETTLING);
+    let (since, before) = (Instant::now(), read());
+    thread::sleep(WINDOW);
+    let (elapsed_s, after) = (since.elapsed().as_secs_f64(), read());
+    let got = Vec::from_iter(after.iter().zip(&before).map(|(a, b)| (a - b) / elapsed_s));
+    let is_fair = got.iter().zip(shares).all(|(got, (_, due))| (got / due - 1.0).abs() <= 0.1);
+    assert!(is_fair, "the jobs got {got:.3?} CPUs, and were due {shares:?}");
 }
 
 #[test]
 fn idle_cpu_is_lent_and_taken_back_by_weight_whatever_the_thread_counts() {
     let cluster = cluster(2, 0.15, &[("borrower", 1.0), ("owner", 2.0)]);
     let borrower = cluster.submit(&spinners("borrower", 200));
-    until_each_gets(&cluster, &[(borrower, 0.3)]);
+    assert_each_gets(&cluster, &[(borrower, 0.3)]);
     let owner = cluster.submit(&spinners("owner", 2));
-    until_each_gets(&cluster, &[(borrower, 0.1), (owner, 0.2)]);
+    assert_each_gets(&cluster, &[(borrower, 0.1), (owner, 0.2)]);
     cluster.client().cancel(owner).unwrap();
-    until_each_gets(&cluster, &[(borrower, 0.3)]);
+    assert_each_gets(&cluster, &[(borrower, 0.3)]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{BufRead, BufReader, BufWriter, Write},
     path::Path,
@@ -66,6 +66,9 @@ pub enum Event {
     Delivered {
         seconds: f64,
         whole: bool,
+        /// If it is not, the nodes on which the missing threads last ran.
+        #[serde(default)]
+        missing_from: BTreeSet<String>,
         queued_s: f64,
         cpu_s: BTreeMap<String, f64>,
     },

@@ -189,8 +189,12 @@ fn show(history: &[Entry], verdict: &Verdict) {
         let violations = verdict.violations.iter().filter(|(of, _)| of == promise);
         violations.take(VIOLATIONS_SHOWN).for_each(|(_, what)| println!("         {what}"));
     }
-    match verdict.share_error {
-        Some(error) => println!("The worst share was off by {:.1}%.", 100.0 * error),
+    match verdict.fair_error.zip(verdict.share_error) {
+        Some((fair, share)) => println!(
+            "The worst share was off by {:.1}%, and by {:.1}% while all threads ran.",
+            100.0 * fair,
+            100.0 * share
+        ),
         None => println!("Shares were NOT judged: all threads ran for too little of the time."),
     }
 }

@@ -33,7 +33,8 @@ pub fn watch(audit: &Audit) {
     let recorder = &audit.recorder;
     let mut workers: BTreeMap<u32, Worker> = BTreeMap::new();
     let (nodes, mut foreign) = (audit.nodes(), BTreeSet::new());
-    let mut last_ran: BTreeMap<(JobId, u64), f64> = BTreeMap::new();
+    let mut last_ran: BTreeMap<(JobId, u64), (f64, String)> = BTreeMap::new();
+    let mut was_missing_from = BTreeSet::new();
     let (mut accounted_s, mut cpu_s, mut was_whole) = (recorder.now_s(), BTreeMap::new(), false);
     while !audit.is_over() {
         thread::sleep(SWEEP_EVERY.max(SWEEP_PER_NODE * nodes.len() as u32));
@@ -59,7 +60,9 @@ pub fn watch(audit: &Audit) {
             for (&rank, &address) in job.iter().flat_map(|job| &job.beacons) {
                 if let Some(ran_s) = worker.look(audit, rank, address) {
                     let last = last_ran.entry((worker.job, rank)).or_default();
-                    *last = ran_s.max(*last);
+                    if ran_s > last.0 {
+                        *last = (ran_s, worker.node.clone());
+                    }
                 }
             }
             let Some(cpu_time) = process::cpu_time(pid) else {
@@ -79,8 +82,11 @@ pub fn watch(audit: &Audit) {
         if anyone_spins && now_s >= accounted_s + ACCOUNT_EVERY_S {
             let spinners = jobs.iter().filter(|(_, job)| job.spinning_tenant().is_some());
             let threads = spinners.flat_map(|(id, job)| (0..job.ranks).map(|rank| (*id, rank)));
-            let ran = threads.map(|thread| last_ran.get(&thread).copied().unwrap_or(f64::MIN));
-            let is_whole = ran.reduce(f64::min).is_some_and(|ran_s| now_s < ran_s + MISSED_S);
+            let ran = Vec::from_iter(threads.map(|thread| last_ran.get(&thread)));
+            let is_missed = |(ran_s, _): &&(f64, String)| now_s >= ran_s + MISSED_S;
+            let missed = ran.iter().copied().flatten().filter(is_missed);
+            let missing_from = BTreeSet::from_iter(missed.map(|(_, node)| node.clone()));
+            let is_whole = missing_from.is_empty() && ran.iter().all(Option::is_some);
             let spins = |job| jobs.get(&job).is_some_and(|job| job.spinning_tenant().is_some());
             let queued =
                 workers.iter_mut().filter(|(_, it)| spins(it.job)).map(|(&pid, worker)| {
@@ -91,6 +97,8 @@ pub fn watch(audit: &Audit) {
                 queued_s: queued.max().unwrap_or_default().as_secs_f64(),
                 seconds: now_s - std::mem::replace(&mut accounted_s, now_s),
                 whole: std::mem::replace(&mut was_whole, is_whole) && is_whole,
+                missing_from: &std::mem::replace(&mut was_missing_from, missing_from.clone())
+                    | &missing_from,
                 cpu_s: std::mem::take(&mut cpu_s),
             });
         }

@@ -145,6 +145,7 @@ fn shares(trace: &Trace) -> Vec<Entry> {
         let event = Event::Delivered {
             seconds: ACCOUNT_EVERY_S,
             whole: !left_out.iter().any(|it| it.contains(span.from.midpoint(span.until))),
+            missing_from: Default::default(),
             queued_s: 0.0,
             cpu_s: tenants.iter().map(used).collect(),
         };

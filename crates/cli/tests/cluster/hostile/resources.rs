@@ -1,26 +1,19 @@
 //! CPU, memory and disk beyond the tenant's due, and refusing to stop or to move.
 
 use super::{Scene, hostile};
-use crate::support::{eventually, launch, programs::behave, system::cpu_time, until};
+use crate::support::{launch, programs::behave, system::cpu_time, until};
 use std::{fs, time::Duration, time::Instant};
 use tidewater_client::{Client, Config, Launch};
 use tidewater_model::{JobId, api::JobState};
 
-/// Waits for a time in which the jobs' CPUs, by the kernel's accounting, are as `wanted`.
-#[track_caller]
-fn until_cpus<const N: usize>(scene: &Scene, jobs: [JobId; N], wanted: impl Fn([f64; N]) -> bool) {
+/// The jobs' CPUs over the next while, by the kernel's accounting.
+fn cpus<const N: usize>(scene: &Scene, jobs: [JobId; N]) -> [f64; N] {
     const ENOUGH_TO_TELL: Duration = Duration::from_secs(15);
     let read = || jobs.map(|job| scene.workers(job).into_iter().map(cpu_time).sum::<Duration>());
-    let (mut since, mut before) = (Instant::now(), read());
-    eventually("each job gets its due", || {
-        let elapsed = Some(since.elapsed()).filter(|&it| it >= ENOUGH_TO_TELL)?;
-        let after = read();
-        let got =
-            std::array::from_fn(|n| after[n].saturating_sub(before[n]).div_duration_f64(elapsed));
-        eprintln!("the jobs got {got:.3?} CPUs");
-        (since, before) = (Instant::now(), after);
-        wanted(got).then_some(())
-    })
+    let (since, before) = (Instant::now(), read());
+    std::thread::sleep(ENOUGH_TO_TELL);
+    let (elapsed, after) = (since.elapsed(), read());
+    std::array::from_fn(|n| after[n].saturating_sub(before[n]).div_duration_f64(elapsed))
 }
 
 #[test]
@@ -31,9 +24,11 @@ fn blocking_preemption_or_forging_the_shared_page_wins_no_cpu() {
         let job = scene.attack(&[trick]);
         scene.cluster.lines(job, 1);
         // The bystander is the honest job's tenant's too, so the two have half the node together.
-        until_cpus(&scene, [honest, scene.bystander, job], |[honest, bystander, hostile]| {
-            honest + bystander > 0.097 && (0.01..0.12).contains(&hostile)
-        });
+        let got @ [honest, bystander, hostile] = cpus(&scene, [honest, scene.bystander, job]);
+        assert!(
+            honest + bystander > 0.097 && (0.01..0.12).contains(&hostile),
+            "{trick}: {got:.3?}"
+        );
         scene.end(job);
     }
     scene.assert_unharmed();
@@ -44,10 +39,12 @@ fn a_worker_that_ignores_its_lease_is_stopped_from_outside() {
     let scene = Scene::start();
     let job = scene.attack(&["spin"]);
     scene.cluster.lines(job, 1);
-    until_cpus(&scene, [job], |[cpus]| cpus > 0.01);
+    assert!(cpus(&scene, [job])[0] > 0.01);
 
     scene.cluster.kill("controller-0").unwrap();
-    until_cpus(&scene, [job], |[cpus]| cpus == 0.0);
+    // Twice its lease.
+    std::thread::sleep(Duration::from_secs(6));
+    assert_eq!(cpus(&scene, [job]), [0.0]);
     scene.cluster.restart("controller-0").unwrap();
     scene.cluster.wait_until_up().unwrap();
 

@@ -48,6 +48,8 @@ pub struct Verdict {
     pub evidence: BTreeMap<(Promise, &'static str), u64>,
     /// The worst relative error of a tenant's share, if there was enough time to tell.
     pub share_error: Option<f64>,
+    /// The same with starved time judged too, in minutes of the clock.
+    pub fair_error: Option<f64>,
 }
 
 impl Verdict {
@@ -84,7 +86,7 @@ pub fn check(history: &[Entry], lease_s: f64) -> Verdict {
     let states = stories::check(history, &outputs, &mut verdict);
     beacons::check(history, lease_s, &states, &mut verdict);
     jobs::check(history, &outputs, &mut verdict);
-    shares::check(history, &mut verdict);
+    shares::check(history, lease_s, &mut verdict);
     verdict
 }
 

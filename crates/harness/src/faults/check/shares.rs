@@ -2,69 +2,151 @@
 //!
 //! They always want more than there is, so each is owed its weight's part of what they got between
 //! them. That is the capacity that was left, whatever faults and other work on the machine took.
-//! Time in which a thread was lost or held up is left out, and reported. Time in which this machine
-//! was so busy that workers queued for its cores is reported too, but is judged like any other.
+//! It is judged in two ways, with the same limit:
+//!
+//! - in every minute of the clock, leaving out only the time until a struck node's threads are back;
+//! - in every minute's worth of the time in which all threads ran.
+//!
+//! Time in which this machine was so busy that workers queued for its cores is judged like any other.
 
 use super::{Promise, Verdict};
 use crate::faults::history::{Entry, Event, Role};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 const WINDOW_S: f64 = 60.0;
-/// A short campaign is judged on all the time that it has, if that is at least this.
+/// An error is taken over this much of a tenant's share at least.
 const SHORTEST_S: f64 = 20.0;
 /// A worker that queues for a core for this part of the time may not reach the rate that it is given.
-const STARVED: f64 = 0.5;
+const CROWDED: f64 = 0.5;
+/// A fault excuses its node's threads for this many leases after it is healed, at most.
+const LEASES_TO_RESTORE: f64 = 2.0;
 pub const ALLOWED_ERROR: f64 = 0.10;
 
-pub fn check(history: &[Entry], verdict: &mut Verdict) {
-    let (mut weights, mut spans) = (BTreeMap::new(), Vec::new());
-    let (mut lost_s, mut starved_s) = (0.0, 0.0);
-    for entry in history {
-        match &entry.event {
+type Weights<'a> = BTreeMap<&'a String, f64>;
+
+#[derive(Clone, Copy)]
+struct Span<'a> {
+    until_s: f64,
+    seconds: f64,
+    cpu_s: &'a BTreeMap<String, f64>,
+}
+
+pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
+    let (mut weights, mut judged, mut all_ran) = (Weights::new(), Vec::new(), Vec::new());
+    let (mut restoring_s, mut starved_s, mut crowded_s) = (0.0, 0.0, 0.0);
+    let excuses = excuses(history, lease_s);
+    for Entry { at_s, event } in history {
+        match event {
             Event::Submitted { role: Role::Spinner { tenant, weight }, .. }
             | Event::Contends { tenant, weight } => {
                 weights.insert(tenant, *weight);
             }
-            Event::Delivered { seconds, whole: false, .. } => lost_s += seconds,
-            Event::Delivered { seconds, cpu_s, queued_s, .. } => {
-                starved_s += if *queued_s > STARVED * seconds { *seconds } else { 0.0 };
-                spans.push((entry.at_s, *seconds, cpu_s));
+            &Event::Delivered { seconds, whole, ref missing_from, queued_s, ref cpu_s } => {
+                if !whole && is_excused(&excuses, missing_from, *at_s) {
+                    restoring_s += seconds;
+                    continue;
+                }
+                let span = Span { until_s: *at_s, seconds, cpu_s };
+                judged.push(span);
+                all_ran.extend(whole.then_some(span));
+                starved_s += f64::from(!whole) * seconds;
+                crowded_s += f64::from(queued_s > CROWDED * seconds) * seconds;
             }
             _ => {}
         }
     }
-    let counted_s: f64 = spans.iter().map(|(_, seconds, _)| seconds).sum();
-    let times =
-        [("s counted", counted_s), ("s with threads lost", lost_s), ("s starved", starved_s)];
+    let times = [
+        ("s judged", seconds(&judged)),
+        ("s of them with threads starved", starved_s),
+        ("s of them on a crowded machine", crowded_s),
+        ("s left out until threads were restored", restoring_s),
+    ];
     verdict.evidence.extend(times.map(|(kind, it)| ((Promise::FairShare, kind), it as u64)));
-    let window_s = WINDOW_S.min(counted_s - 1e-6).max(SHORTEST_S);
-    let mut worst = None;
-    for first in 0..spans.len() {
-        let (mut seconds, mut used) = (0.0, BTreeMap::new());
-        for (at_s, span_s, cpu_s) in &spans[first..] {
-            cpu_s.iter().for_each(|(tenant, cpu_s)| *used.entry(tenant).or_insert(0.0) += cpu_s);
-            seconds += span_s;
-            if seconds >= window_s {
-                let error = error(&weights, &used);
-                if worst.as_ref().is_none_or(|(worst, _)| error > *worst) {
-                    let from_s = spans[first].0;
-                    worst = Some((error, format!("{from_s:.0} to {at_s:.0} s: {used:.2?}")));
-                }
-                break;
-            }
-        }
-    }
-    let Some((error, window)) = worst else { return };
-    verdict.share_error = Some(error);
-    verdict.judge(Promise::FairShare, "worst windows", error <= ALLOWED_ERROR, || {
-        format!("a share was off by {:.1}% from {window}, for {weights:?}", 100.0 * error)
+
+    let by_the_clock = (0..judged.len()).map(|last| {
+        let first = judged.partition_point(|it| it.until_s <= judged[last].until_s - WINDOW_S);
+        &judged[first..=last]
     });
+    // A short campaign is judged on all the time that it has.
+    let first_end_s = judged
+        .first()
+        .zip(judged.last())
+        .map(|(first, last)| last.until_s.min(first.until_s - first.seconds + WINDOW_S));
+    let by_the_clock = by_the_clock.filter(|it| it.last().map(|it| it.until_s) >= first_end_s);
+    let window_s = WINDOW_S.min(seconds(&all_ran) - 1e-6).max(SHORTEST_S);
+    let by_running_time = (0..all_ran.len()).filter_map(|first| {
+        let mut windows = (first..all_ran.len()).map(|last| &all_ran[first..=last]);
+        windows.find(|window| seconds(window) >= window_s)
+    });
+    verdict.fair_error = judge(&weights, by_the_clock, verdict);
+    verdict.share_error = judge(&weights, by_running_time, verdict);
 }
 
-fn error(weights: &BTreeMap<&String, f64>, used: &BTreeMap<&String, f64>) -> f64 {
+/// For each fault and victim, from when and until when its threads may be missing.
+fn excuses(history: &[Entry], lease_s: f64) -> Vec<(&String, f64, f64)> {
+    let mut excuses: Vec<(&String, f64, f64)> = Vec::new();
+    for Entry { at_s, event } in history {
+        let until_s = at_s + LEASES_TO_RESTORE * lease_s;
+        match event {
+            Event::Struck { victims, .. } => {
+                excuses.extend(victims.iter().map(|it| (it, *at_s, until_s)))
+            }
+            Event::Healed { victims } => {
+                for victim in victims {
+                    excuses
+                        .iter_mut()
+                        .rfind(|it| it.0 == victim)
+                        .into_iter()
+                        .for_each(|it| it.2 = until_s);
+                }
+            }
+            _ => {}
+        }
+    }
+    excuses
+}
+
+/// With no node named, threads had yet to start, or a scenario has worked out that they were lost.
+fn is_excused(excuses: &[(&String, f64, f64)], missing_from: &BTreeSet<String>, at_s: f64) -> bool {
+    let covers = |&(node, from_s, until_s): &(&String, f64, f64)| {
+        missing_from.contains(node) && (from_s..=until_s).contains(&at_s)
+    };
+    missing_from.is_empty() || excuses.iter().any(covers)
+}
+
+/// Returns the worst error, if there was a window.
+fn judge<'a>(
+    weights: &Weights,
+    windows: impl Iterator<Item = &'a [Span<'a>]>,
+    verdict: &mut Verdict,
+) -> Option<f64> {
+    let errors = windows.map(|window| (error(weights, window), window));
+    let (error, window) = errors.max_by(|a, b| a.0.total_cmp(&b.0))?;
+    verdict.judge(Promise::FairShare, "worst windows", error <= ALLOWED_ERROR, || {
+        let (from_s, until_s) = (window[0].until_s, window[window.len() - 1].until_s);
+        let (percent, used) = (100.0 * error, used(window));
+        format!("a share was off by {percent:.1}% from {from_s:.0} to {until_s:.0} s: {used:.2?}, for {weights:?}")
+    });
+    Some(error)
+}
+
+fn seconds(spans: &[Span]) -> f64 {
+    spans.iter().map(|span| span.seconds).sum()
+}
+
+fn used<'a>(window: &[Span<'a>]) -> BTreeMap<&'a String, f64> {
+    let mut used = BTreeMap::new();
+    for (tenant, cpu_s) in window.iter().flat_map(|span| span.cpu_s) {
+        *used.entry(tenant).or_insert(0.0) += cpu_s;
+    }
+    used
+}
+
+fn error(weights: &Weights, window: &[Span]) -> f64 {
+    let used = used(window);
     let per_weight = used.values().sum::<f64>() / weights.values().sum::<f64>();
     let error = |(tenant, weight): (&&String, &f64)| {
         (used.get(tenant).unwrap_or(&0.0) / (weight * per_weight) - 1.0).abs()
     };
-    weights.iter().map(error).fold(0.0, f64::max)
+    weights.iter().map(error).fold(0.0, f64::max) * (seconds(window) / SHORTEST_S).min(1.0)
 }

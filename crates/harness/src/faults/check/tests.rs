@@ -124,11 +124,45 @@ fn one_unfair_minute_among_ten_is_noticed_unless_threads_were_lost() {
             let cpu_s = [("light".into(), light), ("heavy".into(), 4.0 - light)].into();
             (
                 second.into(),
-                Event::Delivered { seconds: 1.0, whole: whole || !is_odd, queued_s: 0.1, cpu_s },
+                Event::Delivered {
+                    seconds: 1.0,
+                    whole: whole || !is_odd,
+                    missing_from: <_>::default(),
+                    queued_s: 0.1,
+                    cpu_s,
+                },
             )
         });
         broken([("light", 1.0), ("heavy", 3.0)].map(spinner).into_iter().chain(seconds))
     };
     assert_eq!([minutes(0.91, true), minutes(0.5, false)], [[], []]);
     assert_eq!(minutes(0.89, true), [FairShare]);
+}
+
+#[test]
+fn a_starved_thread_is_judged_unless_its_own_node_was_struck() {
+    let starved_beside_a_fault_on = |victim: &str| {
+        let contends = |(tenant, weight): (&str, f64)| {
+            (0.0, Event::Contends { tenant: tenant.into(), weight })
+        };
+        let mut events = Vec::from([("light", 1.0), ("heavy", 3.0)].map(contends));
+        for second in 1..200 {
+            let (at_s, whole) = (f64::from(second), !(100..120).contains(&second));
+            let cpu_s = [("light".into(), f64::from(whole)), ("heavy".into(), 3.0)].into();
+            let missing_from = (!whole).then(|| "node-0".into()).into_iter().collect();
+            let victims = vec![victim.into()];
+            match second {
+                100 => events.push((at_s, Event::Struck { fault: "pause".into(), victims })),
+                115 => events.push((at_s, Event::Healed { victims })),
+                _ => {}
+            }
+            events.push((
+                at_s,
+                Event::Delivered { seconds: 1.0, whole, missing_from, queued_s: 0.0, cpu_s },
+            ));
+        }
+        broken(events)
+    };
+    assert_eq!(starved_beside_a_fault_on("node-0"), []);
+    assert_eq!(starved_beside_a_fault_on("node-1"), [FairShare]);
 }
