@@ -51,6 +51,15 @@ impl PageSet {
         Self(left)
     }
 
+    /// Like [`PageSet::difference`], in place. It is quick when `other` spans few of the runs.
+    pub fn remove(&mut self, other: &Self) {
+        let (Some(first), Some(last)) = (other.0.first(), other.0.last()) else { return };
+        let from = self.0.partition_point(|run| run.end <= first.start);
+        let to = self.0.partition_point(|run| run.start < last.end);
+        let left = Self(self.0[from..to].to_vec()).difference(other);
+        self.0.splice(from..to, left.0);
+    }
+
     /// Splits the set, in order, into sets of at most `bytes`, a whole number of pages.
     pub fn chunks(&self, bytes: u64) -> impl Iterator<Item = Self> + '_ {
         assert!(bytes > 0 && bytes.is_multiple_of(PAGE_BYTES));
@@ -112,6 +121,9 @@ mod tests {
             prop_assert_eq!(set(a).union(&set(b)), set(a | b));
             prop_assert_eq!(set(a).intersection(&set(b)), set(a & b));
             prop_assert_eq!(set(a).difference(&set(b)), set(a & !b));
+            let mut removed = set(a);
+            removed.remove(&set(b & b << 1 & b >> 9));
+            prop_assert_eq!(removed, set(a & !(b & b << 1 & b >> 9)));
         }
 
         #[test]

@@ -5,6 +5,7 @@
 //! under the lock that revokes it. So a copy is never torn by a thaw, and a late write never
 //! lands in a thread that has since been restored at the same addresses.
 
+use crate::lazy::Unloaded;
 use crate::session::{Handle, Session};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -36,11 +37,21 @@ pub struct Tracker {
     pub unsaved: PageSet,
     /// Of those, the ones written since the newest capture.
     since_capture: PageSet,
+    pub unloaded: Option<Unloaded>,
 }
 
 impl Tracker {
     pub fn revoke(&mut self) {
         self.ticket = 0;
+    }
+
+    pub fn memory(&self) -> Option<Memory> {
+        self.memory.clone()
+    }
+
+    /// Nothing may touch the thread's addresses any more, since another copy may be given them.
+    pub fn close(&mut self) {
+        (self.ticket, self.memory, self.unloaded) = (0, None, None);
     }
 
     pub fn attach(&mut self, memory: Memory) {
@@ -201,7 +212,11 @@ impl Errand {
             let written = scan.as_ref().map_or_else(|_| everything(), |scan| scan.written.clone());
             tracker.unsaved = tracker.unsaved.union(&written);
             tracker.since_capture = tracker.since_capture.union(&written);
-            scan
+            let mut scan = scan?;
+            if let Some(unloaded) = &tracker.unloaded {
+                scan.present = scan.present.union(&unloaded.pages);
+            }
+            Ok(scan)
         })
     }
 
@@ -220,6 +235,8 @@ impl Errand {
 
     /// Reads one chunk into the front of `buffer`.
     pub fn read<'a>(&self, pages: &PageSet, buffer: &'a mut [u8]) -> Result<&'a [u8], CalledOff> {
+        let lazy = self.access(|tracker, _| Ok(tracker.unloaded.as_ref().map(Unloaded::target)))?;
+        lazy.map_or(Ok(()), |target| target.load(pages, buffer))?;
         let bytes = &mut buffer[..pages.bytes() as usize];
         self.access(|_, memory| memory.read(pages, bytes))?;
         Ok(bytes)

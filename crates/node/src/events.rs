@@ -70,13 +70,17 @@ impl Session {
             Event::Started { charge_bytes, children } => {
                 self.on_started(key, charge_bytes, children)
             }
-            Event::Fault { address } => {
-                copy.arrival.iter_mut().for_each(|landing| landing.on_fault(address))
+            Event::Fault { .. } | Event::Whole { .. } if !copy.started => {
+                return Err("spoke of the pages of a thread that is not running");
             }
-            Event::Whole { .. } if !copy.started => {
-                return Err("made whole a thread that is not running");
+            Event::Fault { wanted, stalled } => {
+                copy.arrival.iter_mut().for_each(|landing| landing.on_fault(&wanted, stalled));
+                self.load_on_demand(key, wanted);
             }
-            Event::Whole { stalled } => self.on_whole(key, stalled),
+            Event::Whole { stalled } => {
+                copy.demand = None;
+                self.on_whole(key, stalled);
+            }
             Event::Log { from, bytes } => return take_log(copy, from, &bytes),
             Event::WantSave { urgent } => copy.saving.want(urgent),
             Event::Need(need) => {
@@ -118,6 +122,7 @@ impl Session {
 
     fn on_started(&mut self, key: ThreadKey, charge_bytes: u64, children: u64) {
         self.attach_memory(key);
+        self.begin_loading(key);
         let thread = self.thread(key);
         thread.copy.started = true;
         if thread.copy.arrival.is_some() {

@@ -13,7 +13,7 @@
 //! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader |
 //! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages |
 //! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`]; [`events`] checks what its worker says |
-//! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`] |
+//! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
 //! | limits | [`cpu`], [`quota`], [`warden`] |
 //! | the disk | [`holder`], [`tending`] |
@@ -32,6 +32,7 @@ mod errand;
 mod events;
 mod holder;
 mod jobs;
+mod lazy;
 mod lease;
 mod locations;
 mod mail;
@@ -74,7 +75,7 @@ struct Node {
     clock: clock::Clock,
     method: moves::Method,
     turns: moves::Turns,
-    readers: moves::Readers,
+    loader: lazy::Loader,
     single_machine: bool,
     /// Whether a thread can run here before all its pages have come.
     post_copy: bool,
@@ -130,7 +131,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     }
     let spec = args.spec(endpoint.local_addr(), features.cpu, chains.disk_id());
     let node = Arc::new(Node {
-        readers: moves::Readers::new(spec.cpus),
+        loader: Default::default(),
         spec,
         clock: clock::Clock::new(),
         method: args.move_method,

@@ -33,6 +33,9 @@ impl Session {
                 .wanted_bytes()
                 .saturating_add(mail_bytes.saturating_sub(self.free_bytes())),
             exposed_threads: exposed.into_iter().sum(),
+            unloaded_bytes: (self.threads.values())
+                .filter_map(|thread| Some(thread.copy.demand.as_ref()?.unloaded_bytes()))
+                .sum(),
             orders_done: self.moves.orders_done(),
             counters: self.counters,
         };

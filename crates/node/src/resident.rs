@@ -58,8 +58,10 @@ pub struct LocalCopy {
     pub convoy: Option<u64>,
     /// It has been released, and its pages are still being sent.
     pub lending: bool,
-    /// The move that brought it, until it runs with all its pages.
+    /// The move that brought it, until it has all its pages in memory.
     pub arrival: Option<crate::moves::Landing>,
+    /// While some of its pages are only on this node's disk.
+    pub demand: Option<Box<crate::lazy::Demand>>,
     /// What restoring it has been found to need, and since when there has been no room for that.
     pub unhoused: Option<(u64, Instant)>,
     /// Nothing that has failed is tried again before this.
@@ -88,6 +90,7 @@ impl LocalCopy {
             convoy: None,
             lending: false,
             arrival: None,
+            demand: None,
             unhoused: None,
             not_before: None,
         }
@@ -211,7 +214,8 @@ impl Session {
 
     /// Ends any errand and frees the thread's memory.
     pub fn evict(&mut self, key: ThreadKey) {
-        self.thread(key).revoke_pages();
+        self.thread(key).copy.tracker.lock().close();
+        self.list_arrival(key, None);
         self.stop_lending(key);
         self.leave_convoy(key);
         let charge_bytes = self.thread(key).copy.charge_bytes;

@@ -242,6 +242,6 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.threads.values().for_each(Resident::revoke_pages);
+        self.threads.values().for_each(|thread| thread.copy.tracker.lock().close());
     }
 }

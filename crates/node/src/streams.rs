@@ -76,15 +76,13 @@ pub struct Effects {
 
 #[derive(Serialize, Deserialize)]
 pub enum Receipt {
-    /// Memory is reserved, and pages may be sent. `Loaded` follows if any were offered as unchanged.
+    /// Memory is reserved, and pages may be sent. `Held` follows if any were offered as unchanged.
     Accepted {
         thread: ThreadId,
         post_copy: bool,
     },
-    /// These have been put in place from the disk, and no more will be.
-    Loaded(ThreadId, PageSet),
-    /// Whether the link should help with what is left to the disk. At first it should.
-    WantsHelp(bool),
+    /// Those of the unchanged pages that the destination has on its disk, and need not be sent.
+    Held(ThreadId, PageSet),
     /// Whether the turn that was asked for is given.
     Turn(ThreadId, bool),
     /// With a reason if trying again will not help.

@@ -155,7 +155,8 @@ impl Session {
         for &thread in &hosted.threads {
             let resident = self.threads.get_mut(&ThreadKey { job, thread })?;
             let copy = &mut resident.copy;
-            let awaited = resident.custody.is_live() && (!copy.started || copy.arrival.is_some());
+            let awaited = resident.custody.is_live()
+                && (!copy.started || copy.arrival.as_ref().is_some_and(|it| it.is_in_transit()));
             if awaited && is_late(&mut copy.patrols_awaited, copy.charge_bytes) {
                 return Some(format!("did not start thread {thread} in time"));
             }

@@ -14,11 +14,6 @@ const WINDOW_BYTES: u64 = 32 << 20;
 /// A warm thread's *bulk* is this much less than its size, since most of it comes from a disk.
 const WARM_DISCOUNT: u64 = 4;
 
-/// One reader leaves the disk idle while it checks and fills. A large thread, which would otherwise
-/// be the last to arrive, gets several.
-const BYTES_PER_READER: u64 = 8 << 20;
-const MOST_READERS: u64 = 3;
-
 /// How many lanes it takes to fill a link.
 pub fn to_fill(link_bits_per_s: Option<u64>) -> usize {
     link_bits_per_s.map_or(USUAL_LANES, |bits| bits.div_ceil(LANE_BITS_PER_S).max(1) as usize)
@@ -45,9 +40,4 @@ pub fn next(windows: impl ExactSizeIterator<Item = (usize, u64)>, most: usize) -
         Some((at, (_, bulk))) if open >= most || bulk < WINDOW_BYTES / 8 => Some(at),
         _ => (open < most).then_some(open),
     }
-}
-
-/// How many read so much of a checkpoint side by side.
-pub fn readers(bytes: u64) -> u64 {
-    MOST_READERS.min(bytes.div_ceil(BYTES_PER_READER))
 }

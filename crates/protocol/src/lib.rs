@@ -8,7 +8,7 @@
 //! | Who may run a thread? (P1) | [`entry`], [`directory`] at the leader, [`custody`] at a node |
 //! | Until when? | [`leases`]; in a large cluster, [`cells`] and [`warrants`] |
 //! | What time is it? | [`time`] |
-//! | Which threads move, and which pages when? | [`deal`], [`lanes`], [`precopy`], [`postcopy`] |
+//! | Which threads move, and which pages when? | [`deal`], [`lanes`], [`precopy`], [`postcopy`], [`readahead`] |
 //! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
 //! | What is a lost thread restored from? | [`recovery`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
@@ -32,6 +32,7 @@ pub mod ledger;
 pub mod postcopy;
 pub mod precopy;
 pub mod purse;
+pub mod readahead;
 pub mod recovery;
 pub mod thread_io;
 pub mod time;

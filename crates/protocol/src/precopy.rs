@@ -32,7 +32,7 @@ pub struct Precopy {
     /// What was missing when this pass began.
     pass_bytes: Option<u64>,
     copied: PageSet,
-    /// All that has been sent ahead, by anyone.
+    /// All that has been sent ahead.
     spent_bytes: u64,
     /// Bytes copied and then written again.
     wasted_bytes: u64,
@@ -43,10 +43,9 @@ pub struct Precopy {
 }
 
 impl Precopy {
-    /// Delivering those pages has taken `spent_bytes`.
-    pub fn new(delivered: PageSet, spent_bytes: u64, enough_bytes: u64) -> Self {
+    pub fn new(delivered: PageSet, enough_bytes: u64) -> Self {
         let (hot, pass_bytes, copied) = Default::default();
-        let (wasted_bytes, gambled_bytes, last_slice_bytes) = (0, 0, 0);
+        let (spent_bytes, wasted_bytes, gambled_bytes, last_slice_bytes) = (0, 0, 0, 0);
         Self {
             delivered,
             hot,
@@ -134,7 +133,7 @@ mod tests {
     /// The sweep begins at `at`. One that outruns the link goes all the way round before the pause.
     fn copy_from(mut at: u64, hot: u64, ratio: f64) -> (u64, u64) {
         let present = PageSet::from_iter(std::iter::once(0..SIZE));
-        let mut precopy = Precopy::new(PageSet::default(), 0, 1 << 20);
+        let mut precopy = Precopy::new(PageSet::default(), 1 << 20);
         let (mut written, mut total) = (PageSet::default(), 0);
         while let Some(slice) = precopy.next(&present, &written) {
             total += slice.bytes();
@@ -171,7 +170,7 @@ mod tests {
     #[test]
     fn a_thread_that_wakes_when_half_copied_is_not_left_to_undo_the_rest() {
         let first = |bytes| PageSet::from_iter(std::iter::once(0..bytes));
-        let (present, mut precopy) = (first(SIZE), Precopy::new(PageSet::default(), 0, 0));
+        let (present, mut precopy) = (first(SIZE), Precopy::new(PageSet::default(), 0));
         assert!(!precopy.has_much_to_lose(&present));
         (0..SIZE / 2 / SLICE_BYTES.end()).for_each(|_| drop(precopy.next(&present, &first(0))));
         assert_eq!(precopy.next(&present, &first(SIZE / 4)), None);
@@ -180,10 +179,10 @@ mod tests {
 
     /// The bytes sent for a thread that writes `steady_bytes` during each slice, somewhere new, and
     /// all of itself during the slice `wakes_at` and just before it is stopped.
-    fn sent_for(size: u64, helped_bytes: u64, steady_bytes: u64, wakes_at: u64) -> u64 {
+    fn sent_for(size: u64, held_bytes: u64, steady_bytes: u64, wakes_at: u64) -> u64 {
         let run = |range| PageSet::from_iter(std::iter::once(range));
-        let mut precopy = Precopy::new(run(size - helped_bytes..size), helped_bytes, 0);
-        let (mut written, mut sent, mut slices) = (run(size - helped_bytes..size), helped_bytes, 0);
+        let mut precopy = Precopy::new(run(size - held_bytes..size), 0);
+        let (mut written, mut sent, mut slices) = (run(size - held_bytes..size), 0, 0);
         while let Some(slice) = precopy.next(&run(0..size), &written) {
             let at = slices * steady_bytes % size;
             written =
@@ -196,9 +195,9 @@ mod tests {
     #[test]
     fn a_thread_that_rewrites_itself_at_the_worst_moment_is_sent_at_most_twice() {
         for size in [1 << 20, 8 << 20, 9 << 20, LARGE_BYTES] {
-            for (helped_bytes, steady_bytes) in [(0, 0), (0, size / 128), (size / 2, size / 256)] {
+            for (held_bytes, steady_bytes) in [(0, 0), (0, size / 128), (size / 2, size / 256)] {
                 for wakes_at in 0..20 {
-                    let sent = sent_for(size, helped_bytes, steady_bytes, wakes_at);
+                    let sent = sent_for(size, held_bytes, steady_bytes, wakes_at);
                     assert!(sent <= 2 * size, "{sent} for {size}, at {wakes_at}");
                 }
             }

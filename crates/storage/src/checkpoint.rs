@@ -55,6 +55,11 @@ impl Checkpoint {
         &self.record
     }
 
+    /// Frees the record, which may be large, for one that is kept open only for its pages.
+    pub fn drop_record(&mut self) {
+        self.record = Bytes::new();
+    }
+
     pub fn present(&self) -> &PageSet {
         &self.present
     }

@@ -16,6 +16,7 @@ mod files;
 mod fuzz;
 mod health;
 mod hostile;
+mod lazy;
 mod mail;
 mod methods;
 mod moving;

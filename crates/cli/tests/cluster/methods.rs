@@ -108,7 +108,7 @@ fn hot_threads_that_wait_their_turn_arrive_though_the_first_ones_source_dies() {
 }
 
 #[test]
-fn the_disk_and_the_link_fill_a_running_thread_between_them_though_its_destination_dies() {
+fn a_warm_thread_keeps_its_pages_though_its_destination_dies() {
     let cluster = paced_cluster(2);
     let job = cluster.submit(&Launch {
         checkpoint_every: Some(Duration::from_millis(200)),

@@ -106,6 +106,7 @@ pub async fn arrivals(
             from: state.name_of(arrival.from),
             to: name.clone(),
             landed_at: arrival.at.as_secs_f64(),
+            resident_at: arrival.resident_at.map(|at| at.as_secs_f64()),
             size_bytes: arrival.size_bytes,
             sent_bytes: arrival.sent_bytes,
             pause_ms: arrival.pause.as_secs_f64() * 1e3,

@@ -220,6 +220,7 @@ impl State {
             threads,
             memory_bytes: report.memory_bytes,
             exposed_threads: node.report.exposed_threads,
+            unloaded_bytes: report.unloaded_bytes,
             memory_capacity_bytes: spec.memory_bytes,
             cpus: spec.cpus,
             address: spec.address.clone(),

@@ -2,6 +2,8 @@
 //!
 //! A thread's changed bytes must cross the link. Its unchanged ones, if the destination has its
 //! checkpoint, come from that disk, and from the link too whenever the link has nothing else to do.
+//! That is how the runs that the model is fitted to moved them. Nodes now leave them on the disk, so
+//! the model overstates a warm move.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -108,7 +110,7 @@ impl Lane {
             changed_bytes: sum(|cargo| cargo.changed_bytes),
             unchanged_bytes: sum(|cargo| cargo.unchanged_bytes),
             ready_bytes: sum(|it| if it.unchanged_bytes > 0.0 { 0.0 } else { it.changed_bytes }),
-            readers: loading.map_or(0, |cargo| lanes::readers(cargo.bytes)),
+            readers: loading.map_or(0, |cargo| cargo.bytes.div_ceil(8 << 20).min(3)),
         }
     }
 

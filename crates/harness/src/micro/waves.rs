@@ -120,6 +120,8 @@ impl Wave {
         let small = self.arrivals.iter().filter(|it| it.size_bytes <= 8 << 20);
         let longest_ms = self.arrivals.iter().map(|it| it.pause_ms).fold(0.0, f64::max);
         results.compare(name, "s", &[seconds], "floor", &[floor_s]);
+        let resident = self.arrivals.iter().filter_map(|it| it.resident_at);
+        results.add(&format!("{name}_resident_s"), resident.fold(0.0, f64::max) - self.asked_at);
         results.add(&format!("{name}_sent"), sum(|it| it.sent_bytes) / bytes);
         results.add(&format!("{name}_node_cpu_s_per_gb"), self.nodes_cpu_s / (bytes / 1e9));
         results.add(&format!("{name}_pause_max_ms"), longest_ms);

@@ -196,6 +196,7 @@ mod tests {
                 memory_bytes: 0,
                 memory_capacity_bytes: 0,
                 exposed_threads: 0,
+                unloaded_bytes: 0,
                 cpus: 1.0,
                 address: String::new(),
                 machine: String::new(),

@@ -47,6 +47,8 @@ pub struct NodeInfo {
     /// Its threads that have lost a copy of their checkpoint, which has yet to be rebuilt.
     #[serde(default)]
     pub exposed_threads: u64,
+    /// Of `memory_bytes`, the pages that are still only in checkpoints on its disk.
+    pub unloaded_bytes: u64,
     pub cpus: f64,
     pub address: String,
     pub machine: String,
@@ -131,10 +133,13 @@ pub struct ArrivalInfo {
     pub to: String,
     /// When the thread could run again, by the destination's clock.
     pub landed_at: f64,
+    /// When it had all its pages in memory, and none only on the destination's disk. `null` if it
+    /// left first. A move is listed once this is known.
+    pub resident_at: Option<f64>,
     /// The pages that the thread had, and its record and mail.
     pub size_bytes: u64,
     pub sent_bytes: u64,
-    /// How long the move kept it from running.
+    /// How long the move kept it from running, waits for pages included.
     pub pause_ms: f64,
 }
 

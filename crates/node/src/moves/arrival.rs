@@ -1,33 +1,63 @@
-//! One thread's arrival, as the session sees it: from the offer until it runs with all its pages.
+//! One thread's arrival, as the session sees it: from the offer until it has all its pages in memory.
 
 use super::ARRIVALS_KEPT;
 use super::receive::Receipts;
 use crate::errand::{Errand, Kind, Waiting};
 use crate::session::Session;
 use crate::streams::{Offer, Receipt, Release};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
-use tidewater_model::{Job, NodeId, PAGE_BYTES, ThreadKey};
+use tidewater_model::{Job, NodeId, PAGE_BYTES, PageSet, ThreadKey};
 use tidewater_protocol::durability::Keeper;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::peer::Arrival;
 use tidewater_protocol::wire::worker::Command;
+use tidewater_storage::Checkpoint;
 
-/// A move that is over but for the worker's word.
+/// A move that has been released, and is not yet listed among the node's arrivals.
 pub struct Landing {
     /// Its `pause` is the source's part only, until the thread runs.
     arrival: Arrival,
     frozen_at: Duration,
     released_at: Instant,
-    /// While pages are missing: how to ask for them, and how many more times an honest worker could.
-    faults: Option<(Receipts, u64)>,
+    /// Until the thread runs, and the source has sent it all that it has to.
+    is_in_transit: bool,
+    postcopy: Option<Postcopy>,
+    /// How long the thread has waited for pages, by its worker's word.
+    stalled: Duration,
+}
+
+/// The pages that follow the release.
+struct Postcopy {
+    pages: PageSet,
+    receipts: Receipts,
+    /// How many more times an honest worker could ask for some.
+    faults_left: u64,
+}
+
+/// All that a destination has of a thread once it is released.
+pub(super) struct Released {
+    pub release: Release,
+    pub size_bytes: u64,
+    pub at: Instant,
+    /// The pages that were not sent, because this checkpoint has them.
+    pub on_disk: Option<(Checkpoint, PageSet)>,
 }
 
 impl Landing {
-    pub fn on_fault(&mut self, address: u64) {
-        if let Some((receipts, left @ 1..)) = &mut self.faults {
+    pub fn is_in_transit(&self) -> bool {
+        self.is_in_transit
+    }
+
+    pub fn on_fault(&mut self, wanted: &Range<u64>, stalled: Duration) {
+        self.stalled = stalled;
+        if let Some(Postcopy { pages, receipts, faults_left: left @ 1.. }) = &mut self.postcopy
+            && let Some(run) =
+                PageSet::from_iter([wanted.clone()]).intersection(pages).runs().first()
+        {
             *left -= 1;
-            receipts.send(Receipt::Fault(self.arrival.key.thread, address));
+            receipts.send(Receipt::Fault(self.arrival.key.thread, run.start));
         }
     }
 }
@@ -71,6 +101,7 @@ impl Session {
         let ask = self.thread(key).custody.arrive(offer.epoch).ok_or(None)?;
         self.petition(key, ask);
         self.moves.note_traffic();
+        self.node.loader.stand_aside();
         self.evict(key);
         self.hand_over_quota(key);
         self.set_charge(key, offer.charge_bytes);
@@ -82,12 +113,10 @@ impl Session {
         &mut self,
         key: ThreadKey,
         from: NodeId,
-        release: Release,
-        size_bytes: u64,
-        released_at: Instant,
+        Released { release, size_bytes, at: released_at, on_disk }: Released,
         receipts: Receipts,
     ) {
-        let Release { record, present, missing, effects, sent_bytes, frozen_at, frozen_for } =
+        let Release { record, present, mut missing, effects, sent_bytes, frozen_at, frozen_for } =
             release;
         if effects.is_planned {
             self.count_planned_move(key.job);
@@ -111,13 +140,25 @@ impl Session {
             key,
             from,
             at: Duration::ZERO,
+            resident_at: None,
             size_bytes,
             sent_bytes,
             pause: frozen_for,
         };
-        let faults = (!missing.is_empty()).then(|| (receipts, 2 * missing.bytes() / PAGE_BYTES));
-        copy.arrival = Some(Landing { arrival, frozen_at, released_at, faults });
+        let faults_left = 2 * missing.bytes() / PAGE_BYTES;
+        let postcopy = (!missing.is_empty()).then(|| Postcopy {
+            pages: missing.clone(),
+            receipts,
+            faults_left,
+        });
+        let (is_in_transit, stalled) = (true, Duration::ZERO);
+        copy.arrival =
+            Some(Landing { arrival, frozen_at, released_at, is_in_transit, postcopy, stalled });
         let extents = copy.extents.clone();
+        if let Some((checkpoint, pages)) = on_disk {
+            missing = missing.union(&pages);
+            self.leave_unloaded(key, checkpoint, pages);
+        }
         self.command(key, Command::Land { epoch, extents, record, present, missing, replay: None });
         self.petition(key, commit);
     }
@@ -129,8 +170,11 @@ impl Session {
         // the worse.
         let by_own_clocks = landing.arrival.pause + landing.released_at.elapsed();
         landing.arrival.pause = by_own_clocks.max(now.saturating_sub(landing.frozen_at));
-        if landing.faults.is_none() {
-            self.on_whole(key, Duration::ZERO);
+        if landing.postcopy.is_none() {
+            self.on_transferred(key);
+            if self.thread(key).copy.demand.is_none() {
+                self.on_whole(key, Duration::ZERO);
+            }
         } else if let Some(Waiting::Landing(answer)) =
             self.take_waiting(key, |it| matches!(it, Waiting::Landing(_)))
         {
@@ -138,16 +182,29 @@ impl Session {
         }
     }
 
-    pub fn on_whole(&mut self, key: ThreadKey, stalled: Duration) {
-        let Some(Landing { mut arrival, released_at, .. }) = self.thread(key).copy.arrival.take()
-        else {
-            return;
-        };
-        self.end_errand(key);
-        arrival.pause += stalled.min(released_at.elapsed());
-        arrival.at = self.node.clock.now();
-        arrival.serial = self.counters.threads_moved;
+    /// The thread runs, and needs nothing more from its source.
+    pub(super) fn on_transferred(&mut self, key: ThreadKey) {
+        let now = self.node.clock.now();
+        let Some(landing) = &mut self.thread(key).copy.arrival else { return };
+        (landing.is_in_transit, landing.postcopy, landing.arrival.at) = (false, None, now);
         self.counters.threads_moved += 1;
+        self.end_errand(key);
+    }
+
+    pub fn on_whole(&mut self, key: ThreadKey, stalled: Duration) {
+        let arrival = self.thread(key).copy.arrival.as_mut();
+        let Some(landing) = arrival.filter(|landing| !landing.is_in_transit) else { return };
+        landing.stalled = stalled;
+        self.list_arrival(key, Some(self.node.clock.now()));
+    }
+
+    /// Records the move that brought the thread, now that it can cost it no more waiting.
+    pub fn list_arrival(&mut self, key: ThreadKey, resident_at: Option<Duration>) {
+        let landing = self.thread(key).copy.arrival.take_if(|landing| !landing.is_in_transit);
+        let Some(Landing { mut arrival, released_at, stalled, .. }) = landing else { return };
+        arrival.pause += stalled.min(released_at.elapsed());
+        (arrival.serial, arrival.resident_at) = (self.moves.listed, resident_at);
+        self.moves.listed += 1;
         self.counters.count_pause(arrival.pause);
         if self.moves.arrivals.len() == ARRIVALS_KEPT {
             self.moves.arrivals.pop_front();

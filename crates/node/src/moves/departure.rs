@@ -17,6 +17,7 @@ impl Session {
             self.call_off_save(key);
         }
         self.moves.note_traffic();
+        self.node.loader.stand_aside();
         let errand = self.begin_errand(key, Kind::Departure);
         let thread = self.thread(key);
         let intend = thread.custody.leave(to);

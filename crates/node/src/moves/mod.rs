@@ -2,8 +2,8 @@
 //!
 //! 1. An order becomes a [`convoy`]: the threads that are to go to one node.
 //! 2. [`departure`] records the intent, and [`send`] offers each thread down a *lane*, or stream.
-//! 3. At the other end [`mod@receive`] has [`arrival`] reserve room, and [`load`] fill in what the
-//!    disk there holds.
+//! 3. At the other end [`mod@receive`] has [`arrival`] reserve room, and says which pages
+//!    the disk there holds. Those are not sent, and are loaded [lazily](crate::lazy).
 //! 4. [`ship`] copies the rest and releases the thread, and [`arrival`] lands it.
 //!
 //! Who may run the thread at each step is decided by `tidewater_protocol::custody`.
@@ -11,9 +11,7 @@
 mod arrival;
 mod convoy;
 mod departure;
-mod load;
 mod method;
-mod readers;
 mod receive;
 mod send;
 mod ship;
@@ -21,7 +19,6 @@ mod turns;
 
 pub use arrival::Landing;
 pub use method::Method;
-pub use readers::Readers;
 pub use receive::receive;
 pub use turns::Turns;
 
@@ -45,6 +42,8 @@ pub struct State {
     /// Each order in the last advice, and whether it is done.
     orders: BTreeMap<u64, bool>,
     arrivals: VecDeque<Arrival>,
+    /// How many have ever been listed.
+    listed: u64,
     /// When the present run of moves began, and when the latest of them did.
     traffic: Option<(Instant, Instant)>,
 }

@@ -1,23 +1,27 @@
 //! The destination's end of a lane: takes offers, pages and releases. All of it blocks.
 //!
-//! Invariant: however the stream ends, every thread accepted here is landed with all its pages, or
-//! is declined or given up to the directory. That is what lets a source that has released be sure.
+//! Invariant: however the stream ends, every thread accepted here is landed with all its pages in
+//! memory or on this disk, or is declined or given up to the directory. That is what lets a source that has released be sure.
 
-use super::load::{Ceiling, load};
+use super::arrival::Released;
 use super::turns::{Turn, Way};
-use crate::Node;
 use crate::errand::{CalledOff, Errand, Waiting};
 use crate::session::{Handle, Session};
 use crate::streams::{Offer, Receipt, Release, Shipment, chunk_buffer, read_pages};
+use crate::{Node, holder};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 use tidewater_model::{Job, NodeId, PageSet, ThreadId};
+use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::worker::Command;
 use tidewater_sabotage::{Step, reach};
+use tidewater_storage::Checkpoint;
 use tidewater_transport::{BulkReader, BulkWriter};
 
 /// Answers the source without waiting for it. The source's window bounds what can pile up.
@@ -30,12 +34,16 @@ impl Receipts {
     }
 }
 
-/// A thread that has been given room, on its way to being prepared and then loaded.
-type Admitted = (Errand, Offer, Ceiling);
+/// A thread that has been given room, on its way to being prepared.
+type Admitted = (Errand, Offer, Replica);
+/// The checkpoint on this disk, once it is open, with those of its pages that were offered as unchanged.
+type Replica = Arc<Mutex<Option<(Checkpoint, PageSet)>>>;
 
 struct Arriving<'a> {
     errand: Errand,
-    ceiling: Ceiling,
+    replica: Replica,
+    /// The pages that the link has brought, which may be newer than the replica's.
+    received: Vec<Range<u64>>,
     /// The bytes that it still lacks, if it has landed.
     lacking: Option<u64>,
     /// The mail that has come ahead of its record.
@@ -77,9 +85,9 @@ pub fn receive(
     std::thread::scope(|scope| {
         scope.spawn(|| answer(writer, to_send));
         let result = std::thread::scope(|scope| {
-            let ((to_prepare, admitted), (to_load, prepared)) = (mpsc::channel(), mpsc::channel());
-            scope.spawn(|| prepare_each(node, admitted, to_load, &receipts));
-            scope.spawn(|| load_each(node, prepared, &receipts));
+            let ((to_prepare, admitted), (to_open, prepared)) = (mpsc::channel(), mpsc::channel());
+            scope.spawn(|| prepare_each(node, admitted, to_open, &receipts));
+            scope.spawn(|| open_each(node, prepared, &receipts));
             let result = lane.serve(&mut reader, to_prepare);
             lane.arriving.drain().for_each(|(_, it)| it.errand.post(Session::lose));
             result.inspect_err(|_| reader.abort_handle().abort())
@@ -106,10 +114,10 @@ fn answer(mut writer: BulkWriter, receipts: mpsc::Receiver<Receipt>) -> io::Resu
 fn prepare_each(
     node: &Node,
     admitted: mpsc::Receiver<Admitted>,
-    to_load: mpsc::Sender<Admitted>,
+    to_open: mpsc::Sender<Admitted>,
     receipts: &Receipts,
 ) {
-    for (errand, offer, ceiling) in admitted {
+    for (errand, offer, replica) in admitted {
         if errand.prepare(offer.extents.clone()).is_err() {
             refuse(&errand, receipts);
             continue;
@@ -117,22 +125,23 @@ fn prepare_each(
         reach(Step::Accepted);
         receipts.send(Receipt::Accepted { thread: offer.thread, post_copy: node.post_copy });
         if !offer.unchanged.is_empty() {
-            to_load.send((errand, offer, ceiling)).expect("loading goes on until preparing ends");
+            to_open.send((errand, offer, replica)).expect("opening goes on until preparing ends");
         }
     }
 }
 
-fn load_each(node: &Node, prepared: mpsc::Receiver<Admitted>, receipts: &Receipts) {
-    let (mut buffer, mut wants_help) = (chunk_buffer(), true);
-    for (errand, offer, ceiling) in prepared {
-        if wants_help == node.readers.are_short_of_cpu() {
-            wants_help = !wants_help;
-            receipts.send(Receipt::WantsHelp(wants_help));
+/// Pins each warm thread's checkpoint. Whatever it lacks is simply sent.
+fn open_each(node: &Node, prepared: mpsc::Receiver<Admitted>, receipts: &Receipts) {
+    for (errand, offer, replica) in prepared {
+        let serves = |held: Stamp| held.serves_as(offer.history.base, offer.history.lineage);
+        let mut held = PageSet::default();
+        if let Some(checkpoint) =
+            node.post_copy.then(|| holder::open(node, errand.key, serves)).flatten()
+        {
+            held = offer.unchanged.intersection(checkpoint.present());
+            *replica.lock() = Some((checkpoint, held.clone()));
         }
-        match load(node, &errand, &offer, &ceiling, &mut buffer) {
-            Ok(pages) => receipts.send(Receipt::Loaded(offer.thread, pages)),
-            Err(CalledOff) => refuse(&errand, receipts),
-        }
+        receipts.send(Receipt::Held(offer.thread, held));
     }
 }
 
@@ -177,17 +186,18 @@ impl Lane<'_> {
         let answer = self.session.query_blocking(move |session| session.consider(&job, to, &asked));
         match answer.unwrap_or(Err(None)) {
             Ok(errand) => {
-                let ceiling = Ceiling::new();
+                let replica = Replica::default();
                 let arriving = Arriving {
                     errand: errand.clone(),
-                    ceiling: ceiling.clone(),
+                    replica: replica.clone(),
+                    received: Vec::new(),
                     lacking: None,
                     luggage_bytes: 0,
                     turn: None,
                 };
                 self.arriving.insert(offer.thread, arriving);
                 to_prepare
-                    .send((errand, offer, ceiling))
+                    .send((errand, offer, replica))
                     .expect("offers are read until the lane ends");
             }
             Err(why) => self.receipts.send(Receipt::Refused(offer.thread, why)),
@@ -214,15 +224,21 @@ impl Lane<'_> {
         pages: PageSet,
         bytes: &[u8],
     ) -> Result<(), CalledOff> {
-        let Arriving { errand, ceiling, lacking, .. } =
+        let Arriving { errand, received, lacking, .. } =
             self.arriving.get_mut(&thread).ok_or(CalledOff)?;
-        pages.runs().iter().take(1).for_each(|lowest| ceiling.lower(lowest.start));
+        received.extend_from_slice(pages.runs());
         errand.fill(&pages, bytes)?;
         reach(Step::PagesFilled);
         if let Some(lacking) = lacking {
             *lacking = lacking.saturating_sub(pages.bytes());
-            errand.post(|session, key| session.command(key, Command::Delivered(pages)));
-            if *lacking == 0 {
+            let is_last = *lacking == 0;
+            errand.post(move |session, key| {
+                session.command(key, Command::Delivered(pages));
+                if is_last {
+                    session.on_transferred(key);
+                }
+            });
+            if is_last {
                 self.arriving.remove(&thread);
             }
         }
@@ -231,12 +247,16 @@ impl Lane<'_> {
 
     fn on_release(&mut self, thread: ThreadId, release: Release) -> Result<(), CalledOff> {
         let (from, at, receipts) = (self.from, Instant::now(), self.receipts.clone());
-        let Arriving { errand, ceiling, lacking, luggage_bytes, .. } =
+        let Arriving { errand, replica, received, lacking, luggage_bytes, .. } =
             self.arriving.get_mut(&thread).ok_or(CalledOff)?;
         let size_bytes = release.present.bytes() + release.record.len() as u64 + *luggage_bytes;
         let missing_bytes = release.missing.bytes();
         *lacking = Some(missing_bytes);
-        ceiling.lower(0);
+        // The source sends every page that has been written since the offer.
+        let sent = PageSet::from(std::mem::take(received)).union(&release.missing);
+        let on_disk = replica.lock().take().map(|(checkpoint, held)| {
+            (checkpoint, held.intersection(&release.present).difference(&sent))
+        });
         reach(Step::ReleaseReceived);
         errand.await_intent()?;
         errand.wait(move |session, key, answer| {
@@ -245,7 +265,7 @@ impl Lane<'_> {
             if release.effects.charge_bytes > reserved_bytes + session.free_bytes() {
                 return;
             }
-            session.land(key, from, release, size_bytes, at, receipts);
+            session.land(key, from, Released { release, size_bytes, at, on_disk }, receipts);
             if missing_bytes == 0 {
                 let _ = answer.send(());
             } else {

@@ -1,9 +1,6 @@
 //! The source's end of a lane: offers threads, and chooses what the link carries next. All of it blocks.
 //!
-//! The destination's disk works through a warm thread's unchanged pages from the lowest up. Whenever
-//! no thread is ready to [ship](super::ship), the link carries such pages too, from the highest down,
-//! and from the thread that the disk would reach last. So both run flat out and finish together, with
-//! no estimate of either's speed. A destination whose [readers](super::readers) lack CPU declines that.
+//! A warm thread is [shipped](super::ship) once the destination has said which pages its disk holds.
 
 use crate::Node;
 use crate::errand::{CalledOff, Errand};
@@ -19,12 +16,8 @@ use tidewater_sabotage::{Step, reach};
 use tidewater_storage::Block;
 use tidewater_transport::{BulkReader, BulkStream, BulkWriter, Urge};
 
-/// A link that has waited this long for the destination's disk begins to help it.
-const DISK_PATIENCE: Duration = Duration::from_millis(10);
-/// It helps after this long even if that was declined, so that no move depends on a disk.
-const LAST_PATIENCE: Duration = Duration::from_secs(2);
-/// It helps with this much at a time, since a thread that becomes ready waits behind it.
-const HELPING_BYTES: u64 = 256 << 10;
+/// A thread whose destination takes longer than this to open its checkpoint is sent in full.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Cargo {
     pub errand: Errand,
@@ -39,8 +32,7 @@ pub enum Signal {
     /// The thread is no longer this lane's concern.
     Left(ThreadId),
     Accepted(ThreadId, bool),
-    Loaded(ThreadId, PageSet),
-    WantsHelp(bool),
+    Held(ThreadId, PageSet),
     Turn(ThreadId, bool),
     Refused(ThreadId, Option<String>),
     Broken(io::Error),
@@ -70,11 +62,10 @@ pub(super) struct Berth {
     accepted: bool,
     /// Whether it can take pages after the release.
     pub post_copy: bool,
-    /// Unchanged pages that are left to its disk so far, the highest last.
-    loading: Vec<PageSet>,
-    /// The pages in place, as they were at the offer's scan or later.
+    /// It has been told of unchanged pages, and has yet to say which of them it holds.
+    is_looking: bool,
+    /// The pages on its disk, as they were at the offer's scan.
     pub held: PageSet,
-    pub sent_bytes: u64,
 }
 
 pub(super) struct Lane<'a> {
@@ -88,8 +79,6 @@ pub(super) struct Lane<'a> {
     pub offered: HashMap<ThreadId, Errand>,
     /// In the order of the offers.
     berths: VecDeque<Berth>,
-    is_help_wanted: bool,
-    helping: bool,
     ended: bool,
     pub shared: &'a Shared,
 }
@@ -123,8 +112,6 @@ pub fn run(
         inbox,
         offered,
         berths,
-        is_help_wanted: true,
-        helping: false,
         ended: false,
         shared: &shared,
     };
@@ -151,8 +138,7 @@ fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Se
                 continue;
             }
             Ok(Receipt::Accepted { thread, post_copy }) => Signal::Accepted(thread, post_copy),
-            Ok(Receipt::Loaded(thread, pages)) => Signal::Loaded(thread, pages),
-            Ok(Receipt::WantsHelp(wanted)) => Signal::WantsHelp(wanted),
+            Ok(Receipt::Held(thread, pages)) => Signal::Held(thread, pages),
             Ok(Receipt::Turn(thread, given)) => Signal::Turn(thread, given),
             Ok(Receipt::Refused(thread, why)) => Signal::Refused(thread, why),
             Err(error) => return drop(signals.send(Signal::Broken(error))),
@@ -168,25 +154,23 @@ impl Lane<'_> {
             if self.ended {
                 return self.writer.send(&Shipment::End).and_then(|()| self.writer.flush());
             }
-            let ready = self.berths.iter().position(|it| it.accepted && it.loading.is_empty());
-            let loading = self.berths.iter().rposition(|it| it.accepted && !it.loading.is_empty());
-            self.helping &= loading.is_some();
-            let patience = if self.is_help_wanted { DISK_PATIENCE } else { LAST_PATIENCE };
-            match (ready.and_then(|at| self.berths.remove(at)), loading) {
-                (Some(berth), _) => {
+            let ready = self.berths.iter().position(|it| it.accepted && !it.is_looking);
+            match ready.and_then(|at| self.berths.remove(at)) {
+                Some(berth) => {
                     self.attempt(berth.thread, |lane, errand| lane.ship(errand, berth))?
                 }
-                (None, Some(at)) if self.helping => self.help(at)?,
-                (None, _) => self.rest(loading.map_or(Duration::MAX, |_| patience))?,
+                None => self.rest()?,
             }
         }
     }
 
-    fn rest(&mut self, patience: Duration) -> io::Result<()> {
+    fn rest(&mut self) -> io::Result<()> {
         self.writer.flush()?;
-        match self.inbox.recv_timeout(patience) {
+        match self.inbox.recv_timeout(DISK_TIMEOUT) {
             Ok(signal) => return self.hear(signal),
-            Err(RecvTimeoutError::Timeout) => self.helping = true,
+            Err(RecvTimeoutError::Timeout) => {
+                self.berths.iter_mut().for_each(|berth| berth.is_looking &= !berth.accepted);
+            }
             Err(RecvTimeoutError::Disconnected) => self.ended = true,
         }
         Ok(())
@@ -222,15 +206,10 @@ impl Lane<'_> {
                     (berth.accepted, berth.post_copy) = (true, post_copy);
                 }
             }
-            Signal::Loaded(thread, pages) => {
-                self.helping &= self.is_help_wanted;
+            Signal::Held(thread, pages) => {
                 if let Some(berth) = self.berth(thread) {
-                    (berth.held, berth.loading) = (berth.held.union(&pages), Vec::new());
+                    (berth.held, berth.is_looking) = (pages, false);
                 }
-            }
-            Signal::WantsHelp(wanted) => {
-                self.is_help_wanted = wanted;
-                self.helping &= wanted;
             }
             Signal::Refused(thread, why) => {
                 if let Some(errand) = self.strike_off(thread) {
@@ -283,22 +262,13 @@ impl Lane<'_> {
             if warm {
                 offer.unchanged = scan.present.difference(&errand.unsaved()?);
             }
-            let loading = offer.unchanged.chunks(HELPING_BYTES).collect();
-            let (accepted, post_copy, held, sent_bytes) = Default::default();
-            lane.berths.push_back(Berth { thread, accepted, post_copy, loading, held, sent_bytes });
+            let is_looking = !offer.unchanged.is_empty();
+            let (accepted, post_copy, held) = Default::default();
+            lane.berths.push_back(Berth { thread, accepted, post_copy, is_looking, held });
             lane.writer.send(&Shipment::Offer(offer))?;
             lane.writer.flush()?;
             reach(Step::Offered);
             Ok(())
         })
-    }
-
-    /// Sends the highest of the pages that this berth has left to the disk.
-    fn help(&mut self, at: usize) -> io::Result<()> {
-        let berth = &mut self.berths[at];
-        let (thread, pages) = (berth.thread, berth.loading.pop().expect("it is loading"));
-        berth.held = berth.held.union(&pages);
-        berth.sent_bytes += pages.bytes();
-        self.attempt(thread, |lane, errand| lane.copy(errand, &pages).map(drop))
     }
 }

@@ -29,9 +29,9 @@ const TURN_PATIENCE: Duration = Duration::from_secs(60);
 
 impl<'a> Lane<'a> {
     pub(super) fn ship(&mut self, errand: &Errand, berth: Berth) -> Result<(), Halt> {
-        let Berth { held, mut sent_bytes, post_copy, .. } = berth;
-        let mut precopy = Precopy::new(held, sent_bytes, self.node.method.enough_bytes());
-        sent_bytes += self.send_luggage(errand)?;
+        let Berth { held, post_copy, .. } = berth;
+        let mut precopy = Precopy::new(held, self.node.method.enough_bytes());
+        let mut sent_bytes = self.send_luggage(errand)?;
         let (mut scan, mut turn) = (errand.scan()?, None);
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {
             sent_bytes += self.copy(errand, &slice)?;

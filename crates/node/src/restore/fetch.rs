@@ -22,6 +22,7 @@ use tidewater_protocol::recovery::{self, Recovery, Testimony};
 use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_protocol::wire::worker::Command;
 use tidewater_sabotage::{Step, reach};
+use tidewater_storage::Checkpoint;
 use tokio::task::spawn_blocking;
 
 const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -128,6 +129,13 @@ fn load_from_disk(node: &Node, plans: Vec<Plan>) {
             continue;
         };
         let head = holder::head(&checkpoint);
+        // Without the kernel's help a thread cannot run before it has all its pages.
+        if node.post_copy {
+            if plan.prepare(&head).is_ok() {
+                plan.land(head, Some(checkpoint));
+            }
+            continue;
+        }
         let mut fill = |pages: PageSet| {
             plan.patient
                 .errand
@@ -138,7 +146,7 @@ fn load_from_disk(node: &Node, plans: Vec<Plan>) {
             .and_then(|()| head.present.chunks(CHUNK_BYTES).try_for_each(&mut fill))
             .is_ok()
         {
-            plan.land(head);
+            plan.land(head, None);
         }
     }
 }
@@ -163,7 +171,7 @@ fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()
             whole = whole && plan.patient.errand.fill(&pages, bytes).is_ok();
         }
         if whole {
-            plan.land(head);
+            plan.land(head, None);
         }
     }
     writer.finish()
@@ -200,19 +208,18 @@ impl Plan {
         errand.prepare(self.patient.extents.clone())
     }
 
-    fn land(self, Head { record, present }: Head) {
+    /// With `on_disk`, the pages have not been filled in, and are loaded from it later.
+    fn land(self, Head { record, present }: Head, on_disk: Option<Checkpoint>) {
         let Plan { patient: Patient { errand, epoch, extents, .. }, stamp, log } = self;
         errand.post(move |session, key| {
+            let mut missing = PageSet::default();
+            if let Some(checkpoint) = on_disk {
+                missing = present.clone();
+                session.leave_unloaded(key, checkpoint, present.clone());
+            }
             session.command(
                 key,
-                Command::Land {
-                    epoch,
-                    extents,
-                    record,
-                    present,
-                    missing: Default::default(),
-                    replay: Some(log),
-                },
+                Command::Land { epoch, extents, record, present, missing, replay: Some(log) },
             );
             session.begin_life(key, History::restored(epoch, stamp));
             reach(Step::Restored);

@@ -157,7 +157,7 @@ impl Crew {
             PageSet::default()
         };
         self.deposit(&Deposit::Begin(errand.key, save), &[])?;
-        let mut precopy = Precopy::new(held, 0, ENOUGH_BYTES);
+        let mut precopy = Precopy::new(held, ENOUGH_BYTES);
         // What the first scan found written is already left out of `held`, and is not hot for that.
         scan.written = PageSet::default();
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {

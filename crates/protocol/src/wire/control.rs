@@ -110,6 +110,8 @@ pub struct Report {
     pub memory_wanted_bytes: u64,
     /// Threads that are being restored, or whose chains lack a holder.
     pub exposed_threads: u64,
+    /// Threads' pages that are still only in checkpoints on this disk.
+    pub unloaded_bytes: u64,
     /// Orders in the last advice that the node has finished or given up on.
     pub orders_done: Vec<u64>,
     pub counters: Counters,

@@ -6,6 +6,7 @@
 use super::control::Stream;
 use super::worker::{Event, FromWorker, Need};
 use crate::entry::MOST_EXTENTS;
+use tidewater_model::EXTENT_SPACE;
 
 const PACKET_BYTES: usize = 64 << 10;
 const OUTPUT_CHUNK_BYTES: usize = 1 << 20;
@@ -35,6 +36,7 @@ impl FromWorker {
             }
             Event::Log { from: number, .. }
             | Event::Need(Need::Memory { charge_bytes: number }) => *number < LARGEST_NUMBER,
+            Event::Fault { wanted, .. } => !wanted.is_empty() && wanted.end <= EXTENT_SPACE.end,
             _ => true,
         };
         if fits { Ok(()) } else { Err("sent an event that is out of bounds") }

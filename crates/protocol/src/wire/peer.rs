@@ -90,9 +90,11 @@ pub struct Arrival {
     pub from: NodeId,
     /// When the thread could run again, since the Unix epoch.
     pub at: Duration,
+    /// When it had all its pages in memory. `None` if it left first.
+    pub resident_at: Option<Duration>,
     /// The pages that the thread had, and its record and mail.
     pub size_bytes: u64,
     pub sent_bytes: u64,
-    /// How long the move kept it from running.
+    /// How long the move kept it from running, waits for pages included.
     pub pause: Duration,
 }

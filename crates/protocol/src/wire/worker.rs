@@ -9,6 +9,7 @@ use super::control::{Mark, OutputChunk};
 use super::mail::Head;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::time::Duration;
 use tidewater_model::{Epoch, Exit, Extent, PageSet, ThreadId};
 
@@ -58,8 +59,8 @@ pub enum Command {
         extents: Vec<Extent>,
         record: Bytes,
         present: PageSet,
-        /// Those of `present` that the node will write only after `Started`. Unless there are none,
-        /// the thread may not be frozen or scanned until it is `Whole`.
+        /// Those of `present` that the node will write only after `Started`. A scan does not
+        /// show them until then.
         missing: PageSet,
         replay: Option<Bytes>,
     },
@@ -171,9 +172,11 @@ pub enum Event {
     Drained,
     /// Going on could give a wrong answer, as when a replay diverges, or the thread cannot start.
     Broken(String),
-    /// The thread is parked until the missing page at this address is `Delivered`.
+    /// The thread is parked until every missing page that `wanted` touches is `Delivered`.
+    /// `stalled` is how long it has been parked before.
     Fault {
-        address: u64,
+        wanted: Range<u64>,
+        stalled: Duration,
     },
     /// The last missing page has come. `stalled` is how long the thread was parked in all.
     Whole {

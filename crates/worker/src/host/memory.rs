@@ -2,7 +2,8 @@
 //!
 //! Invariant: between two scans, a page whose contents changed is `written` or is not `present`.
 //! A worker never moves a mapping, and a page that is discarded and touched again is born
-//! unprotected, so the kernel's own record is exact.
+//! unprotected, so the kernel's own record is exact. A scan of a running thread may overlook pages at
+//! the moment when its last missing one is delivered, so only a frozen thread's is sure to be complete.
 
 use crate::kernel::{
     check, descriptors,

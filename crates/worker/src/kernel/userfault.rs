@@ -51,13 +51,18 @@ impl Userfault {
         self.request(UNREGISTER, &mut [range.start, range.end - range.start])
     }
 
-    /// Puts the kernel's shared page of zeros wherever `range`, in one mapping, has no page.
+    /// Puts the kernel's shared page of zeros wherever `range` has no page.
     pub fn create_zeros(&self, mut range: Range<u64>) -> io::Result<()> {
         const DONT_WAKE: u64 = 1;
         while !range.is_empty() {
             let mut fields = [range.start, range.end - range.start, DONT_WAKE, 0];
             range.start += match self.request(ZERO_PAGE, &mut fields) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => PAGE_BYTES,
+                // The range spans two mappings.
+                Err(error) if error.kind() == io::ErrorKind::NotFound && fields[1] > PAGE_BYTES => {
+                    let half = (fields[1] / 2).next_multiple_of(PAGE_BYTES);
+                    self.create_zeros(range.start..range.start + half).map(|()| half)?
+                }
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
                 _ => (fields[3] as i64).max(0) as u64,
             };

@@ -206,8 +206,9 @@ impl Seat {
                 }
             }
             Command::Delivered(pages) => {
-                if let Some(thread) = self.thread() {
-                    thread.deliver(&pages, fx);
+                // Which pages have arrived is not in the record, so a freeze does not hold this up.
+                if let Occupant::Thread(thread) = &mut self.occupant {
+                    thread.deliver(&pages, self.frozen.is_some(), fx);
                 }
             }
             answer => {

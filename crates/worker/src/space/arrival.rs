@@ -1,61 +1,100 @@
-//! Lets a thread run before all its pages have arrived.
+//! Lets a thread run before all its pages have arrived, whether from its source or from a disk.
 //!
 //! While any is missing, the thread's extents are in a mode where touching an absent page raises
 //! SIGBUS, and the node's `fill` makes a page appear all at once. Pages that are absent because they
 //! are zeros get the kernel's zero page, so only a missing one can fault.
 //!
-//! Invariant: while a page is missing the memory map does not change, except that the stack may grow.
+//! Invariant: a missing page is not read, written, discarded or unmapped. So the node can fill it at
+//! any moment.
 
 use super::regions::Regions;
 use super::{Access, Space};
 use std::{io, ops::Range};
 use tidewater_model::PageSet;
 
-/// The pages that have yet to be delivered.
 #[derive(Default)]
-pub struct Missing(Regions);
-
-impl Missing {
-    pub fn first_in(&self, range: Range<u64>) -> Option<u64> {
-        Some(&self.0)
-            .filter(|missing| !missing.is_empty())?
-            .within(range)
-            .next()
-            .map(|(part, _)| part.start)
-    }
+pub struct Missing {
+    /// The pages that have yet to be delivered.
+    pages: Regions,
+    /// Where the thread's written files had pages missing when it landed.
+    files: Vec<Range<u64>>,
+    /// Whether absent pages raise SIGBUS.
+    is_faulting: bool,
 }
 
 impl Space {
     /// Called on extents that are still plain, and that hold nothing outside `present`.
     pub(super) fn expect(&mut self, present: &PageSet, missing: &PageSet) -> io::Result<()> {
-        let readable =
-            self.layout.regions.within(0..u64::MAX).filter(|part| part.1.protection != 0);
-        let readable: PageSet = readable.map(|(range, _)| range).chain([self.stack()]).collect();
-        let zeros = readable.difference(present);
+        let (regions, stack) = (|| self.layout.regions.within(0..u64::MAX), self.stack());
+        let readable = regions().filter(|part| part.1.protection != 0).map(|(range, _)| range);
+        let all: PageSet = self.layout.extents.iter().map(|extent| extent.range()).collect();
+        let mapped = regions().map(|(range, _)| range).chain([stack.clone()]).collect();
+        let image = self.layout.extents[0].base..self.image_base() + self.files.image.private_from;
+        let files =
+            all.difference(&mapped).difference(&self.layout.gaps.all().chain([image]).collect());
+        let zeros = readable.chain([stack]).collect::<PageSet>().union(&files).difference(present);
         for extent in self.layout.extents.clone() {
-            let within = PageSet::from_iter([extent.range()]);
-            self.backing.fault_on_absent(extent.range(), zeros.intersection(&within).runs())?;
-            for run in missing.intersection(&within).runs() {
-                self.missing.0.insert(run.clone(), Access::PLAIN);
-            }
+            self.backing.fault_on_absent(extent.range())?;
         }
+        zeros.runs().iter().try_for_each(|run| self.backing.create_zeros(run.clone()))?;
+        for run in missing.intersection(&all).runs() {
+            self.missing.pages.insert(run.clone(), Access::PLAIN);
+        }
+        self.missing.files = files.runs().to_vec();
+        self.missing.is_faulting = true;
         Ok(())
     }
 
-    pub fn is_whole(&self) -> bool {
-        self.missing.first_in(0..u64::MAX).is_none()
-    }
-
-    pub fn is_missing(&self, address: u64) -> bool {
-        self.missing.first_in(address..address.saturating_add(1)).is_some()
-    }
-
-    /// The node has put these pages in place. Some must have been missing.
-    pub fn deliver(&mut self, pages: &PageSet) -> io::Result<()> {
-        pages.runs().iter().for_each(|run| drop(self.missing.0.remove(run.clone())));
-        if !self.is_whole() {
+    /// Keeps absent pages in `range`, which is about to be usable, from being taken for missing ones.
+    pub(super) fn make_zeros(&mut self, range: Range<u64>) -> io::Result<()> {
+        if !self.missing.is_faulting {
             return Ok(());
         }
+        let missing = self.missing.pages.within(range.clone()).map(|(part, _)| part).collect();
+        let zeros = PageSet::from_iter([range]).difference(&missing);
+        zeros.runs().iter().try_for_each(|run| self.backing.create_zeros(run.clone()))
+    }
+
+    /// The thread has touched an absent page that is not missing. Says whether it may try again, as it
+    /// may at a free address, which would not have faulted had the thread been whole.
+    pub fn excuse_stray(&mut self, address: u64) -> bool {
+        let page = address..address.saturating_add(1);
+        self.missing.is_faulting && self.layout.is_free(&page) && self.make_zeros(page).is_ok()
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.missing.pages.is_empty()
+    }
+
+    /// From the first missing byte of `range` to its end.
+    pub fn missing_in(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let end = Some(range.end).filter(|_| !self.is_whole())?;
+        self.missing.pages.within(range).next().map(|(part, _)| part.start..end)
+    }
+
+    /// Some of the pages that the thread's written files lack, if they lack any.
+    pub fn missing_in_files(&mut self) -> Option<Range<u64>> {
+        while let Some(range) = self.missing.files.last() {
+            if let missing @ Some(_) = self.missing_in(range.clone()) {
+                return missing;
+            }
+            self.missing.files.pop();
+        }
+        None
+    }
+
+    /// The node has put these pages in place.
+    pub fn deliver(&mut self, pages: &PageSet) {
+        pages.runs().iter().for_each(|run| drop(self.missing.pages.remove(run.clone())));
+    }
+
+    /// Leaves the mode in which absent pages fault, if none is missing any more. A scan that is made
+    /// meanwhile may overlook pages, so this must not be called while the thread is frozen.
+    pub fn finish_arriving(&mut self) -> io::Result<()> {
+        if !(self.missing.is_faulting && self.is_whole()) {
+            return Ok(());
+        }
+        self.missing = Missing::default();
         let (home, others) = self.layout.extents.split_first().expect("it had pages");
         let heap = self.image_base() + self.files.image.private_from..home.range().end;
         let mut anonymous =

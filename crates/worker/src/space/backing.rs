@@ -80,12 +80,16 @@ impl Backing {
         Ok(unsafe { mm::madvise(start, len, Advice::LinuxDontNeed) }?)
     }
 
-    /// Makes touching an absent page in `range` raise SIGBUS, but for those in `zeros`.
-    pub fn fault_on_absent(&mut self, range: Range<u64>, zeros: &[Range<u64>]) -> io::Result<()> {
+    /// Makes touching an absent page in `range` raise SIGBUS.
+    pub fn fault_on_absent(&mut self, range: Range<u64>) -> io::Result<()> {
         self.own(&range);
-        let faults = &self.tracker.ok_or(io::ErrorKind::Unsupported)?.faults;
-        faults.track(range, true)?;
-        zeros.iter().try_for_each(|run| faults.create_zeros(run.clone()))
+        self.tracker.ok_or(io::ErrorKind::Unsupported)?.faults.track(range, true)
+    }
+
+    /// Puts the kernel's page of zeros wherever `range` has no page.
+    pub fn create_zeros(&mut self, range: Range<u64>) -> io::Result<()> {
+        self.own(&range);
+        self.tracker.ok_or(io::ErrorKind::Unsupported)?.faults.create_zeros(range)
     }
 
     pub fn stop_faulting(&mut self, range: Range<u64>) -> io::Result<()> {

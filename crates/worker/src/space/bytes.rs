@@ -11,8 +11,8 @@ use std::{ops::Range, ptr, slice};
 pub enum BadAddress {
     /// The thread could not itself use it in that way.
     Forbidden,
-    /// The page at this address has not arrived yet.
-    Missing(u64),
+    /// The first of these bytes has not arrived yet, and perhaps others.
+    Missing(Range<u64>),
 }
 
 impl Space {
@@ -96,9 +96,9 @@ impl Space {
         let allowed = fixed == len
             || fixed + self.layout.mapped_bytes(range.clone(), |a| a.protection & need != 0) == len
             || need == libc::PROT_READ && self.files.inputs.hold(&range);
-        match self.missing.first_in(range) {
+        match self.missing_in(range) {
             _ if !allowed => Err(BadAddress::Forbidden),
-            Some(address) => Err(BadAddress::Missing(address)),
+            Some(wanted) => Err(BadAddress::Missing(wanted)),
             None => Ok(()),
         }
     }

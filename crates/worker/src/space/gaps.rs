@@ -22,6 +22,10 @@ impl Gaps {
         Some(start + gap_len - len..start + gap_len)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = Range<u64>> {
+        self.by_start.iter().map(|(&start, &end)| start..end)
+    }
+
     pub fn contains(&self, range: &Range<u64>) -> bool {
         self.around(range.start).is_some_and(|gap| range.end <= gap.end)
     }

@@ -198,14 +198,21 @@ impl Space {
 
     /// Turns the private, anonymous memory in `range` to zeros.
     pub fn discard(&mut self, range: Range<u64>) -> io::Result<()> {
-        let mut parts = self.layout.regions.within(range).filter(|(_, access)| !access.lasting);
-        parts.try_for_each(|(part, _)| self.backing.discard(part))
+        let parts = self.layout.regions.within(range).filter(|(_, access)| !access.lasting);
+        for (part, access) in Vec::from_iter(parts) {
+            self.backing.discard(part.clone())?;
+            if access.protection != 0 {
+                self.make_zeros(part)?;
+            }
+        }
+        Ok(())
     }
 
     /// Moves the contents of the mapped `from` to the start of the free `to`, and swaps their roles.
     pub fn remap(&mut self, from: Range<u64>, to: Range<u64>, access: Access) -> io::Result<()> {
         if access.charged {
             self.protect(from.clone(), Access::PLAIN)?;
+            self.make_zeros(to.clone())?;
             self.backing.transfer(from.clone(), to.start)?;
         }
         self.unmap(from)?;
@@ -215,6 +222,9 @@ impl Space {
     fn record(&mut self, range: Range<u64>, access: Access, was: Access) -> io::Result<()> {
         if access.protection != was.protection {
             self.backing.protect(range.clone(), access.protection)?;
+        }
+        if access.protection != 0 {
+            self.make_zeros(range.clone())?;
         }
         self.layout.used_bytes += u64::from(access.charged) * (range.end - range.start);
         self.layout.regions.insert(range, access);
@@ -226,10 +236,11 @@ impl Space {
         self.layout.regions.remove(range)
     }
 
-    pub fn take_block(&mut self, free: Range<u64>) -> Block {
+    pub fn take_block(&mut self, free: Range<u64>) -> io::Result<Block> {
+        self.make_zeros(free.clone())?;
         self.layout.gaps.take(free.clone());
         self.layout.used_bytes += free.end - free.start;
-        Block(free)
+        Ok(Block(free))
     }
 
     pub fn free_block(&mut self, block: Block) -> io::Result<()> {

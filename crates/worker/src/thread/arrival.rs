@@ -1,24 +1,20 @@
-//! Parks a thread that needs a page which has not arrived yet.
+//! Parks a thread that needs pages which have not arrived yet.
 //!
-//! None of this is in the record, because a thread is never captured before it is whole.
+//! None of this is in the record. A parked thread has done nothing of the call or instruction that
+//! it is stopped at, so wherever it is resumed it simply tries again.
 
-use super::{Outcome, Stop, Thread, broken};
+use super::{Next, Outcome, Stop, Thread, broken};
+use std::ops::Range;
 use std::time::Duration;
-use tidewater_model::{PAGE_BYTES, PageSet};
+use tidewater_model::{EXTENT_SPACE, PageSet};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::worker::Event;
 
 #[derive(Default)]
 pub struct Stalls {
-    /// What the thread is parked for, and since when.
-    parked: Option<(Wanted, Duration)>,
+    /// The addresses that the thread is parked for, and since when.
+    parked: Option<(Range<u64>, Duration)>,
     total: Duration,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub enum Wanted {
-    Page(u64),
-    AllPages,
 }
 
 impl Thread {
@@ -26,30 +22,34 @@ impl Thread {
         self.stalls.parked.is_some()
     }
 
-    pub(super) fn park(&mut self, wanted: Wanted, fx: &mut Effects) {
-        self.stalls.parked = Some((wanted, fx.now));
-        if let Wanted::Page(address) = wanted {
-            fx.events.push(Event::Fault { address: address & !(PAGE_BYTES - 1) });
-        }
+    pub(super) fn park(&mut self, wanted: Range<u64>, fx: &mut Effects) {
+        self.stalls.parked = Some((wanted.clone(), fx.now));
+        fx.events.push(Event::Fault { wanted, stalled: self.stalls.total });
     }
 
-    /// For a call that may change the memory map, or that could not be made twice.
-    pub(super) fn require_all_pages(&self) -> Outcome<()> {
-        if self.space.is_whole() { Ok(()) } else { Err(Stop::Missing(Wanted::AllPages)) }
+    /// Stops a call unless these bytes have arrived. They need not be mapped.
+    pub(super) fn require(&self, address: u64, len: u64) -> Outcome<()> {
+        let range = address..address.saturating_add(len).min(EXTENT_SPACE.end);
+        self.space.missing_in(range).map_or(Ok(()), |wanted| Err(Stop::Missing(wanted)))
     }
 
-    pub fn deliver(&mut self, pages: &PageSet, fx: &mut Effects) {
+    /// Stops a call unless every page of the thread's written files has arrived.
+    pub(super) fn require_files(&mut self) -> Outcome<()> {
+        self.space.missing_in_files().map_or(Ok(()), |wanted| Err(Stop::Missing(wanted)))
+    }
+
+    pub fn deliver(&mut self, pages: &PageSet, is_frozen: bool, fx: &mut Effects) {
         if self.space.is_whole() {
             return;
         }
-        if let Err(error) = self.space.deliver(pages) {
-            self.state.next = super::Next::Nothing;
+        self.space.deliver(pages);
+        // A frozen thread's scan must be exact, so it finishes arriving when it next runs.
+        if !is_frozen && let Err(error) = self.space.finish_arriving() {
+            self.state.next = Next::Nothing;
             return fx.events.push(broken("take its last pages", &error));
         }
-        let has_come = |(wanted, _): &mut (Wanted, _)| match *wanted {
-            Wanted::Page(address) => !self.space.is_missing(address),
-            Wanted::AllPages => self.space.is_whole(),
-        };
+        let has_come =
+            |(wanted, _): &mut (Range<u64>, _)| self.space.missing_in(wanted.clone()).is_none();
         if let Some((_, since)) = self.stalls.parked.take_if(has_come) {
             self.stalls.total += fx.now.saturating_sub(since);
             fx.wake = true;

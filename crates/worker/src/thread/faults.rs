@@ -29,7 +29,8 @@ impl Thread {
                 format!("stack overflow (a stack may grow to {})", Size(STACK_LIMIT_BYTES))
             }
             libc::SIGSEGV => format!("segmentation fault at address {address:#x}"),
-            libc::SIGBUS if self.space.is_missing(address) => return Next::AwaitPage(address),
+            libc::SIGBUS if self.require(address, 1).is_err() => return Next::AwaitPage(address),
+            libc::SIGBUS if self.space.excuse_stray(address) => return Next::Resume,
             libc::SIGBUS => format!("bus error at address {address:#x}"),
             libc::SIGILL => "illegal instruction".into(),
             libc::SIGFPE => "arithmetic exception, such as a division by zero".into(),

@@ -19,10 +19,11 @@ use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
 use crate::shared_page::SharedPage;
 use crate::space::{Backing, BadAddress, Layout, Space};
-use arrival::{Stalls, Wanted};
+use arrival::Stalls;
 use budget::Budget;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 use std::{io, mem};
@@ -104,7 +105,7 @@ enum Stop {
     /// It will be made again.
     Blocked,
     /// It will be made again once pages have arrived.
-    Missing(Wanted),
+    Missing(Range<u64>),
     /// The thread ends.
     Exit(Exit),
     /// The kernel failed the worker. That is not the same on every machine, so the thread must
@@ -118,7 +119,7 @@ impl From<BadAddress> for Stop {
     fn from(bad: BadAddress) -> Self {
         match bad {
             BadAddress::Forbidden => Self::Errno(libc::EFAULT),
-            BadAddress::Missing(address) => Self::Missing(Wanted::Page(address)),
+            BadAddress::Missing(wanted) => Self::Missing(wanted),
         }
     }
 }
@@ -186,7 +187,6 @@ impl Thread {
     }
 
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> Capture {
-        assert!(self.space.is_whole(), "a thread was frozen while pages of it were missing");
         let log_end = self.io.capture(purpose, now);
         // Growing by doubling would copy the mail again and again.
         let buffer = Vec::with_capacity(self.io.mail_bytes() as usize + 4096);
@@ -268,18 +268,17 @@ impl Thread {
     /// Does one thing, and says whether nothing was left to do.
     fn step(&mut self, fx: &mut Effects) -> Outcome<bool> {
         self.write_notices(fx)?;
+        self.space.finish_arriving()?;
         match self.state.next.clone() {
             _ if self.is_parked() => return Err(Stop::Blocked),
             Next::Resume => return Ok(true),
             Next::AwaitPage(address) => {
                 self.state.next = Next::Resume;
-                if self.space.is_missing(address) {
-                    return Err(Stop::Missing(Wanted::Page(address)));
-                }
+                self.require(address, 1)?;
             }
             Next::Nothing | Next::Stop { deliver: false } => return Err(Stop::Blocked),
             Next::Stop { deliver: true } => {
-                self.require_all_pages()?;
+                self.require_files()?;
                 self.hand_over_files(fx)?;
                 self.io.finish_stopping(fx);
                 return Err(Stop::Blocked);
@@ -302,7 +301,7 @@ impl Thread {
                 self.state.next = Next::Resume;
             }
             Next::Exit(exit) => {
-                self.require_all_pages()?;
+                self.require(0, u64::MAX)?;
                 if let Some(frames) = exit.reason.as_ref().and_then(|_| self.backtrace()) {
                     self.notice("backtrace", || format!("backtrace:{frames}"));
                 }

@@ -207,7 +207,7 @@ fn random_event(rng: &mut StdRng) -> Event {
         2 => Event::Exited { exit: Exit { status: 0, reason: None }, holds_mail: flag },
         3..6 => Event::Drained,
         6..9 => Event::Prepared,
-        9..12 => Event::Fault { address: a },
+        9..12 => Event::Fault { wanted: a..a.saturating_add(b.max(1)), stalled: Duration::MAX },
         12..15 => Event::Whole { stalled: Duration::from_secs(a) },
         15..22 => Event::Log { from: b * u64::from(flag && a < 2), bytes: bytes.into() },
         22..28 => Event::WantSave { urgent: flag },

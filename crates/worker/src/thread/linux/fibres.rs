@@ -55,6 +55,11 @@ struct Wait {
 }
 
 impl Fibres {
+    /// What the running fibre clears when it ends.
+    pub fn id_address(&self) -> u64 {
+        self.running.id_address
+    }
+
     fn wake(&mut self, word: u64, most: usize) -> u64 {
         let waits = |fibre: &Fibre| fibre.wait.is_some_and(|wait| wait.word == Some(word));
         let waiters = self.others.iter_mut().filter(|(fibre, _)| waits(fibre)).take(most);

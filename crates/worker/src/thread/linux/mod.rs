@@ -3,6 +3,7 @@
 //! Invariant: every answer is the same on every machine. A call that is not here fails with
 //! ENOSYS, and says so once on the thread's standard error.
 
+mod arrival;
 mod clocks;
 mod fibres;
 mod files;
@@ -15,7 +16,6 @@ mod tree;
 
 use super::{Outcome, Stop, Thread};
 use crate::cpu::Reg;
-use crate::space::BadAddress;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use syscalls::Sysno;
@@ -86,7 +86,7 @@ impl Thread {
             return self.unsupported(&format!("system call {number}"), libc::ENOSYS);
         };
         if !self.space.is_whole() {
-            self.check_can_start(call, args)?;
+            self.require_pages_for(call, args)?;
         }
         let families = [
             Self::fibre_call,
@@ -99,22 +99,6 @@ impl Thread {
         match families.iter().find_map(|family| family(self, call, args, fx)) {
             Some(outcome) => outcome,
             None => self.unsupported(&format!("the system call `{call}`"), libc::ENOSYS),
-        }
-    }
-
-    /// While pages are missing, only those calls go ahead that stop at one before doing anything.
-    fn check_can_start(&mut self, call: Sysno, [a, b, ..]: Args) -> Outcome<()> {
-        let node = self.open_file(a).ok().map(|file| file.node.clone());
-        match (call, node) {
-            (Sysno::clock_gettime, _) => match self.space.bytes(b, 16) {
-                Err(missing @ BadAddress::Missing(_)) => Err(missing.into()),
-                _ => Ok(()),
-            },
-            (Sysno::nanosleep | Sysno::clock_nanosleep | Sysno::futex | Sysno::pause, _)
-            | (Sysno::sched_yield | Sysno::getrandom | Sysno::lseek, _)
-            | (Sysno::write | Sysno::writev, Some(Node::Stdout | Node::Stderr))
-            | (Sysno::read | Sysno::pread64, Some(Node::Input(_))) => Ok(()),
-            _ => self.require_all_pages(),
         }
     }
 

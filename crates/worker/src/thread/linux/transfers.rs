@@ -186,7 +186,7 @@ impl Thread {
             let room = room.map_err(|stop| {
                 if let Stop::Errno(_) = stop { Stop::Errno(libc::ENOSPC) } else { stop }
             })?;
-            let block = self.space.take_block(room);
+            let block = self.space.take_block(room)?;
             self.contents(file).blocks.push(block);
         } else if len < old_len {
             while let Some(block) =

@@ -123,7 +123,7 @@ pub struct Seen {
     pub exit: Option<Exit>,
     pub faults: u64,
     /// The page that it is parked for.
-    fault: Option<u64>,
+    fault: Option<std::ops::Range<u64>>,
     arriving: bool,
     moving: bool,
     /// For each freeze that is not yet answered, whether the test wants the capture.
@@ -242,8 +242,8 @@ impl Rig {
                 seen.log.resize(seen.log.len().max(capture.log_end as usize), 0);
                 return seen.capture = Some(capture).filter(|_| seen.freezes.pop_front().unwrap());
             }
-            Event::Fault { address } => {
-                return (seen.fault, seen.faults) = (Some(address), seen.faults + 1);
+            Event::Fault { wanted, .. } => {
+                return (seen.fault, seen.faults) = (Some(wanted), seen.faults + 1);
             }
             Event::Whole { .. } => return seen.arriving = false,
             Event::Shrunk { charge_bytes } => return seen.charge_bytes = charge_bytes,
@@ -402,9 +402,7 @@ impl Rig {
             let deadline = Instant::now() + Duration::from_micros(500);
             while self.seen(id).fault.is_none() && self.hear(deadline).await {}
             let next = match self.seen(id).fault.take() {
-                Some(address) => {
-                    missing.intersection(&PageSet::from_iter(std::iter::once(address..address + 1)))
-                }
+                Some(wanted) => missing.intersection(&PageSet::from_iter([wanted])),
                 None => missing.chunks(64 * PAGE_BYTES).choose(&mut rand::rng()).unwrap(),
             };
             self.fill(to, &next, &pages);
