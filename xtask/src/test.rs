@@ -80,6 +80,7 @@ pub fn run_all() -> Result<()> {
     }
     if tools::is_installed("etcd") {
         summary.step("a short fault campaign", || faults(&["--minutes", "1.5"]));
+        summary.step("one on coupled jobs", || faults(&["--minutes", "1.5", "--coupled"]));
     } else {
         summary.skip("the fault campaign, because etcd is missing");
     }

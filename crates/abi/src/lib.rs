@@ -76,6 +76,14 @@ pub mod port {
     pub const FIRST_CHANNEL: u64 = 1 << 48;
 }
 
+/// ELF notes that libraries leave in a program, by which the cluster knows what it can do. Linkers
+/// put notes just after the headers.
+pub mod note {
+    pub const MPI: [u8; 24] = *b"\x0a\0\0\0\0\0\0\0\x01\0\0\0Tidewater\0\0\0";
+    /// From `tw_spawn` in `tidewater.h`.
+    pub const SPAWN: [u8; 24] = *b"\x0a\0\0\0\0\0\0\0\x02\0\0\0Tidewater\0\0\0";
+}
+
 /// The first byte of a message to [`port::JOIN`].
 pub mod join {
     /// Always the last, sent by the worker: then the exit status, then any reason in UTF-8.

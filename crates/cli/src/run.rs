@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tidewater_client::{CONFIG_VARIABLE, Client, Launch};
 use tidewater_local::{Cluster, Layout};
 use tidewater_model::{
-    JobId, STDIN_VARIABLE,
+    JobId, Recovery, STDIN_VARIABLE,
     api::STATUS_CANCELLED,
     units::{ParseUnitError, parse_duration, parse_size},
 };
@@ -53,6 +53,10 @@ pub struct Args {
     /// How much work a crash may cost
     #[arg(long, default_value = "60s", value_name = "DURATION|never", value_parser = parse_every)]
     checkpoint_every: Every,
+    /// What a crash rolls back: the lost threads, or the whole job, whose messages are then cheaper
+    /// [default: job for an MPI program of 2 to 128 ranks, and otherwise thread]
+    #[arg(long, value_name = "thread|job", value_parser = parse_recovery)]
+    recovery: Option<Recovery>,
     /// Keep to identical processors, as a program built with -Ofast or -ffast-math should
     #[arg(long)]
     one_cpu_kind: bool,
@@ -107,6 +111,7 @@ impl Args {
             memory_cap_bytes: self.memory,
             checkpoint_every: self.checkpoint_every.0,
             one_cpu_kind: self.one_cpu_kind,
+            recovery: self.recovery,
         };
         let bar = show::bar("uploading {msg} {wide_bar} {bytes}/{total_bytes}");
         let prepared = client.prepare(&launch, &mut |upload| {
@@ -170,6 +175,14 @@ fn cancel_on(mut interrupts: Signals, client: Client, job: JobId) {
 
 fn parse_every(text: &str) -> Result<Every, ParseUnitError> {
     (text != "never").then(|| parse_duration(text)).transpose().map(Every)
+}
+
+fn parse_recovery(text: &str) -> Result<Recovery, &'static str> {
+    match text {
+        "thread" => Ok(Recovery::Thread),
+        "job" => Ok(Recovery::Job),
+        _ => Err("write thread or job"),
+    }
 }
 
 fn parse_variable(text: &str) -> Result<(String, String), String> {

@@ -33,6 +33,8 @@ pub struct Launch {
     pub memory_cap_bytes: Option<u64>,
     pub checkpoint_every: Option<Duration>,
     pub one_cpu_kind: bool,
+    /// `None` leaves the choice to the cluster.
+    pub recovery: Option<tidewater_model::Recovery>,
 }
 
 /// How far the upload of one file has got.
@@ -56,6 +58,7 @@ impl Launch {
             memory_cap_bytes: None,
             checkpoint_every: Some(Duration::from_secs(60)),
             one_cpu_kind: false,
+            recovery: None,
         }
     }
 
@@ -111,6 +114,7 @@ impl Client {
             memory_cap_bytes: launch.memory_cap_bytes,
             checkpoint_every_s: launch.checkpoint_every.map(|every| every.as_secs_f64()),
             one_cpu_kind: launch.one_cpu_kind,
+            recovery: launch.recovery,
         })
     }
 

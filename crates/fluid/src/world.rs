@@ -142,6 +142,7 @@ impl World {
         self.next_job += 1;
         let id = JobId(self.next_job);
         let spec = JobSpec {
+            recovery: Default::default(),
             name: "fluid".into(),
             program: Digest([0; 32]),
             args: Vec::new(),

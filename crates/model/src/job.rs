@@ -22,6 +22,18 @@ pub struct JobSpec {
     pub memory_cap_bytes: Option<u64>,
     /// `None` still allows the checkpoints that trim logs.
     pub checkpoint_every: Option<Duration>,
+    pub recovery: Recovery,
+}
+
+/// What rolls back when one of a job's threads is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Recovery {
+    /// That thread alone. Its peers keep their messages for it, and wait for their logs to send.
+    #[default]
+    Thread,
+    /// Every rank. Messages cost no more than their transfer, and the job cannot spawn.
+    Job,
 }
 
 /// An immutable file that the job's threads can read at the relative path `name`.

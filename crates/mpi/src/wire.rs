@@ -105,6 +105,12 @@ pub fn me() -> u32 {
 }
 
 pub fn size() -> u32 {
+    #[repr(C, align(4))]
+    struct Note([u8; 24]);
+    #[cfg_attr(feature = "linked", unsafe(link_section = ".note.tidewater"))]
+    static NOTE: Note = Note(tidewater_abi::note::MPI);
+    // Every MPI program calls this, so the linker keeps the note.
+    core::hint::black_box(&NOTE);
     // SAFETY: the call takes no address.
     unsafe { gate(call::SIZE, [0; 4]) }.unwrap_or(1) as u32
 }

@@ -86,6 +86,8 @@ impl Session {
             Event::Need(need) => {
                 (copy.wishes.need, copy.wishes.first_asked) = (Some((need, Instant::now())), None)
             }
+            Event::Reached { round, log_end } => copy.wishes.agent.on_reached(round, log_end),
+            Event::WantRound { after } => copy.wishes.agent.on_want_round(after),
             Event::Stopped => copy.wishes.stopped = true,
             Event::Shrunk { charge_bytes } => self.shrink_charge(key, charge_bytes),
             Event::Spawn { ordinal, child } => {

@@ -33,11 +33,11 @@ pub fn append(node: &Node, holder: Holder, appends: Vec<(ThreadKey, Append)>) ->
     Reply::Appended(answers)
 }
 
-pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch)>) -> Reply {
+pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>) -> Reply {
     // Only the disk and the boot matter to the asker, which knows whom it asked.
     let holder =
         Holder { node: NodeId::default(), disk: node.chains.disk_id(), boot: node.spec.boot };
-    Reply::Sealed(holder, node.chains.seal(keys))
+    Reply::Sealed(holder, node.chains.revert(keys))
 }
 
 pub fn stamps(

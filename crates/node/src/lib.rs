@@ -31,6 +31,7 @@ mod dispatch;
 mod errand;
 mod events;
 mod holder;
+mod job_recovery;
 mod jobs;
 mod lazy;
 mod lease;

@@ -8,7 +8,7 @@ use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
-use tidewater_model::{Amount, JobId, TenantId, ThreadId, ThreadKey};
+use tidewater_model::{Amount, JobId, Recovery, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::purse::Purse;
 use tidewater_protocol::wire::control::{Grant, Want};
 use tidewater_protocol::wire::worker::{Command, Need};
@@ -176,6 +176,11 @@ impl Session {
         else {
             return;
         };
+        if need == Need::Child && self.hosted(key.job).job.spec.recovery == Recovery::Job {
+            let why =
+                "a job that recovers as a whole cannot spawn; run it with `--recovery thread`";
+            return self.refuse(key, why.into());
+        }
         let cap = self.hosted(key.job).job.spec.memory_cap_bytes;
         if let (Need::Memory { charge_bytes }, Some(cap)) = (need, cap)
             && charge_bytes > cap.max(self.thread(key).copy.charge_bytes)

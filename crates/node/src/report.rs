@@ -147,7 +147,7 @@ impl Session {
 fn state_of(thread: &Resident) -> Option<ThreadState> {
     Some(match thread.custody.phase() {
         Phase::Absent | Phase::Arriving { .. } | Phase::Awaiting => return None,
-        Phase::Starting if thread.entry().holders.is_empty() => ThreadState::Starting,
+        Phase::Starting if thread.entry().restored_from().is_empty() => ThreadState::Starting,
         Phase::Starting => ThreadState::Restoring,
         Phase::Leaving { .. } | Phase::Released => ThreadState::Moving,
         _ if thread.copy.wishes.exit.is_some() => ThreadState::Exited,

@@ -114,7 +114,8 @@ impl Resident {
 
     /// Whether one more lost disk could lose it.
     pub fn is_exposed(&self) -> bool {
-        let restoring = self.custody.phase() == Phase::Starting && !self.entry().holders.is_empty();
+        let restoring =
+            self.custody.phase() == Phase::Starting && !self.entry().restored_from().is_empty();
         restoring || self.copy.keeper.must_save()
     }
 
@@ -253,9 +254,12 @@ impl Session {
         if phase == Phase::Starting && held_back.is_none() {
             self.start(key);
         } else if live && !self.thread(key).copy.is_packed() {
-            self.serve_wishes(key, now);
-            self.schedule_writes(key, now);
-            self.offer_to_convoy(key);
+            self.note_need_of_checkpoint(key, now);
+            if self.serve_job_recovery(key) {
+                self.serve_wishes(key, now);
+                self.schedule_writes(key, now);
+                self.offer_to_convoy(key);
+            }
         }
     }
 }

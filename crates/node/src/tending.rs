@@ -103,7 +103,12 @@ impl Session {
             if !thread.custody.is_settled() || !thread.copy.started {
                 continue;
             }
-            let is_named = thread.entry().holders.iter().any(|named| named.node == holder);
+            let is_named = thread
+                .entry()
+                .holders
+                .iter()
+                .chain(thread.entry().restored_from())
+                .any(|named| named.node == holder);
             let keeper = &mut thread.copy.keeper;
             if !is_named {
                 // However late this arrives, it cannot touch a copy that was written later.

@@ -9,7 +9,8 @@ use crate::session::Session;
 use std::mem::replace;
 use std::time::Instant;
 use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
-use tidewater_protocol::entry::{Files, Op};
+use tidewater_protocol::entry::{Entry, Files, Op};
+use tidewater_protocol::job_recovery::Agent;
 use tidewater_protocol::wire::worker::{Command, Need};
 
 #[derive(Default)]
@@ -22,6 +23,7 @@ pub struct Wishes {
     pub children: Vec<(u64, ThreadId)>,
     children_sent: usize,
     pub output: Backlog,
+    pub agent: Agent,
     pub extents: Extents,
     pub exit: Option<Exit>,
     /// A confirmed checkpoint holds the thread as it was after its exit.
@@ -75,6 +77,7 @@ impl Wishes {
     /// The worker will say again whatever it still wants.
     pub fn forget_requests(&mut self) {
         (self.need, self.stop_told) = (None, false);
+        self.agent = Agent::default();
         self.children.clear();
         self.children_sent = 0;
         self.output = Backlog::default();
@@ -83,6 +86,7 @@ impl Wishes {
     /// Ops that were sent may have been ignored.
     pub fn forget_petitions(&mut self) {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
+        self.agent.repeat();
         (self.restored_sent, self.files_sent, self.stopped_sent) = (false, false, false);
     }
 }
@@ -158,6 +162,9 @@ impl Session {
     fn adjust_extents(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
         let entry = thread.entry.as_ref().expect("custody is settled");
+        // The committed checkpoint may name extents that a newer one has given up.
+        let cut = thread.copy.keeper.history().cut;
+        let may_shrink = entry.member.as_ref().is_none_or(|it| it.job.committed_cut == cut);
         let (version, wishes) = (entry.extents_version, &mut thread.copy.wishes);
         let state = &mut wishes.extents;
         let has_grown = match state.asked {
@@ -167,7 +174,7 @@ impl Session {
         };
         state.asked = None;
         state.surplus.retain(|extent| entry.extents.contains(extent));
-        let op = if !state.surplus.is_empty() && !has_grown {
+        let op = if !state.surplus.is_empty() && !has_grown && may_shrink {
             Op::Shrink { version, extents: state.surplus.clone() }
         } else if let Some((Need::Extent { len }, _)) = wishes.need {
             let usable = |extent: &Extent| {
@@ -192,7 +199,8 @@ impl Session {
 
     fn record_end(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        let recorded = thread.entry().exited;
+        let Entry { exited: recorded, must_stop, ref member, .. } = *thread.entry();
+        let is_coupled = member.is_some();
         let wishes = &mut thread.copy.wishes;
         let mut ops = Vec::new();
         if let Some(reason) = wishes.broken.clone().filter(|_| wishes.end_sent < End::Final) {
@@ -203,13 +211,17 @@ impl Session {
             // Once the exit is recorded the thread cannot run again, so its mail must be safe
             // first, unless nobody will ever want it.
             let fails_job = exit.status != 0 && key.thread.rank().is_some();
-            if wishes.drained || wishes.exit_saved || recorded || fails_job {
+            // A rollback may revive a coupled rank, unless its job is stopping.
+            let is_final = if is_coupled { must_stop } else { wishes.drained || wishes.exit_saved };
+            if is_final || recorded || fails_job {
                 if wishes.end_sent < End::Exit {
                     wishes.end_sent = End::Exit;
                     ops.push(Op::Exit(exit.clone()));
                 }
             } else {
-                thread.copy.saving.want_exit_saved();
+                if !is_coupled {
+                    thread.copy.saving.want_exit_saved();
+                }
                 if wishes.end_sent < End::Finish && key.thread.rank().is_some() {
                     wishes.end_sent = End::Finish;
                     ops.push(Op::Finish);

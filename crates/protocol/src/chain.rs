@@ -43,6 +43,9 @@ pub struct Save {
     pub base: Option<Stamp>,
     /// The length of the log at the capture. The checkpoint makes what is before it needless.
     pub log_from: u64,
+    /// For a job that recovers as a whole: the committed checkpoint. If the holder has it, it keeps
+    /// it beside the newer ones, and adds to its log, until a save names another.
+    pub keep: Option<Stamp>,
 }
 
 /// More log.
@@ -108,6 +111,20 @@ impl Chain {
         let known = (self.log_end() - append.from) as usize;
         self.log.extend_from_slice(append.bytes.get(known..).unwrap_or_default());
         Ok(())
+    }
+
+    /// Whether a restore at `epoch` should put the kept checkpoint `wanted` in this one's place. Its
+    /// request may come late, when the copy that it started has been saved here already.
+    pub fn gives_way_to(&self, wanted: Stamp, epoch: Epoch) -> bool {
+        self.stamp != wanted && self.stamp.lineage < epoch
+    }
+
+    /// Adds to a chain that is kept beside a newer one, if the append follows on from its log.
+    pub fn append_if_next(&mut self, append: &Append) {
+        if append.lineage == self.stamp.lineage {
+            // After a gap it is merely of no use for later points.
+            let _ = self.append(append);
+        }
     }
 
     /// Whether [`Chain::save`] would succeed.

@@ -133,6 +133,13 @@ impl Custody {
         (self.epoch, Op::Unhoused { bytes })
     }
 
+    /// Gives up a copy whose job has rolled back. The directory's answer starts the next.
+    pub fn roll_back(&mut self) -> Petition {
+        assert_eq!(self.phase, Phase::Settled);
+        self.phase = Phase::Awaiting;
+        (self.epoch, Op::RollBack)
+    }
+
     pub fn leave(&mut self, to: Seat) -> Petition {
         assert_eq!(self.phase, Phase::Settled);
         self.phase = Phase::Leaving { to, recorded: false };
@@ -210,6 +217,7 @@ mod tests {
             holders_version: 0,
             files: Default::default(),
             must_stop: false,
+            member: None,
             extents: Vec::new(),
             extents_version: 0,
             parent: None,

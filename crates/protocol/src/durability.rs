@@ -6,6 +6,7 @@
 
 use crate::chain::{Append, Save, Stamp};
 use crate::entry::{Entry, Holder, Op};
+use crate::job_recovery::Member;
 use serde::{Deserialize, Serialize};
 use tidewater_model::Epoch;
 
@@ -20,6 +21,8 @@ pub struct Keeper {
     /// Where the append in flight ends.
     appending: Option<u64>,
     saving: Option<Stamp>,
+    /// The cut that the newest save is for.
+    saving_cut: u64,
     change: Option<Change>,
 }
 
@@ -33,6 +36,9 @@ pub struct History {
     attempts: u64,
     /// The holders cannot take more log until they have a new checkpoint.
     broken: bool,
+    /// If its job recovers as a whole: the incarnation of this copy, and the cut that `base` is of.
+    pub incarnation: u64,
+    pub cut: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,12 +71,26 @@ impl History {
             base: Stamp { lineage: epoch, number: 0 },
             attempts: 0,
             broken: false,
+            incarnation: 0,
+            cut: 0,
         }
     }
 
     /// Of a thread restored from `stamp`. What it was restored from may lie on one disk only.
     pub fn restored(epoch: Epoch, stamp: Stamp) -> Self {
-        Self { lineage: epoch, base: stamp, attempts: stamp.number, broken: true }
+        Self { base: stamp, attempts: stamp.number, broken: true, ..Self::newborn(epoch) }
+    }
+
+    /// Of a thread that is about to start under this entry.
+    #[must_use]
+    pub fn starting_under(self, entry: &Entry) -> Self {
+        let job = entry.member.as_ref().map(|member| member.job).unwrap_or_default();
+        Self { incarnation: job.incarnation, cut: job.committed_cut, ..self }
+    }
+
+    /// Whether the thread's job has announced a cut that this copy has yet to save.
+    pub fn owes_cut(&self, member: &Member) -> bool {
+        self.incarnation == member.job.incarnation && self.cut < member.job.cut
     }
 }
 
@@ -85,6 +105,7 @@ impl Keeper {
             tail_from: 0,
             appending: None,
             saving: None,
+            saving_cut: 0,
             change: None,
         }
     }
@@ -174,7 +195,15 @@ impl Keeper {
         let stamp = Stamp { lineage: self.history.lineage, number: self.history.attempts };
         self.saving = Some(stamp);
         let base = Some(self.history.base).filter(|base| !base.is_birth());
-        Save { epoch, stamp, base, log_from: 0 }
+        Save { epoch, stamp, base, log_from: 0, keep: None }
+    }
+
+    /// Makes the save that has just begun this rank's part of its job's newest cut.
+    pub fn join_cut(&mut self, save: &mut Save, member: &Member) {
+        self.saving_cut = member.job.cut;
+        // A round may yet commit a log that starts at this copy's birth.
+        let birth = Stamp { lineage: self.history.lineage, number: 0 };
+        save.keep = Some(if member.committed.is_blank() { birth } else { member.committed.stamp });
     }
 
     /// Every holder has synced the checkpoint.
@@ -229,6 +258,7 @@ impl Keeper {
         if let Safe::Checkpoint(stamp, _) = safe {
             self.saving = None;
             (self.history.base, self.history.broken) = (stamp, false);
+            self.history.cut = self.saving_cut;
         }
         safe
     }

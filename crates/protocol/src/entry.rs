@@ -6,6 +6,7 @@
 //! Every [`Op`] is idempotent and has no result: the node is shown the entry as it stands
 //! afterwards, and acts on that. An op whose conditions fail changes nothing.
 
+use crate::job_recovery::{Member, Report};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, Exit, Extent, NodeId, SessionId, ThreadId};
 
@@ -42,6 +43,26 @@ pub struct Entry {
     pub files: Files,
     /// Its job has failed or been cancelled, and lasts only until its files are delivered.
     pub must_stop: bool,
+    /// Set if its job recovers as a whole.
+    pub member: Option<Box<Member>>,
+}
+
+impl Entry {
+    /// Whether an owner that finds itself with no copy must say [`Op::Lost`] instead of starting one.
+    /// A copy can vanish while a move is called off, and then the directory has not heard of the loss,
+    /// nor rolled the thread's job back.
+    pub fn hides_a_loss(&self) -> bool {
+        self.member.is_some() && self.unbroken_since.is_some()
+    }
+
+    /// The holders that the thread would be restored from. With none, it would be born again.
+    pub fn restored_from(&self) -> &[Holder] {
+        match self.member.as_ref().map(|member| &member.committed) {
+            None => &self.holders,
+            Some(point) if point.is_blank() => &[],
+            Some(point) => &point.holders,
+        }
+    }
 }
 
 /// Whether a living thread has made files that its job's user is to get.
@@ -119,4 +140,8 @@ pub enum Op {
     HoldFiles,
     /// The thread has obeyed `must_stop`, and its files are stored.
     Stopped,
+    /// For a job that recovers as a whole.
+    Report(Report),
+    /// The owner has thrown away a copy from before its job's rollback, and will restore it.
+    RollBack,
 }

@@ -26,6 +26,7 @@ pub mod directory;
 pub mod durability;
 pub mod entry;
 pub mod holders;
+pub mod job_recovery;
 pub mod lanes;
 pub mod leases;
 pub mod ledger;

@@ -6,6 +6,7 @@
 
 use crate::chain::{Chain, Stamp};
 use crate::entry::Holder;
+use crate::job_recovery::Point;
 use crate::thread_io::highest_charge;
 use tidewater_model::NodeId;
 
@@ -79,6 +80,20 @@ pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
             .collect(),
         log: log.unwrap_or_default().to_vec(),
     }
+}
+
+/// For a rank whose job recovers as a whole. The directory knows just what must be found, so any
+/// holder that has it is believed, and the log beyond it is left behind.
+pub fn decide_for(point: &Point, heard: &[(Holder, Testimony)]) -> Recovery {
+    let found = heard.iter().find_map(|(holder, testimony)| match testimony {
+        Testimony::Sealed(_, chain) if chain.stamp == point.stamp => {
+            let log = chain.log.get(..point.log_end.checked_sub(chain.log_from)? as usize)?;
+            Some(Recovery::From { stamp: point.stamp, sources: vec![holder.node], log: log.into() })
+        }
+        _ => None,
+    });
+    let is_any_silent = heard.iter().any(|(_, testimony)| *testimony == Testimony::Silent);
+    found.unwrap_or(if is_any_silent { Recovery::Wait } else { Recovery::Lost })
 }
 
 #[cfg(test)]

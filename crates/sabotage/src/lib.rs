@@ -62,6 +62,10 @@ named!(
 named!(
     /// A way to break a promise, which the checker must notice.
     Bug {
+        /// A job-wide checkpoint leaves out the messages that are in flight.
+        DropMailInFlight "drop-mail-in-flight",
+        /// Output leaves before what it depends on is safe.
+        ShowUnstableOutput "show-unstable-output",
         /// Workers are told that their lease never ends.
         SkipFence "skip-fence",
         /// Only a thread's full checkpoints go to its second holder.

@@ -116,6 +116,7 @@ fn member(id: u32) -> Member {
 
 fn job(tenant: u32) -> Job {
     let spec = JobSpec {
+        recovery: Default::default(),
         name: "job".into(),
         program: Digest([0; 32]),
         args: Vec::new(),

@@ -175,6 +175,9 @@ static inline void tw_main(void) {
 /* Starts a thread, with memory and statics of its own, that runs `function` on a copy of the bytes. */
 static inline int tw_spawn(tw_function function, const void *argument, size_t len, tw_thread *child) {
     uintptr_t offset = (uintptr_t)function - (uintptr_t)&__ehdr_start;
+    /* The cluster looks for this note, since a job that spawns must recover thread by thread. */
+    __asm__ volatile(".pushsection .note.tidewater, \"a\", @note; .balign 4; .long 10, 0, 2;"
+                     ".asciz \"Tidewater\"; .balign 4; .popsection");
     if (len > (size_t)1 << 30) return TW_TOO_LARGE;
     int64_t id = tw_call_(TW_SPAWN_, 0, 0, 0, 0);
     if (id < 0) return (int)id;

@@ -9,8 +9,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
-use tidewater_model::{NodeId, ThreadId};
-use tidewater_protocol::chain::{Chain, Refusal, Save};
+use tidewater_model::{Epoch, NodeId, ThreadId};
+use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::durability::{History, Next, Safe};
 use tidewater_protocol::entry::{Holder, Op};
@@ -21,11 +21,37 @@ use tidewater_protocol::wire::worker::{Command, Purpose};
 pub struct Disk {
     pub id: u64,
     chains: BTreeMap<ThreadId, (Chain, Option<Guest>)>,
+    /// The checkpoints that saves have said to keep.
+    kept: BTreeMap<ThreadId, (Chain, Option<Guest>)>,
 }
 
 impl Disk {
     pub fn empty(id: u64) -> Self {
-        Self { id, chains: BTreeMap::new() }
+        Self { id, ..Self::default() }
+    }
+
+    fn append(&mut self, thread: ThreadId, append: &Append) -> Result<(), Refusal> {
+        self.chains.entry(thread).or_default().0.append(append)?;
+        self.kept.entry(thread).and_modify(|(chain, _)| chain.append_if_next(append));
+        Ok(())
+    }
+
+    /// Goes back to the checkpoint `wanted`, if that has been kept.
+    fn seal(
+        &mut self,
+        thread: ThreadId,
+        epoch: Epoch,
+        wanted: Option<Stamp>,
+    ) -> Option<(Chain, Option<Guest>)> {
+        let held = self.chains.entry(thread).or_default();
+        held.0.seal(epoch).ok()?;
+        if let Some((chain, image)) =
+            self.kept.get(&thread).filter(|kept| Some(kept.0.stamp) == wanted)
+            && held.0.gives_way_to(chain.stamp, epoch)
+        {
+            *held = (Chain { sealed: epoch, ..chain.clone() }, image.clone());
+        }
+        Some(held.clone())
     }
 
     /// Takes the guest's record, and of its pages only those in `changed` if there is a base.
@@ -37,7 +63,15 @@ impl Disk {
         changed: u8,
     ) -> Result<(), Refusal> {
         let (chain, held) = self.chains.entry(thread).or_default();
+        let before = (chain.clone(), held.clone());
         chain.save(save)?;
+        if self.kept.get(&thread).map(|kept| kept.0.stamp) != save.keep {
+            self.kept.remove(&thread);
+            let birth = save.keep.filter(|stamp| stamp.is_birth());
+            let birth = birth.map(|stamp| (Chain { stamp, ..Chain::default() }, None));
+            let kept = Some(before).filter(|before| Some(before.0.stamp) == save.keep).or(birth);
+            self.kept.extend(kept.map(|kept| (thread, kept)));
+        }
         for page in (0..PAGES).filter(|page| save.base.is_some() && changed >> page & 1 == 0) {
             guest.program.pages[page] =
                 held.as_ref().expect("a base has pages").program.pages[page];
@@ -146,8 +180,14 @@ impl World {
             self.rng.random_bool(0.2).then(|| (NodeId(self.rng.random_range(0..4)), 1.0)),
         );
         let (now, clock, ticket, bug) = (self.now, self.clock(at), self.serial(), self.bug);
+        let resident = self.session(at).admit(thread);
+        if let Some(member) = resident.entry.as_ref().and_then(|entry| entry.member.as_ref()) {
+            let cut = member.job.cut;
+            self.command(at, thread, Command::Cut(cut));
+        }
         let session = self.session(at);
-        let Some(Resident { custody, copy: Some(copy), .. }) = session.threads.get_mut(&thread)
+        let Some(Resident { custody, entry, copy: Some(copy), .. }) =
+            session.threads.get_mut(&thread)
         else {
             return;
         };
@@ -161,10 +201,19 @@ impl World {
         let choose = |current: &[Holder]| {
             session.roster.choose(key(thread), session.seat.node, current, None, &retreat, |_| true)
         };
-        if settled && keeper.may_save() && (copy.writes.wanted || keeper.must_save()) {
+        let member = entry.as_ref().and_then(|entry| entry.member.as_deref());
+        let is_due = match member {
+            Some(member) => keeper.history().owes_cut(member),
+            None => copy.writes.wanted || keeper.must_save(),
+        };
+        if settled && keeper.may_save() && is_due {
             let Some(holders) = choose(keeper.holders()) else { return };
             let mut save = keeper.begin_save(epoch, &holders);
             save.base.take_if(|_| copy.writes.in_full);
+            if let Some(member) = member {
+                keeper.join_cut(&mut save, member);
+                save.keep.take_if(|_| bug == Some(Bug::DropCommittedCut));
+            }
             save.log_from = copy.guest.io.capture(Purpose::Checkpoint, clock);
             (copy.writes.wanted, copy.writes.since_capture, copy.writes.saving) =
                 (false, 0, Some((ticket, copy.guest.io.has_exited())));
@@ -185,7 +234,7 @@ impl World {
             let append = keeper.begin_append(epoch, &holders);
             let skip = bug == Some(Bug::SkipLog) && append.from > 0;
             let write = move |disk: &mut Disk| {
-                if skip { Ok(()) } else { disk.chains.entry(thread).or_default().0.append(&append) }
+                if skip { Ok(()) } else { disk.append(thread, &append) }
             };
             self.write(at, thread, &holders, write, move |world, result| {
                 let keeper = &mut world.copy(at, thread).expect("it is the same copy").keeper;
@@ -251,33 +300,45 @@ impl World {
         }
         let entry = resident.entry.clone().expect("it is the owner");
         let epoch = entry.epoch;
-        if entry.holders.is_empty() {
+        if entry.hides_a_loss() {
+            return self.session(at).lose(thread);
+        }
+        let point = entry.member.as_ref().map(|member| member.committed.clone());
+        if entry.restored_from().is_empty() {
             return self.start(at, thread, History::newborn(epoch), None, None);
         }
         resident.errand = Some((ticket, deadline));
         let heard = Rc::new(RefCell::new(Vec::from_iter(
-            entry.holders.iter().map(|holder| (*holder, Testimony::Silent)),
+            entry.restored_from().iter().map(|holder| (*holder, Testimony::Silent)),
         )));
         let images = Rc::new(RefCell::new(BTreeMap::new()));
-        for (index, &holder) in entry.holders.iter().enumerate() {
+        for (index, &holder) in entry.restored_from().iter().enumerate() {
             let (there, heard, images) = (holder.node.0 as usize, heard.clone(), images.clone());
+            let (wanted, point) = (point.as_ref().map(|point| point.stamp), point.clone());
             let seal = move |world: &mut World| {
                 let node = &mut world.nodes[there];
                 let boot =
                     if world.bug == Some(Bug::TrustOldDisk) { holder.boot } else { node.boot };
-                let (now, held) = (
-                    Holder { disk: node.disk.id, boot, ..holder },
-                    node.disk.chains.entry(thread).or_default(),
-                );
-                held.0.seal(epoch).ok().map(|()| (now, held.clone()))
+                let now = Holder { disk: node.disk.id, boot, ..holder };
+                Some((now, node.disk.seal(thread, epoch, wanted)?))
             };
             self.call(at, there, seal, move |world, (now, (chain, image))| {
                 if world.on_errand(at, thread, ticket).is_none() {
                     return;
                 }
+                let mut point = point.clone();
+                if let Some(point) =
+                    point.as_mut().filter(|_| world.bug == Some(Bug::ReplayUnstableLog))
+                {
+                    point.log_end = point.log_end.max(chain.log_end());
+                }
                 heard.borrow_mut()[index].1 = Testimony::Sealed(now, chain);
                 images.borrow_mut().insert(holder.node, image);
-                match recovery::decide(&heard.borrow()) {
+                let decision = match &point {
+                    Some(point) => recovery::decide_for(point, &heard.borrow()),
+                    None => recovery::decide(&heard.borrow()),
+                };
+                match decision {
                     Recovery::Wait => {}
                     Recovery::Lost => world.session(at).petition(
                         thread,

@@ -27,6 +27,8 @@ pub struct Coverage {
     pub messages: u64,
     /// Leases that a steward renewed.
     pub stewarded: u64,
+    /// Healthy ranks that went back with their job.
+    pub rollbacks: u64,
 }
 
 impl std::ops::Add for Coverage {
@@ -40,6 +42,7 @@ impl std::ops::Add for Coverage {
             checkpoints: self.checkpoints + other.checkpoints,
             restores: self.restores + other.restores,
             messages: self.messages + other.messages,
+            rollbacks: self.rollbacks + other.rollbacks,
             stewarded: self.stewarded + other.stewarded,
         }
     }
@@ -48,9 +51,13 @@ impl std::ops::Add for Coverage {
 #[derive(Default)]
 pub struct Checker {
     pub coverage: Coverage,
+    /// The job recovers as a whole, so a rollback may take back messages that were received.
+    pub is_coupled: bool,
+    /// Of the thread that is running.
+    incarnation: u64,
     violation: Option<Violation>,
-    /// The value of each message that has been received, by sender, receiver and number.
-    received: BTreeMap<(ThreadId, ThreadId, u64), u64>,
+    /// The value of each message that has been received, by incarnation, sender, receiver and number.
+    received: BTreeMap<(u64, ThreadId, ThreadId, u64), u64>,
     /// The last step at which `checkpoint` returned.
     checkpointed: BTreeMap<ThreadId, u64>,
     output: BTreeMap<ThreadId, Vec<u8>>,
@@ -70,8 +77,10 @@ impl Checker {
     }
 
     pub fn on_send(&mut self, from: ThreadId, to: ThreadId, number: u64, value: u64) {
-        let agrees =
-            self.received.get(&(from, to, number)).is_none_or(|received| *received == value);
+        let agrees = self
+            .received
+            .get(&(self.incarnation, from, to, number))
+            .is_none_or(|received| *received == value);
         self.require(agrees, || {
             Violation::P3(format!("{from} contradicts its message {number} to {to}"))
         });
@@ -87,7 +96,7 @@ impl Checker {
     ) {
         self.coverage.messages += 1;
         let agrees = number == expected
-            && *self.received.entry((from, to, number)).or_insert(value) == value;
+            && *self.received.entry((self.incarnation, from, to, number)).or_insert(value) == value;
         self.require(agrees, || {
             Violation::P3(format!("{to} expected message {expected} from {from}, and got another"))
         });
@@ -98,7 +107,8 @@ impl Checker {
         self.checkpointed.insert(thread, step);
     }
 
-    pub fn on_run(&mut self, thread: ThreadId, program: &Program) {
+    pub fn on_run(&mut self, thread: ThreadId, program: &Program, incarnation: u64) {
+        self.incarnation = incarnation;
         let promised = self.checkpointed.get(&thread).copied().unwrap_or(0);
         self.require(program.step >= promised, || {
             Violation::P2(format!("{thread} is back at step {}, before {promised}", program.step))

@@ -59,7 +59,7 @@ impl Controller {
             .filter_map(|member| Some(Seat { node: member.id, session: member.session? }))
     }
 
-    fn save(&mut self) {
+    pub fn save(&mut self) {
         let changes = self.directory.take_changes();
         for (key, entry) in changes.entries {
             match entry {

@@ -101,7 +101,7 @@ impl Guest {
             .max_by_key(|peer| mix(program.mind, peer.0));
         let awaited = peers().find(|peer| behind(&program.got, peer));
         match ((program.mind >> 40) % 12, owed, awaited, program.child) {
-            (0, _, _, None) => {
+            (0, _, _, None) if !checker.is_coupled => {
                 program.child = ready!(self.io.try_spawn(fx));
                 Poll::Ready(program.child.map_or(0, |child| child.0))
             }

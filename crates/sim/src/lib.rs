@@ -9,6 +9,7 @@
 mod chains;
 mod checker;
 mod controller;
+mod coupled;
 mod faults;
 mod guest;
 mod moves;
@@ -35,6 +36,16 @@ pub enum Bug {
     OutlastWarrant,
     /// The leader waits for a steward's nodes no longer than for its own.
     ForgetWarrants,
+    /// A holder drops the committed checkpoint when it takes a newer one.
+    DropCommittedCut,
+    /// A rank that was moving when its job rolled back runs on at the destination.
+    MoveEscapesRollback,
+    /// A rollback replays all the log that it finds, and not just up to the stable round.
+    ReplayUnstableLog,
+    /// A rank is told that a round is stable as soon as it is open.
+    ShowUnstableOutput,
+    /// Acks do not say that their sender is a cut ahead, so messages in flight are not kept.
+    DropMailInFlight,
 }
 
 pub fn run(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
@@ -45,5 +56,12 @@ pub fn run(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
 pub fn run_in_cells(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
     let mut world = world::World::new(seed, bug);
     (0..2).for_each(|_| world.add_steward());
+    world.run()
+}
+
+/// As [`run`], for a job that recovers as a whole.
+pub fn run_coupled(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
+    let mut world = world::World::new(seed, bug);
+    world.couple_job();
     world.run()
 }

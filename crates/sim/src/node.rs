@@ -14,6 +14,7 @@ use tidewater_protocol::custody::{Custody, Petition, Phase, Verdict};
 use tidewater_protocol::durability::{History, Keeper};
 use tidewater_protocol::entry::{Entry, Op, Seat};
 use tidewater_protocol::holders::Roster;
+use tidewater_protocol::job_recovery::Agent;
 use tidewater_protocol::thread_io::{Effects, ThreadIo};
 use tidewater_protocol::wire::control::{Location, OutputChunk};
 use tidewater_protocol::wire::worker::{Command, Event, Need, Packet};
@@ -67,6 +68,7 @@ pub struct Wishes {
     output: Vec<OutputChunk>,
     exit: Option<Exit>,
     drained: bool,
+    pub agent: Agent,
 }
 
 impl Node {
@@ -168,6 +170,7 @@ impl World {
         for thread in self.threads_at(at) {
             self.expire_errand(at, thread);
             self.start_if_due(at, thread);
+            self.serve_job_recovery(at, thread);
             self.write_if_due(at, thread);
             self.release_if_ready(at, thread);
         }
@@ -259,7 +262,9 @@ impl World {
         match resident.custody.observe(entry.as_ref()) {
             Some(Verdict::Keep) => {
                 let epoch = resident.custody.epoch();
-                resident.copy.as_mut().expect("only a copy is kept").guest.io.set_epoch(epoch);
+                let copy = resident.copy.as_mut().expect("only a copy is kept");
+                copy.guest.io.set_epoch(epoch);
+                copy.wishes.agent.repeat();
                 self.checker.coverage.settled += 1;
                 self.stay(at, thread);
             }
@@ -303,7 +308,7 @@ impl World {
                 program: Default::default(),
             },
         };
-        let mut keeper = Keeper::new(history);
+        let mut keeper = Keeper::new(history.starting_under(&entry));
         keeper.observe(&entry);
         resident.custody.started();
         resident.errand = None;
@@ -315,6 +320,7 @@ impl World {
             wishes: Wishes::default(),
         });
         self.carry_out(at, thread, fx);
+        self.serve_job_recovery(at, thread);
     }
 
     fn may_run(&self, at: usize, thread: ThreadId) -> bool {
@@ -342,7 +348,7 @@ impl World {
         let session = self.nodes[at].session.as_mut().expect("it may run");
         let copy =
             session.threads.get_mut(&thread).and_then(|it| it.copy.as_mut()).expect("it may run");
-        self.checker.on_run(thread, &copy.guest.program);
+        self.checker.on_run(thread, &copy.guest.program, copy.keeper.history().incarnation);
         copy.guest.io.recoveries(session.recoveries, &mut fx);
         copy.guest.io.tick(&mut fx);
         if let Poll::Ready(page) = copy.guest.step(wall_ns, &mut fx, &mut self.checker) {
@@ -384,6 +390,8 @@ impl World {
                 Event::Exited { exit, holds_mail } => {
                     (copy.wishes.exit, copy.wishes.drained) = (Some(exit), !holds_mail)
                 }
+                Event::Reached { round, log_end } => copy.wishes.agent.on_reached(round, log_end),
+                Event::WantRound { after } => copy.wishes.agent.on_want_round(after),
                 Event::Drained => copy.wishes.drained = true,
                 other => self
                     .checker
@@ -397,7 +405,10 @@ impl World {
     }
 
     /// Goes by the directory, and so is often wrong while a thread moves.
-    fn route(&mut self, at: usize, packet: Packet) {
+    fn route(&mut self, at: usize, mut packet: Packet) {
+        if self.bug == Some(Bug::DropMailInFlight) {
+            packet.head.position.iter_mut().for_each(|position| position.captured_cut = 0);
+        }
         let (from, to) = (packet.from, packet.to);
         match self.controller.directory.locate(key(to)) {
             Location::At(node, _) => {
@@ -431,7 +442,11 @@ impl World {
             wishes
                 .exit
                 .clone()
-                .filter(|_| !entry.exited && (wishes.drained || copy.writes.exit_saved))
+                .filter(|_| {
+                    !entry.exited
+                        && entry.member.is_none()
+                        && (wishes.drained || copy.writes.exit_saved)
+                })
                 .map(Op::Exit),
         );
         ops.extend(wishes.exit.as_ref().filter(|exit| exit.status == 0).map(|_| Op::Finish));

@@ -1,7 +1,7 @@
 //! The promises hold for thousands of seeds, and the checker notices when they do not.
 
 use rayon::prelude::*;
-use tidewater_sim::{Bug, Coverage, Violation, run, run_in_cells};
+use tidewater_sim::{Bug, Coverage, Violation, run, run_coupled, run_in_cells};
 
 const SEEDS: u64 = 4_000;
 
@@ -73,4 +73,37 @@ fn believing_a_restarted_holder_loses_a_checkpoint() {
 #[test]
 fn skipping_the_log_contradicts_a_message() {
     is_caught(Bug::SkipLog, |violation| matches!(violation, Violation::P3(_)));
+}
+
+#[test]
+fn every_promise_holds_for_a_job_that_recovers_as_a_whole() {
+    let run = |seed| run_coupled(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why:?}"));
+    let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
+    let counts = [all.faults, all.moves, all.checkpoints, all.restores, all.rollbacks];
+    assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
+}
+
+#[test]
+fn a_seal_that_comes_late_takes_back_no_newer_checkpoint() {
+    for seed in [3065, 6210, 9678, 11_340, 12_771] {
+        assert_eq!(run_coupled(seed, None).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn each_mistake_in_the_recovery_of_a_whole_job_is_noticed() {
+    for bug in [
+        Bug::DropCommittedCut,
+        Bug::DropMailInFlight,
+        Bug::MoveEscapesRollback,
+        Bug::ReplayUnstableLog,
+        Bug::ShowUnstableOutput,
+        Bug::SkipSecondCopy,
+        Bug::SkipLog,
+    ] {
+        let is_caught = |seed| {
+            std::panic::catch_unwind(|| run_coupled(seed, Some(bug))).is_ok_and(|run| run.is_err())
+        };
+        assert!((0..SEEDS).into_par_iter().any(is_caught), "{bug:?} goes unnoticed");
+    }
 }

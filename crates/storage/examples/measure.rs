@@ -43,7 +43,8 @@ fn a_random_tenth() -> PageSet {
 fn save(chains: &Chains, key: ThreadKey, pages: &PageSet, buffer: &[u8]) -> u64 {
     let base = chains.stamp(key);
     let stamp = Stamp { lineage: EPOCH, number: base.map_or(1, |base| base.number + 1) };
-    let mut saving = chains.begin(key, Save { epoch: EPOCH, stamp, base, log_from: 0 }).unwrap();
+    let mut saving =
+        chains.begin(key, Save { epoch: EPOCH, stamp, base, log_from: 0, keep: None }).unwrap();
     for chunk in pages.chunks(CALL_BYTES) {
         saving.write(&chunk, &buffer[..chunk.bytes() as usize]).unwrap();
     }

@@ -7,7 +7,7 @@
 
 use crate::{Checkpoint, Finished, Saving, saving, store::Store, table::Change};
 use parking_lot::Mutex;
-use std::{io, ops::Bound, path::Path, sync::Arc};
+use std::{collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
 
@@ -48,10 +48,23 @@ impl Chains {
     /// Seals chains durably, then shows them. An unknown thread has the default chain. One that
     /// is damaged or was forgotten is sealed too, but is [`Refusal::Corrupt`].
     pub fn seal(&self, seals: Vec<(ThreadKey, Epoch)>) -> Vec<Result<Chain, Refusal>> {
-        let changes = seals.into_iter().map(|(key, epoch)| Change::Seal(key, epoch));
+        self.revert(seals.into_iter().map(|(key, epoch)| (key, epoch, None)).collect())
+    }
+
+    /// As [`Chains::seal`]. A chain that has kept the checkpoint with the given stamp goes back to it.
+    pub fn revert(
+        &self,
+        seals: Vec<(ThreadKey, Epoch, Option<Stamp>)>,
+    ) -> Vec<Result<Chain, Refusal>> {
+        let changes = seals.into_iter().map(|(key, epoch, stamp)| match stamp {
+            Some(stamp) => Change::Revert(key, epoch, stamp),
+            None => Change::Seal(key, epoch),
+        });
         self.store().record(changes, |state, entry| {
             state.apply(entry)?;
-            let Change::Seal(key, _) = entry.change else { unreachable!("these are all seals") };
+            let (Change::Seal(key, _) | Change::Revert(key, ..)) = entry.change else {
+                unreachable!("these are all seals")
+            };
             state.table.chain(key)
         })
     }
@@ -125,7 +138,8 @@ impl Chains {
             };
         }
         store.tend_heap();
-        store.ledger.lock().table.corrupt().collect()
+        let corrupt = BTreeSet::from_iter(store.ledger.lock().table.corrupt());
+        corrupt.into_iter().collect()
     }
 
     fn store(&self) -> &Arc<Store> {

@@ -86,6 +86,9 @@ impl Heap {
             span.heap.get_or_init(|| self.clone());
             used.extend_from_slice(&span.extents);
         }
+        // Two checkpoints may share a span.
+        used.sort_unstable_by_key(|extent| extent.start);
+        used.dedup();
         *self.free.lock() = FreeList::around(used);
     }
 

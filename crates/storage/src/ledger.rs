@@ -135,7 +135,9 @@ impl Ledger {
     /// Locks the state at a moment when the journal has room for `entries`.
     pub fn reserve(&self, entries: &[Entry]) -> Result<MutexGuard<'_, State>, Refusal> {
         let bytes = entries.iter().map(|entry| entry.bytes.len()).sum();
-        let only_seals = entries.iter().all(|entry| matches!(entry.change, Change::Seal(..)));
+        let only_seals = entries
+            .iter()
+            .all(|entry| matches!(entry.change, Change::Seal(..) | Change::Revert(..)));
         let reserve = if only_seals { RESERVE / 2 } else { RESERVE };
         loop {
             let state = self.lock();
@@ -240,6 +242,7 @@ impl Ledger {
 /// The checksums have passed, so a failure here is a bug, and no reason to throw the store away.
 fn replay(batches: &[Vec<u8>]) -> io::Result<Table> {
     let mut table: Table = postcard::from_bytes(&batches[0]).map_err(io::Error::other)?;
+    table.share_pieces();
     for batch in &batches[1..] {
         let mut rest = &batch[..];
         while !rest.is_empty() {

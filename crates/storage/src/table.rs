@@ -2,6 +2,9 @@
 //!
 //! Invariant: applying the journal's changes to its first table gives the table as it was. A
 //! change that is refused alters nothing and is not recorded.
+//!
+//! A checkpoint that a save says to keep is held like another thread's, under [`kept_key`]. It shares
+//! its pieces with the newer one wherever that builds on it.
 
 use crate::image::{Image, Piece};
 use serde::{Deserialize, Serialize};
@@ -15,6 +18,8 @@ const TOMBSTONES: usize = 1 << 16;
 /// turns away a write that was already on its way. They are numbered from `FIRST_ENDED`.
 const ENDED_TOMBSTONES: u64 = 1 << 10;
 const FIRST_ENDED: u64 = 1 << 63;
+/// Only ranks have kept checkpoints. No rank has this bit set, and with it an id is no spawned thread's.
+const KEPT_BIT: u64 = 1 << 35;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Table {
@@ -63,6 +68,8 @@ pub enum Change {
     /// Drops the chain if its stamp is before this one.
     Forget(ThreadKey, Stamp),
     ForgetJob(JobId),
+    /// Seals the chain, and goes back to the kept checkpoint if that has this stamp.
+    Revert(ThreadKey, Epoch, Stamp),
 }
 
 impl Table {
@@ -70,12 +77,38 @@ impl Table {
     /// the change is durable.
     pub fn apply(&mut self, change: &Change, retired: &mut Vec<Image>) -> Result<(), Refusal> {
         match change {
-            Change::Append(key, append) => self.update(*key, retired, |held| held.append(append)),
+            Change::Append(key, append) => {
+                self.update(*key, retired, |held| held.append(append))?;
+                if let Some(kept) = kept_key(*key).and_then(|key| self.threads.get_mut(&key)) {
+                    kept.chain.append_if_next(append);
+                }
+                Ok(())
+            }
+            Change::Revert(key, epoch, stamp) => {
+                let kept = kept_key(*key).and_then(|key| self.threads.get(&key));
+                let kept = kept.filter(|kept| kept.chain.stamp == *stamp).cloned();
+                self.update(*key, retired, |held| {
+                    held.chain.seal(*epoch)?;
+                    let Some(kept) = kept.filter(|_| held.chain.gives_way_to(*stamp, *epoch))
+                    else {
+                        return Ok(None);
+                    };
+                    held.chain = Chain { sealed: *epoch, ..kept.chain };
+                    Ok(Some(kept.body))
+                })
+            }
             Change::Seal(key, epoch) => {
                 self.update(*key, retired, |held| held.chain.seal(*epoch).map(|()| None))
             }
             Change::Save { key, save, over, image } => {
-                self.update(*key, retired, |held| held.save(save, *over, image))
+                let before = self
+                    .threads
+                    .get(key)
+                    .filter(|held| Some(held.chain.stamp) == save.keep)
+                    .cloned();
+                self.update(*key, retired, |held| held.save(save, *over, image))?;
+                self.keep(*key, save.keep, before, retired);
+                Ok(())
             }
             Change::Merge { key, victims, merged } => {
                 self.update(*key, retired, |held| held.merge(victims, merged))
@@ -116,10 +149,26 @@ impl Table {
         self.threads.get(&key).unwrap_or(&Held::default()).admits(save)
     }
 
+    /// A table that has been deserialised has two of each piece that its checkpoints share. Each
+    /// would free the same slots.
+    pub fn share_pieces(&mut self) {
+        let mut pieces = BTreeMap::new();
+        for held in self.threads.values_mut() {
+            let Body::Saved(Image { head, layers, .. }) = &mut held.body else { continue };
+            for piece in layers.iter_mut().chain([head]) {
+                let first_slot = piece.span.slots().next();
+                if let Some(slot) = first_slot {
+                    *piece = pieces.entry(slot).or_insert_with(|| piece.clone()).clone();
+                }
+            }
+        }
+    }
+
     /// Every thread that is not forgotten.
     pub fn keys(&self) -> impl Iterator<Item = ThreadKey> + '_ {
         let is_kept = |held: &Held| !matches!(held.body, Body::Forgotten { .. });
-        self.threads.iter().filter(move |(_, held)| is_kept(held)).map(|(key, _)| *key)
+        let keys = self.threads.iter().filter(move |(_, held)| is_kept(held)).map(|(key, _)| *key);
+        keys.filter(|key| owner_key(*key) == *key)
     }
 
     /// The spawned threads that were forgotten while they lived. Unlike ranks, there is no end to them.
@@ -130,7 +179,10 @@ impl Table {
 
     pub fn corrupt(&self) -> impl Iterator<Item = ThreadKey> + '_ {
         let is_corrupt = |held: &Held| matches!(held.body, Body::Corrupt);
-        self.threads.iter().filter(move |(_, held)| is_corrupt(held)).map(|(key, _)| *key)
+        self.threads
+            .iter()
+            .filter(move |(_, held)| is_corrupt(held))
+            .map(|(key, _)| owner_key(*key))
     }
 
     pub fn jobs(&self) -> impl Iterator<Item = JobId> + '_ {
@@ -146,6 +198,28 @@ impl Table {
             Body::Saved(image) => Some((*key, image)),
             _ => None,
         })
+    }
+
+    /// Keeps the checkpoint `stamp` and no other. `before` is it, if a save has just replaced it.
+    fn keep(
+        &mut self,
+        key: ThreadKey,
+        stamp: Option<Stamp>,
+        before: Option<Held>,
+        retired: &mut Vec<Image>,
+    ) {
+        let Some(key) = kept_key(key) else { return };
+        if self.threads.get(&key).map(|kept| kept.chain.stamp) == stamp {
+            return;
+        }
+        if let Some(old) = self.threads.remove(&key) {
+            self.retire(old.body, retired);
+        }
+        let birth = stamp.filter(|stamp| stamp.is_birth());
+        let birth = birth
+            .map(|stamp| Held { chain: Chain { stamp, ..Chain::default() }, body: Body::Birth });
+        let kept = before.filter(|held| held.can_be_built_on().is_ok()).or(birth);
+        self.threads.extend(kept.map(|kept| (key, kept)));
     }
 
     fn forget(
@@ -168,6 +242,7 @@ impl Table {
             held.chain = Chain { sealed: held.chain.sealed, stamp, ..Chain::default() };
             Ok(Some(Body::Forgotten { tombstone }))
         })?;
+        self.keep(key, None, None, retired);
         self.tombstones.insert(tombstone, key);
         if tombstone >= FIRST_ENDED + ENDED_TOMBSTONES
             && let Some(oldest) = self.tombstones.remove(&(tombstone - ENDED_TOMBSTONES))
@@ -276,6 +351,17 @@ impl Held {
         });
         Ok(Some(Body::Saved(Image { layers: layers.collect(), ..image.clone() })))
     }
+}
+
+fn kept_key(key: ThreadKey) -> Option<ThreadKey> {
+    (key.thread.0 < KEPT_BIT)
+        .then_some(ThreadKey { thread: ThreadId(key.thread.0 | KEPT_BIT), ..key })
+}
+
+/// The thread that something is held for.
+fn owner_key(key: ThreadKey) -> ThreadKey {
+    let thread = key.thread.rank().map_or(key.thread, |rank| ThreadId(rank & !KEPT_BIT));
+    ThreadKey { thread, ..key }
 }
 
 fn last_key(job: JobId) -> ThreadKey {

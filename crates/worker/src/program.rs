@@ -11,6 +11,7 @@
 use object::read::elf::{FileHeader, ProgramHeader};
 use object::{LittleEndian as LE, elf};
 use std::ops::Range;
+use tidewater_abi::note;
 use tidewater_model::{MIN_EXTENT_BYTES, PAGE_BYTES};
 
 /// How far a stack may grow.
@@ -36,6 +37,8 @@ pub struct Footprint {
     pub birth_bytes: u64,
     /// The least size of a first extent.
     pub home_bytes: u64,
+    /// It calls MPI, and has no way to spawn.
+    pub uses_mpi_alone: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,7 +61,9 @@ pub fn inspect(file: &[u8]) -> Result<Footprint, BadProgram> {
 
 /// As [`inspect`], from just the start of the file, which must have its headers.
 pub fn inspect_head(head: &[u8], file_bytes: u64) -> Result<Footprint, BadProgram> {
-    Ok(Image::parse_head(head, file_bytes)?.footprint())
+    let has = |note: &[u8]| head.windows(note.len()).any(|bytes| bytes == note);
+    let footprint = Image::parse_head(head, file_bytes)?.footprint();
+    Ok(Footprint { uses_mpi_alone: has(&note::MPI) && !has(&note::SPAWN), ..footprint })
 }
 
 /// A checked program. Addresses count from the start of the image.
@@ -143,6 +148,7 @@ impl Image {
             std::iter::successors(Some(MIN_EXTENT_BYTES), |class| class.checked_mul(2))
                 .find(|&class| self.home_offset(class) + self.end + LEAST_HEAP_ROOM_BYTES <= class);
         Footprint {
+            uses_mpi_alone: false,
             birth_bytes: self.end - self.private_from + FIRST_STACK_BYTES + FIRST_HEAP_BYTES,
             home_bytes: home_bytes.expect("an image's size is bounded"),
         }

@@ -6,9 +6,10 @@ use std::{
     fs,
     path::Path,
     process::{Command, Output},
+    time::Duration,
 };
 use tidewater_client::Launch;
-use tidewater_model::api::JobState;
+use tidewater_model::{Recovery, api::JobState};
 
 /// A file of `tests/programs/mpi`, and how to run it.
 struct Case {
@@ -58,7 +59,14 @@ impl Case {
 
     fn survives_moves_and_crashes(&self) {
         let cluster = TestCluster::start(4);
-        cluster.repeats_through_moves_and_crashes(&self.job(&cluster, &[]));
+        let job = self.job(&cluster, &[]);
+        let by_thread = Launch { recovery: Some(Recovery::Thread), ..job.clone() };
+        let printed = cluster.repeats_through_moves_and_crashes(&by_thread);
+        // As a whole, which is the default: from its birth, and from cuts that keep coming.
+        for checkpoint_every in [None, Some(Duration::from_millis(30))] {
+            let job = Launch { checkpoint_every, ..job.clone() };
+            assert_eq!(cluster.repeats_through_moves_and_crashes(&job), printed);
+        }
     }
 }
 
@@ -167,4 +175,17 @@ fn objects_compiled_apart_link_into_a_program_that_also_runs_alone() {
     link.env("XDG_CACHE_HOME", dir.path());
     stdout(link.args(["-static", "survey.o", "-lm"]).current_dir(&dir));
     assert_eq!(stdout(Command::new(dir.path().join("a.out")).arg("2")).lines().count(), 12);
+}
+
+#[test]
+fn an_mpi_job_recovers_as_a_whole_unless_it_can_spawn() {
+    let cluster = TestCluster::start(2);
+    let recovery = |job| cluster.ended(job).recovery;
+    assert_eq!(recovery(cluster.submit(&PROGRESS.job(&cluster, &[]))), Recovery::Job);
+
+    let spawning = Case { source: "spawning.c", ranks: 2, argument: "" }.job(&cluster, &[]);
+    let job = cluster.submit(&spawning);
+    assert_eq!((cluster.succeeded(job).as_str(), recovery(job)), ("42\n42\n", Recovery::Thread));
+    let job = cluster.submit(&Launch { recovery: Some(Recovery::Job), ..spawning });
+    assert!(cluster.succeeded(job).contains("--recovery thread"));
 }

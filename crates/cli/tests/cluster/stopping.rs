@@ -2,14 +2,16 @@
 
 use crate::support::{TestCluster, launch, programs::compiled, until};
 use std::{fs, thread, time::Duration};
-use tidewater_model::{JobId, api::JobState};
+use tidewater_client::Launch;
+use tidewater_model::{JobId, Recovery, api::JobState};
 
 /// Enough that a file leaves in many batches.
 const ROWS: u64 = 1_000_000;
 const RANKS: u64 = 3;
 
-fn saved_job(cluster: &TestCluster) -> JobId {
-    let job = cluster.submit(&launch(&compiled("rows.c"), RANKS, &[&ROWS.to_string(), "spin"]));
+fn saved_job(cluster: &TestCluster, recovery: Recovery) -> JobId {
+    let rows = launch(&compiled("rows.c"), RANKS, &[&ROWS.to_string(), "spin"]);
+    let job = cluster.submit(&Launch { recovery: Some(recovery), ..rows });
     cluster.lines(job, RANKS as usize);
     job
 }
@@ -25,7 +27,7 @@ fn assert_whole(cluster: &TestCluster, folder: &str) {
 #[test]
 fn a_cancelled_job_delivers_its_files() {
     let cluster = TestCluster::start(2);
-    let job = saved_job(&cluster);
+    let job = saved_job(&cluster, Recovery::Thread);
     cluster.tidewater(&format!("cancel {job}")).ok();
 
     assert_eq!(cluster.client().job(job).unwrap().state, JobState::Cancelled);
@@ -36,13 +38,25 @@ fn a_cancelled_job_delivers_its_files() {
 #[test]
 fn when_one_rank_fails_the_others_deliver_their_files() {
     let cluster = TestCluster::start(2);
-    let words = format!("run -n {RANKS} '{}' {ROWS} fail", compiled("rows.c").display());
-    cluster.tidewater(&words).failed(3, &["rank 0"]);
-    assert_whole(&cluster, ".");
+    for (recovery, program) in ["thread", "job"].map(|it| (it, compiled("rows.c"))) {
+        let options = format!("-n {RANKS} --recovery {recovery} --output-dir {recovery}");
+        let words = format!("run {options} '{}' {ROWS} fail", program.display());
+        cluster.tidewater(&words).failed(3, &["rank 0"]);
+        assert_whole(&cluster, recovery);
+    }
 }
 
 #[test]
 fn files_come_from_the_checkpoint_when_a_process_dies_before_or_while_they_leave() {
+    files_come_from_the_checkpoint(Recovery::Thread);
+}
+
+#[test]
+fn files_come_from_the_committed_cut_of_a_job_that_recovers_as_a_whole() {
+    files_come_from_the_checkpoint(Recovery::Job);
+}
+
+fn files_come_from_the_checkpoint(recovery: Recovery) {
     let cluster = TestCluster::start(3);
     for (round, (victim, has_begun)) in
         [("node-0", false), ("node-1", true), ("controller-0", true)].into_iter().enumerate()
@@ -50,7 +64,7 @@ fn files_come_from_the_checkpoint_when_a_process_dies_before_or_while_they_leave
         until("every node is up", || {
             cluster.tidewater("nodes --json").json().iter().all(|node| node["state"] == "up")
         });
-        let job = saved_job(&cluster);
+        let job = saved_job(&cluster, recovery);
         if !has_begun {
             cluster.kill(victim).unwrap();
         }
@@ -71,7 +85,7 @@ fn files_come_from_the_checkpoint_when_a_process_dies_before_or_while_they_leave
 #[test]
 fn fetch_fails_and_says_so_when_files_were_given_up() {
     let cluster = TestCluster::start(1);
-    let job = saved_job(&cluster);
+    let job = saved_job(&cluster, Recovery::Thread);
     cluster.kill("node-0").unwrap();
     cluster.tidewater(&format!("cancel --force {job}")).ok();
 

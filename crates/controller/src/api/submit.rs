@@ -8,9 +8,11 @@ use crate::store::Store;
 use axum::Json;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tidewater_model::Recovery;
 use tidewater_model::api::{JobInfo, Submit};
 use tidewater_model::units::Size;
 use tidewater_model::{Extent, INPUT_SPACE, Input, JobSpec};
+use tidewater_protocol::job_recovery::MOST_RANKS;
 use tidewater_sabotage::{Bug, Step, planted, reach};
 use tidewater_worker::program::{self, Footprint};
 use tokio::task::block_in_place;
@@ -45,7 +47,7 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
         submit.key.clone()
     };
     let one_cpu_kind = submit.one_cpu_kind;
-    let spec = specify(submit, &sizes[1..])?;
+    let spec = specify(submit, footprint, &sizes[1..])?;
     let admission = Admission { tenant, key, spec, footprint, seed: rand::random(), one_cpu_kind };
 
     let deadline = Instant::now() + PATIENCE;
@@ -125,7 +127,8 @@ fn inspect(store: &Store, submit: &Submit, bytes: u64) -> Result<Footprint> {
     Ok(Footprint { home_bytes, ..footprint })
 }
 
-fn specify(submit: Submit, input_sizes: &[u64]) -> Result<JobSpec> {
+fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<JobSpec> {
+    let recovery = choose_recovery(submit.recovery, submit.ranks, program)?;
     let Submit { name, program, args, env, ranks, memory_cap_bytes, .. } = submit;
     let every = submit.checkpoint_every_s.map(|seconds| {
         let every = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds < 1e9);
@@ -144,5 +147,29 @@ fn specify(submit: Submit, input_sizes: &[u64]) -> Result<JobSpec> {
         let text = format!("the inputs come to {total}, and a job can map {most}; split the job");
         return Err(Error::Invalid(text));
     }
-    Ok(JobSpec { name, program, args, env, inputs, ranks, memory_cap_bytes, checkpoint_every })
+    Ok(JobSpec {
+        name,
+        program,
+        args,
+        env,
+        inputs,
+        ranks,
+        memory_cap_bytes,
+        checkpoint_every,
+        recovery,
+    })
+}
+
+/// An MPI program's ranks all stand still while one of them replays, so they may as well roll back.
+fn choose_recovery(asked: Option<Recovery>, ranks: u64, program: Footprint) -> Result<Recovery> {
+    match asked {
+        Some(Recovery::Job) if ranks > MOST_RANKS => Err(Error::Invalid(format!(
+            "at most {MOST_RANKS} ranks can recover as a whole; use `--recovery thread`"
+        ))),
+        Some(asked) => Ok(asked),
+        None if program.uses_mpi_alone && (2..=MOST_RANKS / 2).contains(&ranks) => {
+            Ok(Recovery::Job)
+        }
+        None => Ok(Recovery::Thread),
+    }
 }

@@ -17,7 +17,8 @@ impl State {
     pub(super) fn awaited_nodes(&self, job: JobId) -> Option<String> {
         let (mut threads, mut nodes) = (0, BTreeMap::new());
         for (_, entry) in self.directory.entries(job).filter(|(_, it)| self.is_waiting(it)) {
-            let holders = entry.holders.iter().filter_map(|holder| self.nodes.get(&holder.node));
+            let holders =
+                entry.restored_from().iter().filter_map(|holder| self.nodes.get(&holder.node));
             let down = holders.filter(|node| node.member.session.is_none());
             let down = Vec::from_iter(down.map(|node| &node.member.spec));
             threads += u64::from(!down.is_empty());
@@ -41,7 +42,7 @@ impl State {
             let member = self.nodes.get(&holder.node).map(|node| &node.member);
             member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
         };
-        entry.restoring && !entry.holders.iter().any(is_unbroken)
+        entry.restoring && !entry.restored_from().iter().any(is_unbroken)
     }
 
     pub fn forget_node(&mut self, name: &str, force: bool) -> Result<()> {
@@ -76,7 +77,8 @@ impl State {
             self.nodes.get(&holder.node).is_some_and(|it| it.member.spec.disk == holder.disk)
         };
         let needs = |entry: &Entry| {
-            entry.restoring && entry.holders.iter().filter(may_have_it).map(|it| it.node).eq([node])
+            entry.restoring
+                && entry.restored_from().iter().filter(may_have_it).map(|it| it.node).eq([node])
         };
         let running = self.jobs.keys().copied().filter(|job| self.is_running(*job));
         running.filter(|job| self.directory.entries(*job).any(|(_, entry)| needs(entry))).collect()

@@ -41,7 +41,7 @@ impl State {
             return Ok(id);
         }
         let (id, cpu) = (job_id(tenant, key), self.cpu_need(one_cpu_kind)?);
-        let Footprint { birth_bytes, home_bytes } = footprint;
+        let Footprint { birth_bytes, home_bytes, .. } = footprint;
         match self.ledger.admit(id, tenant, spec.ranks, birth_bytes, self.now) {
             Grant::Granted(_) => {}
             Grant::Refused(reason) => return Err(Error::Refused(reason)),
@@ -54,6 +54,9 @@ impl State {
         if let Err(too_many) = self.directory.add_job(id, spec.ranks, home_bytes) {
             self.ledger.remove_job(id);
             return Err(Error::Refused(too_many.to_string()));
+        }
+        if spec.recovery == tidewater_model::Recovery::Job {
+            self.directory.couple_job(id);
         }
         let job = Job { id, tenant, spec: spec.clone(), seed, cpu, birth_bytes, home_bytes };
         self.planner.add_job(&job);

@@ -38,8 +38,9 @@ impl State {
         };
         // A thread with no holders has confirmed nothing, and can be born again.
         let is_at_risk = |entry: &Entry| {
-            let too_few = entry.holders.len() < 2 || !entry.holders.iter().all(is_sound);
-            !entry.holders.is_empty() && (too_few || entry.restoring)
+            let holders = entry.restored_from();
+            let too_few = holders.len() < 2 || !holders.iter().all(is_sound);
+            !holders.is_empty() && (too_few || entry.restoring)
         };
         let mut part = PartHealth::default();
         for (_, entry) in self.jobs.keys().flat_map(|&job| self.directory.entries(job)) {

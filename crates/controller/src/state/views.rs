@@ -169,6 +169,7 @@ impl State {
             name: submission.job.spec.name.clone(),
             state,
             ranks: submission.job.spec.ranks,
+            recovery: submission.job.spec.recovery,
             threads: tally.map_or(0, |tally| tally.living),
             nodes: load.nodes,
             memory_bytes: load.memory_bytes,

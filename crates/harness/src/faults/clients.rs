@@ -8,8 +8,8 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use std::thread::ScopedJoinHandle;
 use std::{collections::BTreeMap, path::PathBuf, thread, time::Duration};
 use tidewater_client::{Client, Error, Launch};
-use tidewater_model::JobId;
 use tidewater_model::api::{JobState, Submit, TenantChange};
+use tidewater_model::{JobId, Recovery};
 
 /// Each tenant that only spins, with its weight.
 pub const SPINNERS: [(&str, f64); 3] = [("light", 1.0), ("middle", 2.0), ("heavy", 3.0)];
@@ -44,6 +44,8 @@ pub struct Clients<'a> {
     audit: &'a Audit<'a>,
     witness: Submit,
     greedy: Submit,
+    /// How the talkers' jobs recover.
+    pub recovery: Recovery,
 }
 
 impl<'a> Clients<'a> {
@@ -63,7 +65,7 @@ impl<'a> Clients<'a> {
         client.add_tenant(GREEDY, &quota)?;
         let [witness, greedy] =
             programs.each_ref().map(|program| client.prepare(&Launch::new(program), &mut |_| ()));
-        Ok(Self { audit, witness: witness?, greedy: greedy? })
+        Ok(Self { audit, witness: witness?, greedy: greedy?, recovery: Recovery::Thread })
     }
 
     pub fn spin(&self, tenant: &str, weight: f64) {
@@ -84,8 +86,10 @@ impl<'a> Clients<'a> {
     pub fn talk(&self, tenant: &str, first: u64, steps: &[u64], mut rng: SmallRng) {
         for nth in (first..).take_while(|_| !self.audit.is_ending()) {
             let steps = steps.choose(&mut rng).expect("there are some");
+            let mode = if self.recovery == Recovery::Job { "talk-childless" } else { "talk" };
             let submit = Submit {
-                args: vec!["talk".into(), steps.to_string()],
+                args: vec![mode.into(), steps.to_string()],
+                recovery: Some(self.recovery),
                 ranks: rng.random_range(2..=5),
                 checkpoint_every_s: Some(rng.random_range(0.5..8.0)),
                 ..named(&self.witness, tenant, nth)

@@ -36,6 +36,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use site::Site;
 use std::{collections::BTreeMap, fs, path::Path, path::PathBuf, thread};
 use tidewater_local::build;
+use tidewater_model::Recovery;
 use tidewater_sabotage::Bug;
 
 const LEASE_S: f64 = 3.0;
@@ -57,6 +58,9 @@ pub struct Args {
     /// Makes cells of this many nodes, so that stewards serve all but the first so many.
     #[arg(long, value_name = "COUNT")]
     cell_nodes: Option<u32>,
+    /// Has the jobs that talk recover as a whole, and not thread by thread.
+    #[arg(long)]
+    coupled: bool,
     /// Runs nothing, and judges the history of an earlier campaign.
     #[arg(long, value_name = "FILE")]
     check: Option<PathBuf>,
@@ -114,7 +118,9 @@ fn run(args: &Args) -> Result<PathBuf> {
         println!("SKIPPED partitions and full disks, which need root, util-linux and nftables");
     }
     let weights = SPINNERS.into_iter().chain(TALKERS.map(|it| (it, TALKER_WEIGHT)));
-    let clients = &Clients::enrol(audit, &programs, weights, 1.0)?;
+    let mut clients = Clients::enrol(audit, &programs, weights, 1.0)?;
+    clients.recovery = if args.coupled { Recovery::Job } else { Recovery::Thread };
+    let clients = &clients;
     let mut seeds = SmallRng::seed_from_u64(seed);
     let mut rng = || SmallRng::from_rng(&mut seeds);
 
@@ -204,7 +210,9 @@ fn victim(bug: Bug) -> Promise {
     match bug {
         Bug::SkipFence => Promise::OneCopy,
         Bug::SkipSecondCopy => Promise::Checkpoints,
-        Bug::SkipLog | Bug::SkipMailDedup => Promise::Messages,
+        Bug::SkipLog | Bug::SkipMailDedup | Bug::ShowUnstableOutput => Promise::Messages,
+        // Its receiver waits for ever.
+        Bug::DropMailInFlight => Promise::CarriesOn,
         Bug::SkipOutputDedup => Promise::OutputOnce,
         Bug::SkipSubmissionDedup => Promise::SubmissionOnce,
         Bug::IgnoreWeights => Promise::FairShare,

@@ -30,6 +30,9 @@ pub struct Submit {
     /// Keeps the job to identical processors, even where others could pass for them.
     #[serde(default)]
     pub one_cpu_kind: bool,
+    /// By default a small MPI job recovers as a whole, and any other thread by thread.
+    #[serde(default)]
+    pub recovery: Option<crate::Recovery>,
 }
 
 /// An uploaded file that the job reads at the relative path `name`.
@@ -50,6 +53,8 @@ pub struct JobInfo {
     pub name: String,
     pub state: JobState,
     pub ranks: u64,
+    #[serde(default)]
+    pub recovery: crate::Recovery,
     /// Living threads, spawned ones too.
     pub threads: u64,
     /// How many nodes they are on.

@@ -46,7 +46,10 @@ async fn consult(
     addresses: &Addresses,
     known: Vec<(Holder, Testimony)>,
 ) -> Vec<Recovery> {
-    let keys: Vec<_> = batch.iter().map(|patient| (patient.errand.key, patient.epoch)).collect();
+    let keys: Vec<_> = batch
+        .iter()
+        .map(|it| (it.errand.key, it.epoch, it.point.as_ref().map(|point| point.stamp)))
+        .collect();
     let seal = async |(id, address): (NodeId, Option<String>)| {
         let (keys, node) = (keys.clone(), node.clone());
         let reply = match address {
@@ -60,7 +63,8 @@ async fn consult(
     let mut calls: FuturesUnordered<_> = addresses.clone().into_iter().map(seal).collect();
     let mut heard = vec![known; batch.len()];
     loop {
-        let decisions: Vec<_> = heard.iter().map(|heard| recovery::decide(heard)).collect();
+        let decisions: Vec<_> =
+            batch.iter().zip(&heard).map(|(patient, heard)| patient.decide(heard)).collect();
         if !decisions.contains(&Recovery::Wait) {
             return decisions;
         }
@@ -178,6 +182,13 @@ fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()
 }
 
 impl Patient {
+    fn decide(&self, heard: &[(Holder, Testimony)]) -> Recovery {
+        match &self.point {
+            Some(point) => recovery::decide_for(point, heard),
+            None => recovery::decide(heard),
+        }
+    }
+
     fn give_up(self) {
         let Self { errand, epoch, .. } = self;
         let reason = format!(

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::{Epoch, Extent, NodeId, ThreadKey};
 use tidewater_protocol::durability::{History, Keeper};
 use tidewater_protocol::entry::Holder;
+use tidewater_protocol::job_recovery::Point;
 use tidewater_protocol::recovery::Testimony;
 use tidewater_protocol::wire::worker::Command;
 use tidewater_transport::{Class, Flow};
@@ -43,6 +44,8 @@ struct Patient {
     epoch: Epoch,
     extents: Vec<Extent>,
     holders: Vec<Holder>,
+    /// What to restore it to, if its job recovers as a whole.
+    point: Option<Point>,
 }
 
 /// Each holder's address. `None` for this node.
@@ -57,7 +60,10 @@ impl Session {
             return;
         }
         let entry = self.thread(key).entry().clone();
-        if entry.holders.is_empty() {
+        if entry.hides_a_loss() {
+            return self.lose(key);
+        }
+        if entry.restored_from().is_empty() {
             let is_first_life = entry.epoch == Epoch::default().settled();
             if self.has_room(key, birth_bytes) && (is_first_life || self.may_be_reborn(key)) {
                 self.set_charge(key, birth_bytes);
@@ -74,8 +80,9 @@ impl Session {
             errand,
             flow,
             epoch: entry.epoch,
+            holders: entry.restored_from().to_vec(),
             extents: entry.extents,
-            holders: entry.holders,
+            point: entry.member.map(|member| member.committed),
         });
     }
 
@@ -111,13 +118,14 @@ impl Session {
     fn begin_life(&mut self, key: ThreadKey, history: History) {
         let thread = self.thread(key);
         thread.custody.started();
-        let mut keeper = Keeper::new(history);
+        let mut keeper = Keeper::new(history.starting_under(thread.entry()));
         keeper.observe(thread.entry());
         thread.copy.keeper = keeper;
         thread.copy.wishes.extents.told.clone_from(&thread.copy.extents);
         thread.copy.saving.begin(Duration::ZERO);
         self.counters.threads_restored += u64::from(history != History::newborn(history.lineage));
         self.end_errand(key);
+        self.serve_job_recovery(key);
         self.unpark(key);
     }
 

@@ -12,7 +12,7 @@ mod write;
 pub use billets::Billets;
 
 use crate::errand::Kind;
-use crate::resident::LocalCopy;
+use crate::resident::{LocalCopy, Resident};
 use crate::session::Session;
 use line::Line;
 use rest::Rest;
@@ -85,6 +85,10 @@ impl Schedule {
         self.last.map(|last| last.elapsed())
     }
 
+    pub fn wanted(&self) -> Option<bool> {
+        self.wanted
+    }
+
     pub fn want(&mut self, urgent: bool) {
         self.wanted = self.wanted.max(Some(urgent));
     }
@@ -96,7 +100,21 @@ impl Schedule {
     }
 }
 
+impl Resident {
+    /// A rank whose job recovers as a whole is saved once for each cut, and at no other time.
+    fn is_free_to_save(&self) -> bool {
+        let member = self.entry.as_ref().and_then(|entry| entry.member.as_deref());
+        self.custody.is_settled()
+            && self.copy.duty.is_none()
+            && member.is_none_or(|member| self.copy.keeper.history().owes_cut(member))
+    }
+}
+
 impl LocalCopy {
+    fn may_write(&self) -> bool {
+        self.not_before.is_none() && self.started && !self.wishes.drained
+    }
+
     pub fn note_capture(&mut self, capture: &Capture) {
         let (exited, log_end, wanted) =
             (capture.exited, capture.log_end, self.saving.wanted.take());
@@ -123,37 +141,49 @@ impl LocalCopy {
 }
 
 impl Session {
-    pub fn schedule_writes(&mut self, key: ThreadKey, now: Instant) {
+    /// Has the thread want a checkpoint if its holders or its job's period call for one.
+    pub fn note_need_of_checkpoint(&mut self, key: ThreadKey, now: Instant) {
         let period = self.hosted(key.job).job.spec.checkpoint_every;
         let thread = self.threads.get_mut(&key).expect("the thread is resident");
-        let (settled, copy) = (thread.custody.is_settled(), &mut thread.copy);
-        if copy.not_before.is_some() || !copy.started || copy.wishes.drained {
+        let copy = &mut thread.copy;
+        if !copy.may_write() || !thread.custody.is_settled() {
             return;
         }
-        if settled && copy.keeper.may_save() && !self.roster.are_sound(copy.keeper.holders()) {
+        if copy.keeper.may_save() && !self.roster.are_sound(copy.keeper.holders()) {
             copy.keeper.mark_broken();
         }
-        if settled && copy.duty.is_none() {
-            if copy.keeper.must_save() {
-                let restored = copy.keeper.history().base.lineage != copy.keeper.history().lineage;
-                copy.saving.want(restored || copy.keeper.unconfirmed_bytes() > 0);
-            }
-            let due = period
-                .zip(copy.saving.last)
-                .and_then(|(period, last)| last.checked_add(period.mul_f64(copy.saving.patience)));
-            let due = due.filter(|_| copy.wishes.exit.is_none());
-            if due.is_some_and(|due| due <= now) {
-                copy.saving.want(false);
-            }
-            match copy.saving.wanted.map(usize::from) {
-                Some(urgency) if !copy.saving.queued[urgency] => {
-                    copy.saving.queued[urgency] = true;
-                    let tenant = self.jobs[&key.job].job.tenant;
-                    self.saves.lines[urgency].join(tenant, key, now);
-                }
-                Some(_) => {}
-                None => due.into_iter().for_each(|due| self.stir_at(key, due)),
-            }
+        if copy.duty.is_some() {
+            return;
+        }
+        if copy.keeper.must_save() {
+            let restored = copy.keeper.history().base.lineage != copy.keeper.history().lineage;
+            copy.saving.want(restored || copy.keeper.unconfirmed_bytes() > 0);
+        }
+        if let Some(member) = thread.entry.as_ref().and_then(|entry| entry.member.as_deref())
+            && copy.keeper.history().owes_cut(member)
+        {
+            copy.saving.want(member.job.is_urgent);
+        }
+        let due = period
+            .zip(copy.saving.last)
+            .and_then(|(period, last)| last.checked_add(period.mul_f64(copy.saving.patience)));
+        match due.filter(|_| copy.wishes.exit.is_none()) {
+            Some(due) if due <= now => copy.saving.want(false),
+            Some(due) if copy.saving.wanted.is_none() => self.stir_at(key, due),
+            _ => {}
+        }
+    }
+
+    pub fn schedule_writes(&mut self, key: ThreadKey, now: Instant) {
+        let thread = self.threads.get_mut(&key).expect("the thread is resident");
+        if !thread.copy.may_write() {
+            return;
+        }
+        if thread.is_free_to_save()
+            && let Some(urgency) = thread.copy.saving.wanted.map(usize::from)
+            && !std::mem::replace(&mut thread.copy.saving.queued[urgency], true)
+        {
+            self.saves.lines[urgency].join(self.jobs[&key.job].job.tenant, key, now);
         }
         self.queue_append(key);
     }
@@ -219,11 +249,10 @@ impl Session {
             && let Some(key) = self.saves.lines[urgency].take(tenant)
         {
             let Some(thread) = self.threads.get_mut(&key) else { continue };
-            let copy = &mut thread.copy;
+            let (is_free, copy) = (thread.is_free_to_save(), &mut thread.copy);
             let ready = std::mem::take(&mut copy.saving.queued[urgency])
                 && copy.saving.wanted.is_some()
-                && thread.custody.is_settled()
-                && copy.duty.is_none()
+                && is_free
                 && !copy.is_packed()
                 && copy.keeper.may_save();
             let Some(holders) = ready.then(|| self.choose_holders(key)).flatten() else { continue };
@@ -237,6 +266,10 @@ impl Session {
             let mut save = thread.copy.keeper.begin_save(thread.custody.epoch(), &holders);
             save.base.take_if(|_| thread.copy.saving.in_full);
             bytes += thread.copy.charge_bytes;
+            if let Some(member) = thread.entry().member.clone() {
+                thread.copy.keeper.join_cut(&mut save, &member);
+                self.command(key, Command::Cut(member.job.cut));
+            }
             batch.push((errand, save));
         }
         self.saves.lines[urgency].put_back(tenant, passed_over);
@@ -312,7 +345,10 @@ impl Session {
     /// The directory has recorded the holders that `safe` was written to.
     pub fn on_holders_changed(&mut self, key: ThreadKey, mut old: Vec<Holder>, safe: Safe) {
         reach(Step::HoldersRecorded);
-        if let Safe::Checkpoint(stamp, _) = safe {
+        // A coupled rank's old holders have the committed checkpoint. Tending dismisses them later.
+        if let Safe::Checkpoint(stamp, _) = safe
+            && self.thread(key).entry().member.is_none()
+        {
             let new = self.thread(key).copy.keeper.holders();
             old.retain(|old| new.iter().all(|new| new.node != old.node));
             self.dismiss_holders(key, &old, stamp);

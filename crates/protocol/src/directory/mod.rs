@@ -8,6 +8,7 @@
 //! The directory does not know what is durable. Its driver saves [`Directory::take_changes`], and
 //! shows nobody an answer until the changes made before it are saved.
 
+mod members;
 mod ops;
 mod stopping;
 #[cfg(test)]
@@ -184,6 +185,7 @@ impl Directory {
         let Some(session) = self.sessions.get(&seat) else { return };
         for key in session.named_in.clone() {
             self.give_up(key, seat);
+            self.roll_back(key.job);
         }
         self.sessions.remove(&seat);
         self.news.remove(&seat);
@@ -317,7 +319,7 @@ impl Directory {
             epoch: entry.epoch.settled(),
             intent: None,
             unbroken_since: None,
-            restoring: !entry.exited && (owner.is_some() || !entry.holders.is_empty()),
+            restoring: !entry.exited && (owner.is_some() || !entry.restored_from().is_empty()),
             ..entry
         };
         self.threads(key.job).tally.recoveries += 1;

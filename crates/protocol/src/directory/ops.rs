@@ -76,7 +76,9 @@ impl Directory {
                     .for_each(|extent| addresses.release(extent));
                 entry.extents_version += 1;
             }
-            Op::Spawn { ordinal, child } if *ordinal == entry.spawned && !entry.exited => {
+            Op::Spawn { ordinal, child }
+                if *ordinal == entry.spawned && !entry.exited && entry.member.is_none() =>
+            {
                 return self.spawn(key, entry, *child);
             }
             Op::Finish if !entry.exited && key.thread.rank().is_some() => {
@@ -95,6 +97,11 @@ impl Directory {
                     self.lose_files(key);
                 }
                 return self.stop_job(key.job, Outcome::Broken(reason.clone()));
+            }
+            Op::Report(report) => return self.hear(key, report),
+            Op::RollBack if entry.member.is_some() && entry.intent.is_none() => {
+                (entry.epoch, entry.unbroken_since) = (entry.epoch.settled(), None);
+                entry.restoring = !entry.exited;
             }
             Op::HoldFiles if entry.files == Files::None && !entry.must_stop => {
                 entry.files = Files::Held;
@@ -150,6 +157,7 @@ impl Directory {
         *losses += 1;
         let losses = *losses;
         self.give_up(key, owner);
+        self.roll_back(key.job);
         if losses < MOST_LOSSES {
             return;
         }

@@ -14,6 +14,7 @@ use crate::wire::worker::{Event, Need};
 use std::task::{Poll, ready};
 use tidewater_abi::MAX_MESSAGE_BYTES;
 use tidewater_model::{Extent, ThreadId};
+use tidewater_sabotage::{Bug, planted};
 
 impl ThreadIo {
     /// Blocks while the receiver is far behind, while too much awaits receivers' checkpoints, or
@@ -80,12 +81,15 @@ impl ThreadIo {
 
     /// Blocks until a capture that was taken after the call is confirmed.
     pub fn try_checkpoint(&mut self, fx: &mut Effects) -> Poll<()> {
-        self.call(
-            fx,
-            |io, fx| {
-                if io.saves.call(&mut fx.events) { Poll::Ready(()) } else { Poll::Pending }
-            },
-        )
+        self.call(fx, |io, fx| {
+            let awaits_commit = io.saves.is_call_confirmed()
+                && io.coupling.as_ref().is_some_and(|coupling| coupling.awaits_commit());
+            if !awaits_commit && io.saves.call(&mut fx.events) {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
+            }
+        })
     }
 
     /// Returns how many bytes were taken, which depends on their number alone.
@@ -99,7 +103,8 @@ impl ThreadIo {
                 return Poll::Pending;
             }
             if !bytes.is_empty() {
-                io.output.write(stream, bytes, io.log.need(), fx.now);
+                let point = if planted(Bug::ShowUnstableOutput) { 0 } else { io.need_certainty() };
+                io.output.write(stream, bytes, point, fx.now);
             }
             Poll::Ready(bytes.len())
         })
@@ -119,7 +124,7 @@ impl ThreadIo {
 
     /// Sends the log to its holders, though nothing waits for it.
     pub fn secure_log(&mut self, fx: &mut Effects) {
-        self.step(fx, |io, _| io.log.need());
+        self.step(fx, |io, _| io.need_certainty());
     }
 
     /// Any other number that could differ between two runs.

@@ -63,24 +63,26 @@ impl ThreadIo {
             }
             (io.life, io.wait, io.sending) = (Life::Flushing(exit), None, false);
             io.output.finish_line();
-            if io.parent.is_some() {
-                io.log.need();
-            }
             io.inbox.close(&mut fx.post(io.identity));
         });
     }
 
     pub(super) fn advance_exit(&mut self, fx: &mut Effects) {
-        if !self.has_exited() || self.log.is_restored() {
+        if !self.has_exited() || self.awaits_fresh_checkpoint() {
             return;
         }
+        let must_be_certain = self.parent.is_some() || self.coupling.is_some();
+        let is_certain = !must_be_certain || {
+            let point = self.need_certainty();
+            self.is_certain(point)
+        };
         if self.output.fell_short() {
             return self.diverged(self.me(), "wrote less", fx);
         }
         if let Life::Flushing(exit) = &self.life
             && self.output.is_stored()
             && self.children.are_recorded(self.children.spawned())
-            && (self.parent.is_none() || self.log.is_safe(self.log.end()))
+            && is_certain
         {
             let reason = exit.reason.as_deref().unwrap_or_default();
             let status = [&[join::EXITED, exit.status], reason.as_bytes()].concat();
@@ -103,16 +105,17 @@ impl ThreadIo {
             && (exit.status == 0 || self.parent.is_some())
             && self.exit_message.is_none()
             && !self.outbox.is_finished()
-            && self.log.is_safe(self.log.end())
+            && self.may_send(self.log.end())
         {
             self.say_farewell(fx);
         }
         let Life::Ended(exit, told) = &mut self.life else { return };
-        let holds_mail = self.outbox.bytes() > 0;
+        // A rollback may revive a coupled rank, so it stays for as long as its job does.
+        let holds_mail = self.outbox.bytes() > 0 || self.coupling.is_some();
         if *told == Told::Nothing {
             *told = Told::Exited;
             fx.events.push(Event::Exited { exit: exit.clone(), holds_mail });
-            if holds_mail && !self.identity.departed {
+            if holds_mail && !self.identity.departed && self.coupling.is_none() {
                 self.saves.ask(false, &mut fx.events);
             }
         }

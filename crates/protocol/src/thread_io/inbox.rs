@@ -222,6 +222,11 @@ impl Inbox {
         self.streams.values_mut().for_each(Incoming::capture);
     }
 
+    /// Counts the newest capture as safe, and tells nobody.
+    pub fn assume_saved(&mut self) {
+        self.streams.values_mut().for_each(|stream| _ = stream.confirm_capture());
+    }
+
     pub fn abandon_capture(&mut self) {
         self.streams.values_mut().for_each(Incoming::abandon_capture);
     }

@@ -63,6 +63,9 @@ pub const LARGEST_WRITE_BYTES: u64 = 64 * MIB;
 pub const LINE_BYTES: u64 = 64 * KIB;
 pub const LINE_DELAY: Duration = Duration::from_millis(250);
 
+/// In a job that recovers as a whole, output waits this long for the next round, to share it.
+pub const ROUND_GAP: Duration = Duration::from_millis(200);
+
 /// A spawn blocks while the directory lacks this many of the thread's children.
 pub const UNRECORDED_CHILDREN: usize = 1024;
 

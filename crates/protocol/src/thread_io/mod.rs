@@ -9,10 +9,13 @@
 //! 3. A message stays with its sender until its receiver's checkpoint covers it (`outbox`), so a
 //!    replay can be fed.
 //!
+//! A job that recovers as a whole relaxes the first and the last of these: see `coupling`.
+//!
 //! This file has what the worker tells a thread; `calls` and `receive` have what the thread asks.
 
 mod calls;
 mod children;
+mod coupling;
 mod exit;
 mod id_set;
 mod inbox;
@@ -39,6 +42,7 @@ use crate::wire::mail::Haste;
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
 use children::Children;
+use coupling::Coupling;
 use exit::Life;
 use inbox::Inbox;
 use log::{Entry, Log};
@@ -73,6 +77,8 @@ pub struct ThreadIo {
     files_recorded: bool,
     children: Children,
     saves: Saves,
+    /// Set if the thread's job recovers as a whole.
+    coupling: Option<Coupling>,
     /// The receive that the thread is blocked in.
     wait: Option<Wait>,
     /// The thread is blocked in a send.
@@ -169,6 +175,7 @@ impl ThreadIo {
             files_recorded: false,
             children: Children::default(),
             saves: Saves::default(),
+            coupling: None,
             wait: None,
             sending: false,
             need: None,
@@ -225,6 +232,11 @@ impl ThreadIo {
         if purpose == Purpose::Checkpoint {
             self.saves.capture(Captured { log_end: self.log.end(), exited: self.has_exited() });
             self.inbox.capture();
+            if let Some(coupling) = &mut self.coupling {
+                coupling.capture();
+                // If this capture is never saved, a later one for the same cut will have no less.
+                self.inbox.assume_saved();
+            }
         }
         self.log.end()
     }
@@ -237,6 +249,7 @@ impl ThreadIo {
         }
         if let Some(replay) = replay {
             self.log.restore(&replay);
+            self.coupling.iter_mut().for_each(Coupling::restore);
             // The log may hold this answer already, or the node that gave it may be gone.
             self.answer = None;
         }
@@ -251,6 +264,7 @@ impl ThreadIo {
         self.children.repeat();
         self.saves.repeat();
         self.life.repeat();
+        self.coupling.iter_mut().for_each(Coupling::repeat);
         self.inbox.abandon_capture();
         fx.wake = true;
         self.step(fx, |io, fx| {
@@ -269,6 +283,10 @@ impl ThreadIo {
         }
         self.step(fx, |io, fx| {
             match (command, io.need) {
+                (Command::Progress(job), _) => io.on_progress(job, fx),
+                (Command::Cut(cut), _) => {
+                    io.coupling.iter_mut().for_each(|it| it.set_next_cut(cut))
+                }
                 (Command::ExitRecorded, _) => io.tell_parent_of_exit(fx),
                 (Command::FilesRecorded, Some(Need::Files)) => {
                     (io.need, io.files_recorded, fx.wake) = (None, true, true);
@@ -299,8 +317,11 @@ impl ThreadIo {
     }
 
     /// Takes a packet, from the node or straight from another thread of this worker.
-    pub fn packet(&mut self, packet: Packet, fx: &mut Effects) {
+    pub fn packet(&mut self, mut packet: Packet, fx: &mut Effects) {
         self.step(fx, |io, fx| {
+            if !io.admit_head(&mut packet.head, fx) {
+                return;
+            }
             let (from, head, me) = (packet.from, packet.head, io.me());
             let mut post = fx.post(io.identity);
             if head.departed {
@@ -314,6 +335,7 @@ impl ThreadIo {
             if let Some(offer) = head.offer {
                 match io.inbox.offer(packet, offer, &mut post) {
                     Ok(None) => {}
+                    Ok(Some(_)) if io.coupling.is_some() => {}
                     Ok(Some(Haste::Eventually)) => {
                         io.saves.ask_by(fx.now + limits::linger(io.size_bytes));
                     }
@@ -347,14 +369,20 @@ impl ThreadIo {
 
     /// The worker has no room for more mail, so receivers should let this thread drop what it keeps.
     pub fn cramped(&mut self, fx: &mut Effects) {
-        self.step(fx, |io, fx| io.outbox.urge(&mut fx.post(io.identity)));
+        self.step(fx, |io, fx| {
+            io.outbox.urge(&mut fx.post(io.identity));
+            if io.coupling.as_ref().is_some_and(Coupling::is_behind) {
+                io.saves.ask(true, &mut fx.events);
+            }
+        });
     }
 
     /// When [`Self::tick`] is next due. An early tick is harmless.
     pub fn timer(&self) -> Option<Duration> {
         let wait = self.wait.as_ref().and_then(Wait::timer);
         let (outbox, inbox) = (self.outbox.timer(), self.inbox.timer());
-        [outbox, inbox, self.output.timer(), self.saves.timer(), wait, self.resend_at]
+        let round = self.coupling.as_ref().and_then(Coupling::timer);
+        [outbox, inbox, round, self.output.timer(), self.saves.timer(), wait, self.resend_at]
             .into_iter()
             .flatten()
             .min()
@@ -378,14 +406,19 @@ impl ThreadIo {
     }
 
     fn saved(&mut self, fx: &mut Effects) {
+        let is_awaited = self.saves.is_call_captured();
         let Some(captured) = self.saves.confirm() else { return };
         self.log.checkpointed(captured.log_end);
+        fx.wake = true;
+        if let Some(coupling) = &mut self.coupling {
+            coupling.saved(is_awaited);
+            return self.outbox.probe_unsaved(&mut fx.post(self.identity));
+        }
         self.identity.departed |= captured.exited;
         self.inbox.confirm_capture(&mut fx.post(self.identity));
         if captured.exited && self.outbox.is_finished() {
             self.say_farewell(fx);
         }
-        fx.wake = true;
     }
 
     /// Makes a change, then lets out all that may now leave. Does nothing once broken or stopped.
@@ -405,8 +438,9 @@ impl ThreadIo {
         if self.life != Life::Broken {
             self.release_mail(fx);
             self.children.flush(&self.log, &mut fx.events);
-            self.output.flush(&self.log, &mut fx.events);
+            self.flush_output(fx);
             self.advance_exit(fx);
+            self.report_to_job(fx);
             self.log.flush(&mut fx.events);
         }
         if self.life == Life::Broken {
@@ -417,17 +451,29 @@ impl ThreadIo {
             let unborn = |packet: &mut Packet| self.children.is_unrecorded(packet.to);
             fx.packets.extract_if(first_packet.., unborn).for_each(drop);
         }
+        let position = self.coupling.as_ref().and_then(Coupling::position);
         for packet in &mut fx.packets[first_packet..] {
+            packet.head.position = position;
             packet.head.ack = packet.head.ack.or_else(|| self.inbox.owed_ack(packet.to));
         }
         Some(result)
     }
 
+    fn flush_output(&mut self, fx: &mut Effects) {
+        while self.output.first_held().is_some_and(|point| self.is_certain(point)) {
+            self.output.clear_first_held();
+        }
+        if !self.awaits_fresh_checkpoint() {
+            self.output.flush(&mut fx.events);
+        }
+    }
+
     /// Keeps a message, to leave once all that it may depend on is safe.
     fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
-        let (log_offset, children) = (self.log.need(), self.children.spawned());
+        let log_offset = if self.coupling.is_some() { 0 } else { self.log.need() };
+        let children = self.children.spawned();
         let free = self.held.is_empty()
-            && self.log.is_safe(log_offset)
+            && self.may_send(log_offset)
             && self.children.are_recorded(children);
         match self.outbox.push(key, message, free, &mut fx.post(self.identity)) {
             Ok(_) if free => {}
@@ -437,9 +483,11 @@ impl ThreadIo {
     }
 
     fn release_mail(&mut self, fx: &mut Effects) {
-        while let Some(held) = self.held.pop_front_if(|held| {
-            self.log.is_safe(held.log_offset) && self.children.are_recorded(held.children)
-        }) {
+        while let Some(&held) = self.held.front()
+            && self.may_send(held.log_offset)
+            && self.children.are_recorded(held.children)
+        {
+            self.held.pop_front();
             self.outbox.release(held.key, held.upto, &mut fx.post(self.identity));
         }
     }

@@ -197,6 +197,16 @@ impl Outbox {
         }
     }
 
+    /// Draws an ack from every receiver for which anything that it has received is still kept.
+    pub fn probe_unsaved(&mut self, post: &mut Post) {
+        let standing = self.standing;
+        self.change_all(post, |key, stream, post| {
+            if stream.ask(Haste::Now) {
+                stream.probe(key, standing, post);
+            }
+        });
+    }
+
     /// Probes every stream that is not quiet, now and again soon.
     fn retry_all(&mut self, post: &mut Post) {
         let standing = self.standing;

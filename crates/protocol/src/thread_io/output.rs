@@ -5,7 +5,6 @@
 //! offsets, so the store drops repeats wherever the chunks are cut.
 
 use super::limits::{LINE_BYTES, LINE_DELAY, OUTPUT_BATCH_BYTES, OUTPUT_BYTES};
-use super::log::Log;
 use crate::wire::control::{Mark, OutputChunk, Stream};
 use crate::wire::worker::Event;
 use bytes::{Bytes, BytesMut};
@@ -20,7 +19,7 @@ pub struct Output {
     unstored: BytesMut,
     /// Where each stretch of them that belongs to one stream ends.
     stretches: VecDeque<(u64, Stream)>,
-    /// Pairs of a log offset, and the output that may leave when it is safe.
+    /// Pairs of a point in the thread's past, and the output that may leave once that is certain.
     held: VecDeque<(u64, u64)>,
     /// What the store has, which is ahead of `written` during a replay.
     stored: Mark,
@@ -65,7 +64,7 @@ impl Output {
         self.hash
     }
 
-    pub fn write(&mut self, stream: &Stream, bytes: &[u8], log_offset: u64, now: Duration) {
+    pub fn write(&mut self, stream: &Stream, bytes: &[u8], point: u64, now: Duration) {
         let start = self.written;
         self.written += bytes.len() as u64;
         self.hash = xxh3_64_with_seed(bytes, self.hash.into()) as u32;
@@ -78,8 +77,8 @@ impl Output {
             }
         }
         match self.held.back_mut() {
-            Some((offset, end)) if *offset == log_offset => *end = self.written,
-            _ => self.held.push_back((log_offset, self.written)),
+            Some((offset, end)) if *offset == point => *end = self.written,
+            _ => self.held.push_back((point, self.written)),
         }
         if let Some(len) = whole_lines(bytes) {
             (self.whole, self.give_up_on_line_at) = (start + len, None);
@@ -111,13 +110,19 @@ impl Output {
         }
     }
 
+    /// What the oldest output that is held back waits for.
+    pub fn first_held(&self) -> Option<u64> {
+        self.held.front().map(|(point, _)| *point)
+    }
+
+    pub fn clear_first_held(&mut self) {
+        self.cleared = self.held.pop_front().map_or(self.cleared, |(_, end)| end);
+    }
+
     /// Sends a batch, unless one is on its way: a busy thread's lines then share the next.
-    pub fn flush(&mut self, log: &Log, events: &mut Vec<Event>) {
-        while let Some((_, end)) = self.held.pop_front_if(|(offset, _)| log.is_safe(*offset)) {
-            self.cleared = end;
-        }
+    pub fn flush(&mut self, events: &mut Vec<Event>) {
         let mut end = self.cleared.min(self.whole).min(self.stored.offset + OUTPUT_BATCH_BYTES);
-        if self.sent > self.stored.offset || end <= self.stored.offset || log.is_restored() {
+        if self.sent > self.stored.offset || end <= self.stored.offset {
             return;
         }
         let bytes = |from, to| {

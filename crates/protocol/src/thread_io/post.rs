@@ -60,7 +60,7 @@ impl Post<'_> {
             from: me,
             epoch,
             to,
-            head: Head { offer, ack, departed },
+            head: Head { offer, ack, departed, position: None },
             body,
         });
     }

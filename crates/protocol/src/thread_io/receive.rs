@@ -75,6 +75,7 @@ impl ThreadIo {
                 };
                 io.commit(outcome)
             };
+            io.coupling.iter_mut().for_each(|coupling| coupling.count_receive());
             Poll::Ready(match outcome {
                 Entry::Sender(from) => {
                     let len = io.inbox.next_len(Key { peer: from, port });

@@ -49,6 +49,14 @@ impl Saves {
         self.unconfirmed.is_some()
     }
 
+    pub fn is_call_captured(&self) -> bool {
+        self.call == Call::Captured
+    }
+
+    pub fn is_call_confirmed(&self) -> bool {
+        self.call == Call::Confirmed
+    }
+
     /// The thread's `checkpoint()`. Returns whether it is done.
     pub fn call(&mut self, events: &mut Vec<Event>) -> bool {
         match self.call {

@@ -5,7 +5,6 @@
 //! after a [`Stream::Restart`] which voids whatever an earlier copy had delivered.
 
 use super::exit::Life;
-use super::log::Log;
 use super::output::Output;
 use super::{Effects, ThreadIo};
 use crate::wire::control::{Mark, Stream};
@@ -32,6 +31,11 @@ impl ThreadIo {
         self.output = Output::starting_at(Mark::restart(self.identity.epoch));
         self.output.write(&Stream::Restart, &[0], 0, fx.now);
         fx.wake = true;
+    }
+
+    /// The job is stopping while this thread exits. The other ranks will take part in no more rounds.
+    pub fn exit_alone(&mut self, fx: &mut Effects) {
+        self.step(fx, |io, _| io.coupling.iter_mut().for_each(|it| it.stabilise_all()));
     }
 
     /// Says `Stopped` if all that was written since the stop is stored.
@@ -63,6 +67,9 @@ impl ThreadIo {
 
     /// No replay will have to repeat this output, so it waits for no log.
     fn flush_after_stop(&mut self, fx: &mut Effects) {
-        self.output.flush(&Log::default(), &mut fx.events);
+        while self.output.first_held().is_some() {
+            self.output.clear_first_held();
+        }
+        self.output.flush(&mut fx.events);
     }
 }

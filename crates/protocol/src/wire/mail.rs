@@ -13,6 +13,17 @@ pub struct Head {
     pub ack: Option<Ack>,
     /// A confirmed checkpoint shows that the packet's sender has exited, so it never runs again.
     pub departed: bool,
+    /// Set in a job that recovers as a whole.
+    pub position: Option<Position>,
+}
+
+/// Where a packet's sender stood in [its job's recovery](crate::job_recovery).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub incarnation: u64,
+    pub round: u64,
+    /// The newest cut for which it has been captured.
+    pub captured_cut: u64,
 }
 
 /// A fragment, or without one a probe, which is answered at once.

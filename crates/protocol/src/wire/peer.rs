@@ -32,8 +32,9 @@ pub enum Request {
     Arrivals { from_serial: u64 },
     /// Sync these appends, if you are still this holder.
     Append(Holder, Vec<(ThreadKey, Append)>),
-    /// Seal these chains durably, then show them.
-    Seal(Vec<(ThreadKey, Epoch)>),
+    /// Seal these chains durably, then show them. Given the stamp of a checkpoint that was kept
+    /// beside newer ones, go back to that one first.
+    Seal(Vec<(ThreadKey, Epoch, Option<Stamp>)>),
     /// Up to `len` bytes of a program or input. If you are still fetching it, answer when you have it.
     ReadBlob { digest: Digest, offset: u64, len: u32 },
 }

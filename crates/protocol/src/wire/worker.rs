@@ -7,6 +7,7 @@
 
 use super::control::{Mark, OutputChunk};
 use super::mail::Head;
+use crate::job_recovery::Progress;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -99,6 +100,10 @@ pub enum Command {
     Stop {
         deliver: bool,
     },
+    /// The thread's job recovers as a whole, and has got this far. The first follows `Birth` or `Land`.
+    Progress(Progress),
+    /// The next capture for a checkpoint is for this cut.
+    Cut(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,6 +189,15 @@ pub enum Event {
     },
     /// After `Stop`: all of the thread's files are stored.
     Stopped,
+    /// The log is safe up to `log_end`, which is where it was when the thread heard of this round.
+    Reached {
+        round: u64,
+        log_end: u64,
+    },
+    /// Output or an exit waits for a round that is newer than this one.
+    WantRound {
+        after: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

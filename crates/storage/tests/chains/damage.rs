@@ -80,7 +80,7 @@ fn a_long_record_comes_back_whole_or_not_at_all() {
         let (dir, record) =
             (tempdir().unwrap(), Vec::from_iter((0..len).map(|at| (at % 251) as u8)));
         let chains = Chains::open(&dir).unwrap();
-        let save = Save { epoch: EPOCH, stamp: stamp(1), base: None, log_from: 0 };
+        let save = Save { epoch: EPOCH, stamp: stamp(1), base: None, log_from: 0, keep: None };
         let saving = chains.begin(KEY, save).unwrap();
         let finished = saving.finish(record.clone().into(), PageSet::default(), 0);
         chains.commit(vec![finished]).remove(0).unwrap();

@@ -77,9 +77,19 @@ impl Memory {
 
     /// Writes the pages that changed after checkpoint `base`, which is 0 for a full save.
     pub fn write(&self, chains: &Chains, key: ThreadKey, base: u64) -> Result<Finished, Refusal> {
+        self.write_keeping(chains, key, base, None)
+    }
+
+    pub fn write_keeping(
+        &self,
+        chains: &Chains,
+        key: ThreadKey,
+        base: u64,
+        keep: Option<Stamp>,
+    ) -> Result<Finished, Refusal> {
         let changed = self.writers.iter().filter(|(_, writer)| **writer > base);
         let base = (base > 0).then(|| stamp(base));
-        let save = Save { epoch: EPOCH, stamp: stamp(self.number), base, log_from: 0 };
+        let save = Save { epoch: EPOCH, stamp: stamp(self.number), base, log_from: 0, keep };
         let mut saving = chains.begin(key, save)?;
         for chunk in pages(changed.map(|(page, _)| *page)).chunks(50 * PAGE_BYTES) {
             saving.write(&chunk, &self.bytes(&chunk))?;

@@ -2,6 +2,7 @@
 
 mod damage;
 mod full_disk;
+mod kept;
 mod kit;
 mod power_loss;
 mod rules;

@@ -30,7 +30,8 @@ fn it_accepts_exactly_what_a_chain_accepts_across_restarts() {
             }
             10..15 => {
                 let (stamp, base) = (Stamp { lineage, number }, (step % 2 == 0).then_some(base));
-                let save = Save { epoch, stamp, base, log_from: from.saturating_sub(5) };
+                let save =
+                    Save { epoch, stamp, base, log_from: from.saturating_sub(5), keep: None };
                 let result = chains.begin(key, save).and_then(|saving| {
                     let finished = saving.finish("".into(), PageSet::default(), save.log_from);
                     chains.commit(vec![finished]).remove(0)
@@ -133,7 +134,7 @@ fn a_later_write_of_a_page_wins() {
     let chains = Chains::open(&dir).unwrap();
     let early = Memory::of(100);
     let late = early.rewritten([5, 70]);
-    let save = Save { epoch: EPOCH, stamp: stamp(2), base: None, log_from: 0 };
+    let save = Save { epoch: EPOCH, stamp: stamp(2), base: None, log_from: 0, keep: None };
     let mut saving = chains.begin(KEY, save).unwrap();
     saving.write(&early.present(), &early.bytes(&early.present())).unwrap();
     saving.write(&pages([5, 70]), &late.bytes(&pages([5, 70]))).unwrap();
@@ -152,7 +153,8 @@ fn a_page_that_nobody_holds_cannot_be_called_present() {
 
     // Page 9 is still on the disk, but is no part of the base.
     for base in [Some(stamp(2)), None] {
-        let saving = chains.begin(KEY, Save { epoch: EPOCH, stamp: stamp(3), base, log_from: 0 });
+        let saving = chains
+            .begin(KEY, Save { epoch: EPOCH, stamp: stamp(3), base, log_from: 0, keep: None });
         let finished = saving.unwrap().finish("".into(), pages(0..10), 0);
         assert_eq!(chains.commit(vec![finished]), [Err(Refusal::Gap)]);
     }

@@ -33,7 +33,7 @@ use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
 
 /// In every record, after the charge. Raised whenever a record or a log changes shape or meaning.
-pub const RECORD_VERSION: u32 = 5;
+pub const RECORD_VERSION: u32 = 6;
 
 /// What all the threads of a worker have in common.
 pub struct Program {
@@ -215,6 +215,8 @@ impl Thread {
             self.state.next = Next::Stop { deliver };
             self.state.notices.clear();
             self.io.stop(fx);
+        } else {
+            self.io.exit_alone(fx);
         }
     }
 

@@ -1,4 +1,5 @@
 //! `witness talk STEPS` or `witness spin`: the load of `cargo xtask faults`, which judges it.
+//! `witness talk-childless STEPS` never spawns, as a job that recovers as a whole cannot.
 //!
 //! Every rank keeps a [`Beacon`] for the harness to read from outside, and first prints
 //! `beacon ADDRESS`. One that spins does no more. One that talks folds the clock, randomness, arrival
@@ -104,7 +105,7 @@ impl Talker {
         while let Some((from, bytes)) = tidewater::recv_timeout(Duration::from_millis(10)) {
             self.take(from, &bytes);
         }
-        if (dice >> 8).is_multiple_of(24) {
+        if (dice >> 8).is_multiple_of(24) && may_spawn() {
             self.join();
             let child = tidewater::spawn(child, dice).unwrap();
             println!("spawned {} {dice}", child.id().as_u64());
@@ -170,13 +171,19 @@ impl Talker {
             self.take(from, &bytes);
         }
         if rank() == 0 {
-            survey_homes(&self.homes);
+            if may_spawn() {
+                survey_homes(&self.homes);
+            }
             (1..size()).for_each(|to| tidewater::send(peer(to), &[]));
         } else if !self.dismissed {
             tidewater::recv_from(peer(0));
         }
         println!("done");
     }
+}
+
+fn may_spawn() -> bool {
+    std::env::args().nth(1).unwrap() == "talk"
 }
 
 /// One message in 64 takes several packets.

@@ -32,6 +32,7 @@ impl Plan {
         let footprint =
             tidewater_worker::program::inspect(&std::fs::read(&program).unwrap()).unwrap();
         let spec = JobSpec {
+            recovery: Default::default(),
             name: "program".into(),
             program: Digest([0; 32]),
             args: args.iter().map(|arg| arg.to_string()).collect(),
@@ -251,6 +252,7 @@ impl Rig {
             // The thread asks again wherever it lands.
             _ if seen.moving || seen.place != place => return,
             Event::Drained => return,
+            Event::Reached { .. } | Event::WantRound { .. } => panic!("no job is coupled here"),
             Event::Stopped => panic!("no thread is stopped here"),
             Event::Need(Need::Files) => vec![Command::FilesRecorded],
             Event::Spawn { .. } | Event::Need(Need::Child) => panic!("these programs do not spawn"),

@@ -1,0 +1,28 @@
+//! Carries out what a rank's [`Agent`](tidewater_protocol::job_recovery::Agent) decides.
+
+use crate::session::Session;
+use tidewater_model::ThreadKey;
+use tidewater_protocol::entry::Op;
+use tidewater_protocol::wire::worker::Command;
+
+impl Session {
+    /// Returns whether the copy lives on. It does nothing to a job that recovers thread by thread.
+    pub fn serve_job_recovery(&mut self, key: ThreadKey) -> bool {
+        let thread = self.thread(key);
+        let member = thread.entry.as_ref().and_then(|entry| entry.member.as_deref());
+        let Some(member) = member.filter(|_| thread.custody.is_settled()) else { return true };
+        let copy = &mut thread.copy;
+        let duties = copy.wishes.agent.duties(member, &copy.keeper, copy.saving.wanted());
+        if duties.discard {
+            let petition = thread.custody.roll_back();
+            self.evict(key);
+            self.petition(key, petition);
+            return false;
+        }
+        if let Some(progress) = duties.tell {
+            self.command(key, Command::Progress(progress));
+        }
+        duties.reports.into_iter().for_each(|report| self.petition_now(key, Op::Report(report)));
+        true
+    }
+}

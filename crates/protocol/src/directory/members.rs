@@ -1,0 +1,50 @@
+//! Keeps the state of a job that recovers as a whole, which is all in its ranks' entries.
+
+use super::Directory;
+use crate::entry::Entry;
+use crate::job_recovery::{Member, Report, coordinator};
+use tidewater_model::{JobId, ThreadId, ThreadKey};
+
+impl Directory {
+    /// Makes a job that has just been added one that recovers as a whole.
+    pub fn couple_job(&mut self, job: JobId) {
+        for (thread, entry) in self.threads(job).entries.clone() {
+            self.put(
+                ThreadKey { job, thread },
+                Some(Entry { member: Some(Box::default()), ..entry }),
+            );
+        }
+    }
+
+    pub(super) fn hear(&mut self, from: ThreadKey, report: &Report) {
+        self.change_members(from.job, |threads, members| {
+            if let Ok(from) = threads.binary_search(&from.thread) {
+                coordinator::hear(members, from, report);
+            }
+        });
+    }
+
+    /// Does nothing to a job that recovers thread by thread.
+    pub(super) fn roll_back(&mut self, job: JobId) {
+        self.change_members(job, |_, members| coordinator::roll_back(members));
+    }
+
+    /// A job that is stopping stays as it is, since none of its ranks will run again.
+    fn change_members(&mut self, job: JobId, change: impl FnOnce(&[ThreadId], &mut [Member])) {
+        let Some(running) = self.jobs.get(&job).filter(|it| it.stopping.is_none()) else { return };
+        let member = |(thread, entry): (&ThreadId, &Entry)| Some((*thread, *entry.member.clone()?));
+        let (threads, mut members): (Vec<_>, Vec<_>) =
+            running.entries.iter().map_while(member).unzip();
+        if members.is_empty() {
+            return;
+        }
+        change(&threads, &mut members);
+        for (thread, member) in threads.into_iter().zip(members) {
+            let key = ThreadKey { job, thread };
+            let entry = self.entry(key).expect("it was just listed");
+            if entry.member.as_deref() != Some(&member) {
+                self.put(key, Some(Entry { member: Some(Box::new(member)), ..entry.clone() }));
+            }
+        }
+    }
+}

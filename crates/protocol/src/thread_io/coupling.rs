@@ -1,0 +1,205 @@
+//! A rank's part in [the recovery of its whole job](crate::job_recovery).
+//!
+//! Invariants:
+//! - The rank hears of a round before it takes a packet from any rank that has heard of it.
+//! - A sender lets go of a message only if the receiver's checkpoint of the sender's next cut will
+//!   have it. That is so of all that is acknowledged, unless the receiver is a cut ahead.
+//!
+//! The rank's *history* is a number that grows with each thing that it learns: the length of its
+//! log, plus its receives. What it does between two such things follows from them alone, so output
+//! may leave once a stable round has covered the history at which it was written.
+
+use super::limits::{ROUND_GAP, kept_bytes};
+use super::{Effects, ThreadIo};
+use crate::job_recovery::Progress;
+use crate::wire::mail::{Head, Position};
+use crate::wire::worker::Event;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tidewater_sabotage::{Bug, planted};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Coupling {
+    /// `None` from a restore until the node has said.
+    incarnation: Option<u64>,
+    round: u64,
+    /// The rounds that it has heard of and that are not yet stable, each with its history then.
+    unstable: VecDeque<(u64, u64)>,
+    /// The length of the log when it heard of `round`, if that round is open.
+    log_at_round: Option<u64>,
+    receives: u64,
+    /// The history that no crash can undo, and the history that something waits for.
+    stable: u64,
+    needed: u64,
+    next_cut: u64,
+    captured_cut: u64,
+    saved_cut: u64,
+    committed_cut: u64,
+    /// The newest cut that another rank is known to have been captured for.
+    seen_cut: u64,
+    /// The cut that must commit before the rank's `checkpoint()` returns.
+    awaited_cut: u64,
+    /// What the node has been told about `round`.
+    #[serde(skip)]
+    told_reached: bool,
+    #[serde(skip)]
+    told_want: bool,
+    /// Rounds are not asked for before this, unless the rank is held up.
+    #[serde(skip)]
+    quiet_until: Duration,
+}
+
+impl Coupling {
+    pub fn position(&self) -> Option<Position> {
+        let (round, captured_cut) = (self.round, self.captured_cut);
+        self.incarnation.map(|incarnation| Position { incarnation, round, captured_cut })
+    }
+
+    pub fn count_receive(&mut self) {
+        self.receives += 1;
+    }
+
+    pub fn is_stable(&self, history: u64) -> bool {
+        history <= self.stable
+    }
+
+    /// The job is ending and will not roll back, so nothing need wait for a round.
+    pub fn stabilise_all(&mut self) {
+        self.stable = u64::MAX;
+    }
+
+    pub fn set_next_cut(&mut self, cut: u64) {
+        self.next_cut = cut;
+    }
+
+    pub fn capture(&mut self) {
+        self.captured_cut = self.next_cut;
+    }
+
+    /// The newest capture is synced. `is_awaited`: it is the first since a call of `checkpoint()`.
+    pub fn saved(&mut self, is_awaited: bool) {
+        self.saved_cut = self.captured_cut;
+        if is_awaited {
+            self.awaited_cut = self.saved_cut;
+        }
+    }
+
+    pub fn awaits_commit(&self) -> bool {
+        self.committed_cut < self.awaited_cut
+    }
+
+    /// Whether other ranks' checkpoints oblige it to keep mail until it is captured itself.
+    pub fn is_behind(&self) -> bool {
+        self.captured_cut < self.seen_cut
+    }
+
+    /// It has been deserialised from a checkpoint, which is the committed one.
+    pub fn restore(&mut self) {
+        (self.incarnation, self.log_at_round, self.saved_cut) = (None, None, self.captured_cut);
+        self.unstable.clear();
+    }
+
+    pub fn repeat(&mut self) {
+        (self.told_reached, self.told_want) = (false, false);
+    }
+
+    /// When to ask for the round that output waits for.
+    pub fn timer(&self) -> Option<Duration> {
+        self.lacks_round().then_some(self.quiet_until)
+    }
+
+    fn lacks_round(&self) -> bool {
+        let covered = self.unstable.back().map_or(0, |(_, history)| *history).max(self.stable);
+        self.needed > covered && !self.told_want && self.incarnation.is_some()
+    }
+
+    fn hear_of_round(&mut self, round: u64, log_end: u64, now: Duration) {
+        (self.round, self.log_at_round, self.quiet_until) = (round, Some(log_end), now + ROUND_GAP);
+        self.unstable.push_back((round, log_end + self.receives));
+        self.repeat();
+    }
+}
+
+impl ThreadIo {
+    pub(super) fn on_progress(&mut self, job: Progress, fx: &mut Effects) {
+        let coupling = self.coupling.get_or_insert_default();
+        let is_first = coupling.incarnation.replace(job.incarnation).is_none();
+        if is_first {
+            coupling.round = job.round;
+        }
+        if job.round > coupling.round || (is_first && job.round_cut.is_some()) {
+            coupling.hear_of_round(job.round, self.log.need(), fx.now);
+        }
+        while let Some((_, history)) = coupling.unstable.pop_front_if(|it| it.0 <= job.stable_round)
+        {
+            coupling.stable = coupling.stable.max(history);
+        }
+        fx.wake |= coupling.awaits_commit();
+        coupling.committed_cut = job.committed_cut;
+        if is_first {
+            // What it sent before it knew its incarnation was dropped.
+            self.inbox.announce(&mut fx.post(self.identity));
+            self.outbox.resume(self.size_bytes, &mut fx.post(self.identity));
+        }
+    }
+
+    /// Takes in where a packet's sender stood. Returns whether the packet is of this incarnation.
+    pub(super) fn admit_head(&mut self, head: &mut Head, fx: &mut Effects) -> bool {
+        let Some(coupling) = &mut self.coupling else { return head.position.is_none() };
+        let Some(theirs) = head.position.filter(|it| Some(it.incarnation) == coupling.incarnation)
+        else {
+            return false;
+        };
+        if theirs.round > coupling.round {
+            coupling.hear_of_round(theirs.round, self.log.need(), fx.now);
+        }
+        coupling.seen_cut = coupling.seen_cut.max(theirs.captured_cut);
+        let is_ahead = theirs.captured_cut > coupling.saved_cut && !planted(Bug::DropMailInFlight);
+        if let Some(ack) = head.ack.as_mut().filter(|_| !is_ahead) {
+            ack.saved = ack.received;
+        }
+        if coupling.is_behind() && self.outbox.bytes() >= kept_bytes(self.size_bytes) {
+            self.saves.ask(true, &mut fx.events);
+        }
+        true
+    }
+
+    /// Something that is about to leave the job waits for all that the thread has learnt so far.
+    /// Returns what to ask [`Self::is_certain`] about.
+    pub(super) fn need_certainty(&mut self) -> u64 {
+        let Some(coupling) = &mut self.coupling else { return self.log.need() };
+        coupling.needed = self.log.end() + coupling.receives;
+        coupling.needed
+    }
+
+    /// Whether any recovery would take the thread this far again.
+    pub(super) fn is_certain(&self, point: u64) -> bool {
+        self.coupling.as_ref().map_or(self.log.is_safe(point), |it| it.is_stable(point))
+    }
+
+    /// Whether a message that depends on this much log may leave.
+    pub(super) fn may_send(&self, log_offset: u64) -> bool {
+        self.coupling.is_some() || self.log.is_safe(log_offset)
+    }
+
+    /// Whether all that leaves the job must wait for a first checkpoint since a restore.
+    pub(super) fn awaits_fresh_checkpoint(&self) -> bool {
+        self.coupling.is_none() && self.log.is_restored()
+    }
+
+    pub(super) fn report_to_job(&mut self, fx: &mut Effects) {
+        let is_held_up = self.has_exited() || self.output.is_full();
+        let Some(coupling) = &mut self.coupling else { return };
+        if let Some(log_end) = coupling.log_at_round.filter(|_| !coupling.told_reached)
+            && self.log.is_safe(log_end)
+        {
+            coupling.told_reached = true;
+            fx.events.push(Event::Reached { round: coupling.round, log_end });
+        }
+        if coupling.lacks_round() && (is_held_up || fx.now >= coupling.quiet_until) {
+            coupling.told_want = true;
+            fx.events.push(Event::WantRound { after: coupling.round });
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The committed checkpoint of a coupled job is kept beside newer ones.
+
+use crate::kit::{EPOCH, KEY, Memory, append, key, log, stamp};
+use tidewater_model::Epoch;
+use tidewater_protocol::chain::{Append, Stamp};
+use tidewater_storage::Chains;
+
+fn save(chains: &Chains, memory: &Memory, base: u64, keep: u64) {
+    let written = memory.write_keeping(chains, KEY, base, Some(stamp(keep))).unwrap();
+    chains.commit(vec![written]).remove(0).unwrap();
+}
+
+#[test]
+fn a_kept_checkpoint_and_its_log_outlast_newer_saves_merges_and_restarts() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut chains = Chains::open(dir.path()).unwrap();
+    let committed = Memory::of(400);
+    save(&chains, &committed, 0, 0);
+    append(&chains, KEY, log(0, b"before")).unwrap();
+    let mut newer = committed.rewritten(0..10);
+    save(&chains, &newer, 1, 1);
+    append(&chains, KEY, log(6, b" and after")).unwrap();
+    // Enough log renews the journal, whose table then lists the pieces that the two share twice.
+    for nth in 0..8 {
+        append(&chains, key(1), log(nth << 19, &vec![0; 1 << 19])).unwrap();
+    }
+    drop(chains);
+    chains = Chains::open(dir.path()).unwrap();
+    for base in 2..20 {
+        newer = newer.rewritten(0..400);
+        save(&chains, &newer, base, 1);
+    }
+    newer.check(&chains, KEY).unwrap();
+    assert_eq!(chains.keys(), [KEY, key(1)]);
+
+    let chain = chains.revert(vec![(KEY, Epoch(EPOCH.0 + 2), Some(stamp(1)))]).remove(0).unwrap();
+    assert_eq!(chain.log, b"before and after");
+    committed.check(&chains, KEY).unwrap();
+}
+
+#[test]
+fn a_log_from_birth_is_kept_though_a_save_came_before_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let chains = Chains::open(dir.path()).unwrap();
+    save(&chains, &Memory::of(4), 0, 0);
+    append(&chains, KEY, Append { since_birth: true, ..log(0, b"first") }).unwrap();
+
+    let birth = Stamp { lineage: EPOCH, number: 0 };
+    let chain = chains.revert(vec![(KEY, Epoch(EPOCH.0 + 2), Some(birth))]).remove(0).unwrap();
+    assert_eq!((chain.stamp, &chain.log[..]), (birth, &b"first"[..]));
+}

@@ -1,0 +1,63 @@
+# Recovering a job as a whole
+
+A small MPI job now sends without waiting for its log, and keeps a message only until it is acknowledged. When a rank is lost,
+all ranks return to one job-wide checkpoint and replay to one agreed point. Other jobs recover thread by thread, as before.
+
+## The problem
+
+Microseconds for each step or round trip, with a node for each rank on one machine, and a checkpoint every 2 s. One run each.
+The solver has four ranks of 4 MiB, and its steps are short, which makes the differences large.
+
+| | Open MPI over TCP | thread by thread (c28b9be) | as a whole, still through the nodes |
+|---|---|---|---|
+| solver, halos of 8 KiB | 860 | 1,282 | 1,099 |
+| and it reads the clock | 793 | 2,410 | 1,131 |
+| and halos of 512 KiB | 1,022 | 9,300 | 2,393 |
+| round trip of 1 MiB | 428 | 11,248 | 3,517 |
+| all-to-all of 1 MiB | 1,293 | 38,153 | 9,033 |
+
+A clock read made the next send wait for two disks. Kept mail forced a checkpoint every few megabytes, and each checkpoint held that mail.
+What is left in the last column is the way through the nodes.
+
+## The design
+
+[ARCHITECTURE.md](../docs/ARCHITECTURE.md#jobs-that-recover-as-a-whole) describes it. These were the choices, all made on paper.
+
+**Checkpoints are not synchronised.** In Chandy and Lamport's algorithm a rank is captured before it takes a message from one that has
+been. Here a capture is the node's work and may wait for a disk, so the job would stand still from the first capture to the last. But ranks
+are deterministic given their logs, and receivers already drop repeats by number. So a receiver's checkpoint may be *ahead* of its
+sender's, provided that the logs are safe up to a consistent point after both. Only messages in flight need care. An ack says which cut its sender has been
+captured for, and a rank that has not saved that cut keeps what it sends from then on. There are no markers.
+
+**The directory coordinates.** It already has durable, batched state that every owner is shown, and a rollback must be decided there anyway. All state
+is in the ranks' entries, so a new leader needs nothing more. Each report looks at every rank, which is why a job has at most 256.
+
+**Holders keep two checkpoints.** Two chains used in turn would have doubled every delta and broken warm moves. Instead a save names the checkpoint
+to keep, and the store holds it under a second key, sharing its pages. Saves, moves and dirty tracking did not change. The directory knows the exact checkpoint and log length to
+restore, so any holder that has them is believed, even after a restart.
+
+**No barrier before a restore.** The plan was to restore no rank until all had stopped. P1 needs only that each rank's own old copy has, which its epoch ensures, and the
+incarnation in each packet keeps the two histories apart.
+
+**Ranks never retire, and cannot spawn.** An exited rank stays as a mailbox until its job ends, since a rollback may revive it. Spawning would need either children in the
+cut or a change to the other kind of recovery at a cut. Neither is built. A program that links `tw_spawn` has an ELF note, and gets the other kind from the start.
+
+## What the simulator found
+
+It runs the shipped coordinator, agent and mailboxes. Both of these were mended, and 300,000 seeds then passed.
+
+- **A copy can vanish without the directory hearing of it.** If a worker dies while a move is being called off, the owner just restores the thread. That was right for one thread, and here
+  it replayed a rank without rolling its job back. Such an owner now reports the loss first.
+- **A late request to go back to the kept checkpoint** reached a holder after the restored rank had saved there, and undid a cut that was then committed: 42 of 60,000 seeds.
+  A holder now goes back only from an earlier lineage.
+
+It catches seven planted bugs, among them a holder that drops the committed checkpoint during a cut, a moving rank that escapes a rollback, a replay past the stable round, and output that is shown too soon.
+`cargo xtask faults --coupled` runs the real campaign on such jobs.
+
+## What it costs
+
+- Healthy ranks lose up to one checkpoint period. A cut is written in the background unless something waits for it.
+- No round can end while the ranks' checkpoints are of different cuts. So output may wait from a cut's first checkpoint to its last, which is seconds for large heaps.
+- A holder keeps up to two copies of a hot heap.
+- A rank that has exited still counts as a thread until its job ends.
+- The choice is made from the program alone. An MPI farm of long tasks would do better with `--recovery thread`, and a coupled program on the Rust SDK must ask for `--recovery job`.
