@@ -72,6 +72,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 
 | entry | what was decided |
 |---|---|
+| [The judge](the-judge.md) | Shares are judged against measured capacity and demand, on scenarios that are drawn from a seed. |
 | [Faults](faults.md) | Real processes are attacked, and judged from outside. What that found. |
 | [Faults at scale](faults-at-scale.md) | A few witnesses are moved into each fault's way; and the storm of moves was not the faults'. |
 | [The audits](audit.md) | What independent auditors found, by testing the promises from outside. |

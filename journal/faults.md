@@ -51,6 +51,7 @@ Addresses are handed out lowest first. So each job ends by spawning a crowd, who
 
 The spinning tenants are compared by the kernel's accounting, over any 60 s of counted time, or over all of
 it if there are at least 20 s. Time in which one of their threads has not run for a second is left out.
+Since then a second check has been added, which [leaves out less](the-judge.md#the-campaign).
 
 The first version counted all other time, and saw errors of 12 to 68%. The machine was shared, at a load of
 100 to 250 on 32 cores, and workers queued for a core nearly all the time, so the kernel was dividing the CPU.

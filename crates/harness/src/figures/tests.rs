@@ -252,3 +252,94 @@ fn only_trips_across_busy_links_during_the_handover_count() {
     let spike = Figures::of(&trace).spike;
     assert_eq!((spike.bystander_p99_ms, spike.bystander_quiet_p99_ms), (Some(9.0), Some(0.5)));
 }
+
+#[test]
+fn what_a_machine_does_not_deliver_is_nobodys_loss_but_idle_time_is() {
+    let short_by_a_fifth = |idle_cpus: f64| {
+        let mut trace = run();
+        for sample in &mut trace.samples {
+            sample.cpu_s.iter_mut().for_each(|cpu_s| *cpu_s *= 0.8);
+            let (workers_cpu_s, idle_s) = (sample.cpu_s.iter().sum(), idle_cpus * sample.at);
+            sample.host = Some(Host { workers_cpu_s, idle_s, ..Host::default() });
+        }
+        let figures = Figures::of(&trace);
+        assert_near(figures.share_error, 0.2);
+        figures
+    };
+    assert_near(short_by_a_fifth(0.0).fair_error, 0.0);
+    assert_near(short_by_a_fifth(0.0).idle, 0.0);
+    assert_near(short_by_a_fifth(9.0).fair_error, 0.2);
+    assert_near(short_by_a_fifth(9.0).idle, 0.2);
+}
+
+#[test]
+fn spinning_is_idle_time_and_fails_the_run() {
+    let mut trace = run();
+    assert_eq!(Figures::of(&trace).failures(&trace), [""; 0]);
+    trace.samples.iter_mut().for_each(|it| it.spun_s = vec![0.0, 0.25 * it.cpu_s[OWNER]]);
+    let figures = Figures::of(&trace);
+    assert_near(figures.idle, 1.5 * 60.0 / (8.0 * 120.0));
+    assert_eq!(figures.failures(&trace), ["P4 was broken: fair_error is 0.250"]);
+}
+
+#[test]
+fn a_figure_that_is_missing_fails_the_run_unless_the_scenario_may_lack_it() {
+    let mut trace = run();
+    place(&mut trace, 40.0..95.0, [10; 8]);
+    assert_eq!(Figures::of(&trace).failures(&trace), ["handover_s is missing"]);
+    trace.may_lack = vec!["handover_s".into()];
+    assert_eq!(Figures::of(&trace).failures(&trace), [""; 0]);
+}
+
+#[test]
+fn a_coupled_job_is_due_what_it_uses_alone_but_a_slow_runtime_cannot_lower_that_far() {
+    let coupled = |alone_cpus| Coupled { kind: "solver".into(), alone_cpus, native_cpus: 4.0 };
+    assert_eq!([3.8, 1.0].map(|alone| coupled(alone).demand_cpus()), [3.8, 3.4]);
+    let mut trace = run();
+    trace.demands[OWNER].coupled_cpus = Some(3.0);
+    starve(&mut trace, OWNER, 3.0, SPIKE);
+    starve(&mut trace, BORROWER, -3.0, SPIKE);
+    assert_near(Figures::of(&trace).fair_error, 0.0);
+    trace.demands[OWNER].coupled_cpus = Some(4.0);
+    assert_near(Figures::of(&trace).fair_error, 0.25);
+}
+
+#[test]
+fn a_brief_tenant_is_judged_over_twenty_seconds_of_its_share() {
+    let mut trace = run();
+    let during = Span { from: 100.0, until: 105.0 };
+    trace.tenants.push(Tenant { name: "brief".into(), weight: 1.0, ..Tenant::default() });
+    trace.demands.push(Demand { tenant: 2, during, cpus: 1.0, ..Demand::default() });
+    trace.samples.iter_mut().for_each(|sample| sample.cpu_s.push(0.0));
+    trace.views.iter_mut().for_each(|view| view.threads.push(0));
+    let (outcome, worth_cpu_s) = (Outcome::Right, Some(1.5));
+    trace.jobs.push(Job {
+        tenant: 2,
+        threads: 1,
+        lived: during,
+        outcome,
+        worth_cpu_s,
+        ..Job::default()
+    });
+    let figures = Figures::of(&trace);
+    assert_near(figures.fair_error, 5.0 / 20.0);
+    assert_near(figures.short_job_delay_p99_s, 3.5);
+}
+
+#[test]
+fn the_handover_waits_for_the_borrowers_work_and_residence_for_its_pages() {
+    let mut trace = run();
+    let mut job = Job { tenant: BORROWER, lived: CYCLE, ..Job::default() };
+    let stalled = Span { from: 40.0, until: 43.0 };
+    for sample in &mut trace.samples {
+        let lost_s = 2.0 * stalled.overlap_s(Span { from: 0.0, until: sample.at });
+        job.add_progress(sample.at, (1e3 * (sample.cpu_s[BORROWER] - lost_s)) as u64);
+        if (40.0..50.0).contains(&sample.at) {
+            sample.memory[0].workers_bytes = [(BORROWER, 1000 * MB)].into();
+        }
+    }
+    trace.jobs.push(job);
+    let spike = Figures::of(&trace).spike;
+    assert!((12.85..=13.0).contains(&spike.handover_s.unwrap()), "{spike:?}");
+    assert_near(spike.resident_s, 20.0);
+}
