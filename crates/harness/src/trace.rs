@@ -238,6 +238,8 @@ pub struct NodeView {
     pub up: bool,
     /// By tenant.
     pub loads: BTreeMap<usize, Load>,
+    /// Of its threads' memory, what is still only on its disk. The model does not say.
+    pub unloaded_bytes: Option<u64>,
     /// Since the timeline began, across restarts.
     pub sent: Sent,
 }

@@ -3,7 +3,7 @@
 //! A thread may run before all its pages are loaded, so being packed proves neither.
 
 use super::ledger::Ledger;
-use crate::trace::{Sample, Span, Trace};
+use crate::trace::{Span, Trace};
 
 const ENOUGH_WORK: f64 = 0.9;
 /// Progress is reported only a few times a second, so its rate is taken over this long.
@@ -41,16 +41,19 @@ pub fn working_at(
     starts.find(|&from| rate(Span { from, until: spike.until.min(from + RATE_OVER_S) }) >= enough)
 }
 
-/// The first moment, from `from` on, at which the tenant's workers hold what they did before the spike.
+/// The first moment, from `from` on, at which no node has pages left to load. Where the kernel can be
+/// asked, it must agree that the tenant's workers hold what they did before the spike.
 pub fn resident_at(trace: &Trace, tenant: usize, spike: Span, from: f64) -> Option<f64> {
-    let bytes = |sample: &Sample| {
-        sample.memory.iter().filter_map(|it| it.workers_bytes.get(&tenant)).sum::<u64>() as f64
+    let bytes_at = |at| {
+        let nodes = trace.sample_at(at).memory.iter();
+        nodes.filter_map(|it| it.workers_bytes.get(&tenant)).sum::<u64>() as f64
     };
-    let before = bytes(trace.sample_at(spike.from));
-    let is_resident = |sample| before > 0.0 && bytes(sample) >= ENOUGH_MEMORY * before;
-    if is_resident(trace.sample_at(from)) {
-        return Some(from);
-    }
-    let mut later = trace.samples.iter().filter(|sample| (from..=spike.until).contains(&sample.at));
-    later.find(|sample| is_resident(sample)).map(|sample| sample.at)
+    let is_resident = |&at: &f64| {
+        let view = trace.view_at(at);
+        let mut usable = (0..trace.nodes.len()).filter(|&node| trace.usable(view, node));
+        usable.all(|node| view.nodes[node].unloaded_bytes == Some(0))
+            && bytes_at(at) >= ENOUGH_MEMORY * bytes_at(spike.from)
+    };
+    let later = trace.views_during(Span { from, ..spike }).iter().map(|view| view.at);
+    [from].into_iter().chain(later).find(is_resident)
 }

@@ -63,6 +63,7 @@ fn place(trace: &mut Trace, during: std::ops::Range<f64>, threads: [u64; 8]) {
             view.nodes = Vec::from(loads.map(|load| NodeView {
                 up: true,
                 loads: [(BORROWER, load)].into(),
+                unloaded_bytes: Some(0),
                 sent: Sent::default(),
             }));
             sample.memory = Vec::from(loads.map(|load| Memory {
@@ -342,4 +343,6 @@ fn the_handover_waits_for_the_borrowers_work_and_residence_for_its_pages() {
     let spike = Figures::of(&trace).spike;
     assert!((12.85..=13.0).contains(&spike.handover_s.unwrap()), "{spike:?}");
     assert_near(spike.resident_s, 20.0);
+    trace.views.iter_mut().for_each(|view| view.nodes[1].unloaded_bytes = Some(MB));
+    assert_eq!(Figures::of(&trace).spike.resident_s, None);
 }

@@ -43,7 +43,7 @@ pub fn view(world: &World, at: f64) -> View {
             bytes_moved: node.sent.bytes_moved,
             bytes_replicated: node.sent.bytes_replicated,
         };
-        NodeView { up: node.member.session.is_some(), loads, sent }
+        NodeView { up: node.member.session.is_some(), loads, sent, unloaded_bytes: None }
     });
     let nodes = nodes.collect();
     world.homeless.iter().for_each(|(job, _)| threads[world.jobs[job].job.tenant.0 as usize] += 1);

@@ -74,6 +74,7 @@ fn record(recorder: &Recorder, nodes: Vec<NodeView>, jobs: &[JobInfo]) {
 impl History {
     fn add(&mut self, info: NodeInfo, tenants: &HashMap<String, usize>) {
         self.view.up = matches!(info.state, NodeState::Up | NodeState::Draining);
+        self.view.unloaded_bytes = Some(info.unloaded_bytes);
         // What a node did before the run began is not part of it.
         let last = self.last.take().unwrap_or_else(|| info.clone());
         let same_session = last.session == info.session;
