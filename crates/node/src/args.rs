@@ -41,15 +41,29 @@ pub struct Args {
     /// Nodes that share an uplink name the same rack
     #[arg(long, default_value = "")]
     pub rack: String,
-    /// The link's speed, such as 10Gbit. Given it, moves leave room for messages
-    #[arg(long, value_parser = parse_rate, value_name = "RATE")]
-    pub link: Option<u64>,
+    /// The link's speed, such as 10Gbit, so that moves leave room for messages. `auto` measures it
+    #[arg(long, value_parser = parse_link, value_name = "RATE", default_value = "auto")]
+    #[arg(overrides_with = "link")]
+    pub link: Link,
     /// Send pages as fast as TCP will take them, to see what pacing buys
     #[arg(long, env = "TIDEWATER_NO_STORM_CONTROL")]
     pub no_storm_control: bool,
     /// How threads are copied when they leave this node
     #[arg(long, value_enum, default_value_t, env = "TIDEWATER_MOVE_METHOD")]
     pub move_method: Method,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Link {
+    Measured,
+    BitsPerS(u64),
+}
+
+fn parse_link(text: &str) -> Result<Link, String> {
+    match text {
+        "auto" => Ok(Link::Measured),
+        rate => parse_rate(rate).map(Link::BitsPerS).map_err(|error| error.to_string()),
+    }
 }
 
 fn parse_cpus(text: &str) -> Result<f64, &'static str> {
@@ -60,6 +74,13 @@ fn parse_cpus(text: &str) -> Result<f64, &'static str> {
 }
 
 impl Args {
+    pub(crate) fn link_bits_per_s(&self) -> Option<u64> {
+        match self.link {
+            Link::Measured => None,
+            Link::BitsPerS(bits) => Some(bits),
+        }
+    }
+
     pub(crate) fn spec(&self, bound: SocketAddr, cpu: Cpu, disk: u64) -> NodeSpec {
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let address = if bound.ip().is_unspecified() {
@@ -79,7 +100,7 @@ impl Args {
             memory_bytes: self
                 .memory
                 .unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 5 * 4),
-            link_bits_per_s: self.link,
+            link_bits_per_s: self.link_bits_per_s(),
             cpu,
             pid: std::process::id(),
             disk,

@@ -2,7 +2,7 @@
 
 use crate::session::Session;
 use crate::streams::Opening;
-use crate::{Node, holder, moves};
+use crate::{Node, holder, link, moves};
 use std::io;
 use std::sync::Arc;
 use tidewater_protocol::wire::peer::{Notice, Reply, Request};
@@ -110,6 +110,7 @@ fn on_stream(node: &Node, stream: BulkStream) -> io::Result<()> {
     match reader.recv()? {
         Opening::Move { job, from, to } => moves::receive(node, *job, from, to, writer, reader),
         Opening::Save { holder, keys } => holder::take_saves(node, holder, &keys, writer, reader),
+        Opening::Probe => link::absorb(node, writer, reader),
         Opening::Fetch(wanted) => holder::give_checkpoints(node, wanted, writer),
     }
 }

@@ -11,7 +11,7 @@
 //! | about | modules |
 //! |---|---|
 //! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader |
-//! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages |
+//! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages; [`link`] measures the link |
 //! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
@@ -35,6 +35,7 @@ mod job_recovery;
 mod jobs;
 mod lazy;
 mod lease;
+mod link;
 mod locations;
 mod mail;
 mod mail_room;
@@ -113,7 +114,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let chains = await_room(|| Chains::open(args.dir.join("chains"))).await.with_context(in_dir)?;
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
     let options = Options {
-        link_bits_per_s: args.link,
+        link_bits_per_s: args.link_bits_per_s(),
         storm_control: !args.no_storm_control,
         ..Options::default()
     };
@@ -136,7 +137,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         spec,
         clock: clock::Clock::new(),
         method: args.move_method,
-        turns: moves::Turns::new(args.link),
+        turns: Default::default(),
         single_machine: args.single_machine,
         post_copy: features.post_copy,
         controllers: Controllers::new(endpoint.clone(), args.controllers),
@@ -146,6 +147,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         session: Default::default(),
     });
     tokio::spawn(dispatch::serve(node.clone(), incoming));
+    tokio::spawn(link::keep_measuring(node.clone()));
     tokio::spawn(tending::tend(node.clone()));
 
     let (mut interrupt, mut terminate) =

@@ -22,6 +22,8 @@ pub enum Opening {
     /// Each is answered by an `Option<Head>`, and then for each chunk of its pages by `true` and
     /// the bytes, or by `false`, which ends that checkpoint.
     Fetch(Vec<(ThreadKey, Stamp)>),
+    /// Answered by whether the link is free. If so, filler follows, which is thrown away.
+    Probe,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,8 +32,8 @@ pub enum Shipment {
     Pages(ThreadId, PageSet),
     /// A piece of the mail that the record will leave out. An empty one ends it.
     Luggage(ThreadId, Bytes),
-    /// Asks for a turn on the destination's link. It ends when this thread is whole or withdrawn.
-    AskTurn(ThreadId),
+    /// Asks for a turn on the destination's link. It is for so many bytes of this thread.
+    AskTurn(ThreadId, u64),
     /// Gives the thread away for good.
     Release(ThreadId, Box<Release>),
     /// There will be no release, or no more pages after it.
@@ -57,6 +59,8 @@ pub struct Release {
     /// Those of `present` that follow the release, in a post-copy.
     pub missing: PageSet,
     pub effects: Effects,
+    /// The most pages that the thread had at any time during the move.
+    pub largest_bytes: u64,
     pub sent_bytes: u64,
     pub frozen_at: Duration,
     pub frozen_for: Duration,

@@ -41,6 +41,10 @@ impl Roster {
         self.get(node).filter(|member| member.session.is_some())
     }
 
+    pub fn all_live(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().filter(|member| member.session.is_some())
+    }
+
     /// The most memory that any node has, up or not.
     pub fn largest_memory_bytes(&self) -> u64 {
         let remembered = self.members.values().filter(|member| !member.forgotten);

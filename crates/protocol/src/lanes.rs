@@ -3,10 +3,13 @@
 //! A lane is one stream and the kernel threads at its ends. Its *window* is the threads that it has
 //! offered and not yet landed.
 
+use std::time::Duration;
+
 /// About what one lane carries, since one core encrypts and one lands its bytes.
 const LANE_BITS_PER_S: u64 = 3_000_000_000;
 /// For a link whose speed is not known.
 const USUAL_LANES: usize = 4;
+const SLOW_LINK_BITS_PER_S: u64 = 1_000_000_000;
 pub const MAX_LANES: usize = 8;
 
 const WINDOW_THREADS: usize = 64;
@@ -17,6 +20,12 @@ const WARM_DISCOUNT: u64 = 4;
 /// How many lanes it takes to fill a link.
 pub fn to_fill(link_bits_per_s: Option<u64>) -> usize {
     link_bits_per_s.map_or(USUAL_LANES, |bits| bits.div_ceil(LANE_BITS_PER_S).max(1) as usize)
+}
+
+/// A generous time for one of the lanes that fill a link to carry so much.
+pub fn time_to_carry(bytes: u64, link_bits_per_s: Option<u64>) -> Duration {
+    let link = link_bits_per_s.unwrap_or(SLOW_LINK_BITS_PER_S).max(1) as f64;
+    Duration::from_secs_f64(1.2 * 8.0 * bytes as f64 * to_fill(link_bits_per_s) as f64 / link)
 }
 
 /// The lanes that each of a node's convoys may have.

@@ -38,6 +38,7 @@ pub struct Precopy {
     wasted_bytes: u64,
     gambled_bytes: u64,
     last_slice_bytes: u64,
+    largest_bytes: u64,
     /// So little that copying it in the pause is better than another pass.
     enough_bytes: u64,
 }
@@ -55,6 +56,7 @@ impl Precopy {
             wasted_bytes,
             gambled_bytes,
             last_slice_bytes,
+            largest_bytes: 0,
             enough_bytes,
         }
     }
@@ -94,6 +96,11 @@ impl Precopy {
         Some(bytes / PAGE_BYTES * PAGE_BYTES).filter(|&bytes| bytes > 0)
     }
 
+    /// The most pages that any scan has shown.
+    pub fn largest_bytes(&self) -> u64 {
+        self.largest_bytes
+    }
+
     /// What has been written during this pass, and so is left for later.
     pub fn hot_bytes(&self) -> u64 {
         self.hot.bytes()
@@ -111,6 +118,7 @@ impl Precopy {
     /// Takes a scan, and gives what the other end lacks. After the thread has stopped, that is
     /// all that remains to copy.
     pub fn missing(&mut self, present: &PageSet, written: &PageSet) -> PageSet {
+        self.largest_bytes = self.largest_bytes.max(present.bytes());
         self.wasted_bytes += self.copied.intersection(written).bytes();
         self.copied = self.copied.difference(written);
         self.delivered = self.delivered.difference(written).intersection(present);

@@ -68,6 +68,21 @@ impl Endpoint {
         self.0.address
     }
 
+    /// The speed that bulk streams are paced to.
+    pub fn link_bits_per_s(&self) -> Option<u64> {
+        self.0.streams.pacer.link_bits_per_s()
+    }
+
+    /// For a speed that has been [measured](crate::measure_link).
+    pub fn set_link(&self, bits_per_s: u64) {
+        self.0.streams.set_link(bits_per_s);
+    }
+
+    /// How many bulk streams it has, whoever opened them.
+    pub fn open_streams(&self) -> usize {
+        self.0.streams.open_count.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Sends a notice, from any thread and without blocking. It is lost if the connection fails, or
     /// if 64 MiB of notices already wait for that peer.
     pub fn send(&self, to: &str, notice: &impl Serialize) {

@@ -23,12 +23,13 @@ mod message;
 mod pace;
 mod tls;
 
-pub use bulk::{Abort, BulkReader, BulkStream, BulkWriter, Class, Flow, Urge};
+pub use bulk::{Abort, BulkReader, BulkStream, BulkWriter, Class, Flow, Hurry, Urge};
 pub use credentials::{Authority, Credentials, Role};
 pub use endpoint::{Endpoint, Options};
 pub use error::Error;
 pub use inbox::{Inbound, Incoming};
 pub use message::Responder;
+pub use pace::measure_link;
 
 /// Storm control's decisions, which are pure, for a model to run without sockets.
 pub mod bargain {

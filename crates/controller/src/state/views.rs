@@ -227,7 +227,7 @@ impl State {
             address: spec.address.clone(),
             machine: spec.machine.clone(),
             rack: spec.rack.clone(),
-            link_bits_per_s: spec.link_bits_per_s,
+            link_bits_per_s: spec.link_bits_per_s.or(report.link_bits_per_s),
             session: node.member.session.map(|session| session.0),
             reported_at: node.reported_at,
             jobs: jobs.map(|load| self.node_job(load)).collect(),

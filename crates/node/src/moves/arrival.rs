@@ -116,8 +116,16 @@ impl Session {
         Released { release, size_bytes, at: released_at, on_disk }: Released,
         receipts: Receipts,
     ) {
-        let Release { record, present, mut missing, effects, sent_bytes, frozen_at, frozen_for } =
-            release;
+        let Release {
+            record,
+            present,
+            mut missing,
+            effects,
+            sent_bytes,
+            frozen_at,
+            frozen_for,
+            ..
+        } = release;
         if effects.is_planned {
             self.count_planned_move(key.job);
         }

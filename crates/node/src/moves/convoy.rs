@@ -224,7 +224,7 @@ impl Session {
     /// Deals with the convoy's next thread, and says whether there may be another.
     fn load_one(&mut self, id: u64) -> bool {
         let (spec, convoys) = (&self.node.spec, self.moves.convoys.len());
-        let lanes = lanes::for_each(convoys, spec.link_bits_per_s, spec.cpus);
+        let lanes = lanes::for_each(convoys, self.node.link_bits_per_s(), spec.cpus);
         let Some(convoy) = self.moves.convoys.get_mut(&id) else { return false };
         let windows = convoy.lanes.iter().map(|lane| (lane.window.len(), lane.bytes()));
         let Some(lane) = lanes::next(windows, lanes) else { return false };

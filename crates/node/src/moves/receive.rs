@@ -39,7 +39,7 @@ type Admitted = (Errand, Offer, Replica);
 /// The checkpoint on this disk, once it is open, with those of its pages that were offered as unchanged.
 type Replica = Arc<Mutex<Option<(Checkpoint, PageSet)>>>;
 
-struct Arriving<'a> {
+struct Arriving {
     errand: Errand,
     replica: Replica,
     /// The pages that the link has brought, which may be newer than the replica's.
@@ -48,7 +48,7 @@ struct Arriving<'a> {
     lacking: Option<u64>,
     /// The mail that has come ahead of its record.
     luggage_bytes: u64,
-    turn: Option<Turn<'a>>,
+    turn: Option<Turn>,
 }
 
 struct Lane<'a> {
@@ -58,7 +58,7 @@ struct Lane<'a> {
     from: NodeId,
     to: Seat,
     receipts: Receipts,
-    arriving: HashMap<ThreadId, Arriving<'a>>,
+    arriving: HashMap<ThreadId, Arriving>,
 }
 
 pub fn receive(
@@ -168,7 +168,7 @@ impl Lane<'_> {
                     (thread, self.on_pages(thread, pages, bytes))
                 }
                 Shipment::Luggage(thread, bytes) => (thread, self.on_luggage(thread, bytes)),
-                Shipment::AskTurn(thread) => (thread, self.on_ask_turn(thread)),
+                Shipment::AskTurn(thread, bytes) => (thread, self.on_ask_turn(thread, bytes)),
                 Shipment::Release(thread, release) => (thread, self.on_release(thread, *release)),
                 Shipment::Withdraw(thread) => (thread, Err(CalledOff)),
                 Shipment::End => return Ok(()),
@@ -211,9 +211,10 @@ impl Lane<'_> {
         Ok(())
     }
 
-    fn on_ask_turn(&mut self, thread: ThreadId) -> Result<(), CalledOff> {
+    fn on_ask_turn(&mut self, thread: ThreadId, bytes: u64) -> Result<(), CalledOff> {
         let arriving = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
-        arriving.turn = self.node.turns.take(self.job.tenant, Way::In);
+        let (kind, link) = ((self.job.tenant, Way::In), self.node.link_bits_per_s());
+        arriving.turn = self.node.turns.take(kind, bytes, link, Instant::now());
         self.receipts.send(Receipt::Turn(thread, arriving.turn.is_some()));
         Ok(())
     }
@@ -249,7 +250,7 @@ impl Lane<'_> {
         let (from, at, receipts) = (self.from, Instant::now(), self.receipts.clone());
         let Arriving { errand, replica, received, lacking, luggage_bytes, .. } =
             self.arriving.get_mut(&thread).ok_or(CalledOff)?;
-        let size_bytes = release.present.bytes() + release.record.len() as u64 + *luggage_bytes;
+        let size_bytes = release.largest_bytes + release.record.len() as u64 + *luggage_bytes;
         let missing_bytes = release.missing.bytes();
         *lacking = Some(missing_bytes);
         // The source sends every page that has been written since the offer.

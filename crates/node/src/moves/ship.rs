@@ -27,7 +27,7 @@ const ASK_EVERY: Duration = Duration::from_millis(10);
 /// Turns are not given in order, so a thread that has had none for this long goes without.
 const TURN_PATIENCE: Duration = Duration::from_secs(60);
 
-impl<'a> Lane<'a> {
+impl Lane<'_> {
     pub(super) fn ship(&mut self, errand: &Errand, berth: Berth) -> Result<(), Halt> {
         let Berth { held, post_copy, .. } = berth;
         let mut precopy = Precopy::new(held, self.node.method.enough_bytes());
@@ -39,7 +39,10 @@ impl<'a> Lane<'a> {
             // It is likely to stall, so it waits now, before there is much for it to undo.
             let is_hot = precopy.hot_bytes() > PAUSE_BYTES;
             if is_hot && turn.is_none() && !precopy.has_much_to_lose(&scan.present) {
-                turn = Some(self.await_turn(errand)?);
+                turn = Some(self.await_turn(
+                    errand,
+                    precopy.missing(&scan.present, &PageSet::default()).bytes(),
+                )?);
             }
             scan = errand.scan()?;
         }
@@ -47,13 +50,14 @@ impl<'a> Lane<'a> {
         errand.await_intent()?;
         reach(Step::IntentRecorded);
 
-        let is_long = precopy.missing(&scan.present, &PageSet::default()).bytes() > PAUSE_BYTES;
+        let left_bytes = precopy.missing(&scan.present, &PageSet::default()).bytes();
+        let is_long = left_bytes > PAUSE_BYTES;
         if is_long && turn.is_none() && !precopy.has_much_to_lose(&scan.present) {
-            turn = Some(self.await_turn(errand)?);
+            turn = Some(self.await_turn(errand, left_bytes)?);
         }
         self.urge.hurried = is_long;
         let outcome = self.stop_and_release(errand, precopy, sent_bytes, post_copy);
-        if is_long && self.node.spec.link_bits_per_s.is_some() {
+        if is_long && self.node.link_bits_per_s().is_some() {
             std::thread::sleep(DRAINING);
         }
         self.urge.hurried = false;
@@ -64,11 +68,12 @@ impl<'a> Lane<'a> {
 
     /// Waits, while the thread runs on, for a turn on this link and then on the destination's. It
     /// never holds one while it waits for the other, so no link stands idle for another's sake.
-    fn await_turn(&mut self, errand: &Errand) -> Result<Option<Turn<'a>>, Halt> {
+    fn await_turn(&mut self, errand: &Errand, bytes: u64) -> Result<Option<Turn>, Halt> {
         let (thread, began) = (errand.key.thread, Instant::now());
         while began.elapsed() < TURN_PATIENCE {
-            if let Some(turn) = self.node.turns.take(self.tenant, Way::Out) {
-                self.writer.send(&Shipment::AskTurn(thread))?;
+            let (kind, link) = ((self.tenant, Way::Out), self.node.link_bits_per_s());
+            if let Some(turn) = self.node.turns.take(kind, bytes, link, Instant::now()) {
+                self.writer.send(&Shipment::AskTurn(thread, bytes))?;
                 self.writer.flush()?;
                 if self.hear_turn(thread)? {
                     return Ok(Some(turn));
@@ -109,8 +114,17 @@ impl<'a> Lane<'a> {
         let (thread, postcopy, frozen_for) =
             (errand.key.thread, Postcopy::new(missing.clone()), pause.elapsed());
         self.shared.released.lock().insert(thread, errand.clone());
-        let release =
-            Release { record, present, missing, effects, sent_bytes, frozen_at, frozen_for };
+        let largest_bytes = precopy.largest_bytes();
+        let release = Release {
+            record,
+            present,
+            missing,
+            effects,
+            largest_bytes,
+            sent_bytes,
+            frozen_at,
+            frozen_for,
+        };
         let sent = self
             .writer
             .send(&Shipment::Release(thread, Box::new(release)))

@@ -1,13 +1,14 @@
 //! Threads that wait for a checkpoint, and the batches under way, tenant by tenant.
 //!
 //! Invariant: no tenant waits long for another. A batch lasts as long as its worker takes to
-//! answer, so one tenant could hold every crew. Another that has none is then given one extra.
+//! answer, so one tenant could hold every crew. Another that has none is then given one extra: at
+//! once if its thread is blocked, and otherwise after a while.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 use tidewater_model::{TenantId, ThreadKey};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Line {
@@ -31,12 +32,12 @@ impl Line {
     }
 
     /// Whose batch may start now: of those with the fewest under way, who has waited longest.
-    pub fn next(&self, most_crews: usize, now: Instant) -> Option<TenantId> {
+    pub fn next(&self, most_crews: usize, patience: Duration, now: Instant) -> Option<TenantId> {
         let crews = |tenant| self.crews.get(tenant).copied().unwrap_or(0);
         let claims =
             self.queues.iter().map(|(tenant, queue)| (crews(tenant), queue.since, *tenant));
         let (own_crews, since, tenant) = claims.min()?;
-        let starved = own_crews == 0 && now >= since + PATIENCE;
+        let starved = own_crews == 0 && now >= since + patience;
         (starved || self.crews.values().sum::<usize>() < most_crews).then_some(tenant)
     }
 
@@ -79,9 +80,10 @@ mod tests {
         line.join(hog, key, now);
         line.join(other, key, now);
 
-        assert_eq!(line.next(1, now), None);
-        assert_eq!(line.next(1, now + PATIENCE), Some(other));
+        assert_eq!(line.next(1, PATIENCE, now), None);
+        assert_eq!(line.next(1, Duration::ZERO, now), Some(other));
+        assert_eq!(line.next(1, PATIENCE, now + PATIENCE), Some(other));
         line.begin(other, now + PATIENCE);
-        assert_eq!(line.next(1, now + 9 * PATIENCE), None);
+        assert_eq!(line.next(1, PATIENCE, now + 9 * PATIENCE), None);
     }
 }

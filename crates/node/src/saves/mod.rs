@@ -1,7 +1,7 @@
 //! When a thread is checkpointed and onto which holders, and what follows once it is safe.
 //!
 //! A checkpoint is *urgent* if a thread is blocked until there is one. The others are taken in the
-//! background, a few at a time, and give way to moves.
+//! background, a few at a time, and give way to moves, until a thread comes to wait for one.
 
 mod append;
 mod billets;
@@ -25,10 +25,12 @@ use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::peer::Notice;
 use tidewater_protocol::wire::worker::{Capture, Command};
 use tidewater_sabotage::{Step, reach};
-use tidewater_transport::Class;
+use tidewater_transport::{Class, Hurry};
 
 /// Batches under way at once: in the background, and urgent.
 const CREWS: [usize; 2] = [2, 8];
+/// How long a tenant that has none waits for one of them.
+const PATIENCE: [Duration; 2] = [line::PATIENCE, Duration::ZERO];
 const BATCH_THREADS: usize = 64;
 const BATCH_BYTES: u64 = 32 << 20;
 /// How far down the queue to look for threads with the same holders.
@@ -61,6 +63,8 @@ pub struct Schedule {
     tried: bool,
     /// A holder could not build on its last checkpoint.
     in_full: bool,
+    /// Hurries the batch that it was last in.
+    hurry: Hurry,
     /// Its last write failed, or had nowhere to go.
     pub is_stuck: bool,
 }
@@ -185,6 +189,14 @@ impl Session {
         {
             self.saves.lines[urgency].join(self.jobs[&key.job].job.tenant, key, now);
         }
+        let copy = &self.thread(key).copy;
+        // No log is appended while the holders change, and no checkpoint begins before this one ends.
+        let holds_up_log = copy.keeper.is_changing() && copy.keeper.unconfirmed_bytes() > 0;
+        let is_in_background =
+            copy.duty.as_ref().is_some_and(|it| it.kind == Kind::Save { urgent: false });
+        if is_in_background && (holds_up_log || copy.saving.wanted == Some(true)) {
+            copy.saving.hurry.raise();
+        }
         self.queue_append(key);
     }
 
@@ -232,7 +244,8 @@ impl Session {
         let least_urgency =
             usize::from(self.moves.has_right_of_way() || self.saves.rest.is_on(Instant::now()));
         for urgency in (least_urgency..=1).rev() {
-            while let Some(tenant) = self.saves.lines[urgency].next(CREWS[urgency], Instant::now())
+            while let Some(tenant) =
+                self.saves.lines[urgency].next(CREWS[urgency], PATIENCE[urgency], Instant::now())
             {
                 self.start_batch(urgency, tenant);
             }
@@ -242,7 +255,7 @@ impl Session {
     /// Starts on the tenant's first thread, and on those near it that go to the same holders.
     fn start_batch(&mut self, urgency: usize, tenant: TenantId) {
         let (mut batch, mut passed_over, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let mut target = None;
+        let (mut target, hurry) = (None, Hurry::default());
         while batch.len() < BATCH_THREADS
             && bytes < BATCH_BYTES
             && passed_over.len() < LOOK_AHEAD
@@ -265,6 +278,7 @@ impl Session {
             let thread = self.thread(key);
             let mut save = thread.copy.keeper.begin_save(thread.custody.epoch(), &holders);
             save.base.take_if(|_| thread.copy.saving.in_full);
+            thread.copy.saving.hurry = hurry.clone();
             bytes += thread.copy.charge_bytes;
             if let Some(member) = thread.entry().member.clone() {
                 thread.copy.keeper.join_cut(&mut save, &member);
@@ -280,7 +294,7 @@ impl Session {
             (self.node.clone(), self.handle.clone(), self.addresses(&holders));
         self.saves.lines[urgency].begin(tenant, Instant::now());
         tokio::task::spawn_blocking(move || {
-            let outcome = write::write(&node, flow, &holders, &batch);
+            let outcome = write::write(&node, flow, hurry, &holders, &batch);
             handle.post(move |session| {
                 session.saves.lines[urgency].end(tenant, Instant::now());
                 session.counters.bytes_replicated += outcome.sent_bytes;

@@ -14,7 +14,7 @@ use tidewater_protocol::entry::Holder;
 use tidewater_protocol::precopy::Precopy;
 use tidewater_protocol::wire::worker::Purpose;
 use tidewater_sabotage::{Bug, Step, planted, reach};
-use tidewater_transport::{BulkReader, BulkWriter, Flow};
+use tidewater_transport::{BulkReader, BulkWriter, Flow, Hurry};
 
 /// No more than this is worth writing ahead of the pause.
 const ENOUGH_BYTES: u64 = 16 << 20;
@@ -54,16 +54,18 @@ impl From<CalledOff> for Halt {
 
 struct Crew {
     sinks: Vec<(NodeId, Sink)>,
+    hurry: Hurry,
     sent_bytes: u64,
 }
 
 pub fn write(
     node: &Node,
     flow: Flow,
+    hurry: Hurry,
     holders: &[(Holder, Option<String>)],
     batch: &[(Errand, Save)],
 ) -> Outcome {
-    let mut crew = Crew { sinks: Vec::new(), sent_bytes: 0 };
+    let mut crew = Crew { sinks: Vec::new(), hurry, sent_bytes: 0 };
     let mut outcome =
         Outcome { fates: vec![Fate::Failed; batch.len()], at_fault: Vec::new(), sent_bytes: 0 };
     match crew.run(node, flow, holders, batch) {
@@ -122,6 +124,9 @@ impl Crew {
                 save.base.take_if(|base| {
                     !held.is_some_and(|held| held.serves_as(*base, save.stamp.lineage))
                 });
+            }
+            if let Sink::There(writer, _) = &sink {
+                writer.hurry_on(self.hurry.clone());
             }
             self.sinks.push((holder.node, sink));
         }

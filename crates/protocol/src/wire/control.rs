@@ -112,6 +112,8 @@ pub struct Report {
     pub exposed_threads: u64,
     /// Threads' pages that are still only in checkpoints on this disk.
     pub unloaded_bytes: u64,
+    /// As the operator gave it, or as it has been measured.
+    pub link_bits_per_s: Option<u64>,
     /// Orders in the last advice that the node has finished or given up on.
     pub orders_done: Vec<u64>,
     pub counters: Counters,

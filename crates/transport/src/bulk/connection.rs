@@ -2,7 +2,7 @@
 
 use crate::pace::{Valve, await_bytes};
 use crate::tls::{Channel, Opener, Sealer};
-use crate::{Role, Urge};
+use crate::{Hurry, Role, Urge};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, Read};
@@ -28,7 +28,7 @@ pub(crate) struct Socket {
     pub tcp: TcpStream,
     pub role: Role,
     pub valve: Valve,
-    pub urge: Mutex<Urge>,
+    pub(super) urge: Mutex<(Urge, Hurry)>,
     broken: OnceLock<(io::ErrorKind, String)>,
 }
 
@@ -64,6 +64,11 @@ impl Connection {
 }
 
 impl Socket {
+    pub fn urge(&self) -> Urge {
+        let (urge, hurry) = &*self.urge.lock();
+        Urge { hurried: urge.hurried || hurry.is_raised(), ..*urge }
+    }
+
     /// Fails every read and write, the blocked ones too, and discards what has not been sent.
     pub fn break_off(&self, kind: io::ErrorKind, reason: &str) {
         if self.broken.set((kind, reason.into())).is_ok() {

@@ -23,6 +23,8 @@ pub(crate) use streams::Streams;
 pub(crate) use tether::Tether;
 
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_model::TenantId;
 
 /// Whose bytes a stream carries, and how urgent they are. It holds for both directions.
@@ -41,6 +43,20 @@ pub struct Urge {
     pub backlog_bytes: u64,
     /// A thread is stalled until its bytes arrive, so it goes ahead of the rest.
     pub hurried: bool,
+}
+
+/// Makes streams hurried from any thread, even while their writers are blocked.
+#[derive(Clone, Debug, Default)]
+pub struct Hurry(Arc<AtomicBool>);
+
+impl Hurry {
+    pub fn raise(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    fn is_raised(&self) -> bool {
+        self.0.load(Relaxed)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

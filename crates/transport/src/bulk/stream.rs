@@ -5,7 +5,7 @@
 
 use super::connection::{Connection, Socket};
 use super::tether::Tether;
-use super::{Flow, Streams, Urge};
+use super::{Flow, Hurry, Streams, Urge};
 use crate::Role;
 use crate::error::invalid_data;
 use crate::tls::{Draft, Opener, Sealer};
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 /// Large enough to make system calls cheap, and small enough to stay in a core's own cache.
@@ -41,9 +42,9 @@ struct Shared {
 
 impl Shared {
     /// Blocks until the kernel has taken all of `wire`.
-    fn transmit(&self, wire: &[u8]) -> io::Result<()> {
+    fn transmit(&self, wire: &[u8], is_paced: bool) -> io::Result<()> {
         let Self { tether, socket, .. } = self;
-        let outcome = match tether.is_paced() {
+        let outcome = match is_paced {
             true => socket.valve.pass(&socket.tcp, wire, || tether.ask_for_rate(socket, self.flow)),
             false => (&socket.tcp).write_all(wire),
         };
@@ -53,6 +54,7 @@ impl Shared {
 
 impl Drop for Shared {
     fn drop(&mut self) {
+        self.streams.open_count.fetch_sub(1, Relaxed);
         if let Some(sealer) = self.sealer.get_mut().take()
             && let Some((opener, peer_finished)) = self.opener.get_mut().take()
             && self.socket.check().is_ok()
@@ -71,11 +73,14 @@ impl BulkStream {
         flow: Flow,
     ) -> Self {
         let (left_sealer, left_opener) = Default::default();
+        let is_paced = tether.is_paced();
+        streams.open_count.fetch_add(1, Relaxed);
         let shared =
             Shared { streams, tether, socket, flow, sealer: left_sealer, opener: left_opener };
         let shared = Arc::new(shared);
         let reader = BulkReader { shared: shared.clone(), opener: Some(opener), ended: false };
-        let writer = BulkWriter { shared, sealer: Some(sealer), wire: Vec::new(), draft: None };
+        let writer =
+            BulkWriter { shared, sealer: Some(sealer), wire: Vec::new(), draft: None, is_paced };
         Self { writer, reader }
     }
 
@@ -129,6 +134,7 @@ pub struct BulkWriter {
     sealer: Option<Sealer>,
     wire: Vec<u8>,
     draft: Option<Draft>,
+    is_paced: bool,
 }
 
 impl BulkWriter {
@@ -165,13 +171,26 @@ impl BulkWriter {
         // Each change is bargained over, so only the first few bits are kept.
         let fine_bits = urge.backlog_bytes.checked_ilog2().unwrap_or(0).saturating_sub(2);
         urge.backlog_bytes = urge.backlog_bytes >> fine_bits << fine_bits;
-        *self.shared.socket.urge.lock() = urge;
+        self.shared.socket.urge.lock().0 = urge;
+    }
+
+    /// The stream is hurried from when `hurry` is raised.
+    pub fn hurry_on(&self, hurry: Hurry) {
+        self.shared.socket.urge.lock().1 = hurry;
+    }
+
+    pub(crate) fn stop_pacing(&mut self) {
+        self.is_paced = false;
+    }
+
+    pub(crate) fn socket(&self) -> Arc<Socket> {
+        self.shared.socket.clone()
     }
 
     /// Hands everything written to the kernel.
     pub fn flush(&mut self) -> io::Result<()> {
         self.seal();
-        let outcome = self.shared.transmit(&self.wire);
+        let outcome = self.shared.transmit(&self.wire, self.is_paced);
         self.wire.clear();
         outcome
     }
@@ -182,7 +201,7 @@ impl BulkWriter {
         self.seal();
         self.draft = Some(Draft::begin(&mut self.wire));
         self.flush()?;
-        self.set_urge(Urge::default());
+        *self.shared.socket.urge.lock() = Default::default();
         *self.shared.sealer.lock() = self.sealer.take();
         Ok(())
     }

@@ -14,6 +14,7 @@ use crate::tls::{self, Channel, Purpose};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, mpsc};
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
@@ -30,7 +31,9 @@ pub(crate) struct Streams {
     credentials: Credentials,
     inbox: Inbox,
     background: Handle,
-    pacer: Pacer,
+    pub pacer: Pacer,
+    /// How many streams there are, either way.
+    pub open_count: AtomicUsize,
     dialled: Mutex<HashMap<String, Dialling>>,
     accepted: Mutex<HashMap<u128, Arc<Tether>>>,
 }
@@ -42,8 +45,15 @@ impl Streams {
         background: Handle,
         pacer: Pacer,
     ) -> Arc<Self> {
-        let (dialled, accepted) = Default::default();
-        Arc::new(Self { credentials, inbox, background, pacer, dialled, accepted })
+        let (open_count, dialled, accepted) = Default::default();
+        Arc::new(Self { credentials, inbox, background, pacer, open_count, dialled, accepted })
+    }
+
+    /// Streams that are opened from now on are paced to this speed.
+    pub fn set_link(&self, bits_per_s: u64) {
+        self.pacer.set_link(bits_per_s);
+        // Whether a tether paces is settled when it is dialled. These end once they are idle.
+        self.dialled.lock().retain(|_, dialling| live(dialling).is_some_and(|it| it.is_paced()));
     }
 
     pub fn open(self: &Arc<Self>, to: &str, flow: Flow) -> io::Result<BulkStream> {
@@ -87,7 +97,7 @@ impl Streams {
     }
 
     async fn dial_tether(&self, to: &str) -> io::Result<Arc<Tether>> {
-        let (id, pacing) = (rand::random(), self.pacer.pacing);
+        let (id, pacing) = (rand::random(), self.pacer.pacing());
         let (channel, theirs) =
             tls::dial(to, &self.credentials, Purpose::Tether { id, pacing }).await?;
         let tether = Tether::new(id, true, self.pacer.clone(), pacing.applies_with(theirs));
@@ -102,10 +112,11 @@ impl Streams {
         theirs: Pacing,
         mut channel: Channel,
     ) -> io::Result<()> {
-        let paced = self.pacer.pacing.applies_with(theirs);
+        let ours = self.pacer.pacing();
+        let paced = ours.applies_with(theirs);
         let tended = EndOnDrop(Tether::new(id, false, self.pacer.clone(), paced));
         self.accepted.lock().insert(id, tended.0.clone());
-        let welcomed = channel.welcome(&self.pacer.pacing).await;
+        let welcomed = channel.welcome(&ours).await;
         if welcomed.is_ok() {
             tended.tend(channel).await;
         }

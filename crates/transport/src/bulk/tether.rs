@@ -66,7 +66,7 @@ impl Tether {
         let socket = SockRef::from(&connection.socket.tcp);
         if self.paced {
             congestion::use_simplest(&socket);
-        } else if self.pacer.pacing != Pacing::Off {
+        } else if self.pacer.pacing() != Pacing::Off {
             socket.set_tcp_notsent_lowat(UNPACED_BACKLOG_BYTES)?;
             if !congestion::is_local(&socket) {
                 congestion::use_delay_based(&socket);

@@ -19,6 +19,7 @@ mod appetite;
 mod ledger;
 mod meter;
 mod pacer;
+mod probe;
 mod share;
 mod socket;
 mod valve;
@@ -26,6 +27,7 @@ mod valve;
 pub use appetite::Appetite;
 pub use ledger::{FlowId, Ledger, Settlement, Signal};
 pub use pacer::FILL;
+pub use probe::measure_link;
 
 pub(crate) use meter::Meter;
 pub(crate) use pacer::{Pacer, Pacing};

@@ -10,6 +10,7 @@ use crate::bulk::{Socket, Tether};
 use crate::{Flow, Options, Urge};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::runtime::Handle;
@@ -37,7 +38,9 @@ pub(crate) struct Pacer {
     /// Holds at most one start for each stream, and the signals of one turn of this same thread.
     events: mpsc::UnboundedSender<Event>,
     pub meter: Arc<Meter>,
-    pub pacing: Pacing,
+    storm_control: bool,
+    /// In bits a second. Zero while it is not known.
+    link: Arc<AtomicU64>,
 }
 
 /// What an endpoint tells its peers when they meet.
@@ -65,14 +68,25 @@ impl Pacer {
         let (events, queue) = mpsc::unbounded_channel();
         let meter = Arc::<Meter>::default();
         let link = options.link_bits_per_s.filter(|_| options.storm_control);
-        let link_bytes_per_s = link.map_or(f64::INFINITY, |bits| bits as f64 / 8.0);
-        background.spawn(Task::new(link_bytes_per_s, meter.clone()).run(queue));
-        let pacing = match link {
+        let link = Arc::new(AtomicU64::new(link.unwrap_or(0)));
+        background.spawn(Task::new(link.clone(), meter.clone()).run(queue));
+        Self { events, meter, storm_control: options.storm_control, link }
+    }
+
+    pub fn link_bits_per_s(&self) -> Option<u64> {
+        Some(self.link.load(Relaxed)).filter(|bits| *bits > 0)
+    }
+
+    pub fn set_link(&self, bits_per_s: u64) {
+        self.link.store(if self.storm_control { bits_per_s } else { 0 }, Relaxed);
+    }
+
+    pub fn pacing(&self) -> Pacing {
+        match self.link_bits_per_s() {
             Some(_) => Pacing::Wanted,
-            None if options.storm_control => Pacing::Willing,
+            None if self.storm_control => Pacing::Willing,
             None => Pacing::Off,
-        };
-        Self { events, meter, pacing }
+        }
     }
 
     /// The socket's valve will be opened once the peer has granted a rate. If the endpoint closes
@@ -90,7 +104,7 @@ impl Pacer {
 type Peer = (u128, bool);
 
 struct Task {
-    link_bytes_per_s: f64,
+    link: Arc<AtomicU64>,
     ledger: Ledger<Peer>,
     tethers: BTreeMap<Peer, Arc<Tether>>,
     outflows: BTreeMap<FlowId, Outflow>,
@@ -118,19 +132,16 @@ struct Outflow {
 }
 
 impl Task {
-    fn new(link_bytes_per_s: f64, meter: Arc<Meter>) -> Self {
+    fn new(link: Arc<AtomicU64>, meter: Arc<Meter>) -> Self {
         let (ledger, tethers, outflows, messages) = Default::default();
         let (ticked_at, round_at) = (Instant::now(), Instant::now());
-        Self {
-            link_bytes_per_s,
-            ledger,
-            tethers,
-            outflows,
-            next_id: 0,
-            meter,
-            messages,
-            ticked_at,
-            round_at,
+        Self { link, ledger, tethers, outflows, next_id: 0, meter, messages, ticked_at, round_at }
+    }
+
+    fn link_bytes_per_s(&self) -> f64 {
+        match self.link.load(Relaxed) {
+            0 => f64::INFINITY,
+            bits => bits as f64 / 8.0,
         }
     }
 
@@ -160,7 +171,7 @@ impl Task {
         match event {
             Event::Heard(_, signal) => self.ledger.hear(peer, signal),
             Event::Start(_, socket, flow) => {
-                let seen = |it: Arc<Socket>| Some((status_of(&it)?, *it.urge.lock()));
+                let seen = |it: Arc<Socket>| Some((status_of(&it)?, it.urge()));
                 let Some((status, urge)) = socket.upgrade().and_then(seen) else { return };
                 let (appetite, observed_at) = (Appetite::default(), Instant::now());
                 self.next_id += 1;
@@ -169,7 +180,7 @@ impl Task {
                     peer,
                     flow,
                     socket,
-                    link_bytes_per_s: self.link_bytes_per_s,
+                    link_bytes_per_s: self.link_bytes_per_s(),
                     rate: None,
                     arrears_bytes: 0.0,
                     appetite,
@@ -206,7 +217,7 @@ impl Task {
     }
 
     fn settle(&mut self) {
-        let link = self.link_bytes_per_s;
+        let link = self.link_bytes_per_s();
         let for_bulk = |messages: f64| (link * FILL - messages).max(link * MIN_FOR_BULK);
         let is_round = self.round_at.elapsed() >= ROUND;
         if is_round {
@@ -246,7 +257,7 @@ impl Outflow {
                 self.apply(&socket, rate + self.arrears_bytes / CATCH_UP.as_secs_f64());
             }
         }
-        (self.status, self.urge) = (status, *socket.urge.lock());
+        (self.status, self.urge) = (status, socket.urge());
         !socket.valve.shut_if_drained(&socket.tcp, &self.status)
     }
 

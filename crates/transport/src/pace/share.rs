@@ -1,4 +1,6 @@
-//! Divides one direction of one link: among classes, then among tenants, then among flows.
+//! Divides one direction of one link: between the foreground and the background, then among tenants,
+//! then among each tenant's classes, and then among flows. So one tenant's moves take no more than its
+//! weight from another's checkpoint that a thread is waiting for.
 //!
 //! At each level the division is weighted max-min: what one cannot use goes to its siblings first.
 
@@ -20,11 +22,28 @@ impl Claim {
     fn need(&self) -> f64 {
         self.limit.min(self.appetite)
     }
+
+    /// A background checkpoint that a thread has begun to wait for is in the background no longer.
+    fn class(&self) -> Class {
+        match self.flow.class {
+            Class::Background if self.urge.hurried => Class::Checkpoint,
+            class => class,
+        }
+    }
+
+    fn is_background(&self) -> bool {
+        self.class() == Class::Background
+    }
 }
 
 /// Steep enough to act as a priority, yet every class keeps moving.
+fn ground_weight(claim: Claim) -> f64 {
+    if claim.is_background() { 1.0 } else { 100.0 }
+}
+
+/// Among one tenant's own flows.
 fn class_weight(claim: Claim) -> f64 {
-    match claim.flow.class {
+    match claim.class() {
         Class::Recovery => 200.0,
         Class::Move => 100.0,
         Class::Checkpoint => 8.0,
@@ -51,10 +70,13 @@ pub(super) fn offers(capacity: f64, claims: &[Claim]) -> Vec<f64> {
     offered().map(|(claim, offer)| offer.min(claim.appetite + bonus)).collect()
 }
 
+/// Which claims belong together at one level of the division, and what such a group weighs.
+type Level = (fn(Claim, Claim) -> bool, fn(Claim) -> f64);
+
 /// What each claim would get if it alone needed everything.
 fn fair_offers(capacity: f64, claims: &[Claim]) -> Vec<f64> {
     let mut offers = vec![0.0; claims.len()];
-    let flow = |at: &usize| claims[*at].flow;
+    let claim = |at: &usize| claims[*at];
     let limit = |group: &[usize]| group.iter().map(|&at| claims[at].need()).sum::<f64>();
     let divide = |capacity, groups: &[&[usize]], weight: &dyn Fn(Claim) -> f64| {
         let parts = groups.iter().map(|group| (weight(claims[group[0]]), limit(group)));
@@ -62,18 +84,27 @@ fn fair_offers(capacity: f64, claims: &[Claim]) -> Vec<f64> {
     };
 
     let mut order = Vec::from_iter(0..claims.len());
-    order.sort_by_key(|at| (flow(at).class, flow(at).tenant));
-    let classes = Vec::from_iter(order.chunk_by(|a, b| flow(a).class == flow(b).class));
-    for (class, offer) in classes.iter().zip(divide(capacity, &classes, &class_weight)) {
-        let tenants = Vec::from_iter(class.chunk_by(|a, b| flow(a).tenant == flow(b).tenant));
-        for (tenant, offer) in tenants.iter().zip(divide(offer, &tenants, &tenant_weight)) {
-            let flows = Vec::from_iter(tenant.chunks(1));
-            let most_bytes =
-                tenant.iter().map(|&at| claims[at].urge.backlog_bytes).fold(1, u64::max);
-            let weight = |claim: Claim| flow_weight(claim.urge, most_bytes);
-            for (&at, offer) in tenant.iter().zip(divide(offer, &flows, &weight)) {
-                offers[at] = offer;
-            }
+    order.sort_by_key(|at| (claim(at).is_background(), claim(at).flow.tenant, claim(at).class()));
+    let mut groups = vec![(order.as_slice(), capacity)];
+    let levels: [Level; 3] = [
+        (|a, b| a.is_background() == b.is_background(), ground_weight),
+        (|a, b| a.flow.tenant == b.flow.tenant, tenant_weight),
+        (|a, b| a.class() == b.class(), class_weight),
+    ];
+    for (are_together, weight) in levels {
+        let split = groups.into_iter().flat_map(|(group, offer)| {
+            let parts = Vec::from_iter(group.chunk_by(|a, b| are_together(claim(a), claim(b))));
+            let offers = divide(offer, &parts, &weight);
+            parts.into_iter().zip(offers)
+        });
+        groups = split.collect();
+    }
+    for (group, offer) in groups {
+        let flows = Vec::from_iter(group.chunks(1));
+        let most_bytes = group.iter().map(|at| claim(at).urge.backlog_bytes).fold(1, u64::max);
+        let weight = |claim: Claim| flow_weight(claim.urge, most_bytes);
+        for (&at, offer) in group.iter().zip(divide(offer, &flows, &weight)) {
+            offers[at] = offer;
         }
     }
     offers
@@ -170,6 +201,25 @@ mod tests {
         };
         let rates = offers(110.0, &[600, 300, 1].map(claim)).into_iter().map(f64::round);
         assert_eq!(Vec::from_iter(rates), [60.0, 30.0, 20.0]);
+    }
+
+    #[test]
+    fn a_checkpoint_that_is_waited_for_gives_way_only_to_its_own_tenants_moves() {
+        let checkpoint = |tenant| (Class::Checkpoint, tenant, 1.0, NONE);
+        assert_eq!(rates(1080.0, &[checkpoint(2), (Class::Move, 1, 1.0, NONE)]), [540.0, 540.0]);
+        assert_eq!(rates(1080.0, &[checkpoint(1), (Class::Move, 1, 1.0, NONE)]), [80.0, 1000.0]);
+    }
+
+    #[test]
+    fn a_background_checkpoint_leaves_the_background_once_a_thread_waits_for_it() {
+        let claim = |(tenant, class, hurried)| Claim {
+            flow: Flow { tenant: TenantId(tenant), weight: 1.0, class },
+            limit: NONE,
+            appetite: NONE,
+            urge: Urge { backlog_bytes: 0, hurried },
+        };
+        let claims = [(1, Class::Background, true), (2, Class::Move, false)].map(claim);
+        assert_eq!(offers(800.0, &claims), [400.0, 400.0]);
     }
 
     #[test]

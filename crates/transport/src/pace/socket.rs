@@ -1,7 +1,7 @@
 //! The kernel's side of pacing. All of the crate's `unsafe` is here.
 #![allow(unsafe_code)]
 
-use std::{io, mem, net::TcpStream, os::fd::AsRawFd};
+use std::{io, mem, net::TcpStream, os::fd::AsRawFd, time::Duration};
 
 /// Ethernet's preamble, header, checksum and gap, then IPv4, then TCP with timestamps.
 const PACKET_OVERHEAD_BYTES: f64 = 38.0 + 20.0 + 32.0;
@@ -11,6 +11,8 @@ pub(super) struct Status {
     pub acknowledged_bytes: u64,
     /// Whether bytes are waiting to be sent, and still can be.
     pub backlogged: bool,
+    /// For how long in all the peer's window has held it back.
+    pub held_by_reader: Duration,
     /// The payload of a full packet.
     pub segment_bytes: usize,
 }
@@ -32,6 +34,7 @@ pub(super) fn status(socket: &TcpStream) -> io::Result<Status> {
     Ok(Status {
         acknowledged_bytes: info.tcpi_bytes_acked,
         backlogged: info.tcpi_notsent_bytes > 0 && info.tcpi_state != TCP_CLOSE,
+        held_by_reader: Duration::from_micros(info.tcpi_rwnd_limited),
         segment_bytes: info.tcpi_snd_mss.max(1) as usize,
     })
 }
