@@ -107,8 +107,36 @@ Eight streams to one machine at 1 Gbit/s, and one stream on loopback (the middle
 
 Small buffers do next to nothing: the queue is in front of the link, and eight small windows still fill
 it. So between machines a stream asks for BBR, within one it asks for Cubic, and both hold at most
-512 KiB unsent. There are no priorities in this mode. **Give nodes `--link`.** Nor does storm control
+512 KiB unsent. There are no priorities in this mode. Nodes now [measure their links](#measuring-the-link) to get out of it. Nor does storm control
 know of a bottleneck between two links, such as a rack's uplink; there TCP's own control takes over.
+
+## Measuring the link
+
+A node that is not told its link's speed sends filler to up to four others at once for 200 ms, when none of them has a stream open.
+It does so three times and takes the best. Eight nodes that started together, on links shaped by `tbf`, on a busy machine:
+
+| shaped to, Mbit/s | measured | seconds until all eight knew |
+|---|---|---|
+| 200 | 200 to 207 | 9 |
+| 1,000 | 1,000 to 1,004 | 7 |
+| 10,000 | 9,996 to 10,086 | 9 |
+
+Those figures were taken with a margin of 1.5%, which has since been raised to 2%. A low figure would throttle every later move, so a
+probe counts only if its sockets stayed full, its readers kept their windows open, and its two halves agreed. Where processors
+are slower than the link there is no figure, and no queue to prevent either.
+
+Two other ways were dropped on paper. The driver's own figure (`/sys/class/net`) is absent on virtio, and knows nothing of a cloud's
+caps. Learning the speed from real moves, as BBR does, cannot tell which end of a single stream is the slow one, and learns only
+during the first handover, which is when it is needed.
+
+## Tenants before classes
+
+A link was first divided by class, so one tenant's moves left another's waited-for checkpoint 7% of it. Worse, a *background*
+checkpoint got 1%, and could become something to wait for: a thread that calls `checkpoint()` waits for the one under way to end, and
+no log is appended while a checkpoint is changing its holders. Now the foreground is divided among tenants first, and a background
+stream joins the foreground as soon as a thread waits for it. Strict priority for waited-for checkpoints was not chosen, since a tenant
+that checkpoints without pause could then hold off a handover. A tenant with no checkpoint under way also starts one at once, where it used to wait
+for up to 2 s while another held every writer.
 
 ## The cost of a byte
 

@@ -1,9 +1,7 @@
 //! The threads that one order takes, in lanes that are filled by the node's own rules.
 //!
 //! A thread's changed bytes must cross the link. Its unchanged ones, if the destination has its
-//! checkpoint, come from that disk, and from the link too whenever the link has nothing else to do.
-//! That is how the runs that the model is fitted to moved them. Nodes now leave them on the disk, so
-//! the model overstates a warm move.
+//! checkpoint, stay on that disk. What it costs to load them later is not modelled.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,9 +21,9 @@ pub struct Cargo {
     bulk: u64,
     /// What it keeps rewriting crosses last, and it cannot run meanwhile.
     hot_bytes: f64,
+    to_send_bytes: f64,
     /// What is still to come.
     changed_bytes: f64,
-    unchanged_bytes: f64,
 }
 
 #[derive(Default)]
@@ -36,13 +34,9 @@ pub struct Lane {
 /// What is in a lane's window.
 #[derive(Default)]
 pub struct Load {
-    /// The mean size.
+    /// The mean of what its threads had to send.
     pub thread_bytes: f64,
-    pub changed_bytes: f64,
-    pub unchanged_bytes: f64,
-    /// The changed bytes of threads that wait for nothing else.
-    pub ready_bytes: f64,
-    pub readers: u64,
+    pub left_bytes: f64,
 }
 
 impl Cargo {
@@ -50,8 +44,7 @@ impl Cargo {
     pub fn new(thread: ThreadId, bytes: u64, rewritten: f64, is_warm: bool) -> Self {
         let (bulk, hot_bytes) = (lanes::bulk(bytes, is_warm), bytes as f64 * rewritten);
         let changed_bytes = if is_warm { hot_bytes } else { bytes as f64 };
-        let unchanged_bytes = bytes as f64 - changed_bytes;
-        Self { thread, bytes, bulk, hot_bytes, changed_bytes, unchanged_bytes }
+        Self { thread, bytes, bulk, hot_bytes, to_send_bytes: changed_bytes, changed_bytes }
     }
 }
 
@@ -81,7 +74,7 @@ impl Convoy {
 
     /// What a lane tells the pacer that it has left.
     pub fn backlog_bytes(&self, lane: &Lane) -> u64 {
-        let left = |cargo: &Cargo| (cargo.changed_bytes + cargo.unchanged_bytes) as u64;
+        let left = |cargo: &Cargo| cargo.changed_bytes as u64;
         let waiting: u64 = self.waiting.iter().map(|cargo| cargo.bulk).sum();
         let in_hand: u64 = lane.window.iter().map(|cargo| left(cargo).min(cargo.bulk)).sum();
         in_hand + waiting / self.lanes.len() as u64
@@ -94,7 +87,7 @@ impl Lane {
     }
 
     pub fn paused(&self) -> impl Iterator<Item = ThreadId> {
-        let is_paused = |it: &&Cargo| it.unchanged_bytes == 0.0 && it.changed_bytes < it.hot_bytes;
+        let is_paused = |it: &&Cargo| it.changed_bytes < it.hot_bytes;
         self.window.iter().filter(is_paused).map(|cargo| cargo.thread)
     }
 
@@ -104,35 +97,19 @@ impl Lane {
 
     pub fn load(&self) -> Load {
         let sum = |of: fn(&Cargo) -> f64| self.window.iter().map(of).sum::<f64>();
-        let loading = self.window.iter().find(|cargo| cargo.unchanged_bytes > 0.0);
         Load {
-            thread_bytes: sum(|cargo| cargo.bytes as f64) / self.window.len() as f64,
-            changed_bytes: sum(|cargo| cargo.changed_bytes),
-            unchanged_bytes: sum(|cargo| cargo.unchanged_bytes),
-            ready_bytes: sum(|it| if it.unchanged_bytes > 0.0 { 0.0 } else { it.changed_bytes }),
-            readers: loading.map_or(0, |cargo| cargo.bytes.div_ceil(8 << 20).min(3)),
+            thread_bytes: (sum(|cargo| cargo.to_send_bytes) / self.window.len() as f64).max(1.0),
+            left_bytes: sum(|cargo| cargo.changed_bytes),
         }
     }
 
-    /// The disk works forwards through the window. The link ships the threads that are loaded, and
-    /// otherwise works backwards to meet it. Returns the threads that have landed.
-    pub fn carry(&mut self, mut by_disk: f64, mut by_link: f64) -> Vec<ThreadId> {
+    /// Sends the threads in turn, and returns those that have landed.
+    pub fn carry(&mut self, mut bytes: f64) -> Vec<ThreadId> {
         for cargo in &mut self.window {
-            spend(&mut by_disk, &mut cargo.unchanged_bytes);
+            let sent = bytes.min(cargo.changed_bytes);
+            (bytes, cargo.changed_bytes) = (bytes - sent, cargo.changed_bytes - sent);
         }
-        for cargo in self.window.iter_mut().filter(|cargo| cargo.unchanged_bytes == 0.0) {
-            spend(&mut by_link, &mut cargo.changed_bytes);
-        }
-        for cargo in self.window.iter_mut().rev() {
-            spend(&mut by_link, &mut cargo.unchanged_bytes);
-            spend(&mut by_link, &mut cargo.changed_bytes);
-        }
-        let landed = self.window.extract_if(.., |it| it.changed_bytes + it.unchanged_bytes < 1.0);
+        let landed = self.window.extract_if(.., |it| it.changed_bytes < 1.0);
         landed.map(|cargo| cargo.thread).collect()
     }
-}
-
-fn spend(budget: &mut f64, left: &mut f64) {
-    let spent = budget.min(*left);
-    (*budget, *left) = (*budget - spent, *left - spent);
 }

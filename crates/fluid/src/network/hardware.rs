@@ -5,24 +5,17 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Hardware {
-    /// All the nodes really share one host, and so one disk and one set of `move_cpus`.
+    /// All the nodes really share one host, and so one set of `move_cpus`.
     #[serde(default)]
     pub one_host: bool,
-    /// Links help disks even when CPU is short, as they did in the oldest runs that this is fitted to.
-    #[serde(default)]
-    pub always_helps: bool,
     /// The part of a link's bytes that are a thread's.
     pub payload: f64,
     /// A rack's links together are this many times its uplink.
     pub oversubscription: f64,
-    pub disk_mb_per_s: f64,
-    /// What one reader gets from the disk at most.
-    pub reader_mb_per_s: f64,
     /// The cores that a machine has for moves. Tenants lose none to them.
     pub move_cpus: f64,
     pub send_cpu_s_per_gb: f64,
     pub receive_cpu_s_per_gb: f64,
-    pub load_cpu_s_per_gb: f64,
     /// For each thread, at each end.
     pub move_cpu_ms: f64,
     /// From an order until its first byte: the order's own trip, handshakes and the first offers.

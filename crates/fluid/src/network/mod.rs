@@ -1,5 +1,5 @@
 //! Moves as real hardware would carry them: in lanes, at the rates that the pacers grant, past
-//! uplinks, disks and cores. A world without this has a plain wire, on which only links are a limit.
+//! uplinks and cores. A world without this has a plain wire, on which only links are a limit.
 
 mod convoy;
 mod hardware;
@@ -42,7 +42,7 @@ impl Network {
             self.pacers.note_sent(wish.id, haul.by_link / self.hardware.payload);
             world.nodes[haul.from].sent.bytes_moved += haul.by_link as u64;
             let convoy = self.convoys.get_mut(&haul.order).expect("it has just been loaded");
-            for id in convoy.lanes[haul.lane].carry(haul.by_disk, haul.by_link) {
+            for id in convoy.lanes[haul.lane].carry(haul.by_link) {
                 if let Some(mut thread) = world.nodes[haul.from].release(convoy.job, id) {
                     thread.paused_until = world.now + TICK + RESUMING;
                     world.threads_moved[wish.flow.tenant.0 as usize] += 1;
@@ -93,15 +93,7 @@ impl Network {
                     let urge = Urge { backlog_bytes: convoy.backlog_bytes(lane), hurried: false };
                     wishes.push(Wish { id, from, to, flow, urge });
                     let (order, load) = (order.id, lane.load());
-                    hauls.push(Haul {
-                        from,
-                        to,
-                        order,
-                        lane: nth,
-                        load,
-                        by_link: 0.0,
-                        by_disk: 0.0,
-                    });
+                    hauls.push(Haul { from, to, order, lane: nth, load, by_link: 0.0 });
                 }
             }
         }

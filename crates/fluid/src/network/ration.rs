@@ -1,7 +1,7 @@
 //! Says how far each lane gets in a tick: at the rate that its pacer grants, unless something else
 //! is tighter.
 //!
-//! Invariant: no uplink, disk or core does more in a tick than it could. Each is divided max-min in
+//! Invariant: no uplink or core does more in a tick than it could. Each is divided max-min in
 //! turn, so what a later one takes from a lane is not handed to others by an earlier one.
 
 use super::convoy::Load;
@@ -13,10 +13,6 @@ use tidewater_scheduler::{Claim, MaxMin};
 
 const TICK_S: f64 = TICK.as_millis() as f64 / 1e3;
 
-/// The two ways by which a byte comes.
-const LINK: usize = 0;
-const DISK: usize = 1;
-
 /// One lane's bytes in this tick.
 pub struct Haul {
     pub from: usize,
@@ -25,7 +21,6 @@ pub struct Haul {
     pub lane: usize,
     pub load: Load,
     pub by_link: f64,
-    pub by_disk: f64,
 }
 
 struct Fleet<'a> {
@@ -36,23 +31,14 @@ struct Fleet<'a> {
 /// Fills in each haul's bytes, given the rates that its pacer allows.
 pub fn ration(hauls: &mut [Haul], rates: &[f64], hardware: &Hardware, nodes: &[Node]) {
     let fleet = Fleet { hardware, nodes };
-    fleet.read(hauls);
     for (haul, rate) in hauls.iter_mut().zip(rates) {
-        let left = haul.load.changed_bytes + haul.load.unchanged_bytes - haul.by_disk;
         let dearer_end = hardware.send_cpu_s_per_gb.max(hardware.receive_cpu_s_per_gb);
         let by_one_core = TICK_S / fleet.cpu_s_per_byte(haul, dearer_end);
-        haul.by_link = (rate * hardware.payload * TICK_S).min(by_one_core).min(left.max(0.0));
+        haul.by_link =
+            (rate * hardware.payload * TICK_S).min(by_one_core).min(haul.load.left_bytes);
     }
     fleet.cross_uplinks(hauls);
-    // A destination whose readers wait for a core half the time declines the link's help.
-    for (parts, haul) in fleet.share_cores(hauls).into_iter().zip(hauls.iter_mut()) {
-        if parts[DISK] < 0.5 && !hardware.always_helps {
-            haul.by_link = haul.by_link.min(haul.load.ready_bytes);
-        }
-    }
-    for (parts, haul) in fleet.share_cores(hauls).into_iter().zip(hauls) {
-        (haul.by_link, haul.by_disk) = (parts[LINK] * haul.by_link, parts[DISK] * haul.by_disk);
-    }
+    fleet.share_cores(hauls);
 }
 
 impl Fleet<'_> {
@@ -67,17 +53,6 @@ impl Fleet<'_> {
     /// With the cost of each thread spread over its bytes.
     fn cpu_s_per_byte(&self, haul: &Haul, cpu_s_per_gb: f64) -> f64 {
         cpu_s_per_gb / 1e9 + self.hardware.move_cpu_ms / 1e3 / haul.load.thread_bytes
-    }
-
-    fn read(&self, hauls: &mut [Haul]) {
-        for haul in hauls.iter_mut() {
-            let readable = haul.load.readers as f64 * self.hardware.reader_mb_per_s * 1e6 * TICK_S;
-            haul.by_disk = readable.min(haul.load.unchanged_bytes);
-        }
-        let reads = hauls.iter().enumerate().map(|(at, it)| (self.host(it.to), at, it.by_disk));
-        for (at, part) in divide(reads, |_| self.hardware.disk_mb_per_s * 1e6 * TICK_S) {
-            hauls[at].by_disk *= part;
-        }
     }
 
     fn cross_uplinks(&self, hauls: &mut [Haul]) {
@@ -96,29 +71,24 @@ impl Fleet<'_> {
         }
     }
 
-    /// What a lane does for its link and what it does for the disk compete as equals.
-    /// Returns the part of each that there is CPU for.
-    fn share_cores(&self, hauls: &[Haul]) -> Vec<[f64; 2]> {
+    fn share_cores(&self, hauls: &mut [Haul]) {
         let hardware = self.hardware;
-        let work = hauls.iter().enumerate().flat_map(|(at, haul)| {
-            let cpu_s = |bytes: f64, per_gb| bytes * self.cpu_s_per_byte(haul, per_gb);
-            let (from, to) = (self.host(haul.from), self.host(haul.to));
-            [
-                (from, (at, LINK), cpu_s(haul.by_link, hardware.send_cpu_s_per_gb)),
-                (to, (at, LINK), cpu_s(haul.by_link, hardware.receive_cpu_s_per_gb)),
-                (from, (at, DISK), cpu_s(haul.by_disk, 0.0)),
-                (to, (at, DISK), cpu_s(haul.by_disk, hardware.load_cpu_s_per_gb)),
-            ]
-        });
         // Two ends on one host slow down together, so they make one claim.
-        let mut hosts: BTreeMap<(&str, (usize, usize)), f64> = BTreeMap::new();
-        work.for_each(|(host, way, s)| *hosts.entry((host, way)).or_default() += s);
-        let uses = hosts.into_iter().map(|((host, way), cpu_s)| (host, way, cpu_s));
-        let mut parts = vec![[1.0_f64; 2]; hauls.len()];
-        for ((at, way), part) in divide(uses, |_| hardware.move_cpus * TICK_S) {
-            parts[at][way] = parts[at][way].min(part);
+        let mut hosts: BTreeMap<(&str, usize), f64> = BTreeMap::new();
+        for (at, haul) in hauls.iter().enumerate() {
+            let ends =
+                [(haul.from, hardware.send_cpu_s_per_gb), (haul.to, hardware.receive_cpu_s_per_gb)];
+            for (node, per_gb) in ends {
+                let cpu_s = haul.by_link * self.cpu_s_per_byte(haul, per_gb);
+                *hosts.entry((self.host(node), at)).or_default() += cpu_s;
+            }
         }
-        parts
+        let uses = hosts.into_iter().map(|((host, at), cpu_s)| (host, at, cpu_s));
+        let mut parts = vec![1.0_f64; hauls.len()];
+        for (at, part) in divide(uses, |_| hardware.move_cpus * TICK_S) {
+            parts[at] = parts[at].min(part);
+        }
+        hauls.iter_mut().zip(parts).for_each(|(haul, part)| haul.by_link *= part);
     }
 }
 
@@ -148,8 +118,8 @@ mod tests {
             Hardware { payload: 1.0, oversubscription: 3.0, move_cpus: 1.0, ..Hardware::default() };
         let node = |id| Node::new(id, 1.0, 0).with(|spec| spec.rack = format!("{}", id / 3));
         let haul = |(from, to)| {
-            let load = Load { thread_bytes: 1e9, changed_bytes: 1e9, ..Load::default() };
-            Haul { from, to, order: 0, lane: 0, load, by_link: 0.0, by_disk: 0.0 }
+            let load = Load { thread_bytes: 1e9, left_bytes: 1e9 };
+            Haul { from, to, order: 0, lane: 0, load, by_link: 0.0 }
         };
         let mut hauls = [(0, 3), (1, 6), (2, 0)].map(haul);
         ration(&mut hauls, &[125e6; 3], &hardware, &Vec::from_iter((0..9).map(node)));

@@ -46,11 +46,10 @@ fn a_cold_handover_is_bound_by_the_links_or_else_by_the_cores() {
 }
 
 #[test]
-fn a_warm_handover_sends_what_the_disks_do_not_bring() {
-    let fast = figures(true, |_| ()).spike;
-    let slow = figures(true, |it| it.disk_mb_per_s = 10.0).spike;
-    assert!(fast.packed_s.unwrap() < fast.floor_s.unwrap() / 2.0, "{fast:?}");
-    assert!(slow.handover_bytes_moved > 2 * fast.handover_bytes_moved, "{slow:?}");
+fn a_warm_handover_sends_only_what_has_changed() {
+    let warm = figures(true, |_| ()).spike;
+    assert!(warm.packed_s.unwrap() < warm.floor_s.unwrap() / 2.0, "{warm:?}");
+    assert!(warm.handover_bytes_moved < warm.displaced_bytes / 2, "{warm:?}");
 }
 
 #[test]
