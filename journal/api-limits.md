@@ -31,3 +31,9 @@ The options that lost fell on paper.
 - **No pin for tenants.** Refusing only the move of no threads would have left the move of one. Any pin that a tenant can renew holds off a
   handover, so a tenant's move pins nothing. The price is that the planner may undo it a moment later.
 - **The catalog** has a limit apart from `--max-storage`, which is sized for disks and is often hundreds of times the whole catalog.
+
+## Measured
+
+A client moved 200 idle threads back and forth between two nodes as fast as it could, in a debug build on a busy machine. The administrator
+made 1,180 moves a second. A tenant made 841, 216, 198 and then 100 a second in four windows of ten seconds, as its burst ran out. The limit on the
+leader's time has a unit test of its bucket, and has not been measured under a flood.

@@ -37,3 +37,8 @@ The rest fell on paper; only the last was built.
 - **Lost** needs a "no" from every controller. It is worked out afresh and never saved, because a disk that was only unmounted may come
   back. A running job whose output is lost fails, since its output could only go on with a hole in it. One whose program is lost carries on, and says so.
 - **Uploads** age by the leaders' own running time, in steps of five minutes that are saved, so no wall clock deletes one.
+
+## Measured
+
+Eight results of 160 MiB, with all traffic sharing one link of 800 Mbit/s, and each head wiped in turn. Its etcd member voted again after 0.4 to 6.3 s,
+which was the old sign to go on. `health --wait` returned after 14.6 to 16.2 s, about the time that the copy takes, and every result came back whole.

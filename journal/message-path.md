@@ -108,7 +108,7 @@ Only a message that is larger than all the room that can be had fails the job.
 then leave its receivers no memory to receive into, and a refused allocation, unlike a wait, is final. A room
 now grows only while as much again stays free, unless its mail has stood still for ten seconds.
 
-**Not covered.** Each worker has 8 MiB for nothing, and the margin is not charged. A thread that arrives
+**Not covered** at the time; [a later entry](node-memory.md) counts these against the node. Each worker has 8 MiB for nothing, and the margin is not charged. A thread that arrives
 brings its mail whether or not there is room. A capture copies the mail twice in the worker and once or more in
 the node, uncharged, for as long as it is being sent. A program that needs more buffering than its quota
 allows, in messages that each fit, waits for ever and is not told.

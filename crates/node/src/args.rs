@@ -1,6 +1,7 @@
 //! What an operator tells a node, and the defaults that it takes from its machine.
 
 use crate::moves::Method;
+use crate::overhead;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use tidewater_model::units::{parse_rate, parse_size};
@@ -29,7 +30,7 @@ pub struct Args {
     /// The CPUs that threads may use, fractions too [default: all]
     #[arg(long, value_parser = parse_cpus)]
     pub cpus: Option<f64>,
-    /// The memory that threads may use [default: four fifths of the machine's]
+    /// The memory that the node, its workers and their threads may use together [default: four fifths of the machine's]
     #[arg(long, value_parser = parse_size, value_name = "SIZE")]
     pub memory: Option<u64>,
     /// Nodes that fail together must name the same machine [default: the host's name]
@@ -81,6 +82,11 @@ impl Args {
         }
     }
 
+    pub(crate) fn declared_memory_bytes(&self) -> u64 {
+        let machine = rustix::system::sysinfo();
+        self.memory.unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 5 * 4)
+    }
+
     pub(crate) fn spec(&self, bound: SocketAddr, cpu: Cpu, disk: u64) -> NodeSpec {
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let address = if bound.ip().is_unspecified() {
@@ -88,7 +94,6 @@ impl Args {
         } else {
             bound.to_string()
         };
-        let machine = rustix::system::sysinfo();
         NodeSpec {
             name: self.name.clone().unwrap_or_else(|| host.clone()),
             address: self.advertise.clone().unwrap_or(address),
@@ -97,9 +102,7 @@ impl Args {
             cpus: self.cpus.unwrap_or_else(|| {
                 std::thread::available_parallelism().map_or(1.0, |n| n.get() as f64)
             }),
-            memory_bytes: self
-                .memory
-                .unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 5 * 4),
+            memory_bytes: overhead::capacity_bytes(self.declared_memory_bytes()),
             link_bits_per_s: self.link_bits_per_s(),
             cpu,
             pid: std::process::id(),

@@ -32,10 +32,12 @@ impl Session {
             FromWorker::Thread(thread, event) => (thread, event),
         };
         let dropping = &mut self.hosted(job).worker.as_mut().expect("it is current").dropping;
-        if let Some(Dropping { unanswered, .. }) = dropping.get_mut(&thread) {
+        if let Some(Dropping { unanswered, charge_bytes, .. }) = dropping.get_mut(&thread) {
             *unanswered -= u32::from(matches!(event, Event::Dropped));
             if *unanswered == 0 {
+                let freed_bytes = *charge_bytes;
                 dropping.remove(&thread);
+                self.overhead.dropping_bytes -= freed_bytes;
             }
             return;
         }

@@ -84,6 +84,16 @@ impl Intake {
         }
     }
 
+    /// Takes part of the record, ahead of `Deposit::Finish`.
+    fn take_record(&mut self, part: &[u8]) {
+        if let Some((_, state)) = &mut self.open
+            && let Ok(saving) = state
+            && let Err(refusal) = saving.write_record(part)
+        {
+            *state = Err(refusal);
+        }
+    }
+
     pub fn commit(self) -> Committed {
         let (keys, finished): (Vec<_>, Vec<_>) = self.finished.into_iter().unzip();
         keys.into_iter().zip(self.chains.commit(finished)).chain(self.refused).collect()
@@ -103,11 +113,15 @@ pub fn take_saves(
     stamps.map_err(io::Error::other)?;
     let (mut intake, mut buffer) = (Intake::new(node.chains.clone()), chunk_buffer());
     loop {
-        let mut deposit = reader.recv()?;
-        if let Deposit::Finish { record, record_bytes, .. } = &mut deposit {
-            let mut bytes = vec![0; *record_bytes as usize];
-            reader.read_exact(&mut bytes)?;
-            *record = bytes.into();
+        let deposit = reader.recv()?;
+        if let Deposit::Finish { record_bytes, .. } = &deposit {
+            // It has all the thread's mail, for which this node may have no room.
+            let record_bytes = *record_bytes as u64;
+            for at in (0..record_bytes).step_by(CHUNK_BYTES as usize) {
+                let part = &mut buffer[..CHUNK_BYTES.min(record_bytes - at) as usize];
+                reader.read_exact(part)?;
+                intake.take_record(part);
+            }
         }
         match &deposit {
             Deposit::Commit => break,
@@ -129,8 +143,9 @@ pub fn open(node: &Node, key: ThreadKey, is_it: impl FnOnce(Stamp) -> bool) -> O
     node.chains.open_checkpoint(key).ok()?.filter(|checkpoint| is_it(checkpoint.stamp()))
 }
 
-pub fn head(checkpoint: &Checkpoint) -> Head {
-    Head { record: checkpoint.record().clone(), present: checkpoint.present().clone() }
+/// `None` if the record is corrupt.
+pub fn head(checkpoint: &Checkpoint) -> Option<Head> {
+    Some(Head { record: checkpoint.record().ok()?, present: checkpoint.present().clone() })
 }
 
 /// Reads one chunk into the front of `buffer`, unless it is corrupt.
@@ -155,8 +170,9 @@ pub fn give_checkpoints(
     let mut buffer = chunk_buffer();
     for (key, stamp) in wanted {
         let checkpoint = open(node, key, |held| held == stamp);
-        writer.send(&checkpoint.as_ref().map(head))?;
-        let Some(checkpoint) = checkpoint else { continue };
+        let head = checkpoint.as_ref().and_then(head);
+        writer.send(&head)?;
+        let (Some(checkpoint), Some(_)) = (checkpoint, head) else { continue };
         for pages in checkpoint.present().chunks(CHUNK_BYTES) {
             let bytes = read(&checkpoint, &pages, &mut buffer);
             writer.send(&bytes.is_some())?;

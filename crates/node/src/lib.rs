@@ -41,6 +41,7 @@ mod mail;
 mod mail_room;
 mod moves;
 mod output;
+mod overhead;
 mod quota;
 mod recoveries;
 mod report;
@@ -74,6 +75,8 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(250);
 /// What outlives sessions.
 struct Node {
     spec: NodeSpec,
+    /// For this process and its workers together. `spec` has the part that is for threads.
+    declared_memory_bytes: u64,
     clock: clock::Clock,
     method: moves::Method,
     turns: moves::Turns,
@@ -135,6 +138,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let node = Arc::new(Node {
         loader: Default::default(),
         spec,
+        declared_memory_bytes: args.declared_memory_bytes(),
         clock: clock::Clock::new(),
         method: args.move_method,
         turns: Default::default(),

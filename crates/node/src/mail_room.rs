@@ -6,7 +6,9 @@
 //!
 //! A sender could wait, but an allocation that is refused is lost. So a worker's room grows only
 //! while as much again stays free, in the quota and on the node, unless its threads are stuck.
+//! On the node it also needs memory for the copies that checkpoints and moves make of it.
 
+use crate::overhead::mail_cost_bytes;
 use crate::session::Session;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
@@ -61,6 +63,14 @@ impl Growth {
     /// What must be free for the room to grow by `bytes`.
     fn takes(self, bytes: u64) -> u64 {
         self.matched_bytes.map_or(bytes, |matched| matched + 2 * bytes)
+    }
+
+    /// As [`Growth::within`], for a node's memory, which must also hold the copies. A room that cannot
+    /// wait gets the least that it needs even without them, since the alternative is a deadlock.
+    fn within_node(self, session: &Session) -> u64 {
+        let steps = session.unneeded_bytes() / mail_cost_bytes(STEP_BYTES);
+        let needed_bytes = if self.matched_bytes.is_none() { self.least_bytes } else { 0 };
+        (steps * STEP_BYTES).max(needed_bytes).min(self.within(session.free_bytes()))
     }
 
     fn within(self, free_bytes: u64) -> u64 {
@@ -123,13 +133,13 @@ impl Session {
     fn grow_mail_room(&mut self, job: JobId) -> bool {
         // The job may have left while its grant was on the way.
         let Some(growth) = self.room(job).and_then(|room| room.growth()) else { return false };
-        let (tenant, free_bytes) = (self.hosted(job).job.tenant, self.free_bytes());
+        let (tenant, most_bytes) = (self.hosted(job).job.tenant, growth.within_node(self));
         let purse = self.tenant_purse(tenant);
-        let granted = growth.within(free_bytes.min((purse.leased() - purse.used()).bytes));
+        let granted = growth.within((purse.leased() - purse.used()).bytes).min(most_bytes);
         purse.spend(Amount::bytes(granted)).expect("that much is spare");
         self.quota.charged_bytes += granted;
         self.set_mail_charge(job, |charged| charged + granted);
-        granted < growth.within(free_bytes)
+        granted < most_bytes
     }
 
     fn set_mail_charge(&mut self, job: JobId, change: impl FnOnce(u64) -> u64) {
@@ -139,13 +149,14 @@ impl Session {
         if std::mem::replace(&mut room.charged_bytes, charged_bytes) != charged_bytes {
             room.still_since = Some(Instant::now());
             worker.process.set_mail_room(room.bytes());
+            self.count_overhead();
         }
     }
 
     /// What to ask the controller for.
     pub fn mail_want(&mut self, job: JobId) -> Option<Want> {
         let (tenant, growth) = (self.jobs.get(&job)?.job.tenant, self.room(job)?.growth()?);
-        let (most_bytes, purse) = (growth.within(self.free_bytes()), self.tenant_purse(tenant));
+        let (most_bytes, purse) = (growth.within_node(self), self.tenant_purse(tenant));
         let spare = Amount::bytes((purse.leased() - purse.used()).bytes);
         let short = |bytes| Amount::bytes(growth.takes(bytes)) - spare;
         let need = short(growth.least_bytes.min(most_bytes));

@@ -83,10 +83,6 @@ impl Session {
         Amount { threads: count, bytes: count * self.hosted(key.job).job.birth_bytes }
     }
 
-    pub fn free_bytes(&self) -> u64 {
-        self.node.spec.memory_bytes.saturating_sub(self.quota.charged_bytes)
-    }
-
     /// Sets the thread's part of the node's memory.
     pub fn set_charge(&mut self, key: ThreadKey, bytes: u64) {
         let old = std::mem::replace(&mut self.thread(key).copy.charge_bytes, bytes);
@@ -102,7 +98,9 @@ impl Session {
             self.stop_waiting_for_room(key);
             return true;
         }
-        if self.quota.cramped.insert(key, bytes).is_none() {
+        if bytes <= self.soon_free_bytes() {
+            self.stop_waiting_for_room(key);
+        } else if self.quota.cramped.insert(key, bytes).is_none() {
             self.urge_heartbeat.notify_one();
         }
         self.stir_at(key, Instant::now() + RETRY);
@@ -162,7 +160,7 @@ impl Session {
     fn price(&mut self, key: ThreadKey) -> Option<Amount> {
         let copy = &self.threads.get(&key)?.copy;
         match copy.wishes.need?.0 {
-            Need::Memory { charge_bytes } => {
+            Need::Memory { charge_bytes, .. } => {
                 Some(Amount::bytes(charge_bytes.saturating_sub(copy.charge_bytes)))
             }
             Need::Child => Some(self.tickets(key, 1)),
@@ -182,7 +180,7 @@ impl Session {
             return self.refuse(key, why.into());
         }
         let cap = self.hosted(key.job).job.spec.memory_cap_bytes;
-        if let (Need::Memory { charge_bytes }, Some(cap)) = (need, cap)
+        if let (Need::Memory { charge_bytes, .. }, Some(cap)) = (need, cap)
             && charge_bytes > cap.max(self.thread(key).copy.charge_bytes)
         {
             return self.refuse(
@@ -190,7 +188,7 @@ impl Session {
                 format!("the thread's memory is capped at {}; raise --memory", Size(cap)),
             );
         }
-        if let Need::Memory { charge_bytes } = need
+        if let Need::Memory { charge_bytes, .. } = need
             && charge_bytes > self.node.spec.memory_bytes
             && charge_bytes > self.roster.largest_memory_bytes()
         {
@@ -200,6 +198,10 @@ impl Session {
                  work among more threads, or add a larger node"
             );
             return self.refuse(key, why);
+        }
+        // Nobody is moved, and nobody waits, for memory that the thread only asks for ahead of need.
+        if matches!(need, Need::Memory { is_exact: false, .. }) && price.bytes > self.free_bytes() {
+            return self.refuse(key, "the node is full".into());
         }
         let mut purse = *self.purse(key);
         if purse.spend(price).is_err() {

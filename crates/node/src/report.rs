@@ -27,11 +27,11 @@ impl Session {
             jobs: loads.into_iter().chain(left).collect(),
             cpu_used: self.cpu_used(),
             cpu_spun: self.cpu_spun(),
-            memory_bytes: self.quota.charged_bytes,
+            memory_bytes: self.used_bytes(),
             memory_wanted_bytes: self
                 .quota
                 .wanted_bytes()
-                .saturating_add(mail_bytes.saturating_sub(self.free_bytes())),
+                .saturating_add(mail_bytes.saturating_sub(self.soon_free_bytes())),
             exposed_threads: exposed.into_iter().sum(),
             link_bits_per_s: self.node.link_bits_per_s(),
             unloaded_bytes: (self.threads.values())

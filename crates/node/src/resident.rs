@@ -53,6 +53,8 @@ pub struct LocalCopy {
     pub parked: Vec<Packet>,
     /// Its mail has been packed here before, so its records for moves may leave some out.
     pub has_luggage: bool,
+    /// Room for the mail that has come ahead of it, until it runs.
+    pub mail_leases: Vec<crate::overhead::Lease>,
     pub saving: crate::saves::Schedule,
     /// The convoy that is to take it.
     pub convoy: Option<u64>,
@@ -86,6 +88,7 @@ impl LocalCopy {
             wishes: Wishes::default(),
             parked: Vec::new(),
             has_luggage: false,
+            mail_leases: Vec::new(),
             saving: Default::default(),
             convoy: None,
             lending: false,

@@ -53,6 +53,7 @@ pub struct Session {
     pub saves: saves::State,
     pub sync: sync::State,
     pub warden: warden::State,
+    pub overhead: crate::overhead::State,
 }
 
 /// Runs tasks on a session, from any kernel thread. Once the session is over they are dropped.
@@ -133,6 +134,7 @@ impl Session {
             saves: Default::default(),
             sync: Default::default(),
             warden: Default::default(),
+            overhead: Default::default(),
         };
         (session, tasks)
     }

@@ -39,6 +39,9 @@ pub struct State {
 pub struct Scales {
     weighed_at_cpu: Duration,
     excess_bytes: u64,
+    /// All that the process held, and how much of that was beyond its charges.
+    pub footprint_bytes: u64,
+    pub uncharged_bytes: u64,
     /// At least the output and log that the node keeps for its threads.
     pub backlog_bytes: u64,
 }
@@ -77,6 +80,7 @@ impl Session {
                 self.kill_worker(job, &offence);
             }
         }
+        self.count_overhead();
         if self.greediest().is_some() {
             Vec::from_iter(self.jobs.keys().copied())
                 .into_iter()
@@ -91,7 +95,7 @@ impl Session {
         }
     }
 
-    fn weigh(&mut self, job: JobId, regardless: bool) {
+    pub fn weigh(&mut self, job: JobId, regardless: bool) {
         let hosted = self.jobs.get_mut(&job).expect("it was just listed");
         let Some(worker) = &mut hosted.worker else { return };
         let (scales, cpu_time) = (&mut worker.scales, worker.process.cpu_time());
@@ -111,7 +115,10 @@ impl Session {
         let due_bytes = hosted.charged_bytes + leaving_bytes + worker.mail_room.charged_bytes;
         // Page tables and stacks' rounding grow with the threads.
         let allowed_bytes = due_bytes + due_bytes / 16 + WORKER_BYTES + threads * THREAD_BYTES;
-        let held_bytes = worker.process.footprint_bytes() + scales.backlog_bytes;
+        let footprint_bytes = worker.process.footprint_bytes();
+        scales.footprint_bytes = footprint_bytes;
+        scales.uncharged_bytes = footprint_bytes.saturating_sub(due_bytes);
+        let held_bytes = footprint_bytes + scales.backlog_bytes;
         scales.excess_bytes = held_bytes.saturating_sub(allowed_bytes);
     }
 
@@ -133,7 +140,9 @@ impl Session {
         let excess =
             |hosted: &Hosted| Some((hosted.worker.as_ref()?.scales.excess_bytes, hosted.job.id));
         let all = self.jobs.values().filter_map(excess);
-        let room_bytes = self.free_bytes() + self.node.spec.memory_bytes / 4;
+        let capacity_bytes = self.node.spec.memory_bytes;
+        let room_bytes =
+            (capacity_bytes + capacity_bytes / 4).saturating_sub(self.quota.charged_bytes);
         all.clone().max().filter(|_| all.map(|(bytes, _)| bytes).sum::<u64>() > room_bytes)
     }
 

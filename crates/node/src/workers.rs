@@ -77,6 +77,7 @@ impl Session {
             scales: Scales::default(),
         });
         self.cpu.step_now();
+        self.count_overhead();
         Ok(())
     }
 
@@ -107,6 +108,10 @@ impl Session {
             let past = self.past_progress.entry(job).or_default();
             *past = past.saturating_add(worker.process.load().progress);
             self.urge_heartbeat.notify_one();
+            let dropping_bytes: u64 = worker.dropping.values().map(|it| it.charge_bytes).sum();
+            self.overhead.dropping_bytes -= dropping_bytes;
+            self.overhead.dying.insert(worker.serial, worker.process.footprint_bytes());
+            self.count_overhead();
         }
     }
 
@@ -129,6 +134,7 @@ impl Session {
         let dropping = worker.dropping.entry(key.thread).or_default();
         dropping.unanswered += 1;
         dropping.charge_bytes += charge_bytes;
+        self.overhead.dropping_bytes += charge_bytes;
         self.command(key, Command::Drop);
     }
 }
@@ -146,5 +152,7 @@ async fn listen(session: Handle, job: JobId, serial: u64, mut worker: Receiver, 
         if session.is_current_worker(job, serial) {
             session.kill_worker(job, "died");
         }
+        // The kernel frees a process's memory before it closes its sockets.
+        session.overhead.dying.remove(&serial);
     });
 }

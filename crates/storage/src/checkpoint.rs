@@ -24,7 +24,8 @@ pub struct Checkpoint {
     stack: Stack,
     stamp: Stamp,
     log_from: u64,
-    record: Bytes,
+    /// `None` if it is large. Only a restore needs it, and it has all the thread's mail.
+    record: Option<Bytes>,
     present: PageSet,
     /// One for each page of `present`, by address.
     places: Vec<Place>,
@@ -34,7 +35,10 @@ impl Checkpoint {
     pub(crate) fn open(store: &Arc<Store>, key: ThreadKey) -> Result<Option<Self>, Refusal> {
         let Some((stamp, log_from, image)) = store.image(key)? else { return Ok(None) };
         let stack = Stack { store: store.clone(), key, image };
-        let (present, record) = stack.head()?;
+        let (present, record) = match stack.image.head.pages {
+            0..=READ_SLOTS => stack.head().map(|(present, record)| (present, Some(record)))?,
+            _ => (stack.present()?, None),
+        };
         let places = stack.live_places(&present, 0)?;
         if places.len() as u64 != stack.image.present_pages {
             return Err(store.blame(key, &stack.image.head, Refusal::Corrupt));
@@ -51,13 +55,13 @@ impl Checkpoint {
         self.log_from
     }
 
-    pub fn record(&self) -> &Bytes {
-        &self.record
+    pub fn record(&self) -> Result<Bytes, Refusal> {
+        self.record.clone().map_or_else(|| Ok(self.stack.head()?.1), Ok)
     }
 
     /// Frees the record, which may be large, for one that is kept open only for its pages.
     pub fn drop_record(&mut self) {
-        self.record = Bytes::new();
+        self.record = None;
     }
 
     pub fn present(&self) -> &PageSet {
@@ -91,7 +95,13 @@ impl Checkpoint {
         let rest = &self.places[self.rank(address)..];
         let (now, later) =
             rest.split_at(rest.len().min(budget_bytes.div_ceil(PAGE_BYTES) as usize));
-        let cost = (now.len() * PAGE + self.record.len() + PAGE) as u64;
+        let Stack { store, key, image } = &self.stack;
+        if self.record.is_none() {
+            image
+                .scan_head(&store.heap, |_| ())
+                .map_err(|why| store.blame(*key, &image.head, why))?;
+        }
+        let cost = (now.len() as u64 + image.head.pages + 1) * PAGE_BYTES;
         *budget_bytes = budget_bytes.saturating_sub(cost);
         let mut block = Block::zeroed(now.len().min(READ_SLOTS as usize) * PAGE);
         now.chunks(READ_SLOTS as usize).try_for_each(|now| self.stack.read(now, &mut block))?;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_model::PageSet;
 use tidewater_protocol::chain::Refusal;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 const INDEX_ENTRY_BYTES: usize = 16;
 
@@ -42,14 +42,21 @@ impl Image {
     }
 
     pub fn read_head(&self, heap: &Heap) -> Result<(PageSet, Bytes), Refusal> {
-        let (present, checksum, rest) = self.read_head_trailer(heap)?;
-        let mut record = Vec::with_capacity(self.head.pages as usize * PAGE + rest.len());
-        read_slots(heap, self.head.span.slots().take(self.head.pages as usize), &mut record)?;
-        if xxh3_64(&record) != checksum {
-            return Err(Refusal::Corrupt);
-        }
-        record.extend_from_slice(&rest);
+        let mut record = Vec::with_capacity((self.head.pages as usize + 1) * PAGE);
+        let present = self.scan_head(heap, |part| record.extend_from_slice(part))?;
         Ok((present, record.into()))
+    }
+
+    /// Shows `sink` the record in parts, which may be believed only if this then succeeds.
+    pub fn scan_head(&self, heap: &Heap, mut sink: impl FnMut(&[u8])) -> Result<PageSet, Refusal> {
+        let (present, checksum, rest) = self.read_head_trailer(heap)?;
+        let mut found = Xxh3::new();
+        read_slots(heap, self.head.span.slots().take(self.head.pages as usize), |part| {
+            found.update(part);
+            sink(part);
+        })?;
+        sink(&rest);
+        if found.digest() == checksum { Ok(present) } else { Err(Refusal::Corrupt) }
     }
 
     fn read_head_trailer(&self, heap: &Heap) -> Result<(PageSet, u64, Bytes), Refusal> {
@@ -76,20 +83,6 @@ pub struct Place {
 }
 
 impl Piece {
-    pub fn write_head(
-        heap: &Arc<Heap>,
-        present: &PageSet,
-        record: &Bytes,
-    ) -> Result<Arc<Self>, Refusal> {
-        let (pages, rest) = record.as_chunks::<PAGE>();
-        let trailer = encode(&(present, xxh3_64(pages.as_flattened()), record.slice_ref(rest)));
-        let slots = pages.len() + trailer.len().div_ceil(PAGE);
-        let mut writer = LayerWriter::new(heap, slots as u64);
-        pages.iter().try_for_each(|page| writer.put(page))?;
-        (writer.pages, writer.trailer) = (pages.len() as u64, trailer);
-        writer.close()
-    }
-
     /// Where this layer's pages are, in the order that they were written.
     pub fn places(&self, heap: &Heap, layer: usize) -> Result<Vec<Place>, Refusal> {
         let index = self.read_trailer(heap)?;
@@ -103,28 +96,63 @@ impl Piece {
 
     fn read_trailer(&self, heap: &Heap) -> Result<Vec<u8>, Refusal> {
         let mut trailer = Vec::new();
-        read_slots(heap, self.span.slots().skip(self.pages as usize), &mut trailer)?;
+        let slots = self.span.slots().skip(self.pages as usize);
+        read_slots(heap, slots, |part| trailer.extend_from_slice(part))?;
         trailer.truncate(self.trailer_bytes as usize);
         (xxh3_64(&trailer) == self.trailer_checksum).then_some(trailer).ok_or(Refusal::Corrupt)
     }
 }
 
-/// Appends the slots' bytes, unchecked.
+/// Shows `sink` the slots' bytes, unchecked.
 fn read_slots(
     heap: &Heap,
     slots: impl Iterator<Item = u64>,
-    into: &mut Vec<u8>,
+    mut sink: impl FnMut(&[u8]),
 ) -> Result<(), Refusal> {
     let slots = Vec::from_iter(slots);
     let mut block = Block::new(slots.len() as u64);
-    into.reserve(slots.len() * PAGE);
     let extents = slots.chunk_by(|slot, next| slot + 1 == *next);
     for request in extents.flat_map(|extent| extent.chunks(BLOCK_SLOTS as usize)) {
         let pages = &mut block[..request.len() * PAGE];
         heap.read(request[0], pages)?;
-        into.extend_from_slice(pages);
+        sink(pages);
     }
     Ok(())
+}
+
+/// Writes a head. The record may come in parts, so that nobody need hold all of a large one.
+pub struct HeadWriter {
+    writer: LayerWriter,
+    checksum: Xxh3,
+    /// Less than a page, which ends the record so far.
+    rest: Vec<u8>,
+}
+
+impl HeadWriter {
+    /// `record_bytes` only sizes the buffer.
+    pub fn new(heap: &Arc<Heap>, record_bytes: usize) -> Self {
+        let writer = LayerWriter::new(heap, record_bytes.div_ceil(PAGE) as u64 + 1);
+        Self { writer, checksum: Xxh3::new(), rest: Vec::new() }
+    }
+
+    pub fn push(&mut self, mut part: &[u8]) -> Result<(), Refusal> {
+        while self.rest.len() + part.len() >= PAGE {
+            let (end_of_page, later) = part.split_at(PAGE - self.rest.len());
+            self.rest.extend_from_slice(end_of_page);
+            self.checksum.update(&self.rest);
+            self.writer.put(&self.rest)?;
+            self.writer.pages += 1;
+            self.rest.clear();
+            part = later;
+        }
+        self.rest.extend_from_slice(part);
+        Ok(())
+    }
+
+    pub fn finish(mut self, present: &PageSet) -> Result<Arc<Piece>, Refusal> {
+        self.writer.trailer = encode(&(present, self.checksum.digest(), Bytes::from(self.rest)));
+        self.writer.close()
+    }
 }
 
 /// Writes a layer, a block at a time. After an error it can only be dropped.

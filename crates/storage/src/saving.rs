@@ -8,7 +8,7 @@ use crate::{
     checkpoint::Stack,
     free_list::BLOCK_SLOTS,
     heap::SyncMark,
-    image::{Image, LayerWriter, Piece},
+    image::{HeadWriter, Image, LayerWriter},
     store::Store,
     table::Change,
 };
@@ -26,6 +26,7 @@ pub struct Saving {
     written: Vec<Range<u64>>,
     /// The first failure stays, and `commit` reports it too.
     writer: Result<LayerWriter, Refusal>,
+    head: Option<Box<HeadWriter>>,
 }
 
 /// A checkpoint that is written, but neither synced nor accepted. Dropping it abandons the save.
@@ -44,7 +45,7 @@ impl Saving {
     pub(crate) fn begin(store: &Arc<Store>, key: ThreadKey, save: Save) -> Result<Self, Refusal> {
         store.ledger.lock().table.admits(key, &save)?;
         let (mark, writer) = (store.heap.mark(), Ok(LayerWriter::new(&store.heap, BLOCK_SLOTS)));
-        Ok(Self { store: store.clone(), key, save, mark, written: Vec::new(), writer })
+        Ok(Self { store: store.clone(), key, save, mark, written: Vec::new(), writer, head: None })
     }
 
     /// Adds `pages`, whose contents are `bytes`. A later write of a page wins.
@@ -61,14 +62,24 @@ impl Saving {
         result.inspect_err(|refusal| self.writer = Err(refusal.clone()))
     }
 
+    /// Adds the next part of the record, ahead of the last, which [`Saving::finish`] takes.
+    pub fn write_record(&mut self, part: &[u8]) -> Result<(), Refusal> {
+        let head =
+            self.head.get_or_insert_with(|| HeadWriter::new(&self.store.heap, part.len()).into());
+        head.push(part).inspect_err(|refusal| self.writer = Err(refusal.clone()))
+    }
+
     /// `present` is every page that the thread has, whether or not it was written here.
     /// `log_from` replaces the one given at the start, since a live capture learns it only now.
     pub fn finish(self, record: Bytes, present: PageSet, log_from: u64) -> Finished {
-        let Self { store, key, save, mark, written, writer } = self;
+        let Self { store, key, save, mark, written, writer, head } = self;
         let save = Save { log_from, ..save };
         Finished(writer.and_then(|writer| {
             let layers = writer.finish()?.into_iter().collect();
-            let head = Piece::write_head(&store.heap, &present, &record)?;
+            let mut head =
+                head.map_or_else(|| HeadWriter::new(&store.heap, record.len()), |it| *it);
+            head.push(&record)?;
+            let head = head.finish(&present)?;
             let image = Image { head, layers, present_pages: present.bytes() / PAGE_BYTES };
             Ok(Written { key, save, mark, image, inherited: present.difference(&written.into()) })
         }))

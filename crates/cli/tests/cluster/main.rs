@@ -18,6 +18,7 @@ mod health;
 mod hostile;
 mod lazy;
 mod mail;
+mod memory;
 mod methods;
 mod moving;
 mod mpi;

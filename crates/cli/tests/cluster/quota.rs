@@ -132,8 +132,9 @@ fn a_thread_that_would_outgrow_every_node_is_refused_instead_of_waiting() {
         layout.nodes.iter_mut().for_each(|node| node.memory_bytes = 256 * MIB);
     });
     let job = cluster.submit(&launch(&rust("greedy"), 1, &["memory", "16"]));
-    assert_eq!(cluster.lines(job, 1), ["rank 0 got 15"]);
-    until("it is told why", || cluster.stderr(job).contains("the largest node has 256MiB"));
+    // A node of that size keeps 52 MiB for itself.
+    assert_eq!(cluster.lines(job, 1), ["rank 0 got 12"]);
+    until("it is told why", || cluster.stderr(job).contains("the largest node has 204MiB"));
 }
 
 /// Nodes of these sizes, each with a job whose rank 0 has reserved so much. The first job has

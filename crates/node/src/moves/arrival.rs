@@ -81,8 +81,8 @@ impl Session {
                 job.id
             )));
         }
-        if offer.charge_bytes > self.free_bytes() {
-            let (free, wanted) = (Size(self.free_bytes()), Size(offer.charge_bytes));
+        if offer.charge_bytes > self.soon_free_bytes() {
+            let (free, wanted) = (Size(self.soon_free_bytes()), Size(offer.charge_bytes));
             return Err(Some(format!(
                 "{name} is full: it has {free} free, and thread {} needs {wanted}; \
                  choose another node",
@@ -94,7 +94,8 @@ impl Session {
             .jobs
             .get(&job.id)
             .is_some_and(|hosted| !hosted.claims.rivals(key.thread, &offer.extents).is_empty());
-        if to != self.seat || contested || self.has_ended(job.id) {
+        let is_early = offer.charge_bytes > self.free_bytes();
+        if to != self.seat || contested || is_early || self.has_ended(job.id) {
             return Err(None);
         }
         self.admit(key, job);
@@ -107,6 +108,18 @@ impl Session {
         self.set_charge(key, offer.charge_bytes);
         self.claim_extents(key, offer.extents.clone());
         Ok(self.begin_errand(key, Kind::Arrival))
+    }
+
+    /// An offer does not say how much mail its thread has, so room is found as each piece comes.
+    pub(super) fn reserve_for_mail(&mut self, key: ThreadKey, bytes: u64) -> Result<(), String> {
+        let lease = self.lease_for_arriving_mail(bytes).ok_or_else(|| {
+            let (name, thread) = (&self.node.spec.name, key.thread);
+            format!(
+                "{name} is full: it has no room for thread {thread}'s mail; choose another node"
+            )
+        })?;
+        self.thread(key).copy.mail_leases.push(lease);
+        Ok(())
     }
 
     pub(super) fn land(
@@ -172,6 +185,12 @@ impl Session {
     }
 
     pub fn on_running(&mut self, key: ThreadKey) {
+        let leases = std::mem::take(&mut self.thread(key).copy.mail_leases);
+        if !leases.is_empty() {
+            self.weigh(key.job, true);
+            self.count_overhead();
+        }
+        drop(leases);
         let now = self.node.clock.now();
         let landing = self.thread(key).copy.arrival.as_mut().expect("it has landed");
         // The machines' own clocks miss the time in transit, and wall clocks may differ: take

@@ -5,7 +5,7 @@
 
 use super::arrival::Released;
 use super::turns::{Turn, Way};
-use crate::errand::{CalledOff, Errand, Waiting};
+use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Waiting};
 use crate::session::{Handle, Session};
 use crate::streams::{Offer, Receipt, Release, Shipment, chunk_buffer, read_pages};
 use crate::{Node, holder};
@@ -207,6 +207,16 @@ impl Lane<'_> {
     fn on_luggage(&mut self, thread: ThreadId, bytes: Bytes) -> Result<(), CalledOff> {
         let arriving = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
         arriving.luggage_bytes += bytes.len() as u64;
+        let len = bytes.len() as u64;
+        // A little mail fits in what every worker has for nothing.
+        if arriving.luggage_bytes > CHUNK_BYTES
+            && let Err(why) = arriving.errand.query(move |it, key| it.reserve_for_mail(key, len))?
+        {
+            arriving.errand.post(Session::lose);
+            self.arriving.remove(&thread);
+            self.receipts.send(Receipt::Refused(thread, Some(why)));
+            return Ok(());
+        }
         arriving.errand.post(|session, key| session.command(key, Command::Luggage(bytes)));
         Ok(())
     }

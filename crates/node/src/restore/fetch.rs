@@ -132,7 +132,7 @@ fn load_from_disk(node: &Node, plans: Vec<Plan>) {
         else {
             continue;
         };
-        let head = holder::head(&checkpoint);
+        let Some(head) = holder::head(&checkpoint) else { continue };
         // Without the kernel's help a thread cannot run before it has all its pages.
         if node.post_copy {
             if plan.prepare(&head).is_ok() {

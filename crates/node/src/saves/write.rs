@@ -5,6 +5,7 @@
 
 use crate::errand::{CHUNK_BYTES, CalledOff, Errand};
 use crate::holder::{self, Intake};
+use crate::overhead::Lease;
 use crate::streams::{Committed, Deposit, Opening, chunk_buffer};
 use crate::{Node, session::Session};
 use std::io;
@@ -18,8 +19,11 @@ use tidewater_transport::{BulkReader, BulkWriter, Flow, Hurry};
 
 /// No more than this is worth writing ahead of the pause.
 const ENOUGH_BYTES: u64 = 16 << 20;
-/// The most that is buffered. Beyond it, a thread stays stopped while its pages are written.
+/// The most that is buffered, if the node has that much free. Beyond it, a thread stays stopped while
+/// its pages are written.
 const BUFFER_BYTES: u64 = 128 << 20;
+/// The node's reserve covers a buffer this small.
+const UNCOUNTED_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fate {
@@ -176,7 +180,11 @@ impl Crew {
         reach(Step::Captured);
         let rest = precopy.missing(&scan.present, &scan.written);
         let mut buffered = Vec::new();
-        let streamed_bytes = rest.bytes().saturating_sub(BUFFER_BYTES);
+        let lease = match rest.bytes().min(BUFFER_BYTES) {
+            0..=UNCOUNTED_BYTES => Lease::default(),
+            wanted => errand.query(move |session, _| session.lease_page_buffer(wanted))?,
+        };
+        let streamed_bytes = rest.bytes().saturating_sub(lease.bytes.max(UNCOUNTED_BYTES));
         for (pages, at) in rest.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES as usize)) {
             if at < streamed_bytes {
                 self.stream(errand, &pages)?;

@@ -136,8 +136,14 @@ impl ThreadIo {
     }
 
     /// Raises the thread's charge. When this is called must depend on the thread's history alone.
-    pub fn try_memory(&mut self, charge_bytes: u64, fx: &mut Effects) -> Poll<Result<(), String>> {
-        self.call(fx, |io, fx| match ready!(io.ask_node(Need::Memory { charge_bytes }, fx)) {
+    pub fn try_memory(
+        &mut self,
+        charge_bytes: u64,
+        is_exact: bool,
+        fx: &mut Effects,
+    ) -> Poll<Result<(), String>> {
+        let need = Need::Memory { charge_bytes, is_exact };
+        self.call(fx, |io, fx| match ready!(io.ask_node(need, fx)) {
             Entry::Memory(asked, answer) if asked == charge_bytes => Poll::Ready(answer),
             _ => io.asked_otherwise(fx),
         })

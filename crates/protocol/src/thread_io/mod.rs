@@ -302,7 +302,7 @@ impl ThreadIo {
                     fx.wake |= io.output.is_full();
                     io.output.stored(mark);
                 }
-                (Command::Memory(answer), Some(Need::Memory { charge_bytes })) => {
+                (Command::Memory(answer), Some(Need::Memory { charge_bytes, .. })) => {
                     io.answered(Entry::Memory(charge_bytes, answer), fx);
                 }
                 (Command::Child(answer), Some(Need::Child)) => {

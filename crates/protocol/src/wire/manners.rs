@@ -35,7 +35,7 @@ impl FromWorker {
                     && chunk.stream.name_bytes() <= Stream::LONGEST_NAME_BYTES
             }
             Event::Log { from: number, .. }
-            | Event::Need(Need::Memory { charge_bytes: number }) => *number < LARGEST_NUMBER,
+            | Event::Need(Need::Memory { charge_bytes: number, .. }) => *number < LARGEST_NUMBER,
             Event::Fault { wanted, .. } => !wanted.is_empty() && wanted.end <= EXTENT_SPACE.end,
             _ => true,
         };

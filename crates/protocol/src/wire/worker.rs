@@ -202,8 +202,9 @@ pub enum Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Need {
-    /// Raise the thread's charge to this. The worker has checked the thread's own cap.
-    Memory { charge_bytes: u64 },
+    /// Raise the thread's charge to this. The worker has checked the thread's own cap. Unless the
+    /// request `is_exact`, it is a step ahead of need, and a refusal is followed by one that is.
+    Memory { charge_bytes: u64, is_exact: bool },
     /// Quota and an id for a child.
     Child,
     /// An extent of this class.

@@ -88,7 +88,7 @@ fn a_long_record_comes_back_whole_or_not_at_all() {
         let [heap, journal] = ["heap", "journal"].map(|it| fs::read(dir.path().join(it)).unwrap());
         let read = |heap: &[u8]| {
             let checkpoint = Sample::open(dir.path(), heap, &journal).open_checkpoint(KEY)?;
-            Ok(checkpoint.unwrap().record().to_vec())
+            Ok(checkpoint.unwrap().record()?.to_vec())
         };
 
         assert_eq!(read(&heap), Ok(record));
@@ -156,13 +156,36 @@ fn a_torn_append_is_dropped_and_leaves_nothing_to_confuse_later_ones() {
     }
 }
 
+#[test]
+fn a_large_record_that_came_in_parts_is_whole_and_its_rot_is_found() {
+    let dir = tempdir().unwrap();
+    let chains = Chains::open(&dir).unwrap();
+    let record = Vec::from_iter((0..3_000_001_u32).map(|at| (at % 251) as u8));
+    let save = Save { epoch: EPOCH, stamp: stamp(1), base: None, log_from: 0, keep: None };
+    let mut saving = chains.begin(KEY, save).unwrap();
+    let (parts, last) = record.split_at(2_999_000);
+    parts.chunks(70_001).for_each(|part| saving.write_record(part).unwrap());
+    let finished = saving.finish(last.to_vec().into(), PageSet::default(), 0);
+    assert_eq!(chains.commit(vec![finished]), [Ok(())]);
+    assert!(chains.open_checkpoint(KEY).unwrap().unwrap().record().unwrap() == record);
+
+    let read = |name| fs::read(dir.path().join(name)).unwrap();
+    let (heap, journal) = (read("heap"), read("journal"));
+    let at = heap.windows(200).position(|bytes| bytes == &record[..200]).unwrap();
+    let (rotten, [read_dir, scrubbed_dir]) =
+        (flipped(&heap, at), [(); 2].map(|()| tempdir().unwrap()));
+    let checkpoint = Sample::open(read_dir.path(), &rotten, &journal).open_checkpoint(KEY);
+    assert_eq!(checkpoint.unwrap().unwrap().record(), Err(Refusal::Corrupt));
+    assert_eq!(Sample::open(scrubbed_dir.path(), &rotten, &journal).scrub(u64::MAX), [KEY]);
+}
+
 /// If this fails, the format has changed: raise its version, and say how old stores are handled.
 #[test]
-fn the_format_is_still_version_2() {
+fn the_format_is_still_version_4() {
     let Sample { heap, journal, .. } = Sample::new();
     let payloads = journal[512..6 * 512].chunks(512).flat_map(|sector| &sector[..504]);
     let bytes: Vec<u8> = payloads.chain(&heap).copied().collect();
-    assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (2, 10550763491911536254));
+    assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (4, 13615289942660923491));
 }
 
 proptest::proptest! {

@@ -109,7 +109,7 @@ impl Memory {
     pub fn check(&self, chains: &Chains, key: ThreadKey) -> Result<(), Refusal> {
         let checkpoint = chains.open_checkpoint(key)?.expect("the checkpoint has vanished");
         assert_eq!(checkpoint.stamp(), stamp(self.number));
-        assert_eq!((checkpoint.record(), checkpoint.present()), (&self.record(), &self.present()));
+        assert_eq!((checkpoint.record()?, checkpoint.present()), (self.record(), &self.present()));
         for chunk in self.present().chunks(300 * PAGE_BYTES) {
             let mut bytes = vec![0; chunk.bytes() as usize];
             checkpoint.read(&chunk, &mut bytes)?;

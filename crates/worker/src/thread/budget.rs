@@ -68,7 +68,7 @@ impl Thread {
             } else {
                 step_ahead(used_bytes, extra_bytes).min(cap)
             };
-            let answer = ready(self.io.try_memory(asked, fx))?;
+            let answer = ready(self.io.try_memory(asked, asked == wanted, fx))?;
             budget.asking_exactly = answer.is_err() && asked > wanted;
             match answer {
                 Ok(()) => self.set_charge(asked),

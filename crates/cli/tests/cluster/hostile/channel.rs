@@ -211,7 +211,7 @@ fn random_event(rng: &mut StdRng) -> Event {
         12..15 => Event::Whole { stalled: Duration::from_secs(a) },
         15..22 => Event::Log { from: b * u64::from(flag && a < 2), bytes: bytes.into() },
         22..28 => Event::WantSave { urgent: flag },
-        28..34 => Event::Need(Need::Memory { charge_bytes: a }),
+        28..34 => Event::Need(Need::Memory { charge_bytes: a, is_exact: a % 2 == 0 }),
         34..39 => Event::Need(Need::Extent { len: a }),
         39..44 => Event::Need(Need::Child),
         44..49 => Event::Shrunk { charge_bytes: a },

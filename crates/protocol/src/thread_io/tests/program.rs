@@ -133,7 +133,7 @@ impl Program {
                 assert_eq!(status, [0, 0]);
             }
             Call::Clock => self.learn(ready!(io.try_clock(fx.now.as_nanos() as u64, fx))),
-            Call::Memory => self.learn(ready!(io.try_memory(self.state, fx)).is_ok().into()),
+            Call::Memory => self.learn(ready!(io.try_memory(self.state, true, fx)).is_ok().into()),
             Call::Checkpoint => {
                 ready!(io.try_checkpoint(fx));
                 self.checkpoints_returned += 1;

@@ -282,10 +282,10 @@ impl Rig {
                 }
                 vec![Command::Stored(Mark::default().after(&seen.output))]
             }
-            Event::Need(Need::Memory { charge_bytes }) if charge_bytes > quota_bytes => {
+            Event::Need(Need::Memory { charge_bytes, .. }) if charge_bytes > quota_bytes => {
                 vec![Command::Memory(Err("the quota is used up".into()))]
             }
-            Event::Need(Need::Memory { charge_bytes }) => {
+            Event::Need(Need::Memory { charge_bytes, .. }) => {
                 (seen.charge_bytes, seen.needs) = (charge_bytes, seen.needs + 1);
                 vec![Command::Memory(Ok(()))]
             }

@@ -1,0 +1,123 @@
+//! A node holds no more memory than it declared.
+
+use crate::support::{
+    TestCluster, launch,
+    programs::{behave, compiled, rust},
+    system::status_number,
+    until,
+};
+use std::{
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+use tidewater_client::Launch;
+
+const MIB: u64 = 1 << 20;
+
+/// What the node and its workers cost the machine, by the kernel's count. Workers map the node's own
+/// executable, and each of their threads the same program, so their files are not counted again.
+fn held_bytes(cluster: &TestCluster, node: &str) -> u64 {
+    let kib = |pid, field| status_number(pid, field).unwrap_or(0);
+    let own = |pid| ["RssAnon", "RssShmem", "VmPTE"].map(|field| kib(pid, field));
+    let pid = cluster.pid(node).unwrap();
+    let processes = cluster.workers(node).into_iter().chain([pid]);
+    (processes.flat_map(own).sum::<u64>() + kib(pid, "RssFile")) << 10
+}
+
+/// Runs `work`, and returns the most that the node held meanwhile.
+fn peak_bytes(cluster: &TestCluster, node: &str, work: impl FnOnce() + Send) -> u64 {
+    thread::scope(|scope| {
+        let (work, mut peak) = (scope.spawn(work), 0);
+        while !work.is_finished() {
+            peak = peak.max(held_bytes(cluster, node));
+            thread::sleep(Duration::from_millis(1));
+        }
+        peak
+    })
+}
+
+#[test]
+fn a_full_node_stays_within_its_memory_while_large_heaps_come_and_go() {
+    const DECLARED_BYTES: u64 = 1200 * MIB;
+    let cluster = TestCluster::with(3, |layout| layout.nodes[0].memory_bytes = DECLARED_BYTES);
+    cluster.tidewater("drain node-0").ok();
+    let start = |ranks: u64, mib: &str| {
+        let checkpoint_every = Some(Duration::from_secs(2));
+        let job = cluster
+            .submit(&Launch { checkpoint_every, ..launch(&behave(), ranks, &["hold", mib]) });
+        until("it is full", || (0..ranks).all(|rank| !cluster.stdout_of(job, rank).is_empty()));
+        job
+    };
+    let (large, lone, small) = (start(2, "500"), start(1, "500"), start(60, "4"));
+    cluster.tidewater("undrain node-0").ok();
+    let goes = |job, rank, to| cluster.client().move_threads(job, to, Some(vec![rank])).is_ok();
+
+    let peak = peak_bytes(&cluster, "node-0", || {
+        assert!(goes(large, 0, "node-0") && goes(large, 1, "node-0"));
+        assert!((0..60).any(|rank| !goes(small, rank, "node-0")), "the node never filled");
+        // Three threads compete for two places, so one is always knocking when another leaves.
+        let (visits, done) = (AtomicU64::new(0), AtomicBool::new(false));
+        thread::scope(|scope| {
+            for (job, rank, home) in
+                [(large, 0, "node-1"), (large, 1, "node-2"), (lone, 0, "node-2")]
+            {
+                let (visits, done) = (&visits, &done);
+                scope.spawn(move || {
+                    while !done.load(Relaxed) {
+                        if goes(job, rank, "node-0") {
+                            thread::sleep(Duration::from_millis(500));
+                            goes(job, rank, home);
+                            done.store(visits.fetch_add(1, Relaxed) >= 12, Relaxed);
+                        }
+                    }
+                });
+            }
+        });
+    });
+    assert!(peak <= DECLARED_BYTES, "the node held {} MiB", peak / MIB);
+    assert!(peak > DECLARED_BYTES / 10 * 9, "only {} MiB were used", peak / MIB);
+    assert_eq!(cluster.threads_restored(), 0);
+}
+
+#[test]
+fn mail_and_its_checkpoints_stay_within_a_nodes_memory() {
+    const DECLARED_BYTES: u64 = 400 * MIB;
+    for (ranks, pieces, kib) in [(100, "200", "64"), (5, "20", "20000")] {
+        let cluster = TestCluster::with(2, |layout| {
+            layout.nodes.iter_mut().for_each(|node| node.memory_bytes = DECLARED_BYTES);
+        });
+        let spray = launch(&rust("spray"), ranks, &[pieces, kib]);
+        let job =
+            cluster.submit(&Launch { checkpoint_every: Some(Duration::from_millis(500)), ..spray });
+        let peaks = thread::scope(|scope| {
+            let watch = |node| {
+                let cluster = &cluster;
+                scope.spawn(move || peak_bytes(cluster, node, || drop(cluster.succeeded(job))))
+            };
+            ["node-0", "node-1"].map(watch).map(|peak| peak.join().unwrap())
+        });
+        eprintln!("the nodes held {:?} MiB", peaks.map(|peak| peak / MIB));
+        assert!(peaks.iter().all(|&peak| peak <= DECLARED_BYTES), "the nodes held {peaks:?}");
+        assert_eq!(cluster.threads_restored(), 0);
+    }
+}
+
+#[test]
+fn a_thread_that_fits_does_not_wait_for_the_step_that_it_asks_for_ahead_of_need() {
+    let cluster = TestCluster::with(2, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.memory_bytes = 1024 * MIB);
+    });
+    let capacity_mib = cluster.client().nodes().unwrap()[0].memory_capacity_bytes / MIB;
+    // Each has a node to itself, with room for its last megabyte, but not for a step of 64.
+    let mib = capacity_mib - 100;
+    let ballast = cluster.submit(&launch(&behave(), 2, &["hold", "60"]));
+    for rank in 0..2 {
+        cluster.client().move_threads(ballast, &format!("node-{rank}"), Some(vec![rank])).unwrap();
+    }
+    until("they are full", || (0..2).all(|rank| !cluster.stdout_of(ballast, rank).is_empty()));
+    let job = cluster.submit(&launch(&compiled("hold.c"), 1, &[&mib.to_string()]));
+    until("it has its last megabyte", || cluster.running(job)[0].memory_bytes > (mib + 1) * MIB);
+    let decisions = cluster.client().decisions(0).unwrap();
+    assert!(!decisions.iter().any(|it| it.reason.contains("wait for")), "{decisions:?}");
+}
