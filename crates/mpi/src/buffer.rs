@@ -3,10 +3,11 @@
 //! Invariant: a [`Buffer`] is valid for as long as it is used. The standard makes the program
 //! promise that, so making one is unsafe and using one is not.
 
+use crate::constants::MPI_BYTE;
 use crate::datatype::Datatype;
 use crate::process::fatal;
 use alloc::{borrow::Cow, rc::Rc, vec, vec::Vec};
-use core::{ffi::c_void, ptr, slice};
+use core::{ffi::c_void, ops::Range, ptr, slice};
 
 #[derive(Clone)]
 pub struct Buffer {
@@ -54,6 +55,23 @@ impl Buffer {
     pub unsafe fn part(&self, first: isize, count: usize) -> Self {
         let address = self.address.wrapping_offset(first * self.datatype.extent);
         Self { address, count, ..self.clone() }
+    }
+
+    /// Some of its own elements.
+    pub fn slice(&self, range: Range<usize>) -> Self {
+        assert!(range.start <= range.end && range.end <= self.count);
+        // SAFETY: they are this buffer's.
+        unsafe { self.part(range.start as isize, range.len()) }
+    }
+
+    /// The same memory as plain bytes, if it is one run.
+    pub fn as_bytes(&self) -> Option<Self> {
+        (self.len() > 0 && self.datatype.is_dense(self.count)).then(|| Self {
+            address: self.address.wrapping_offset(self.datatype.runs[0].0),
+            count: self.len(),
+            datatype: Datatype::get(MPI_BYTE),
+            ..self.clone()
+        })
     }
 
     /// The length of its message.

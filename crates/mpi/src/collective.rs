@@ -1,10 +1,13 @@
-//! The collectives that move data, each in a logarithmic number of steps.
+//! The collectives that move data, each in a logarithmic number of steps while that is what costs most.
+//! Long data instead takes the way that puts the fewest bytes on any one link.
 //!
 //! Every receive names its sender, so none is logged. Blocks travel with their lengths, which makes
 //! the `v` forms the same as the plain ones.
 
 use crate::buffer::Buffer;
 use crate::communicator::Communicator;
+use crate::constants::MPI_BYTE;
+use crate::datatype::Datatype;
 use alloc::{vec, vec::Vec};
 use core::iter::successors;
 
@@ -12,6 +15,8 @@ use core::iter::successors;
 const RELAYED_BYTES: usize = 512;
 /// Among this few ranks, relaying saves no steps.
 const FEW_RANKS: usize = 4;
+/// A block of this length takes longer to transfer than a step takes to begin.
+pub const LONG_BLOCK_BYTES: usize = 16 << 10;
 
 impl Communicator {
     /// 1, 2, 4 and so on, below the size.
@@ -31,6 +36,9 @@ impl Communicator {
     }
 
     pub fn broadcast(&self, root: usize, buffer: &Buffer) {
+        if self.size() > FEW_RANKS && buffer.len() >= self.size() * 4 * LONG_BLOCK_BYTES {
+            return self.broadcast_in_blocks(root, buffer);
+        }
         let (parent, children) = self.tree(root);
         if let Some(parent) = parent {
             self.take_into(parent, buffer);
@@ -38,6 +46,45 @@ impl Communicator {
         if !children.is_empty() {
             let bytes = buffer.packed();
             children.iter().rev().for_each(|&distance| self.put(self.ahead(distance), &bytes));
+        }
+    }
+
+    /// The root gives each rank one block, and those go round the ring. So no rank sends the data
+    /// more than twice, where a tree's root sends it once for each level.
+    fn broadcast_in_blocks(&self, root: usize, buffer: &Buffer) {
+        let scratch = buffer
+            .as_bytes()
+            .is_none()
+            .then(|| Buffer::scratch(buffer.len(), Datatype::get(MPI_BYTE)));
+        let bytes = scratch.clone().or(buffer.as_bytes()).expect("it is one or the other");
+        let edge = |rank| rank * bytes.count / self.size();
+        let blocks =
+            Vec::from_iter((0..self.size()).map(|rank| bytes.slice(edge(rank)..edge(rank + 1))));
+        if self.rank == root {
+            scratch.inspect(|scratch| scratch.unpack(&buffer.packed()));
+            (1..self.size())
+                .map(|at| self.ahead(at))
+                .for_each(|to| self.put(to, &blocks[to].packed()));
+            // It has every block, so it is sent none, and its buffer is only read.
+            (0..self.size() - 1)
+                .for_each(|step| self.put(self.ahead(1), &blocks[self.behind(step)].packed()));
+            return;
+        }
+        self.take_into(root, &blocks[self.rank]);
+        for step in 0..self.size() - 1 {
+            if self.ahead(1) != root {
+                self.put(self.ahead(1), &blocks[self.behind(step)].packed());
+            }
+            self.take_into(self.behind(1), &blocks[self.behind(step + 1)]);
+        }
+        scratch.inspect(|scratch| buffer.unpack(&scratch.packed()));
+    }
+
+    /// Passes blocks round the ring, straight between their places. This rank's own is in place.
+    pub fn all_gather_in_place(&self, blocks: &[Buffer]) {
+        for step in 0..self.size() - 1 {
+            self.put(self.ahead(1), &blocks[self.behind(step)].packed());
+            self.take_into(self.behind(1), &blocks[self.behind(step + 1)]);
         }
     }
 
@@ -99,11 +146,12 @@ impl Communicator {
             let bundle = self.take(self.behind(distance));
             moving().zip(blocks(&bundle)).for_each(|(at, block)| held[at] = block.into());
         }
-        for to in (0..self.size()).map(|at| self.ahead(at)).filter(|&to| is_direct(&from[to])) {
+        for to in (1..self.size()).map(|at| self.ahead(at)).filter(|&to| is_direct(&from[to])) {
             self.put(to, &from[to].packed());
         }
         for (at, block) in held.iter().enumerate() {
             match self.behind(at) {
+                own if at == 0 => into[own].unpack(&from[own].packed()),
                 sender if is_direct(&into[sender]) => self.take_into(sender, &into[sender]),
                 sender => into[sender].unpack(block),
             }

@@ -5,8 +5,10 @@
 //! rank and in every run.
 
 use crate::buffer::Buffer;
+use crate::collective::LONG_BLOCK_BYTES;
 use crate::communicator::Communicator;
 use crate::operation::Operation;
+use alloc::vec::Vec;
 use core::mem::swap;
 
 impl Communicator {
@@ -28,35 +30,59 @@ impl Communicator {
         (self.rank == root).then_some(total)
     }
 
-    /// Recursive doubling. The ranks beyond a power of two first pair up with a neighbour.
-    pub fn all_reduce(&self, mine: &Buffer, operation: &Operation) -> Buffer {
-        let (mut total, mut other) = working_pair(mine);
+    /// Replaces this rank's operand by the result. The ranks beyond a power of two first pair up with
+    /// a neighbour. The rest then combine with a partner at each distance in turn.
+    pub fn all_reduce(&self, total: &Buffer, operation: &Operation) {
         let players = 1 << self.size().ilog2();
         let pairs = self.size() - players;
         let paired = self.rank < 2 * pairs;
         if paired && self.rank.is_multiple_of(2) {
             self.put(self.rank + 1, &total.packed());
-            self.take_into(self.rank + 1, &total);
-            return total;
+            return self.take_into(self.rank + 1, total);
         }
         if paired {
-            self.take_into(self.rank - 1, &other);
-            operation.apply(&other, &total);
+            self.combine_with(self.rank - 1, total, operation);
         }
         let place = if paired { self.rank / 2 } else { self.rank - pairs };
-        for partner in self.distances().filter(|&step| step < players).map(|step| place ^ step) {
-            let partner = if partner < pairs { 2 * partner + 1 } else { partner + pairs };
-            self.put(partner, &total.packed());
-            self.take_into(partner, &other);
-            if partner > self.rank {
-                swap(&mut total, &mut other);
-            }
-            operation.apply(&other, &total);
-        }
+        let partners = self.distances().filter(|&step| step < players).map(|step| place ^ step);
+        let partners = partners.map(|at| if at < pairs { 2 * at + 1 } else { at + pairs });
+        self.combine_in_turn(&Vec::from_iter(partners), total, operation);
         if paired {
             self.put(self.rank - 1, &total.packed());
         }
-        total
+    }
+
+    /// Partners combine all of a short operand, which is recursive doubling. They take half each of a
+    /// long one, and swap results at the end, as Rabenseifner does. The brackets are the same.
+    fn combine_in_turn(&self, partners: &[usize], total: &Buffer, operation: &Operation) {
+        let Some((&partner, later)) = partners.split_first() else { return };
+        if total.len() < 4 * LONG_BLOCK_BYTES || total.count < 2 {
+            self.put(partner, &total.packed());
+            self.combine_with(partner, total, operation);
+            return self.combine_in_turn(later, total, operation);
+        }
+        let (mut kept, mut given) =
+            (total.slice(0..total.count / 2), total.slice(total.count / 2..total.count));
+        if partner < self.rank {
+            swap(&mut kept, &mut given);
+        }
+        self.put(partner, &given.packed());
+        self.combine_with(partner, &kept, operation);
+        self.combine_in_turn(later, &kept, operation);
+        self.put(partner, &kept.packed());
+        self.take_into(partner, &given);
+    }
+
+    /// Receives a rank's operand, and combines it into `total`.
+    fn combine_with(&self, rank: usize, total: &Buffer, operation: &Operation) {
+        let other = Buffer::scratch(total.count, total.datatype.clone());
+        self.take_into(rank, &other);
+        if rank < self.rank {
+            operation.apply(&other, total);
+        } else {
+            operation.apply(total, &other);
+            total.unpack(&other.packed());
+        }
     }
 
     /// The result for the ranks up to this one, itself included.

@@ -22,6 +22,12 @@ pub async fn serve(node: Arc<Node>, mut incoming: Incoming) {
                     on_request(&node, request, responder)
                 }
             }),
+            Inbound::Direct { role, invitation, link } => {
+                if may_say(role, false) {
+                    post(&node, move |session| session.add_link(invitation.from, invitation, link));
+                }
+                Ok(())
+            }
             Inbound::Stream(stream) if !may_say(stream.role(), false) => Ok(()),
             Inbound::Stream(stream) => {
                 let node = node.clone();

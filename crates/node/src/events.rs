@@ -29,6 +29,7 @@ impl Session {
         let (thread, event) = match message {
             FromWorker::Mail(packets) => return self.route(job, packets, None),
             FromWorker::MailWant(want) => return self.on_mail_want(job, want),
+            FromWorker::LinkClosed(link) => return self.on_link_closed(job, link),
             FromWorker::Thread(thread, event) => (thread, event),
         };
         let dropping = &mut self.hosted(job).worker.as_mut().expect("it is current").dropping;

@@ -36,6 +36,7 @@ mod jobs;
 mod lazy;
 mod lease;
 mod link;
+mod links;
 mod locations;
 mod mail;
 mod mail_room;

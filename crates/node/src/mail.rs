@@ -61,7 +61,7 @@ impl Session {
         }
         let mut local = Vec::new();
         let mut remote: BTreeMap<(NodeId, u8), Vec<Packet>> = BTreeMap::new();
-        let mut corrected = None;
+        let (mut corrected, mut offered) = (None, None);
         for packet in packets {
             let [from, to] = [packet.from, packet.to].map(|thread| ThreadKey { job, thread });
             if let Some((origin, 0)) = via {
@@ -78,6 +78,11 @@ impl Session {
                         let wrong = self.seat.node;
                         self.notify(origin, &Notice::Misdirected { key: to, wrong, better });
                     }
+                    if let Some(location) = better.filter(|_| via.is_none())
+                        && offered.replace(to) != Some(to)
+                    {
+                        self.offer_route(job, to.thread, location);
+                    }
                     match (better, self.hops(from, via)) {
                         (Some((node, _)), hops @ ..=MAX_HOPS) => {
                             remote.entry((node, hops)).or_default().push(packet)
@@ -88,9 +93,15 @@ impl Session {
                 }
             }
         }
+        if let Some((origin, 0)) = via {
+            self.count_mail(job, origin, local.len());
+        }
         self.pass_to_worker(job, local);
         let origin = via.map_or(self.seat.node, |(origin, _)| origin);
         for ((node, hops), packets) in remote {
+            if hops == 0 {
+                self.count_mail(job, node, packets.len());
+            }
             self.pass_to_node(node, job, (origin, hops), packets);
         }
     }

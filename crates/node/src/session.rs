@@ -7,7 +7,7 @@
 use crate::jobs::Hosted;
 use crate::locations::Locations;
 use crate::resident::Resident;
-use crate::{Node, cpu, mail, moves, output, quota, restore, saves, sync, warden};
+use crate::{Node, cpu, links, mail, moves, output, quota, restore, saves, sync, warden};
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -45,6 +45,7 @@ pub struct Session {
     serial: u64,
 
     pub cpu: cpu::State,
+    pub links: links::State,
     pub mail: mail::State,
     pub moves: moves::State,
     pub output: output::State,
@@ -126,6 +127,7 @@ impl Session {
             stirred: Default::default(),
             alarms: Default::default(),
             serial: 0,
+            links: Default::default(),
             mail: Default::default(),
             moves: Default::default(),
             output: Default::default(),
@@ -172,6 +174,7 @@ impl Session {
     fn follow_through(&mut self) {
         let now = Instant::now();
         self.watch_workers(now);
+        self.tend_links(now);
         while let Some(&(when, key)) = self.alarms.first()
             && when <= now
         {

@@ -30,6 +30,7 @@ pub mod job_recovery;
 pub mod lanes;
 pub mod leases;
 pub mod ledger;
+pub mod link_shares;
 pub mod postcopy;
 pub mod precopy;
 pub mod purse;

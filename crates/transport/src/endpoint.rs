@@ -4,8 +4,9 @@ use crate::bulk::Streams;
 use crate::inbox::Inbox;
 use crate::listener::{self, Listener};
 use crate::message::Pool;
-use crate::pace::Pacer;
-use crate::{BulkStream, Credentials, Error, Flow, Incoming, decode};
+use crate::pace::{Meter, Pacer};
+use crate::tls::{self, Purpose};
+use crate::{BulkStream, Credentials, DirectLink, Error, Flow, Incoming, Invitation, decode};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::runtime::{Builder, Handle};
@@ -35,6 +36,9 @@ struct Parts {
     address: SocketAddr,
     pool: Pool,
     streams: Arc<Streams>,
+    credentials: Credentials,
+    meter: Arc<Meter>,
+    background: Handle,
     /// The background thread runs until this is dropped.
     _running: oneshot::Sender<()>,
 }
@@ -59,9 +63,13 @@ impl Endpoint {
         let streams = Streams::new(credentials.clone(), inbox.clone(), background.clone(), pacer);
         let pool =
             Pool::new(credentials.clone(), owner.clone(), meter.clone(), options.max_connections);
-        let listener = Listener { credentials, inbox, meter, streams: streams.clone(), owner };
+        let parts =
+            Parts { address, pool, streams, credentials, meter, background, _running: running };
+        let Parts { credentials, meter, streams, background, .. } = &parts;
+        let (credentials, meter, streams) = (credentials.clone(), meter.clone(), streams.clone());
+        let listener = Listener { credentials, inbox, meter, streams, owner };
         background.spawn(listener.run(socket));
-        Ok((Self(Arc::new(Parts { address, pool, streams, _running: running })), incoming))
+        Ok((Self(Arc::new(parts)), incoming))
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -99,6 +107,16 @@ impl Endpoint {
     ) -> Result<R, Error> {
         let reply = tokio::time::timeout(timeout, self.0.pool.call(to, request)?).await;
         decode(&reply.map_err(|_| Error::TimedOut { to: to.into(), timeout })??)
+    }
+
+    /// Makes a connection for two workers. The one at this end must be the first to write on it.
+    pub async fn invite(&self, to: &str, invitation: Invitation) -> io::Result<DirectLink> {
+        let (to, own, meter) = (to.to_owned(), self.0.credentials.clone(), self.0.meter.clone());
+        let dialling = self.0.background.spawn(async move {
+            let (channel, ()) = tls::dial(&to, &own, Purpose::Direct(invitation)).await?;
+            DirectLink::new(channel.socket, meter)
+        });
+        dialling.await?
     }
 
     /// Opens a bulk stream. This blocks, as the stream does, so call it on an ordinary thread.

@@ -3,7 +3,7 @@
 //! The queue is bounded in bytes. When it is full a notice is lost, a call fails as unanswered and a
 //! stream is closed: a connection is never left unread, so replies and liveness keep flowing.
 
-use crate::{BulkStream, MAX_MESSAGE_BYTES, Responder, Role};
+use crate::{BulkStream, DirectLink, Invitation, MAX_MESSAGE_BYTES, Responder, Role};
 use bytes::Bytes;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,6 +15,7 @@ pub enum Inbound {
     Notice { role: Role, bytes: Bytes },
     Call { role: Role, bytes: Bytes, responder: Responder },
     Stream(BulkStream),
+    Direct { role: Role, invitation: Invitation, link: DirectLink },
 }
 
 impl Inbound {
@@ -23,7 +24,7 @@ impl Inbound {
             Self::Notice { bytes, .. } | Self::Call { bytes, .. } => {
                 size_of::<Self>() + bytes.len()
             }
-            Self::Stream(_) => 256 << 10,
+            Self::Stream(_) | Self::Direct { .. } => 256 << 10,
         }
     }
 }

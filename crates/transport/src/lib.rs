@@ -1,10 +1,11 @@
-//! How nodes and controllers talk: one port, mutual TLS 1.3, three kinds of traffic.
+//! How nodes and controllers talk: one port, mutual TLS 1.3, four kinds of traffic.
 //!
 //! | traffic | call | promise |
 //! |---|---|---|
 //! | notices | [`Endpoint::send`] | at most once, in order while the connection lasts |
 //! | calls | [`Endpoint::call`] | at most once, in order, ahead of queued notices |
 //! | bulk | [`Endpoint::open`] | a byte stream each way, on a connection of its own |
+//! | direct | [`Endpoint::invite`] | a bare connection, for two workers to use |
 //!
 //! Nothing is ever resent here. A call that fails may still have been carried out.
 //!
@@ -15,6 +16,7 @@
 mod bulk;
 mod congestion;
 mod credentials;
+mod direct;
 mod endpoint;
 mod error;
 mod inbox;
@@ -25,6 +27,7 @@ mod tls;
 
 pub use bulk::{Abort, BulkReader, BulkStream, BulkWriter, Class, Flow, Hurry, Urge};
 pub use credentials::{Authority, Credentials, Role};
+pub use direct::{DirectLink, Invitation};
 pub use endpoint::{Endpoint, Options};
 pub use error::Error;
 pub use inbox::{Inbound, Incoming};

@@ -8,7 +8,7 @@ use crate::error::warn_sparingly;
 use crate::inbox::Inbox;
 use crate::pace::Meter;
 use crate::tls::{self, Purpose};
-use crate::{Credentials, message};
+use crate::{Credentials, DirectLink, Inbound, message};
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -84,6 +84,15 @@ impl Listener {
                     message::serve(channel, inbox, &meter).await
                 };
                 served.spawn_on(serve, &self.owner)
+            }
+            Purpose::Direct(invitation) => {
+                let (mut channel, inbox, meter) = (channel, self.inbox.clone(), self.meter.clone());
+                served.spawn(async move {
+                    channel.welcome(&()).await?;
+                    let link = DirectLink::new(channel.socket, meter)?;
+                    inbox.deliver(Inbound::Direct { role: channel.role, invitation, link });
+                    Ok(())
+                })
             }
             Purpose::Tether { id, pacing } => {
                 served.spawn(self.streams.clone().accept_tether(id, pacing, channel))

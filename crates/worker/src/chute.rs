@@ -51,6 +51,16 @@ impl Chute {
         self.door.load(SeqCst) == door as u32
     }
 
+    /// Whether the first runner is about to look for mail.
+    pub fn is_watched(&self) -> bool {
+        self.door_is(Door::Watched)
+    }
+
+    /// Whether it will look soon enough, unasked.
+    pub fn is_minded(&self) -> bool {
+        [Door::Watched as u32, Door::Ajar as u32].contains(&self.door.load(SeqCst))
+    }
+
     pub fn set_door(&self, door: Door) {
         if !self.door_is(door) {
             self.door.store(door as u32, SeqCst);

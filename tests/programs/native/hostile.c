@@ -17,6 +17,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <time.h>
+#include <tidewater.h>
 #include <unistd.h>
 
 #define PAGE 4096l
@@ -174,11 +175,43 @@ static void stall(void) {
     spin_for_ever(frames, len);
 }
 
+static void exchange(long rounds) {
+    static long count;
+    for (long heard, end = count + rounds; count < end; count++) {
+        tw_port_send(0, !tw_me(), &count, sizeof count);
+        if (tw_port_recv(0, !tw_me(), TW_FOREVER, &heard, sizeof heard, NULL) || heard != count) exit(71);
+    }
+}
+
+/* link: two ranks talk until their workers are linked. Then they try to turn each descriptor to other
+ * ends, write rubbish on it, and talk on. */
+static void link_(void) {
+    char rubbish[4096] = "\x40\0\0\0";
+    struct sockaddr elsewhere = {AF_INET, {0, 22, 127, 0, 0, 1}}, nowhere = {AF_UNSPEC};
+    long unlimited = -1;
+    for (int pause = 0; pause < 20; pause++) exchange(50), usleep(100000);
+    for (int fd = 2; fd < 32; fd++) {
+        attempt("disconnecting", RAW(SYS_connect, fd, &nowhere, sizeof nowhere));
+        attempt("connecting", RAW(SYS_connect, fd, &elsewhere, sizeof elsewhere));
+        attempt("fast open", RAW(SYS_sendto, fd, "x", 1, MSG_FASTOPEN, &elsewhere, sizeof elsewhere));
+        attempt("binding", RAW(SYS_bind, fd, &elsewhere, sizeof elsewhere));
+        attempt("listening", RAW(SYS_listen, fd, 1));
+        attempt("lifting its pacing", RAW(SYS_setsockopt, fd, SOL_SOCKET, SO_MAX_PACING_RATE, &unlimited, 8));
+        attempt("blocking its node", RAW(SYS_fcntl, fd, F_SETFL, 0));
+        attempt("copying it", RAW(SYS_dup, fd));
+        RAW(SYS_sendto, fd, rubbish, sizeof rubbish, MSG_NOSIGNAL);
+    }
+    exchange(1000);
+    say("done");
+    for (;;) exchange(50), usleep(10000);
+}
+
 int main(int argc, char **argv) {
     const char *what = argc > 1 ? argv[1] : "";
     args = argv + 2;
     take_over();
     if (!strcmp(what, "reach")) reach();
+    if (!strcmp(what, "link")) link_();
     if (!strcmp(what, "scribble")) scribble();
     if (!strcmp(what, "hoard")) hoard();
     if (!strcmp(what, "speak")) speak();

@@ -99,6 +99,13 @@ fn every_family_of_calls_agrees_with_openmpi_at_any_size() {
 }
 
 #[test]
+fn collectives_on_long_data_agree_with_openmpi() {
+    for ranks in [1, 2, 5, 8] {
+        Case { source: "long.c", ranks, argument: "" }.agrees_with_open_mpi();
+    }
+}
+
+#[test]
 fn a_cpp_task_farm_agrees_with_openmpi() {
     FARM.agrees_with_open_mpi();
 }

@@ -1,6 +1,7 @@
 //! Collective calls: which of their arguments count on which rank, and `MPI_IN_PLACE`.
 
 use super::*;
+use crate::collective::LONG_BLOCK_BYTES;
 use crate::operation::{Operation, USER_FUNCTIONS, UserFunction};
 
 type MPI_User_function = void;
@@ -58,6 +59,10 @@ unsafe fn scatter(from: Blocks, mine: Option<Buffer>, root: int, comm: MPI_Comm)
 unsafe fn all_gather(mine: Option<Buffer>, into: Blocks, comm: MPI_Comm) {
     let comm = Communicator::get(comm);
     let into = into.of(&comm);
+    if into.iter().map(Buffer::len).sum::<usize>() >= comm.size() * LONG_BLOCK_BYTES {
+        mine.inspect(|mine| into[comm.rank].unpack(&mine.packed()));
+        return comm.all_gather_in_place(&into);
+    }
     let all = comm.all_gather(mine.as_ref().unwrap_or(&into[comm.rank]).packed().into());
     into.iter().zip(all).for_each(|(into, block)| into.unpack(&block));
 }
@@ -169,8 +174,10 @@ calls! {
         comm: MPI_Comm,
     ) {
         let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
-        let total = Communicator::get(comm).all_reduce(&mine, &Operation::new(op, datatype));
-        into.unpack(&total.packed());
+        if mine.address != into.address {
+            into.unpack(&mine.packed());
+        }
+        Communicator::get(comm).all_reduce(&into, &Operation::new(op, datatype));
     }
 
     fn MPI_Scan as mpi_scan_(

@@ -36,6 +36,14 @@ pub enum ToWorker {
     Recoveries(u64),
     /// No more room for mail can be had for now, so every thread should keep less.
     Cramped,
+    /// A connection to another worker of the job has just been passed, as a descriptor.
+    Link {
+        id: LinkId,
+        secret: [u8; 32],
+        is_dialler: bool,
+    },
+    /// Mail for this thread, which was last heard of at this epoch, may go straight over that link.
+    Route(ThreadId, Epoch, LinkId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -124,7 +132,16 @@ pub enum FromWorker {
     Mail(Vec<Packet>),
     /// The room for mail is nearly full. It is repeated for as long as anything is held up.
     MailWant(MailWant),
+    /// The link has failed, or its keys are worn out.
+    LinkClosed(LinkId),
 }
+
+/// Names a direct connection between two workers, at one of its ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LinkId(pub u64);
+
+/// A worker has no more links than this. Mail to its other peers goes through its node.
+pub const MOST_LINKS: usize = 32;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct MailWant {

@@ -39,6 +39,7 @@ impl Machine {
                     Inbound::Notice { bytes, .. } => {
                         endpoint.send(&decode::<String>(&bytes).unwrap(), &0_u64);
                     }
+                    Inbound::Direct { .. } => {}
                     Inbound::Stream(stream) => {
                         let receive = receive.clone();
                         thread::spawn(move || receive(stream));

@@ -24,13 +24,23 @@ impl Status {
     }
 }
 
-pub(super) fn status(socket: &TcpStream) -> io::Result<Status> {
+fn info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
     // SAFETY: `tcp_info` is nothing but integers, for which zero is a value.
     let mut info: libc::tcp_info = unsafe { mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
     let (fd, into) = (socket.as_raw_fd(), (&raw mut info).cast());
     // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
     check(unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, into, &mut length) })?;
+    Ok(info)
+}
+
+/// The bytes that the peer has acknowledged, and those that have come from it.
+pub(crate) fn transferred_bytes(socket: &TcpStream) -> io::Result<(u64, u64)> {
+    info(socket).map(|info| (info.tcpi_bytes_acked, info.tcpi_bytes_received))
+}
+
+pub(super) fn status(socket: &TcpStream) -> io::Result<Status> {
+    let info = info(socket)?;
     Ok(Status {
         acknowledged_bytes: info.tcpi_bytes_acked,
         backlogged: info.tcpi_notsent_bytes > 0 && info.tcpi_state != TCP_CLOSE,
@@ -40,7 +50,7 @@ pub(super) fn status(socket: &TcpStream) -> io::Result<Status> {
 }
 
 /// An infinite rate turns pacing off.
-pub(super) fn set_pacing_rate(socket: &TcpStream, payload_bytes_per_s: f64) -> io::Result<()> {
+pub(crate) fn set_pacing_rate(socket: &TcpStream, payload_bytes_per_s: f64) -> io::Result<()> {
     let rate = payload_bytes_per_s as u64;
     let (fd, from, length) = (socket.as_raw_fd(), (&raw const rate).cast(), size_of::<u64>() as _);
     // SAFETY: the kernel reads `length` bytes, which is the size of `rate`.

@@ -33,6 +33,7 @@ pub(crate) enum Purpose {
     Bulk {
         tether: u128,
     },
+    Direct(crate::Invitation),
 }
 
 /// An authenticated connection.

@@ -67,6 +67,7 @@ pub struct Worker {
     pid: Pid,
     page: Arc<SharedPage>,
     memory: Memory,
+    link_hatch: UnixDatagram,
     /// The last load, and the wrapping integrals that it was worked out from.
     seen: Mutex<(Load, [u64; 2])>,
 }
@@ -94,7 +95,9 @@ impl Worker {
         page.set_mail_room(u64::MAX);
         let (channel, their_channel) = UnixStream::pair()?;
         let (hatch, their_hatch) = UnixDatagram::pair()?;
-        descriptors::send(&hatch, &[page_file.as_fd()])?;
+        let (link_hatch, their_link_hatch) = UnixDatagram::pair()?;
+        link_hatch.shutdown(std::net::Shutdown::Read)?;
+        descriptors::send(&hatch, &[page_file.as_fd(), their_link_hatch.as_fd()])?;
         let mut child = Command::new(&setup.exe)
             .args(["worker", &setup.job.id.to_string()])
             .env_clear()
@@ -118,7 +121,11 @@ impl Worker {
         };
         let (sender, receiver) = channel::open(channel, pid, &greeting, page.clone())?;
         let memory = Memory::new(pid, hatch);
-        Ok((Self { _child: child, pid, page, memory, seen: Mutex::default() }, sender, receiver))
+        Ok((
+            Self { _child: child, pid, page, memory, link_hatch, seen: Mutex::default() },
+            sender,
+            receiver,
+        ))
     }
 
     /// No thread runs an instruction after `deadline`, on [`lease_clock`]. To be sure of that,
@@ -130,6 +137,11 @@ impl Worker {
     /// Sets the Unix time at which [`lease_clock`] read zero. At first the wall clock says.
     pub fn set_clock_origin(&self, origin: Duration) {
         self.page.set_clock_origin(origin);
+    }
+
+    /// Passes the worker a socket. `ToWorker::Link` must follow, if this succeeds.
+    pub fn pass_link(&self, socket: impl AsFd) -> io::Result<()> {
+        descriptors::send(&self.link_hatch, &[socket.as_fd()])
     }
 
     /// Has the worker pace itself to this many CPUs.

@@ -40,6 +40,7 @@ impl Control {
 
     pub fn run(mut self) -> ! {
         loop {
+            self.world.links.flush_deferred(&self.world.uplink);
             let flushed = self.world.uplink.flush();
             let readable = self.sleep(flushed);
             for id in self.world.timers.take_due(lease_clock()) {
@@ -55,19 +56,27 @@ impl Control {
     }
 
     /// Returns whether the node has something to say.
-    fn sleep(&self, flushed: bool) -> bool {
+    fn sleep(&mut self, flushed: bool) -> bool {
         let uplink = &self.world.uplink;
         let wanted = if flushed { PollFlags::IN } else { PollFlags::IN | PollFlags::OUT };
-        let mut watched =
-            [PollFd::new(&uplink.socket, wanted), PollFd::new(&uplink.bell, PollFlags::IN)];
+        let of_links =
+            if self.world.take_watch_of_links() { PollFlags::IN } else { PollFlags::empty() };
+        let mut watched = [
+            PollFd::new(&uplink.socket, wanted),
+            PollFd::new(&uplink.bell, PollFlags::IN),
+            PollFd::new(&self.world.links.epoll, of_links),
+        ];
         let timeout = self.world.timers.watch().map(|at| at.saturating_sub(lease_clock()));
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        match poll(&mut watched, timeout.as_ref()) {
+        match poll(&mut watched[..if of_links.is_empty() { 2 } else { 3 }], timeout.as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => panic!("the control thread cannot wait: {error}"),
         }
         if !watched[1].revents().is_empty() {
             uplink.answer_bell();
+        }
+        if !watched[2].revents().is_empty() && self.courier.poll_links() {
+            self.courier.serve_links();
         }
         !watched[0].revents().difference(PollFlags::OUT).is_empty()
     }
@@ -114,9 +123,14 @@ impl Control {
                     self.broadcast(|| Input::Gone(peer));
                 }
             }
+            ToWorker::Link { id, secret, is_dialler } => {
+                self.world.links.add(id, &secret, is_dialler, &self.world.uplink)
+            }
+            ToWorker::Route(thread, epoch, link) => self.world.links.set_route(thread, epoch, link),
             ToWorker::Cramped => self.broadcast(|| Input::Cramped),
             ToWorker::Recoveries(count) => {
                 if self.world.recoveries.swap(count, SeqCst) != count {
+                    self.world.links.forget_routes();
                     self.broadcast(|| Input::Recoveries);
                 }
             }
@@ -132,6 +146,7 @@ impl Control {
     fn finish_work(&mut self) {
         self.courier.fx.now = lease_clock();
         self.courier.make_rounds();
+        self.courier.flush_links(false);
         self.world.queue.find_runners(mem::take(&mut self.courier.woken));
     }
 }

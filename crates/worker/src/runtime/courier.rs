@@ -5,6 +5,7 @@
 //! their order. No seat is ever waited for while another is held.
 
 use super::World;
+use super::direct::{Link, Ready};
 use super::slot::{Input, Occupant, Seat, Slot};
 use crate::kernel::lease_clock;
 use parking_lot::MutexGuard;
@@ -15,12 +16,17 @@ use tidewater_model::ThreadId;
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::worker::{Command, FromWorker, Packet, ToWorker};
 
+const LINK_BURST: u32 = 8;
+
 pub struct Courier {
     world: &'static World,
     pub fx: Effects,
     /// Slots that were given input, which someone must now serve.
     rounds: Vec<Arc<Slot>>,
     for_node: Vec<Packet>,
+    /// Links that were given mail. The courier's owner decides when they are flushed.
+    unflushed: Vec<Arc<Link>>,
+    ready_links: Vec<Ready>,
     /// Something was queued for the node. The courier's owner decides when it is sent.
     pub has_news: bool,
     /// How many threads were made runnable. The courier's owner decides when to find them runners.
@@ -29,8 +35,8 @@ pub struct Courier {
 
 impl Courier {
     pub fn new(world: &'static World) -> Self {
-        let (fx, rounds, for_node) = Default::default();
-        Self { world, fx, rounds, for_node, has_news: false, woken: 0 }
+        let (fx, rounds, for_node, unflushed, ready_links) = Default::default();
+        Self { world, fx, rounds, for_node, unflushed, ready_links, has_news: false, woken: 0 }
     }
 
     pub fn command(&mut self, id: ThreadId, command: Command) {
@@ -56,12 +62,60 @@ impl Courier {
     /// The node knows which threads it has given this worker, so any other's mail is stale.
     pub fn deliver(&mut self, packets: Vec<Packet>) {
         for packet in packets {
-            if let Some(bytes) = self.world.mail_lacks(&packet) {
-                self.has_news |= self.world.ask_for_mail_room(bytes, lease_clock());
-            } else if let Some(slot) = self.find(packet.to) {
-                self.post(slot, Input::Packet(packet));
+            if !self.world.links.is_empty() {
+                self.world.links.doubt_route(packet.from, packet.epoch);
+            }
+            self.deliver_one(packet);
+        }
+    }
+
+    /// Gives the packet back if its thread is not here.
+    fn deliver_one(&mut self, packet: Packet) -> Option<Packet> {
+        let Some(slot) = self.find(packet.to) else { return Some(packet) };
+        match self.world.mail_lacks(&packet) {
+            Some(bytes) => self.has_news |= self.world.ask_for_mail_room(bytes, lease_clock()),
+            None => self.post(slot, Input::Packet(packet)),
+        }
+        None
+    }
+
+    /// Whether any link needs attention.
+    pub fn poll_links(&mut self) -> bool {
+        if self.ready_links.is_empty() {
+            self.world.links.poll(&mut self.ready_links);
+        }
+        !self.ready_links.is_empty()
+    }
+
+    /// Attends to the links that the last poll found.
+    pub fn serve_links(&mut self) {
+        let World { links, uplink, .. } = self.world;
+        while let Some(ready) = self.ready_links.pop() {
+            links.serve(&ready, uplink, |packet| self.deliver_one(packet));
+        }
+    }
+
+    /// With `is_busy`, a link that has had a burst of writes is left to the control thread, which
+    /// gathers what follows into fewer.
+    pub fn flush_links(&mut self, is_busy: bool) {
+        let World { links, uplink, .. } = self.world;
+        if self.unflushed.is_empty() {
+            return;
+        }
+        for link in self.unflushed.drain(..) {
+            if !is_busy {
+                link.burst.store(0, Relaxed);
+            }
+            match link.burst.fetch_add(1, Relaxed) {
+                ..LINK_BURST => links.flush(&link, uplink),
+                _ => links.defer(link, uplink),
             }
         }
+        self.world.see_that_links_are_watched();
+    }
+
+    pub fn has_unflushed_links(&self) -> bool {
+        !self.unflushed.is_empty()
     }
 
     /// When this returns, all that was in the chute is in inboxes, whoever took it out.
@@ -149,7 +203,11 @@ impl Courier {
             None if self.world.gone.lock().contains(&packet.to) => {
                 self.post(sender.clone(), Input::Gone(packet.to))
             }
-            None => self.for_node.push(packet),
+            None => match self.world.links.queue(packet) {
+                Ok(link) if self.unflushed.iter().any(|other| other.id == link.id) => {}
+                Ok(link) => self.unflushed.push(link),
+                Err(packet) => self.for_node.push(packet),
+            },
         }
     }
 

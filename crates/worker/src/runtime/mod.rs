@@ -9,6 +9,7 @@
 
 mod control;
 mod courier;
+mod direct;
 mod mail_room;
 mod pacer;
 mod porter;
@@ -48,4 +49,5 @@ struct World {
     pacer: pacer::Pacer,
     timers: timers::Timers,
     uplink: uplink::Uplink,
+    links: direct::Links,
 }

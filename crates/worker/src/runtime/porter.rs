@@ -6,6 +6,7 @@
 //! partner or a crowded machine costs next to nothing.
 
 use super::World;
+use super::courier::Courier;
 use crate::chute::Door;
 use crate::kernel::lease_clock;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,13 +35,15 @@ pub struct Porter {
 
 impl Porter {
     /// Waits for mail or to be called for, and says so, or until a signal.
-    pub fn rest(&mut self, world: &World) -> bool {
+    pub fn rest(&mut self, world: &World, courier: &mut Courier) -> bool {
         let chute = &world.page.chute;
-        let is_wanted = || !chute.is_empty() || world.queue.is_called_for(PORTER);
+        let mut is_wanted =
+            || !chute.is_empty() || world.queue.is_called_for(PORTER) || courier.poll_links();
         chute.set_door(Door::Watched);
-        if !self.spin(world, is_wanted) {
+        if !self.spin(world, &mut is_wanted) {
             chute.set_door(Door::Asleep);
             if !is_wanted() {
+                world.see_that_links_are_watched();
                 chute.sleep();
             }
             chute.set_door(Door::Watched);
@@ -50,7 +53,7 @@ impl Porter {
         wanted
     }
 
-    fn spin(&mut self, world: &World, is_wanted: impl Fn() -> bool) -> bool {
+    fn spin(&mut self, world: &World, mut is_wanted: impl FnMut() -> bool) -> bool {
         let began = lease_clock();
         let longest = match began.saturating_sub(self.woke_at) {
             work if work <= SHORT_WORK => SPIN,

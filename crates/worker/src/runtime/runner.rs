@@ -27,6 +27,10 @@ const HANDOFFS_TO_TRUST: u8 = 32;
 /// bursts this long. Busier traffic is left to the control thread, which gathers it into fewer writes.
 const DIRECT_WRITE_GAP: Duration = Duration::from_micros(20);
 const DIRECT_WRITE_BURST: u32 = 8;
+/// A write to a link counts as part of a burst if it comes this soon after the last.
+const LINK_WRITE_GAP: Duration = Duration::from_micros(3);
+/// The first runner looks at the links between a thread's calls, but no more often than this.
+const LINK_POLL_GAP: Duration = Duration::from_micros(20);
 
 pub struct Runner {
     world: &'static World,
@@ -37,6 +41,8 @@ pub struct Runner {
     cleared: bool,
     /// When its writes so far will have been paid for.
     writes_paid_at: Duration,
+    links_polled_at: Duration,
+    links_flushed_at: Duration,
     porter: Option<Porter>,
 }
 
@@ -64,7 +70,18 @@ impl Runner {
         }
         let courier = Courier::new(world);
         let (writes_paid_at, porter) = (Duration::ZERO, (index == PORTER).then(Porter::default));
-        Ok(Self { world, index, station, courier, timer, cleared: false, writes_paid_at, porter })
+        Ok(Self {
+            world,
+            index,
+            station,
+            courier,
+            timer,
+            cleared: false,
+            writes_paid_at,
+            links_polled_at: Duration::ZERO,
+            links_flushed_at: Duration::ZERO,
+            porter,
+        })
     }
 
     pub fn run(mut self) -> ! {
@@ -90,6 +107,7 @@ impl Runner {
             self.stand_down();
             if self.porter.is_some() {
                 self.world.page.chute.set_door(Door::Shut);
+                self.world.see_that_links_are_watched();
                 self.fetch_mail();
             }
             self.world.queue.find_runners(mem::take(&mut self.courier.woken));
@@ -100,7 +118,7 @@ impl Runner {
     fn rest(&mut self) {
         // The timer is left on until it fires, since most rests are shorter than a tick.
         while !match &mut self.porter {
-            Some(porter) => porter.rest(self.world),
+            Some(porter) => porter.rest(self.world, &mut self.courier),
             None => self.world.queue.rest(self.index),
         } {
             if self.station.take_interrupt() {
@@ -115,9 +133,11 @@ impl Runner {
 
     fn fetch_mail(&mut self) {
         self.courier.empty_chute();
+        self.courier.serve_links();
         self.courier.fx.now = lease_clock();
+        self.links_polled_at = self.courier.fx.now;
         self.courier.make_rounds();
-        self.tell_node();
+        self.send_mail_and_news();
     }
 
     /// Before a thread runs: mail may lie in the chute meanwhile only if no thread is waiting.
@@ -126,6 +146,7 @@ impl Runner {
         let nobody_waits = || page.runnable_now() >= self.world.slot_count.load(Relaxed);
         if self.porter.is_some() {
             page.chute.set_door(if nobody_waits() { Door::Ajar } else { Door::Shut });
+            self.world.see_that_links_are_watched();
             self.courier.empty_chute();
         }
     }
@@ -152,6 +173,7 @@ impl Runner {
         slot.runner.store(Slot::NO_RUNNER, Release);
         let door = if self.porter.is_some() { Door::Watched } else { Door::Shut };
         if leaving == Leaving::Stopped && self.world.page.chute.change_door(Door::Ajar, door) {
+            self.world.see_that_links_are_watched();
             self.courier.empty_chute();
         }
         seat.queued = leaving != Leaving::Stopped;
@@ -165,7 +187,7 @@ impl Runner {
         }
         self.courier.leave(slot, seat);
         self.courier.make_rounds();
-        self.tell_node();
+        self.send_mail_and_news();
     }
 
     fn run_thread(&mut self, slot: &Arc<Slot>, seat: &mut Seat) -> Leaving {
@@ -175,6 +197,11 @@ impl Runner {
             self.courier.fx.now = now;
             if self.porter.is_some() {
                 self.courier.empty_chute();
+                if now >= self.links_polled_at + LINK_POLL_GAP {
+                    self.links_polled_at = now;
+                    self.courier.poll_links();
+                    self.courier.serve_links();
+                }
             }
             self.courier.serve(slot, seat);
             let (true, Some(thread)) = (seat.wants_cpu(), seat.thread()) else {
@@ -195,7 +222,7 @@ impl Runner {
             let woken_before = self.courier.woken;
             self.mind_the_door();
             self.courier.make_rounds();
-            self.tell_node();
+            self.send_mail_and_news();
             if self.courier.woken > woken_before {
                 if seat.handoffs < HANDOFFS_TO_TRUST || woke_at.is_some() {
                     self.world.queue.find_runners(mem::take(&mut self.courier.woken));
@@ -228,7 +255,11 @@ impl Runner {
         leaving
     }
 
-    fn tell_node(&mut self) {
+    fn send_mail_and_news(&mut self) {
+        if self.courier.has_unflushed_links() {
+            self.courier.flush_links(self.courier.fx.now < self.links_flushed_at + LINK_WRITE_GAP);
+            self.links_flushed_at = lease_clock();
+        }
         if mem::take(&mut self.courier.has_news) {
             let now = self.courier.fx.now;
             let limit = now + DIRECT_WRITE_GAP * DIRECT_WRITE_BURST;

@@ -10,17 +10,21 @@ use crate::kernel::{pagemap::PAGEMAP_SCAN, userfault::WORKER_REQUESTS};
 use crate::probe::ARCH_SET_CPUID;
 use landlock::{ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, Scope};
 use seccompiler::{
-    BpfProgram, SeccompAction, SeccompCmpArgLen::Dword, SeccompCmpOp, SeccompCondition,
-    SeccompFilter, SeccompRule, TargetArch,
+    BpfProgram, SeccompAction,
+    SeccompCmpArgLen::{Dword, Qword},
+    SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule, TargetArch,
 };
 use std::collections::BTreeMap;
 use std::error::Error;
 
-const ALWAYS_ALLOWED: [i64; 19] = [
+const ALWAYS_ALLOWED: [i64; 22] = [
     libc::SYS_read,
     libc::SYS_write,
     libc::SYS_writev,
-    libc::SYS_sendto,
+    libc::SYS_recvmsg,
+    libc::SYS_epoll_ctl,
+    libc::SYS_epoll_pwait,
+    libc::SYS_epoll_pwait2,
     libc::SYS_ppoll,
     libc::SYS_close,
     libc::SYS_brk,
@@ -75,6 +79,11 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
         // A negative id names another process's CPU clock.
         (libc::SYS_clock_gettime, one_of(0, i32::MIN, &[0])?),
         (libc::SYS_clock_nanosleep, one_of(0, i32::MIN, &[0])?),
+        // With an address, this could connect a link's socket anew.
+        (
+            libc::SYS_sendto,
+            vec![SeccompRule::new(vec![SeccompCondition::new(4, Qword, SeccompCmpOp::Eq, 0)?])?],
+        ),
         (libc::SYS_mmap, one_of(3, hiding, &[0])?),
         (libc::SYS_madvise, one_of(2, -1, &[libc::MADV_DONTNEED, libc::MADV_FREE])?),
         (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),

@@ -4,6 +4,7 @@
 //! which the shared page comes in and the handles on its memory go out.
 
 use super::control::{Control, node_is_gone};
+use super::direct::Links;
 use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, uplink::Uplink};
 use crate::frame::{self, Greeting, HEADER_BYTES};
 use crate::job_files::JobFiles;
@@ -15,6 +16,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::os::unix::{net::UnixStream, process::CommandExt};
 use std::{convert::Infallible, error::Error, fs::File, io::Read, sync::mpsc};
+use tidewater_protocol::wire::worker::MOST_LINKS;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -39,7 +41,8 @@ fn start() -> Result<Infallible> {
         return Err(format!("this machine lacks {missing}").into());
     }
     let (mut socket, hatch) = take_descriptors();
-    let page = descriptors::receive(&hatch)?.pop().ok_or("it was sent no page")?;
+    let [page, link_hatch] =
+        descriptors::receive(&hatch)?.try_into().map_err(|_| "it was sent no page")?;
     let page = &*Box::leak(Box::new(SharedPage::map(page)?));
     let greeting = read_greeting(&mut socket)?;
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -68,10 +71,14 @@ fn start() -> Result<Infallible> {
         pacer: Pacer::new(page),
         timers: Default::default(),
         uplink: Uplink::new(socket)?,
+        links: Links::new(link_hatch)?,
     }));
     cpu::install_gate_and_handlers()?;
     sandbox::close_file_system()?;
     start_runners(world, greeting.runners)?;
+    // Or it could hoard the sockets of links that have been closed.
+    let descriptors = Some(4 * MOST_LINKS as u64);
+    setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })?;
     sandbox::close_system_calls()?;
     Control::new(world).run()
 }

@@ -4,6 +4,7 @@
 
 mod api;
 mod channel;
+mod links;
 mod peers;
 mod resources;
 mod sandbox;
