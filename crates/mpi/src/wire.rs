@@ -15,7 +15,8 @@ use tidewater_abi::{GATE_ADDRESS, Gate, PROBE_SYSCALL, Receive, call, error, por
 
 const HEADER_BYTES: usize = 32;
 const SHORT_BYTES: usize = 60 << 10;
-const PART_BYTES: usize = 1 << 20;
+/// Short enough that one part is on its way while the next is being copied.
+const PART_BYTES: usize = 256 << 10;
 
 /// What a receive matches on.
 #[derive(Clone, Copy, Default)]
