@@ -17,7 +17,11 @@ const PARALLEL_RANKS: u64 = 4;
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 
 /// Each takes about four CPU-seconds a rank for each unit of `length`.
-fn programs(bench: &Bench, ranks: u64, length: u64) -> Result<[(&'static str, Launch); 2]> {
+pub(super) fn programs(
+    bench: &Bench,
+    ranks: u64,
+    length: u64,
+) -> Result<[(&'static str, Launch); 2]> {
     let align = format!("marrow --seed {{seed}} --mean-kib 8000 --passes {}", 500 * length);
     let seismic = format!(
         "seismic --seed {{seed}} --width 256 --height {} --steps {}",

@@ -3,6 +3,7 @@
 //! Nodes talk over unshaped loopback. A repeated measurement is given as its median.
 
 mod compute;
+mod coupled;
 mod durability;
 mod messages;
 mod methods;
@@ -19,7 +20,7 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 12] = [
+const PARTS: [(&str, Measure); 15] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
     ("messages", messages::round_trips),
@@ -29,6 +30,9 @@ const PARTS: [(&str, Measure); 12] = [
     ("warm", methods::warm),
     ("wave", waves::cold_and_warm),
     ("hot", waves::hot),
+    ("coupled-move", coupled::moves),
+    ("coupled-stall", coupled::stalls),
+    ("coupled-crash", coupled::crashes),
     ("recovery", durability::recovery),
     ("checkpoints", durability::checkpoint_cost),
     ("overhead", compute::with_checkpoints),

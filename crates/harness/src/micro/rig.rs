@@ -6,7 +6,8 @@ use crate::{
     scenario::NodeGroup,
     testbed::{Subject, Testbed},
 };
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use std::{
     thread,
     time::{Duration, Instant},
@@ -132,6 +133,14 @@ impl Rig {
         self.until("the workers to end", || {
             Ok(nodes().all(|it| cluster.workers(&it.name).is_empty()))
         })
+    }
+
+    pub fn kill_a_worker(&self) -> Result<()> {
+        let cluster = &self.testbed.cluster;
+        let mut workers =
+            cluster.layout().nodes.iter().flat_map(|node| cluster.workers(&node.name));
+        let worker = workers.next().and_then(|pid| Pid::from_raw(pid as i32));
+        Ok(kill_process(worker.context("the job has ended already")?, Signal::KILL)?)
     }
 
     pub fn until(&self, what: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {

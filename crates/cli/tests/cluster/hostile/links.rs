@@ -37,7 +37,8 @@ fn a_link_leads_to_its_own_job_alone_and_ends_when_the_node_says() {
         cluster.alive(job);
         cluster.stdout(job).matches("done\n").count() == 2
     });
-    let report = cluster.stdout(job);
+    let report =
+        String::from_utf8([0, 1].map(|rank| cluster.stdout_of(job, rank)).concat()).unwrap();
     assert!(report.lines().all(|line| line == "done" || line.starts_with("refused")), "{report}");
     until("the rubbish has cost them that link, and they have another", || {
         links().iter().all(|links| links.len() == 1 && !first.contains(links))

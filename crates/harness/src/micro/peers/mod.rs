@@ -12,9 +12,10 @@ use crate::places;
 use anyhow::{Context, Result, ensure};
 use std::{path::PathBuf, process::Command};
 
-pub const PARTS: [(&str, Measure); 4] = [
+pub const PARTS: [(&str, Measure); 5] = [
     ("halo", open_mpi::halo),
     ("ping-pong", open_mpi::ping_pong),
+    ("solver", open_mpi::solver),
     ("ray", ray::moves),
     ("slurm", preemption::compare),
 ];
@@ -25,7 +26,7 @@ fn source(name: &str) -> PathBuf {
 
 impl Bench<'_> {
     /// The compiler of the Tidewater that is measured.
-    fn mpicc(&self) -> Result<Command> {
+    pub(super) fn mpicc(&self) -> Result<Command> {
         let mut command =
             Command::new(self.subject.binary.clone().map_or_else(places::tidewater, Ok)?);
         command.arg("mpicc");
@@ -34,7 +35,7 @@ impl Bench<'_> {
 }
 
 /// Returns the program, which is named `name`.
-fn compile(mut compiler: Command, file: &str, name: &str) -> Result<PathBuf> {
+pub(super) fn compile(mut compiler: Command, file: &str, name: &str) -> Result<PathBuf> {
     let program = places::results()?.join(name);
     stdout(compiler.arg("-O3").arg(source(file)).arg("-lm").arg("-o").arg(&program))?;
     Ok(program)
