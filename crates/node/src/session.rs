@@ -7,7 +7,7 @@
 use crate::jobs::Hosted;
 use crate::locations::Locations;
 use crate::resident::Resident;
-use crate::{Node, cpu, links, mail, moves, output, quota, restore, saves, sync, warden};
+use crate::{Node, cpu, direct, mail, moves, output, quota, restore, saves, sync, warden};
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -45,7 +45,7 @@ pub struct Session {
     serial: u64,
 
     pub cpu: cpu::State,
-    pub links: links::State,
+    pub links: direct::State,
     pub mail: mail::State,
     pub moves: moves::State,
     pub output: output::State,

@@ -23,7 +23,7 @@ pub struct Running {
     /// How many have moved in or out.
     pub moves: u64,
     pub mail_room: mail_room::Room,
-    pub links: crate::links::Links,
+    pub links: crate::direct::Links,
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
     pub dropping: HashMap<ThreadId, Dropping>,
     pub scales: Scales,

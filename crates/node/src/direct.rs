@@ -121,7 +121,7 @@ impl Session {
     /// Closes the links that are idle or lead to a lost node, and paces the rest. It needs no timer
     /// of its own, since the governor steps often while there is a worker.
     pub fn tend_links(&mut self, now: Instant) {
-        let link_bits_per_s = self.node.spec.link_bits_per_s;
+        let link_bits_per_s = self.node.link_bits_per_s();
         let elapsed = now - *self.links.measured_at.get_or_insert(now);
         if elapsed < MEASURE_GAPS[usize::from(link_bits_per_s.is_none())] {
             return;
