@@ -190,6 +190,7 @@ static void link_(void) {
     struct sockaddr elsewhere = {AF_INET, {0, 22, 127, 0, 0, 1}}, nowhere = {AF_UNSPEC};
     long unlimited = -1;
     for (int pause = 0; pause < 20; pause++) exchange(50), usleep(100000);
+    take_over(); /* It may be in another worker by now. */
     for (int fd = 2; fd < 32; fd++) {
         attempt("disconnecting", RAW(SYS_connect, fd, &nowhere, sizeof nowhere));
         attempt("connecting", RAW(SYS_connect, fd, &elsewhere, sizeof elsewhere));
