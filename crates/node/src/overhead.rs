@@ -26,6 +26,8 @@ const LEAST_RESERVE_BYTES: u64 = 48 << 20;
 const RESERVE_DIVISOR: u64 = 64;
 /// For the buffers of moves and checkpoints that begin between two measurements.
 const BUFFER_BYTES: u64 = 16 << 20;
+/// Even on a small node, a checkpoint may buffer this much if it is free.
+const LEAST_PAGE_BUFFER_BYTES: u64 = 128 << 20;
 /// A worker's own heap and stacks, and the room for mail that it has for nothing.
 const WORKER_BYTES: u64 = (2 << 20) + FREE_BYTES;
 /// A thread's record and its first page tables.
@@ -117,9 +119,12 @@ impl Session {
         used_bytes.min(self.node.spec.memory_bytes)
     }
 
-    /// As much of `wanted_bytes` as is unneeded.
-    pub fn lease_page_buffer(&self, wanted_bytes: u64) -> Lease {
-        self.overhead.page_buffers.take(wanted_bytes.min(self.unneeded_bytes()))
+    /// Takes a buffer from `held_bytes` towards `wanted_bytes`, out of what is unneeded. Threads may have
+    /// to wait for that memory, so one buffer gets only a part of the node's.
+    pub fn lease_page_buffer(&self, held_bytes: u64, wanted_bytes: u64) -> Lease {
+        let most_bytes = (self.node.spec.memory_bytes / 4).max(LEAST_PAGE_BUFFER_BYTES);
+        let more_bytes = wanted_bytes.min(most_bytes).saturating_sub(held_bytes);
+        self.overhead.page_buffers.take(more_bytes.min(self.unneeded_bytes()))
     }
 
     pub fn lease_for_arriving_mail(&self, mail_bytes: u64) -> Option<Lease> {

@@ -11,7 +11,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
-use tidewater_model::{NodeId, PageSet, TenantId, ThreadId};
+use tidewater_model::{NodeId, PageSet, Recovery, TenantId, ThreadId};
 use tidewater_sabotage::{Step, reach};
 use tidewater_storage::Block;
 use tidewater_transport::{BulkReader, BulkStream, BulkWriter, Urge};
@@ -71,6 +71,8 @@ pub(super) struct Berth {
 pub(super) struct Lane<'a> {
     pub node: &'a Node,
     pub tenant: TenantId,
+    /// The job recovers as a whole, so its ranks are taken to wait for one another.
+    pub is_coupled: bool,
     pub writer: BulkWriter,
     pub urge: Urge,
     pub buffer: Block,
@@ -106,6 +108,7 @@ pub fn run(
     let mut lane = Lane {
         node,
         tenant: job.tenant,
+        is_coupled: job.spec.recovery == Recovery::Job,
         writer,
         urge: Urge::default(),
         buffer: chunk_buffer(),

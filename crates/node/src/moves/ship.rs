@@ -5,7 +5,7 @@
 //! copied in the pause, or follows the release: see [`super::Method`]. If that is much, the thread
 //! first waits for its [turn](super::turns).
 
-use super::method::PAUSE_BYTES;
+use super::method::{Method, PAUSE_BYTES};
 use super::send::{Berth, Halt, Lane};
 use super::turns::{Turn, Way};
 use crate::errand::{CHUNK_BYTES, Errand};
@@ -30,7 +30,11 @@ const TURN_PATIENCE: Duration = Duration::from_secs(60);
 impl Lane<'_> {
     pub(super) fn ship(&mut self, errand: &Errand, berth: Berth) -> Result<(), Halt> {
         let Berth { held, post_copy, .. } = berth;
-        let mut precopy = Precopy::new(held, self.node.method.enough_bytes());
+        // While one rank of a coupled job is stalled, the others write nothing. Pre-copying would take
+        // them for cold, and then stall the job again for each. So they all stop at once instead.
+        let goes_at_once = self.is_coupled && post_copy && self.node.method == Method::Auto;
+        let enough_bytes = if goes_at_once { u64::MAX } else { self.node.method.enough_bytes() };
+        let mut precopy = Precopy::new(held, enough_bytes);
         let mut sent_bytes = self.send_luggage(errand)?;
         let (mut scan, mut turn) = (errand.scan()?, None);
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {

@@ -5,6 +5,7 @@
 
 mod append;
 mod billets;
+mod buffer;
 mod line;
 mod rest;
 mod write;

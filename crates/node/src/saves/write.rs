@@ -3,9 +3,9 @@
 //! A thread is stopped only while its changed pages are copied into a buffer. If they are many,
 //! most are written first, while it runs.
 
+use super::buffer::Buffer;
 use crate::errand::{CHUNK_BYTES, CalledOff, Errand};
 use crate::holder::{self, Intake};
-use crate::overhead::Lease;
 use crate::streams::{Committed, Deposit, Opening, chunk_buffer};
 use crate::{Node, session::Session};
 use std::io;
@@ -19,11 +19,9 @@ use tidewater_transport::{BulkReader, BulkWriter, Flow, Hurry};
 
 /// No more than this is worth writing ahead of the pause.
 const ENOUGH_BYTES: u64 = 16 << 20;
-/// The most that is buffered, if the node has that much free. Beyond it, a thread stays stopped while
-/// its pages are written.
-const BUFFER_BYTES: u64 = 128 << 20;
-/// The node's reserve covers a buffer this small.
-const UNCOUNTED_BYTES: u64 = 1 << 20;
+/// Copying this much into a buffer takes a few hundredths of a second. That costs a thread which
+/// rewrites its memory less than the faults that each pass of pre-copying would cause it.
+const SHORT_PAUSE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fate {
@@ -166,37 +164,39 @@ impl Crew {
             PageSet::default()
         };
         self.deposit(&Deposit::Begin(errand.key, save), &[])?;
-        let mut precopy = Precopy::new(held, ENOUGH_BYTES);
+        let unsaved_bytes = scan.present.difference(&held).bytes();
+        let mut buffer = Buffer::default();
+        if save.base.is_some() && unsaved_bytes <= SHORT_PAUSE_BYTES {
+            buffer.grow_to(errand, unsaved_bytes)?;
+        }
+        let mut precopy = Precopy::new(held, ENOUGH_BYTES.max(buffer.bytes()));
         // What the first scan found written is already left out of `held`, and is not hot for that.
         scan.written = PageSet::default();
         while let Some(slice) = precopy.next(&scan.present, &scan.written) {
             self.stream(errand, &slice)?;
             scan = errand.scan()?;
         }
+        buffer.grow_to(errand, precopy.missing(&scan.present, &PageSet::default()).bytes())?;
 
         let capture = errand.freeze(Purpose::Checkpoint)?;
         let scan = errand.scan()?;
         errand.mark_capture()?;
         reach(Step::Captured);
         let rest = precopy.missing(&scan.present, &scan.written);
+        buffer.grow_to(errand, rest.bytes())?;
         let mut buffered = Vec::new();
-        let lease = match rest.bytes().min(BUFFER_BYTES) {
-            0..=UNCOUNTED_BYTES => Lease::default(),
-            wanted => errand.query(move |session, _| session.lease_page_buffer(wanted))?,
-        };
-        let streamed_bytes = rest.bytes().saturating_sub(lease.bytes.max(UNCOUNTED_BYTES));
-        for (pages, at) in rest.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES as usize)) {
-            if at < streamed_bytes {
-                self.stream(errand, &pages)?;
+        for pages in rest.chunks(CHUNK_BYTES) {
+            if let Some(mut chunk) = buffer.take(pages.bytes()) {
+                errand.read(&pages, &mut chunk)?;
+                buffered.push((pages, chunk));
             } else {
-                let mut bytes = vec![0; pages.bytes() as usize];
-                errand.read(&pages, &mut bytes)?;
-                buffered.push((pages, bytes));
+                self.hurry.raise();
+                self.stream(errand, &pages)?;
             }
         }
         errand.post(Session::thaw);
-        for (pages, bytes) in buffered {
-            self.deposit(&Deposit::Pages(pages), &bytes)?;
+        for (pages, chunk) in buffered {
+            self.deposit(&Deposit::Pages(pages), &chunk)?;
         }
         self.deposit(
             &Deposit::Finish {
