@@ -17,7 +17,7 @@ The solver has four ranks of 4 MiB, and its steps are short, which makes the dif
 | all-to-all of 1 MiB | 1,293 | 38,153 | 9,033 |
 
 A clock read made the next send wait for two disks. Kept mail forced a checkpoint every few megabytes, and each checkpoint held that mail.
-What is left in the last column is the way through the nodes.
+What is left in the last column is the way through the nodes, which [the direct path](direct-path.md) removes.
 
 ## The design
 

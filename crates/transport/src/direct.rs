@@ -35,6 +35,8 @@ impl DirectLink {
     pub(crate) fn new(socket: tokio::net::TcpStream, meter: Arc<Meter>) -> io::Result<Self> {
         let socket = socket.into_std()?;
         SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE))?;
+        // BBR paces each burst by the rate of the ones before, and a solver waits for every burst.
+        crate::congestion::use_simplest(&SockRef::from(&socket));
         Ok(Self { measured: transferred_bytes(&socket)?, socket, meter })
     }
 

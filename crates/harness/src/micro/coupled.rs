@@ -33,9 +33,9 @@ fn figure(rig: &Rig, job: JobId, name: &str) -> Result<f64> {
 /// All ranks move at once, to as many nodes or to half as many. The floor is the busiest link's time.
 pub fn moves(bench: &Bench, results: &mut Results) -> Result<()> {
     const MIB: u64 = 50;
-    let rig = bench.shaped(8, 2.0, LINK_MBIT, &[])?;
-    let launch = solver(bench, &format!("{MIB} 64 300"))?;
+    let launch = solver(bench, &format!("{MIB} 64 150"))?;
     for sharing in [1, 2] {
+        let rig = bench.shaped(8, sharing as f64, LINK_MBIT, &[])?;
         let job = rig.avoiding(4..8, || start(&rig, &launch))?;
         thread::scope(|scope| {
             let (rig, node) = (&rig, |rank| 4 + (rank / sharing) as usize);
