@@ -158,6 +158,10 @@ impl Directory {
         let losses = *losses;
         self.give_up(key, owner);
         self.roll_back(key.job);
+        // Its node lives, and anywhere else it would slow a rank that all the others wait for.
+        if losses == 1 && self.entry(key).is_some_and(|entry| entry.member.is_some()) {
+            self.place(key, owner);
+        }
         if losses < MOST_LOSSES {
             return;
         }

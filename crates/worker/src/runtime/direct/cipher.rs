@@ -21,6 +21,7 @@ pub const LARGEST_FRAME_BYTES: usize = 65 << 10;
 const BYTES_PER_KEY: u64 = 1 << 38;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant)] // Nearly every frame is mail.
 pub enum Frame {
     /// The first in each direction.
     Hello,

@@ -216,6 +216,7 @@ impl Rig {
             return false;
         };
         match heard.flatten().expect("a worker died") {
+            (_, FromWorker::LinkClosed(_)) => panic!("no worker is given a link here"),
             (place, FromWorker::Thread(id, event)) => self.answer(place, id, event),
             (_, FromWorker::MailWant(_)) => panic!("the room for mail has no limit"),
             (_, FromWorker::Mail(packets)) => {
