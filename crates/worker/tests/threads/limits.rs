@@ -113,8 +113,15 @@ async fn an_idle_worker_is_never_woken() {
 async fn a_thread_that_takes_over_its_worker_can_still_do_nothing() {
     let rig = Plan::new(c("edges"), &["breakout"]).start().finish().await;
     let pid = rig.worker(0).pid();
-    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
-    assert!(descriptors <= 6, "{descriptors}");
+    // Its channel, the socket on which links are passed, its standard error, and its own means.
+    let (program, pagemap) = (c("edges"), format!("/proc/{pid}/pagemap"));
+    let mut allowed = vec!["socket:", "socket:", "pipe:", &pagemap, program.to_str().unwrap()];
+    allowed.extend(["anon_inode:[eventfd]", "anon_inode:[eventpoll]", "anon_inode:[userfaultfd]"]);
+    for descriptor in std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap() {
+        let target = std::fs::read_link(descriptor.unwrap().path()).unwrap().display().to_string();
+        let found = allowed.iter().position(|kind| target.starts_with(kind));
+        allowed.remove(found.unwrap_or_else(|| panic!("it holds {target}")));
+    }
     assert!(std::fs::read(format!("/proc/{pid}/environ")).unwrap().is_empty());
     let answers = rig.first().text();
     let (seen_pid, answers) = answers.split_once(' ').unwrap();
