@@ -2,7 +2,7 @@
 
 **Summary.** The first scheduler kept P4 on the scenarios that it was tuned on, and on few others. `fair_error` now judges every
 tenant against what the machines delivered and what its jobs could use, and `random` draws the scenario from a seed. The planner of
-`c28b9be` misses P4 on 260 of the first 300 seeds. The model predicts a real run well, except after a crash under a coupled job.
+`c28b9be` misses P4 on 260 of the first 300 seeds. Of five seeds that were also run on real processes, the model named the same worst tenant in all, and was too hopeful in three.
 
 ## The problem
 
@@ -59,7 +59,9 @@ Each seed was drawn with `--fit 6,8` and run once on eight cores of their own, w
 kernel knows nothing of rates, and in seed 11 it split the node evenly between two workers. This matters only for a scheduler that hands out more than a node delivers.
 
 **Replay.** When one rank is restored alone, it redoes all its work since its checkpoint while the others wait. In seed 9 that took longer than the time
-to the next crash, and the job used one rank's CPU for the rest of the run. No placement mends this; recovering the job as a whole does.
+to the next crash, and the job used one rank's CPU for the rest of the run. No placement mends this; recovering the job as a whole does. Only MPI programs get that
+by default, and `random`'s are not MPI programs. The model had no replay, and now has, where its hardware says `replays`. Its planner puts those ranks on other nodes,
+so seed 9 itself is unchanged. With the crash aimed at a rank, the job gets 0.67 CPUs while it replays, as the real one did, and `fair_error` is 0.29 to 0.41.
 
 ## The campaign
 

@@ -49,6 +49,9 @@ pub struct Thread {
     pub bytes: u64,
     pub wanted_bytes: u64,
     pub holders: Vec<NodeId>,
+    /// The CPU time that its checkpoint holds, and how much it will have had once it has redone the rest.
+    pub saved_cpu_s: f64,
+    pub replays_until_cpu_s: f64,
     /// The order that has picked it.
     pub bound_for: Option<u64>,
     /// The part of a CPU that it uses when its job runs at its best pace.
@@ -77,6 +80,16 @@ impl Thread {
             work: 1.0,
             ..Self::default()
         }
+    }
+
+    /// It has been lost, and starts again from its checkpoint.
+    pub(crate) fn rolled_back(self) -> Self {
+        let lost_s = self.cpu_s.max(self.replays_until_cpu_s) - self.saved_cpu_s;
+        Self { saved_cpu_s: self.cpu_s, replays_until_cpu_s: self.cpu_s + lost_s, ..self }
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.cpu_s < self.replays_until_cpu_s
     }
 
     pub fn can_run(&self, now: Duration) -> bool {

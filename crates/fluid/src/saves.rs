@@ -33,6 +33,7 @@ impl World {
                         if current.contains(holder) { self.jobs[&job].rewritten } else { 1.0 };
                     node.sent.bytes_replicated += (part * thread.bytes as f64) as u64;
                 }
+                thread.saved_cpu_s = thread.cpu_s;
                 thread.holders = chosen.iter().map(|holder| holder.node).collect();
             }
         }

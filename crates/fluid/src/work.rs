@@ -73,6 +73,9 @@ impl Limits {
 
     /// `own_pace` is what the thread's node would allow it.
     fn pace(self, job: &Running, thread: &Thread, own_pace: f64) -> f64 {
+        if thread.is_replaying() {
+            return own_pace;
+        }
         let asking = if self.clients > 0.0 { self.client_paces / self.clients } else { 1.0 };
         let computing = asking.min(self.slowest_pace);
         let waiting = job.exchange.map_or(0.0, |it| self.exchange_s / it.step_s);
@@ -197,6 +200,11 @@ impl Worker {
     fn want(&mut self, now: Duration, habit: Habit) -> f64 {
         let busy = match habit {
             Habit::Asleep => return 0.0,
+            Habit::Lockstep if self.threads.iter().any(Thread::is_replaying) => {
+                let replaying =
+                    self.threads.iter().filter(|it| it.is_replaying() && it.can_run(now));
+                return replaying.map(|thread| thread.work).sum();
+            }
             Habit::BusyFrom(start) => f64::from(now >= start),
             Habit::Talking(cpus) => {
                 let lack = 1.0 - self.pace() / cpus;
@@ -223,7 +231,8 @@ impl Worker {
 
     fn limit(&self, now: Duration, job: &Running, link_bytes_per_s: f64, limits: &mut Limits) {
         for thread in &self.threads {
-            let pace = if thread.can_run(now) { self.own_pace() } else { 0.0 };
+            let pace =
+                if thread.can_run(now) && !thread.is_replaying() { self.own_pace() } else { 0.0 };
             if job.habit.is_client(thread) {
                 limits.clients += 1.0;
                 limits.client_paces += pace;

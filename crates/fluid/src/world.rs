@@ -243,7 +243,9 @@ impl World {
         self.nodes[node].member.session = None;
         self.planner.set_member(&self.nodes[node].member);
         for (job, worker) in std::mem::take(&mut self.nodes[node].workers) {
-            self.homeless.extend(worker.threads.into_iter().map(|thread| (job, thread)));
+            let replays = self.network.as_ref().is_some_and(Network::replays);
+            let lost = |thread: Thread| (job, if replays { thread.rolled_back() } else { thread });
+            self.homeless.extend(worker.threads.into_iter().map(lost));
         }
         self.restore();
         self.plan_at = self.now;

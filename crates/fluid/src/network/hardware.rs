@@ -8,6 +8,10 @@ pub struct Hardware {
     /// All the nodes really share one host, and so one set of `move_cpus`.
     #[serde(default)]
     pub one_host: bool,
+    /// A lost rank redoes its work since its checkpoint, and the ranks that depend on it wait. Without
+    /// this, all ranks work on at once, as they do in a job that recovers as a whole.
+    #[serde(default)]
+    pub replays: bool,
     /// The part of a link's bytes that are a thread's.
     pub payload: f64,
     /// A rack's links together are this many times its uplink.

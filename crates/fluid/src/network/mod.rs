@@ -33,6 +33,10 @@ impl Network {
         Self { hardware, pacers: Pacers::default(), convoys: BTreeMap::new() }
     }
 
+    pub(crate) fn replays(&self) -> bool {
+        self.hardware.replays
+    }
+
     /// One tick. `room` is each node's free memory.
     pub(crate) fn carry(&mut self, world: &mut World, room: Vec<u64>) {
         let (mut hauls, wishes) = self.load_lanes(world, room);

@@ -20,7 +20,7 @@ use std::path::Path;
 use tidewater_fluid::{Hardware, Network, World};
 
 const NOTE: &str = "a MODEL, not a measurement: no program ran and no answer was checked; moves take \
-    no CPU from tenants, and checkpoints and recovery take no time";
+    no CPU from tenants, and checkpoints and restores take no time";
 
 pub fn hardware(path: &Path) -> Result<Hardware> {
     let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
