@@ -451,11 +451,64 @@ def bytes_of_moves(cluster):
     expect(f"none of {len(arrivals)} moves sent over twice", worst["sent_bytes"] <= 2 * worst["size_bytes"], worst)
 
 
+def idle_jobs_outlive_every_disk(cluster):
+    """Sleeping and exited ranks, of both kinds of recovery, lose each disk as soon as `health` allows it."""
+    ways = [["--recovery", way, "--checkpoint-every", "never"] for way in ("job", "thread")]
+    idle = [detach("-n", 6, *way, PROBE, "--", "keep", 40) for way in ways]
+    mail = [detach("-n", 6, *way, PROBE, "--", "legacy", 40) for way in ways]
+    time.sleep(3)
+    for name in cluster.nodes + cluster.nodes[::-1]:
+        expect(f"{name} may be lost", client.call("health", "--wait", limit=60)[0] == 0)
+        cluster.kill(name)
+        cluster.wipe(name)
+        cluster.start(name)
+    for job in idle + mail:
+        succeeds("the job survives", job)
+    for job in idle:
+        expect("secrets are kept", len(lines(job)) == 12 and len(set(lines(job))) == 6, lines(job))
+
+
+def forget_the_last_copy(cluster):
+    """With every node down, `forget` gives up no last copy."""
+    for way in ("job", "thread"):
+        job = detach("-n", 4, "--recovery", way, PROBE, "--", "keep", 12)
+        while len(lines(job)) < 4 and client.call("wait", job, limit=0.2)[0] is None:
+            pass
+        client.call("health", "--wait", limit=60)
+        cluster.kill(*cluster.nodes)
+        time.sleep(6)
+        expect("no machine may be lost", client.call("health")[0] == 1)
+        forgotten = [name for name in cluster.nodes if client.call("forget", name)[0] == 0]
+        expect("some node is refused", 0 < len(forgotten) < 4, forgotten)
+        for name in forgotten:
+            cluster.wipe(name)
+        cluster.start(*cluster.nodes)
+        succeeds("the job survives", job)
+        expect("secrets are kept", len(lines(job)) == 8 and len(set(lines(job))) == 4, lines(job))
+        wait_until_up(client, 4)
+
+
+def two_disks_too_many(cluster):
+    """Beyond the fault model a job may fail, but must say so, and never go back behind what it has shown."""
+    jobs = [detach("-n", 4, "--recovery", way, PROBE, "--", "keep", 10) for way in ("job", "thread")]
+    while sum(len(lines(job)) for job in jobs) < 8:
+        time.sleep(0.2)
+    cluster.kill(*cluster.nodes)
+    for name in cluster.nodes[1:]:
+        cluster.wipe(name)
+    cluster.start(*cluster.nodes)
+    for job in jobs:
+        status = client.call("wait", job, limit=60)[0]
+        expect("it fails, or is right", status == 125 or status == 0 and len(lines(job)) == 8, status)
+        expect("no secret changes", len(set(lines(job))) == 4, lines(job))
+    expect("the cluster is safe again", client.call("health", "--wait", limit=30)[0] == 0)
+
+
 for case in (lose_every_disk_in_turn, lose_nodes_for_good, lose_one_for_good_in_a_blackout, no_second_machine,
              lose_each_head, long_outage, silent_controller, churn, bounded_logs, crowd, full_node,
              restored_sleep, restore_with_no_room, hot_threads_in_turn, warm_moves_onto_a_rotting_disk,
              rotting_catalog, backup_and_restore, mapped_files, restore_beside_giants, full_disk_and_corrupt_journal,
-             nodes_outlive_the_catalog, bytes_of_moves):
+             nodes_outlive_the_catalog, bytes_of_moves, idle_jobs_outlive_every_disk, forget_the_last_copy, two_disks_too_many):
     if case.__name__ in sys.argv[4:] or not sys.argv[4:]:
         print("==", case.__name__, flush=True)
         with Cluster(BINARY, FOLDER / case.__name__, PORT, cpus=0.5) as cluster:
