@@ -16,6 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Reading through this many unwanted slots costs about as much as another request.
 const BRIDGE_SLOTS: u64 = 16;
+/// Many small requests in flight at once cost about as much as reading this many slots for each.
+const SCATTERED_SLOTS: usize = 4;
 /// The most that is read at once. A request costs much the same CPU whatever its size.
 const READ_SLOTS: u64 = 128;
 
@@ -158,6 +160,9 @@ impl Stack {
 
     /// Reads in the order that suits the disk.
     pub fn read(&self, places: &[Place], into: &mut [u8]) -> Result<(), Refusal> {
+        if self.read_scattered(places, into) {
+            return Ok(());
+        }
         let mut order: Vec<(usize, &Place)> = places.iter().enumerate().collect();
         order.sort_by_key(|(_, place)| place.slot);
         let is_near = |a: &Place, b: &Place| a.layer == b.layer && b.slot - a.slot <= BRIDGE_SLOTS;
@@ -170,6 +175,26 @@ impl Stack {
             }
         }
         Ok(())
+    }
+
+    /// Reads pages that lie far apart without what lies between them. If they do not, or if anything
+    /// goes wrong, they are left to the ordinary way, which also finds whom to blame.
+    fn read_scattered(&self, places: &[Place], into: &mut [u8]) -> bool {
+        let extents = Vec::from_iter(places.chunk_by(|a, b| a.slot + 1 == b.slot));
+        let mut slots = Vec::from_iter(places.iter().map(|place| place.slot));
+        slots.sort_unstable();
+        let gaps = slots.windows(2).map(|pair| (pair[1] - pair[0] - 1).min(BRIDGE_SLOTS) as usize);
+        let is_worth_it = gaps.sum::<usize>() > SCATTERED_SLOTS * extents.len();
+        if !is_worth_it || !into.as_ptr().addr().is_multiple_of(PAGE) {
+            return false;
+        }
+        let mut rest = &mut *into;
+        let mut pieces = Vec::from_iter(extents.into_iter().map(|extent| {
+            let buffer = rest.split_off_mut(..extent.len() * PAGE).expect("it is their sum");
+            (extent[0].slot * PAGE_BYTES, buffer)
+        }));
+        self.store.heap.read_scattered(&mut pieces)
+            && into.chunks(PAGE).zip(places).all(|(page, place)| xxh3_64(page) == place.checksum)
     }
 
     /// Reads pages of one layer, each to its position in `into`, with one request of the disk.

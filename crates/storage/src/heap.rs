@@ -9,6 +9,7 @@
 use crate::{
     PAGE, disk_failed,
     free_list::{BLOCK_SLOTS, FreeList},
+    scatter::{MOST_PIECES, Scatter},
     turnstile::Turnstile,
 };
 use parking_lot::Mutex;
@@ -46,6 +47,7 @@ pub struct Heap {
     file: File,
     free: Mutex<FreeList>,
     reads: Turnstile,
+    scatter: Scatter,
     writes: Turnstile,
     /// The kernel reports a lost write to only one sync, so syncs take turns.
     syncing: Mutex<()>,
@@ -73,6 +75,7 @@ impl Heap {
             file,
             free: Mutex::default(),
             reads: Turnstile::at_least(LEAST_READS),
+            scatter: Scatter::default(),
             writes: Turnstile::default(),
             syncing: Mutex::default(),
             failed_syncs: AtomicU64::new(0),
@@ -123,6 +126,12 @@ impl Heap {
             None | Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN) => Refusal::Corrupt,
             Some(_) => disk_failed(error),
         })
+    }
+
+    /// Reads each piece from its offset in bytes, many at once. Says whether that worked.
+    pub fn read_scattered(&self, pieces: &mut [(u64, &mut [u8])]) -> bool {
+        let read = |batch| self.reads.pass(|| self.scatter.read(&self.file, batch)).is_ok();
+        pieces.chunks_mut(MOST_PIECES).all(read)
     }
 
     pub fn mark(&self) -> SyncMark {

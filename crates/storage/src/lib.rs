@@ -25,6 +25,7 @@ mod journal;
 mod ledger;
 mod merge;
 mod saving;
+mod scatter;
 mod sectors;
 mod store;
 mod table;

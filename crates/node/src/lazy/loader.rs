@@ -1,8 +1,8 @@
 //! The kernel threads that load pages from this node's disk, and the order in which they do.
 //!
 //! Pages that threads have asked for are read at once, by a few readers. Tenants take turns, and within
-//! a tenant the smallest thread goes first, which keeps the sum of all waits least. No page is read for
-//! long, since each is loaded once. One more reader brings in all the rest, slowly, while the node is
+//! a tenant small requests and then small threads go first, which keeps the sum of all waits least.
+//! Nobody starves, since each page is loaded only once. One more reader brings in all the rest, slowly, while the node is
 //! quiet, so that a thread does not stay at the mercy of a disk.
 
 use super::Target;
@@ -19,6 +19,8 @@ use tokio::task::spawn_blocking;
 
 /// Enough to keep a disk busy while some are filling pages.
 const MOST_READERS: usize = 8;
+/// A request this small delays nobody, and may be all that its thread needs.
+const SMALL_BYTES: u64 = 32 << 10;
 /// The node is quiet once nothing has been asked for or moved for this long.
 const QUIET_AFTER: Duration = Duration::from_millis(250);
 /// A thread waits no longer than this for the node to be quiet.
@@ -45,6 +47,7 @@ type Requests = BTreeMap<Rank, (Target, PageSet)>;
 /// The least goes first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
+    is_large: bool,
     thread_bytes: u64,
     is_readahead: bool,
     serial: u64,
@@ -60,7 +63,8 @@ impl Loader {
         let mut queues = self.0.lock();
         for (is_readahead, pages) in now.chain(next.into_iter().map(|pages| (true, pages))) {
             queues.requests += 1;
-            let rank = Rank { thread_bytes, is_readahead, serial: queues.requests };
+            let is_large = pages.bytes() > SMALL_BYTES;
+            let rank = Rank { is_large, thread_bytes, is_readahead, serial: queues.requests };
             queues.of(target.tenant).insert(rank, (target.clone(), pages));
             if queues.readers < MOST_READERS {
                 queues.readers += 1;
