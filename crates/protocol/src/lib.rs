@@ -8,7 +8,7 @@
 //! | Who may run a thread? (P1) | [`entry`], [`directory`] at the leader, [`custody`] at a node |
 //! | Until when? | [`leases`]; in a large cluster, [`cells`] and [`warrants`] |
 //! | What time is it? | [`time`] |
-//! | Which threads move, and which pages when? | [`deal`], [`lanes`], [`precopy`], [`postcopy`], [`readahead`] |
+//! | Which threads move, and which pages when? | [`deal`], [`lanes`], [`migration`], [`precopy`], [`postcopy`], [`readahead`] |
 //! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
 //! | What is a lost thread restored from? | [`recovery`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
@@ -31,6 +31,7 @@ pub mod lanes;
 pub mod leases;
 pub mod ledger;
 pub mod link_shares;
+pub mod migration;
 pub mod postcopy;
 pub mod precopy;
 pub mod purse;

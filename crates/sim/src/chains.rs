@@ -3,6 +3,7 @@
 use crate::Bug;
 use crate::guest::{Guest, PAGES};
 use crate::node::{Copy, Resident};
+use crate::transfer::Transfer;
 use crate::world::{TIMEOUT, World, key};
 use rand::Rng;
 use std::cell::RefCell;
@@ -28,6 +29,12 @@ pub struct Disk {
 impl Disk {
     pub fn empty(id: u64) -> Self {
         Self { id, ..Self::default() }
+    }
+
+    /// The pages of the thread's checkpoint, if `is_it` agrees.
+    pub fn pages(&self, thread: ThreadId, is_it: impl Fn(Stamp) -> bool) -> Option<[u64; PAGES]> {
+        let (chain, guest) = self.chains.get(&thread)?;
+        Some(guest.as_ref().filter(|_| is_it(chain.stamp))?.program.pages)
     }
 
     fn append(&mut self, thread: ThreadId, append: &Append) -> Result<(), Refusal> {
@@ -86,8 +93,10 @@ pub struct Writes {
     pub serial: u64,
     pub wanted: bool,
     pub exit_saved: bool,
-    /// The move whose offer has been accepted.
-    pub accepted: Option<u64>,
+    /// The ticket of the move whose offer has been accepted, and its pages.
+    pub accepted: Option<(u64, Option<Transfer>)>,
+    /// Pages written since a move last scanned them.
+    since_scan: u8,
     /// Pages written since the last confirmed checkpoint, and since the last capture.
     pub unsaved: u8,
     since_capture: u8,
@@ -106,6 +115,7 @@ impl Writes {
             wanted,
             exit_saved,
             accepted,
+            since_scan: 0,
             unsaved,
             since_capture,
             saving,
@@ -117,6 +127,11 @@ impl Writes {
     pub fn mark(&mut self, page: usize) {
         self.unsaved |= 1 << page;
         self.since_capture |= 1 << page;
+        self.since_scan |= 1 << page;
+    }
+
+    pub fn take_scan(&mut self) -> u8 {
+        std::mem::take(&mut self.since_scan)
     }
 }
 

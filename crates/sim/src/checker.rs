@@ -20,6 +20,8 @@ pub enum Violation {
 pub struct Coverage {
     pub faults: u64,
     pub moves: u64,
+    /// Moves that left pages to the destination's disk.
+    pub warm_moves: u64,
     /// Moves that the directory had to settle.
     pub settled: u64,
     pub checkpoints: u64,
@@ -38,6 +40,7 @@ impl std::ops::Add for Coverage {
         Self {
             faults: self.faults + other.faults,
             moves: self.moves + other.moves,
+            warm_moves: self.warm_moves + other.warm_moves,
             settled: self.settled + other.settled,
             checkpoints: self.checkpoints + other.checkpoints,
             restores: self.restores + other.restores,

@@ -1,6 +1,6 @@
 //! A cluster in one function call, the same for the same seed.
 //!
-//! Everything that decides is the code that ships: the directory, leases, warrants, custody, the
+//! Everything that decides is the code that ships: the directory, leases, warrants, custody, moves, the
 //! keeper, chains, recovery, the choice of holders, and each thread's mailbox and log. Only the
 //! drivers are stand-ins. Messages are lost, delayed and repeated; clocks drift; nodes crash, pause
 //! and are cut off; disks come back old or empty; and threads move all the while. The [`checker`]
@@ -15,6 +15,7 @@ mod guest;
 mod moves;
 mod node;
 mod stewards;
+mod transfer;
 mod world;
 
 pub use checker::{Coverage, Violation};
@@ -32,6 +33,8 @@ pub enum Bug {
     TrustOldDisk,
     /// A source resumes a released thread when it has waited long enough.
     TrustTimeout,
+    /// A destination takes unchanged pages from whatever checkpoint it has.
+    TrustStaleReplica,
     /// A steward gives a whole lease under a warrant that has less left.
     OutlastWarrant,
     /// The leader waits for a steward's nodes no longer than for its own.

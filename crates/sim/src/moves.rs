@@ -3,9 +3,11 @@
 use crate::Bug;
 use crate::chains::Writes;
 use crate::node::{Copy, Resident, Wishes};
+use crate::transfer::Transfer;
 use crate::world::{NODES, STORM, TIMEOUT, World, ms};
 use rand::Rng;
 use tidewater_model::{NodeId, ThreadId};
+use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::durability::Keeper;
 use tidewater_protocol::entry::Seat;
@@ -35,6 +37,8 @@ impl World {
         if !copy.call_off_save() {
             return;
         }
+        copy.writes.take_scan();
+        let (offered, unchanged) = (copy.keeper.history(), !copy.writes.unsaved);
         resident.errand = Some((ticket, now + 2 * TIMEOUT));
         let (epoch, intend) = (resident.custody.epoch(), resident.custody.leave(to));
         self.session(at).petition(thread, intend);
@@ -50,11 +54,16 @@ impl World {
             let ask = world.offers.insert(ticket).then(|| resident.custody.arrive(epoch))??;
             (resident.copy, resident.errand) = (None, Some((ticket, deadline)));
             world.session(there).petition(thread, ask);
-            Some(())
+            let trusts_any = world.bug == Some(Bug::TrustStaleReplica);
+            let serves = |held: Stamp| trusts_any || held.serves_as(offered.base, offered.lineage);
+            Some(world.nodes[there].disk.pages(thread, serves).zip(Some(unchanged)))
         };
-        self.call(at, there, offer, move |world, ()| {
+        self.call(at, there, offer, move |world, replica| {
             if let Some(Resident { copy: Some(copy), .. }) = world.on_errand(at, thread, ticket) {
-                copy.writes.accepted = Some(ticket);
+                // The answer may come twice.
+                if copy.writes.accepted.as_ref().is_none_or(|(known, _)| *known != ticket) {
+                    copy.writes.accepted = Some((ticket, Some(Transfer::new(replica, ticket))));
+                }
             }
         });
     }
@@ -67,13 +76,15 @@ impl World {
             return;
         };
         let (Phase::Leaving { to, .. }, ticket) = (custody.phase(), *ticket) else { return };
-        if !custody.has_seen_intent() || copy.writes.accepted != Some(ticket) {
-            return;
-        }
+        let accepted = copy.writes.accepted.as_mut().filter(|(known, _)| *known == ticket);
+        let Some(mut transfer) = accepted.and_then(|(_, transfer)| transfer.take()) else { return };
+        let Some(stream) = transfer.advance(copy, custody.has_seen_intent()) else {
+            return copy.writes.accepted = Some((ticket, Some(transfer)));
+        };
         copy.guest.io.capture(Purpose::Move, now);
         (copy.frozen, copy.wishes) = (true, Wishes::default());
         custody.release();
-        let (guest, history, unsaved, there) =
+        let (record, history, unsaved, there) =
             (copy.guest.shipped(), copy.keeper.history(), copy.writes.unsaved, to.node.0 as usize);
         let land = move |world: &mut World| {
             let serial = world.serial();
@@ -81,16 +92,14 @@ impl World {
                 world.on_errand(there, thread, ticket).filter(|it| it.custody.has_seen_intent())?;
             let (commit, epoch) = (resident.custody.land(), resident.custody.epoch());
             let (keeper, writes) = (Keeper::new(history), Writes::new(serial, unsaved));
-            resident.copy = Some(Copy {
-                guest: guest.clone(),
-                frozen: false,
-                keeper,
-                writes,
-                wishes: Wishes::default(),
-            });
+            let (mut guest, (pages, is_warm)) = (record.clone(), stream.assemble());
+            guest.program.pages = pages;
+            resident.copy =
+                Some(Copy { guest, frozen: false, keeper, writes, wishes: Wishes::default() });
             resident.errand = None;
             world.session(there).petition(thread, commit);
             world.checker.coverage.moves += 1;
+            world.checker.coverage.warm_moves += u64::from(is_warm);
             world.with_io(there, thread, |io, fx| io.land(epoch, None, fx));
             Some(())
         };

@@ -10,7 +10,15 @@ fn every_promise_holds_through_loss_delay_crashes_and_drift() {
     let run =
         |seed| run(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
     let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
-    let counts = [all.faults, all.moves, all.settled, all.checkpoints, all.restores, all.messages];
+    let counts = [
+        all.faults,
+        all.moves,
+        all.warm_moves,
+        all.settled,
+        all.checkpoints,
+        all.restores,
+        all.messages,
+    ];
     assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
 }
 
@@ -68,6 +76,11 @@ fn skipping_the_second_copy_loses_a_checkpoint() {
 #[test]
 fn believing_a_restarted_holder_loses_a_checkpoint() {
     is_caught(Bug::TrustOldDisk, |violation| matches!(violation, Violation::P2(_)));
+}
+
+#[test]
+fn loading_pages_from_a_stale_replica_tears_a_thread() {
+    is_caught(Bug::TrustStaleReplica, |violation| matches!(violation, Violation::P2(_)));
 }
 
 #[test]

@@ -1,11 +1,10 @@
 //! The three ways to copy a thread, and the choice between them. `journal/move-methods.md` has the
 //! measurements behind it.
 
+use tidewater_protocol::migration::{LONG_PAUSE_BYTES, Limits};
+
 /// Too little to be worth copying ahead of the pause.
 const SMALL_BYTES: u64 = 256 << 10;
-/// The most that is copied in the pause if the thread could run meanwhile. Post-copy puts the
-/// thread at the mercy of two machines and the link between them, so small threads go without.
-pub const PAUSE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Method {
@@ -21,20 +20,21 @@ pub enum Method {
 }
 
 impl Method {
-    /// Pre-copying ends once no more than this is left.
-    pub fn enough_bytes(self) -> u64 {
-        match self {
+    /// `post_copy` says whether the destination can run a thread that lacks pages.
+    pub fn limits(self, post_copy: bool, is_coupled: bool) -> Limits {
+        let enough_bytes = match self {
+            // While one rank of a coupled job is stalled, the others write nothing. Pre-copying would
+            // take them for cold, and then stall the job again for each. So they all stop at once.
+            Self::Auto if is_coupled && post_copy => u64::MAX,
             Self::Auto | Self::Pre => SMALL_BYTES,
             Self::Stop | Self::Post => u64::MAX,
-        }
-    }
-
-    /// Whether what is left when the thread has stopped should follow it.
-    pub fn sends_after(self, left_bytes: u64) -> bool {
-        match self {
-            Self::Auto => left_bytes > PAUSE_BYTES,
-            Self::Post => left_bytes > 0,
-            Self::Stop | Self::Pre => false,
-        }
+        };
+        let in_pause_bytes = match self {
+            // Post-copy puts a thread at the mercy of two machines, so small ones go without.
+            Self::Auto if post_copy => LONG_PAUSE_BYTES,
+            Self::Post if post_copy => 0,
+            _ => u64::MAX,
+        };
+        Limits { enough_bytes, in_pause_bytes }
     }
 }

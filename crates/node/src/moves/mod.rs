@@ -6,7 +6,8 @@
 //!    the disk there holds. Those are not sent, and are loaded [lazily](crate::lazy).
 //! 4. [`ship`] copies the rest and releases the thread, and [`arrival`] lands it.
 //!
-//! Who may run the thread at each step is decided by `tidewater_protocol::custody`.
+//! Who may run the thread at each step is decided by `tidewater_protocol::custody`, and which pages go
+//! when by `tidewater_protocol::migration`.
 
 mod arrival;
 mod convoy;

@@ -13,12 +13,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io;
-use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 use tidewater_model::{Job, NodeId, PageSet, ThreadId};
 use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::entry::Seat;
+use tidewater_protocol::migration::Destination;
 use tidewater_protocol::wire::worker::Command;
 use tidewater_sabotage::{Step, reach};
 use tidewater_storage::Checkpoint;
@@ -42,10 +42,7 @@ type Replica = Arc<Mutex<Option<(Checkpoint, PageSet)>>>;
 struct Arriving {
     errand: Errand,
     replica: Replica,
-    /// The pages that the link has brought, which may be newer than the replica's.
-    received: Vec<Range<u64>>,
-    /// The bytes that it still lacks, if it has landed.
-    lacking: Option<u64>,
+    pages: Destination,
     /// The mail that has come ahead of its record.
     luggage_bytes: u64,
     turn: Option<Turn>,
@@ -190,8 +187,7 @@ impl Lane<'_> {
                 let arriving = Arriving {
                     errand: errand.clone(),
                     replica: replica.clone(),
-                    received: Vec::new(),
-                    lacking: None,
+                    pages: Destination::default(),
                     luggage_bytes: 0,
                     turn: None,
                 };
@@ -235,14 +231,12 @@ impl Lane<'_> {
         pages: PageSet,
         bytes: &[u8],
     ) -> Result<(), CalledOff> {
-        let Arriving { errand, received, lacking, .. } =
+        let Arriving { errand, pages: destination, .. } =
             self.arriving.get_mut(&thread).ok_or(CalledOff)?;
-        received.extend_from_slice(pages.runs());
         errand.fill(&pages, bytes)?;
         reach(Step::PagesFilled);
-        if let Some(lacking) = lacking {
-            *lacking = lacking.saturating_sub(pages.bytes());
-            let is_last = *lacking == 0;
+        if destination.on_pages(&pages) {
+            let is_last = destination.is_complete();
             errand.post(move |session, key| {
                 session.command(key, Command::Delivered(pages));
                 if is_last {
@@ -258,16 +252,14 @@ impl Lane<'_> {
 
     fn on_release(&mut self, thread: ThreadId, release: Release) -> Result<(), CalledOff> {
         let (from, at, receipts) = (self.from, Instant::now(), self.receipts.clone());
-        let Arriving { errand, replica, received, lacking, luggage_bytes, .. } =
+        let Arriving { errand, replica, pages, luggage_bytes, .. } =
             self.arriving.get_mut(&thread).ok_or(CalledOff)?;
         let size_bytes = release.largest_bytes + release.record.len() as u64 + *luggage_bytes;
         let missing_bytes = release.missing.bytes();
-        *lacking = Some(missing_bytes);
-        // The source sends every page that has been written since the offer.
-        let sent = PageSet::from(std::mem::take(received)).union(&release.missing);
-        let on_disk = replica.lock().take().map(|(checkpoint, held)| {
-            (checkpoint, held.intersection(&release.present).difference(&sent))
-        });
+        let (checkpoint, held) = replica.lock().take().unzip();
+        let unloaded =
+            pages.on_release(&release.present, &release.missing, &held.unwrap_or_default());
+        let on_disk = checkpoint.zip(Some(unloaded));
         reach(Step::ReleaseReceived);
         errand.await_intent()?;
         errand.wait(move |session, key, answer| {

@@ -1,73 +1,91 @@
-//! Copies one accepted thread down a lane, and releases it. All of it blocks.
-//!
-//! A thread is stopped only after its destination has reserved room for it, the directory has
-//! recorded the intent, and whatever was worth copying ahead has been copied. What is left is
-//! copied in the pause, or follows the release: see [`super::Method`]. If that is much, the thread
-//! first waits for its [turn](super::turns).
+//! Carries out, on a lane, the steps that [`Source`] chooses for one accepted thread. All of it blocks.
 
-use super::method::{Method, PAUSE_BYTES};
 use super::send::{Berth, Halt, Lane};
 use super::turns::{Turn, Way};
 use crate::errand::{CHUNK_BYTES, Errand};
 use crate::session::Session;
 use crate::streams::{Release, Shipment};
+use bytes::Bytes;
 use std::time::{Duration, Instant};
 use tidewater_model::PageSet;
-use tidewater_protocol::postcopy::Postcopy;
-use tidewater_protocol::precopy::Precopy;
+use tidewater_protocol::migration::{Source, Step};
 use tidewater_protocol::wire::worker::Purpose;
-use tidewater_sabotage::{Step, reach};
-use tidewater_worker::host::Scan;
+use tidewater_sabotage::{Step as CrashPoint, reach};
 
-/// The first answer to a fault is short, so that the thread need not wait for much else.
-const FAULT_BYTES: u64 = 32 << 10;
 /// A paced socket still holds this much when its last byte has been written.
 const DRAINING: Duration = Duration::from_millis(12);
 const ASK_EVERY: Duration = Duration::from_millis(10);
 /// Turns are not given in order, so a thread that has had none for this long goes without.
 const TURN_PATIENCE: Duration = Duration::from_secs(60);
 
+/// One move, and what the driver holds for it.
+struct Transfer<'a> {
+    errand: &'a Errand,
+    source: Source,
+    luggage_bytes: u64,
+    turn: Option<Turn>,
+    /// The thread's record, and when it was frozen by the time of day and by this machine's clock.
+    frozen: Option<(Bytes, Duration, Instant)>,
+    /// It has been released with pages still to follow.
+    is_lending: bool,
+}
+
 impl Lane<'_> {
     pub(super) fn ship(&mut self, errand: &Errand, berth: Berth) -> Result<(), Halt> {
-        let Berth { held, post_copy, .. } = berth;
-        // While one rank of a coupled job is stalled, the others write nothing. Pre-copying would take
-        // them for cold, and then stall the job again for each. So they all stop at once instead.
-        let goes_at_once = self.is_coupled && post_copy && self.node.method == Method::Auto;
-        let enough_bytes = if goes_at_once { u64::MAX } else { self.node.method.enough_bytes() };
-        let mut precopy = Precopy::new(held, enough_bytes);
-        let mut sent_bytes = self.send_luggage(errand)?;
-        let (mut scan, mut turn) = (errand.scan()?, None);
-        while let Some(slice) = precopy.next(&scan.present, &scan.written) {
-            sent_bytes += self.copy(errand, &slice)?;
-            self.catch_up()?;
-            // It is likely to stall, so it waits now, before there is much for it to undo.
-            let is_hot = precopy.hot_bytes() > PAUSE_BYTES;
-            if is_hot && turn.is_none() && !precopy.has_much_to_lose(&scan.present) {
-                turn = Some(self.await_turn(
-                    errand,
-                    precopy.missing(&scan.present, &PageSet::default()).bytes(),
-                )?);
-            }
-            scan = errand.scan()?;
+        let source =
+            Source::new(berth.held, self.node.method.limits(berth.post_copy, self.is_coupled));
+        let luggage_bytes = self.send_luggage(errand)?;
+        let mut transfer =
+            Transfer { errand, source, luggage_bytes, turn: None, frozen: None, is_lending: false };
+        let outcome = self.take_steps(&mut transfer);
+        if transfer.is_lending {
+            errand.post(Session::stop_lending);
         }
-        self.writer.flush()?;
-        errand.await_intent()?;
-        reach(Step::IntentRecorded);
-
-        let left_bytes = precopy.missing(&scan.present, &PageSet::default()).bytes();
-        let is_long = left_bytes > PAUSE_BYTES;
-        if is_long && turn.is_none() && !precopy.has_much_to_lose(&scan.present) {
-            turn = Some(self.await_turn(errand, left_bytes)?);
-        }
-        self.urge.hurried = is_long;
-        let outcome = self.stop_and_release(errand, precopy, sent_bytes, post_copy);
-        if is_long && self.node.link_bits_per_s().is_some() {
+        if std::mem::take(&mut self.urge.hurried) && self.node.link_bits_per_s().is_some() {
             std::thread::sleep(DRAINING);
         }
-        self.urge.hurried = false;
         self.writer.set_urge(self.urge);
-        drop(turn);
-        outcome
+        outcome.map(|()| drop(self.offered.remove(&errand.key.thread)))
+    }
+
+    /// The lane hears no signals after the freeze: a released thread can no longer be withdrawn.
+    fn take_steps(&mut self, transfer: &mut Transfer) -> Result<(), Halt> {
+        let errand = transfer.errand;
+        loop {
+            let fault = self.shared.fault.lock().take();
+            if let Some((_, address)) = fault.filter(|(thread, _)| *thread == errand.key.thread) {
+                transfer.source.on_fault(address);
+            }
+            match transfer.source.step() {
+                Step::Scan => {
+                    let scan = errand.scan()?;
+                    transfer.source.on_scan(scan.present, scan.written);
+                }
+                Step::Precopy(pages) => {
+                    self.copy(errand, &pages)?;
+                    self.catch_up()?;
+                }
+                Step::AwaitTurn(bytes) => transfer.turn = self.await_turn(errand, bytes)?,
+                Step::AwaitIntent => {
+                    self.writer.flush()?;
+                    errand.await_intent()?;
+                    reach(CrashPoint::IntentRecorded);
+                }
+                Step::Freeze { is_long } => {
+                    self.urge.hurried = is_long;
+                    let (at, since) = (self.node.clock.now(), Instant::now());
+                    transfer.frozen = Some((errand.freeze(Purpose::Move)?.record, at, since));
+                    reach(CrashPoint::Frozen);
+                }
+                Step::CopyInPause(pages) => self.copy(errand, &pages)?,
+                Step::Release { present, missing } => self.release(transfer, present, missing)?,
+                Step::Postcopy(pages) => {
+                    self.copy(errand, &pages)?;
+                    self.writer.flush()?;
+                }
+                Step::Done => return Ok(()),
+            }
+        }
     }
 
     /// Waits, while the thread runs on, for a turn on this link and then on the destination's. It
@@ -92,33 +110,24 @@ impl Lane<'_> {
         Ok(None)
     }
 
-    /// The lane hears no signals in here: a released thread can no longer be withdrawn.
-    fn stop_and_release(
+    fn release(
         &mut self,
-        errand: &Errand,
-        mut precopy: Precopy,
-        mut sent_bytes: u64,
-        post_copy: bool,
+        transfer: &mut Transfer,
+        present: PageSet,
+        missing: PageSet,
     ) -> Result<(), Halt> {
-        let (frozen_at, pause) = (self.node.clock.now(), Instant::now());
-        let record = errand.freeze(Purpose::Move)?.record;
-        reach(Step::Frozen);
-        let Scan { present, written } = errand.scan()?;
-        let mut missing = precopy.missing(&present, &written);
-        sent_bytes += missing.bytes() + record.len() as u64;
-        let lending = post_copy && self.node.method.sends_after(missing.bytes());
-        if !lending {
-            self.copy(errand, &std::mem::take(&mut missing))?;
-        }
+        let (record, frozen_at, since) = transfer.frozen.take().expect("a freeze comes first");
+        let sent_bytes =
+            transfer.source.sent_bytes() + transfer.luggage_bytes + record.len() as u64;
+        let (errand, is_lending) = (transfer.errand, !missing.is_empty());
         let effects = errand.query(move |session, key| {
             session.counters.bytes_moved += sent_bytes;
-            session.release(key, lending)
+            session.release(key, is_lending)
         })?;
-        reach(Step::Released);
-        let (thread, postcopy, frozen_for) =
-            (errand.key.thread, Postcopy::new(missing.clone()), pause.elapsed());
-        self.shared.released.lock().insert(thread, errand.clone());
-        let largest_bytes = precopy.largest_bytes();
+        transfer.is_lending = is_lending;
+        reach(CrashPoint::Released);
+        self.shared.released.lock().insert(errand.key.thread, errand.clone());
+        let (largest_bytes, frozen_for) = (transfer.source.largest_bytes(), since.elapsed());
         let release = Release {
             record,
             present,
@@ -129,16 +138,10 @@ impl Lane<'_> {
             frozen_at,
             frozen_for,
         };
-        let sent = self
-            .writer
-            .send(&Shipment::Release(thread, Box::new(release)))
-            .and_then(|()| self.writer.flush());
-        reach(Step::ReleaseSent);
-        let lent = sent.map_err(Halt::from).and_then(|()| self.lend(errand, postcopy));
-        if lending {
-            errand.post(Session::stop_lending);
-        }
-        lent.map(|()| drop(self.offered.remove(&thread)))
+        self.writer.send(&Shipment::Release(errand.key.thread, Box::new(release)))?;
+        self.writer.flush()?;
+        reach(CrashPoint::ReleaseSent);
+        Ok(())
     }
 
     /// Sends the thread's mail while it still runs, if it may have much.
@@ -158,22 +161,7 @@ impl Lane<'_> {
         }
     }
 
-    /// Sends what follows a release, if anything does.
-    fn lend(&mut self, errand: &Errand, mut postcopy: Postcopy) -> Result<(), Halt> {
-        loop {
-            let fault =
-                self.shared.fault.lock().take().filter(|(thread, _)| *thread == errand.key.thread);
-            let wanted = fault.is_some_and(|(_, address)| postcopy.on_fault(address));
-            let Some(pages) = postcopy.next(if wanted { FAULT_BYTES } else { CHUNK_BYTES / 2 })
-            else {
-                return Ok(());
-            };
-            self.copy(errand, &pages)?;
-            self.writer.flush()?;
-        }
-    }
-
-    pub(super) fn copy(&mut self, errand: &Errand, pages: &PageSet) -> Result<u64, Halt> {
+    fn copy(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
         for pages in pages.chunks(CHUNK_BYTES) {
             let bytes = errand.read(&pages, &mut self.buffer)?;
             self.urge.backlog_bytes = self.urge.backlog_bytes.saturating_sub(pages.bytes());
@@ -181,6 +169,6 @@ impl Lane<'_> {
             self.writer.send(&Shipment::Pages(errand.key.thread, pages))?;
             self.writer.write_all(bytes)?;
         }
-        Ok(pages.bytes())
+        Ok(())
     }
 }
