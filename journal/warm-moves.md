@@ -1,5 +1,7 @@
 # Warm moves: the disk becomes the bottleneck
 
+All three designs here load every page before the thread runs. [Lazy loading](lazy-loading.md) has replaced them.
+
 **Problem.** The wire bounds a cold handover. A thread whose destination holds its checkpoint need send only what
 changed, so the rest comes off the destination's disk. The guess was that this makes the wire irrelevant.
 
