@@ -20,8 +20,13 @@ const SHORT_WORK: Duration = Duration::from_micros(80);
 /// wait while it gets one back. So it keeps the core, for as long as a slow neighbour may take.
 const SHORT_STEP: Duration = Duration::from_millis(10);
 const STEPS_TO_WAIT: u32 = 2;
-const LONGEST_SPIN: Duration = Duration::from_millis(3);
+const LONGEST_SPIN: Duration = Duration::from_millis(8);
+/// A step is remembered for about this many waits.
+const STEP_MEMORY: u32 = 32;
 const MOST_MISSES: u32 = 10;
+/// Runners that sleep are woken onto one another's cores, which makes their waits longer still. So one
+/// that has a CPU to spare soon tries again.
+const MOST_MISSES_IN_STEPS: u32 = 2;
 
 /// The runner that has the part.
 pub const PORTER: usize = 0;
@@ -29,6 +34,8 @@ pub const PORTER: usize = 0;
 #[derive(Default)]
 pub struct Porter {
     woke_at: Duration,
+    /// The longest that it has lately worked between two waits.
+    step: Duration,
     misses: u32,
     waits_to_skip: u32,
 }
@@ -55,11 +62,17 @@ impl Porter {
 
     fn spin(&mut self, world: &World, mut is_wanted: impl FnMut() -> bool) -> bool {
         let began = lease_clock();
-        let longest = match began.saturating_sub(self.woke_at) {
-            work if work <= SHORT_WORK => SPIN,
-            work if work <= SHORT_STEP && world.pacer.has_a_cpu_to_spare() => {
-                (STEPS_TO_WAIT * work).min(LONGEST_SPIN)
+        let work = began.saturating_sub(self.woke_at);
+        if work > SHORT_STEP {
+            return false;
+        }
+        // A step may wait many times, as in a reduction, and each wait is for the slowest rank's whole step.
+        self.step = work.max(self.step - self.step / STEP_MEMORY);
+        let longest = match (STEPS_TO_WAIT * self.step).min(LONGEST_SPIN) {
+            of_step if self.step > SHORT_WORK && world.pacer.has_a_cpu_to_spare() => {
+                of_step.max(SPIN)
             }
+            _ if work <= SHORT_WORK => SPIN,
             _ => return false,
         };
         if let Some(left) = self.waits_to_skip.checked_sub(1) {
@@ -74,7 +87,8 @@ impl Porter {
         }
         world.page.spun_ns.fetch_add(spun.min(longest).as_nanos() as u64, Relaxed);
         if spun > longest {
-            self.misses = (self.misses + 1).min(MOST_MISSES);
+            let most = if longest > SPIN { MOST_MISSES_IN_STEPS } else { MOST_MISSES };
+            self.misses = (self.misses + 1).min(most);
             self.waits_to_skip = (1 << self.misses) - 2;
             return false;
         }
