@@ -22,6 +22,30 @@ Microseconds, with four ranks of 4 MiB, a node for each, and a checkpoint every 
 
 In a profile of the long round trip, AES-GCM took about 130 µs for each MiB at each end. Copies took a third of that, the kernel's copies a fifth, and the stream's hash a sixth.
 
+## Beside Open MPI
+
+Three runs in turn with Open MPI over TCP in an idle sandbox of 32 virtual cores, at `9f90691`, with a node for each rank and a checkpoint every 2.5 s. Each cell is the
+range of microseconds for a step. The solver is `scenarios/peers/solver.c` with 18 MiB a rank.
+
+| | Tidewater | Open MPI | worst ratio | target |
+|---|---|---|---|---|
+| 4 ranks, halos of 8 KiB | 4,214 to 4,442 | 3,837 to 3,985 | 1.11 | 1.15 |
+| and it reads the clock | 4,239 to 4,421 | 3,876 to 4,047 | 1.11 | 1.15 |
+| and halos of 512 KiB | 5,140 to 5,305 | 4,157 to 4,327 | **1.25** | 1.15 |
+| 16 ranks, halos of 8 KiB | 7,985 to 9,521 | 5,454 to 6,069 | **1.57** | 1.15 |
+| and it reads the clock | 8,807 to 10,274 | 6,184 to 6,899 | **1.49** | 1.15 |
+| and halos of 512 KiB | 10,166 to 10,493 | 6,493 to 7,169 | **1.57** | 1.15 |
+| round trip of 8 bytes | 23.0 to 25.3 | 17.6 to 18.6 | 1.38 | 2 |
+| the same by wildcard receives | 22.2 to 28.7 | 17.9 to 21.3 | **1.25** of our own named trip (0.95 and 1.05 in the others) | 1.2 |
+| round trip of 1 MiB | 1,338 to 1,425 | 383 to 679 | **3.6** (2.0 and 2.1 in the others) | 3 |
+
+Wide halos miss by about what it costs to encrypt, decrypt, hash and copy them. LULESH, CoMD, separate machines, the 64 uneven ranks and a solver beside another tenant's handover were not measured.
+
+**Sixteen ranks.** I guessed at the checkpoints, but seven ranks on eight cores were as slow with none. A profile showed the cores a third idle, and each runner spread over all of them. A runner spun only in
+proportion to the work since its *last* wait, so the later waits of a reduction got 300 µs, missed, and turned spinning off. Each sleep then cost two wake-ups, often onto a neighbour's core. A runner now spins in
+proportion to its whole step, and soon tries again after a miss. The idle time beyond the spare core fell from 28% to 7%, and a step from between 7.1 and 8.3 ms to between 5.7 and 7.5, against Open MPI's 3.9 to 5.5, on a busy
+machine. Sixteen ranks have not been measured since.
+
 ## The design
 
 **A link is only a short cut.** Mailboxes already number, fence and repeat their packets, so nothing about P3 changed. A worker learns a route from its node or from a packet. A worker
@@ -50,4 +74,6 @@ the node's memory if that is free, and is faulted in beforehand. The longest sta
 ## Moves
 
 While one rank of a solver is stalled by its move, the others write nothing, so pre-copy takes them for cold and they may stall the job again in turn. Ranks of a job that recovers as a whole now skip pre-copy and go at once, by post-copy.
-Ranks that share a link still take turns on it, which costs the job the same. `cargo xtask bench micro-coupled-move` measures it.
+Ranks that share a link still take turns on it, which costs the job the same. 
+With ranks of 50 MiB and links of 1 Gbit/s, the job lost 491 ms where a link's transfer takes 419, and 912 ms where it takes 839 (one run of `cargo xtask bench micro-coupled-move`). With two ranks to a link, pre-copy had done about as
+well, at 937 ms, so the gain is not shown. Nothing makes the planner order all of a job's moves at once.

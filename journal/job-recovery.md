@@ -54,6 +54,20 @@ It runs the shipped coordinator, agent and mailboxes. Both of these were mended,
 It catches seven planted bugs, among them a holder that drops the committed checkpoint during a cut, a moving rank that escapes a rollback, a replay past the stable round, and output that is shown too soon.
 `cargo xtask faults --coupled` runs the real campaign on such jobs.
 
+## Both kinds of recovery, on both kinds of job
+
+Seconds for four ranks on four nodes, with a checkpoint every 2 s and the direct path, and then with one worker killed after 3 s. One run each, on a busy machine,
+by `cargo xtask bench micro-coupled-crash`.
+
+| | thread by thread | with a crash | as a whole | with a crash |
+|---|---|---|---|---|
+| solver, halos of 512 KiB | 11.9 | 12.2 | 6.9 | 14.6 |
+| `seismic` | 16.2 | 16.0 | 10.5 | 19.1 |
+| the aligner | 10.4 | 10.5 | 10.1 | 11.4 |
+
+The last column was a surprise. In a run that was watched, the rollback cost 1.7 s, lost work included. But the lost rank had been restored on its holder, which already had a rank, and the job
+then ran at half speed until the planner moved one. A rank whose node still lives is now restored there. That has not been measured again, and a rank whose node has died still doubles up.
+
 ## What it costs
 
 - Healthy ranks lose up to one checkpoint period. A cut is written in the background unless something waits for it.
@@ -61,3 +75,9 @@ It catches seven planted bugs, among them a holder that drops the committed chec
 - A holder keeps up to two copies of a hot heap.
 - A rank that has exited still counts as a thread until its job ends.
 - The choice is made from the program alone. An MPI farm of long tasks would do better with `--recovery thread`, and a coupled program on the Rust SDK must ask for `--recovery job`.
+
+## Not built: choosing while the job runs
+
+That needs a change of kind in both directions, since a program on the SDK may spawn at any time. The likely design has a phase in which ranks obey both sets of rules: they keep mail and wait for the log, and
+they also take part in rounds and are saved only for cuts. Once a cut and a round have been taken wholly within that phase, the job's state is valid for either kind of recovery, and the directory can switch
+in one decision. A loss during the phase is recovered by the old kind. There is also no exhaustive model check of this protocol, only the seeded simulation.

@@ -4,6 +4,8 @@
 (AMD EPYC), whose host was shared. Each is the median of three runs, in turn with the peer's. The first
 version of this page, from a 32-core machine at load averages of 50 to 300, is under "first" where it differs much.
 
+The figures for Open MPI here are from before [job-wide recovery](job-recovery.md) and [the direct path](direct-path.md), which has newer ones.
+
 ## Open MPI 4.1.4 over TCP: Tidewater loses, and the target of 1.10 is missed
 
 Each rank has its own node, on loopback. Tidewater has TLS and logging on; Open MPI has neither, and spins.
