@@ -10,7 +10,7 @@ use tidewater_model::{Amount, Digest, Job, JobId, Member, NodeId, SessionId, Ten
 use tidewater_protocol::directory::Outcome;
 
 /// Raised whenever a record changes shape.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 
 /// Each names the type of its value. A record comes after those that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub enum Key {
     Upload(Option<TenantId>, Digest),
     /// `Duration`: for how long the cluster has had a leader.
     Uptime,
+    /// `Vec<(TenantId, f64)>`: the CPU seconds that each tenant is owed.
+    Lags,
 }
 
 /// Ids are never used twice, even after what they named is gone.

@@ -4,10 +4,12 @@ use crate::world::{BIRTH_BYTES, Running, TICK};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{Cpu, JobId, Member, NodeId, NodeSpec, SessionId, TenantId, ThreadId};
-use tidewater_protocol::deal::{Candidate, deal};
-use tidewater_protocol::wire::control::{Counters, JobLoad, Order, Report};
-use tidewater_scheduler::{Governor, Planner, Sample};
+use tidewater_protocol::deal::{Candidate, deal, is_notable};
+use tidewater_protocol::wire::control::{Counters, JobLoad, Order, Report, ThreadLoad};
+use tidewater_scheduler::{Governor, Headroom, Meter, Planner, Sample};
 
+/// A real worker counts the time of this many threads.
+const COUNTED_THREADS: usize = 64;
 const REPORT_PERIOD: Duration = Duration::from_millis(250);
 /// The part of a thread that has changed since its checkpoint.
 pub(crate) const REWRITTEN: f64 = 0.1;
@@ -25,6 +27,8 @@ pub struct Node {
     /// For threads on their way here.
     pub reserved_bytes: u64,
     pub report_at: Duration,
+    /// How long the CPUs that it delivers have stood idle.
+    pub(crate) idle_time: Duration,
     governor: Governor,
     step_at: Duration,
 }
@@ -38,7 +42,10 @@ pub struct Worker {
     pub(crate) allowed: f64,
     pub(crate) cpu_time: Duration,
     pub(crate) runnable_time: Duration,
+    pub(crate) busy_time: Duration,
     pub(crate) runnable_now: u64,
+    pub(crate) waits: f64,
+    meter: Meter,
     /// The part of its talkers that are waiting for a CPU.
     pub behind: f64,
 }
@@ -58,6 +65,8 @@ pub struct Thread {
     pub work: f64,
     /// The CPU time that it has had.
     pub cpu_s: f64,
+    /// The part of that which it had before it came to its node.
+    pub cpu_s_elsewhere: f64,
     /// Its last move keeps it from running until then.
     pub paused_until: Duration,
     pub parent: Option<ThreadId>,
@@ -108,7 +117,27 @@ impl Transfer {
     }
 }
 
+impl Thread {
+    fn load(&self, cpus: f64) -> ThreadLoad {
+        let Self { id: thread, bytes, wanted_bytes, .. } = *self;
+        ThreadLoad { thread, cpus, bytes, wanted_bytes, warm: self.holders.clone() }
+    }
+}
+
 impl Worker {
+    fn sample(&self, job: JobId, jobs: &BTreeMap<JobId, Running>) -> Sample {
+        Sample {
+            job,
+            tenant: jobs[&job].job.tenant,
+            cpu_time: self.cpu_time,
+            runnable_time: self.runnable_time,
+            busy_time: self.busy_time,
+            runnable_now: self.runnable_now,
+            waits: self.waits as u64,
+            moves: 0,
+        }
+    }
+
     /// The part of a CPU that each thread could get.
     pub fn pace(&self) -> f64 {
         (self.rate / self.threads.len() as f64).min(1.0)
@@ -146,6 +175,7 @@ impl Node {
             is_struck: false,
             reserved_bytes: 0,
             report_at: TICK * (id * 7 % 25),
+            idle_time: Duration::ZERO,
             governor: Governor::new(cpus),
             step_at: Duration::ZERO,
         }
@@ -188,11 +218,15 @@ impl Node {
         self.transfers.iter().filter_map(|t| t.sending.map(|(size, _)| (t.order.to, size)))
     }
 
-    pub fn admit(&mut self, job: JobId, thread: Thread) {
+    pub(crate) fn admit(&mut self, job: JobId, thread: Thread) {
         if !self.workers.contains_key(&job) {
             self.step_at = Duration::ZERO;
         }
-        self.workers.entry(job).or_default().threads.push(thread);
+        self.workers
+            .entry(job)
+            .or_default()
+            .threads
+            .push(Thread { cpu_s_elsewhere: thread.cpu_s, ..thread });
     }
 
     pub fn end(&mut self, job: JobId) {
@@ -227,17 +261,11 @@ impl Node {
 
     pub fn govern(&mut self, now: Duration, jobs: &BTreeMap<JobId, Running>) {
         if now >= self.step_at {
-            let sample = |(&job, worker): (&JobId, &Worker)| Sample {
-                job,
-                tenant: jobs[&job].job.tenant,
-                cpu_time: worker.cpu_time,
-                queued_time: None,
-                runnable_time: worker.runnable_time,
-                runnable_now: worker.runnable_now,
-                moves: 0,
-            };
-            let decision =
-                self.governor.step(now, &Vec::from_iter(self.workers.iter().map(sample)));
+            let samples =
+                Vec::from_iter(self.workers.iter().map(|(&job, it)| it.sample(job, jobs)));
+            let decision = self.governor.step(now, &samples, || {
+                Some(Headroom { idle_time: self.idle_time, throttlings: 0 })
+            });
             self.workers.values_mut().zip(decision.rates).for_each(|(w, rate)| w.rate = rate.cpus);
             self.step_at = now + decision.next_step;
         }
@@ -253,10 +281,18 @@ impl Node {
             return;
         }
         self.report_at = now + REPORT_PERIOD;
+        for (&job, worker) in &mut self.workers {
+            let counted = worker.threads.iter().take(COUNTED_THREADS);
+            let times = counted.map(|thread| {
+                (thread.id, Duration::from_secs_f64(thread.cpu_s - thread.cpu_s_elsewhere))
+            });
+            worker.meter.read(now, worker.sample(job, jobs), times);
+        }
         let done = self.transfers.iter().filter(|transfer| transfer.done);
         let report = Report {
             jobs: self.workers.iter().map(|(&job, worker)| self.load(now, job, worker)).collect(),
             cpu_used: self.cpu_used.iter().map(|(&tenant, &used)| (tenant, used)).collect(),
+            undelivered: self.governor.undelivered(),
             memory_bytes: self.used_bytes(),
             memory_wanted_bytes: self.wanted_bytes(),
             orders_done: done.map(|transfer| transfer.order.id).collect(),
@@ -281,19 +317,22 @@ impl Node {
         holders
             .filter(|&&to| to != self.member.id)
             .for_each(|&to| *warm.entry(to).or_default() += 1);
+        let thread_cpus = worker.meter.thread_cpus(worker.threads.len() as u64);
+        let cpus = |thread: &Thread| thread_cpus.get(&thread.id).copied().unwrap_or(0.0);
+        let spec = &self.member.spec;
+        let notable = worker
+            .threads
+            .iter()
+            .filter(|it| is_notable(cpus(it), it.bytes + it.wanted_bytes, spec));
         JobLoad {
             job,
             threads: worker.threads.len() as u64,
             runnable: self.governor.runnable(job),
             turned_ago: self.governor.turned_ago(now, job),
-            saturated: self.governor.is_saturated(job),
+            activity: worker.meter.activity(),
             memory_bytes: worker.threads.iter().map(|thread| thread.bytes).sum(),
-            largest_thread_bytes: worker
-                .threads
-                .iter()
-                .map(|thread| thread.bytes)
-                .max()
-                .unwrap_or(0),
+            wanted_bytes: worker.threads.iter().map(|thread| thread.wanted_bytes).sum(),
+            notable: notable.map(|thread| thread.load(cpus(thread))).collect(),
             warm: warm.into_iter().collect(),
             ..JobLoad::default()
         }
@@ -308,15 +347,17 @@ impl Node {
         orders.retain(|order| self.transfers.iter().all(|transfer| transfer.order != *order));
         for (job, worker) in self.workers.iter_mut().filter(|_| !orders.is_empty()) {
             let orders: Vec<Order> = orders.iter().filter(|o| o.job == *job).cloned().collect();
-            let free = (0..).zip(&worker.threads).filter(|(_, thread)| thread.bound_for.is_none());
-            let candidate = |(at, thread): (u64, &Thread)| Candidate {
-                thread: ThreadId(at),
-                bytes: thread.bytes + thread.wanted_bytes,
-                is_cramped: thread.wanted_bytes > 0,
-                warm: thread.holders.clone(),
+            let thread_cpus = worker.meter.thread_cpus(worker.threads.len() as u64);
+            let free = worker.threads.iter().filter(|thread| thread.bound_for.is_none());
+            let candidate = |thread: &Thread| {
+                let cpus = thread_cpus.get(&thread.id).copied().unwrap_or(0.0);
+                Candidate::new(thread.load(cpus), &self.member.spec)
             };
-            for (order, hand) in orders.iter().zip(deal(free.map(candidate).collect(), &orders)) {
-                hand.iter().for_each(|at| worker.threads[at.0 as usize].bound_for = Some(order.id));
+            let hands = orders.iter().zip(deal(free.map(candidate).collect(), &orders));
+            let dealt = hands.flat_map(|(order, hand)| hand.into_iter().map(|id| (id, order.id)));
+            let dealt = BTreeMap::from_iter(dealt);
+            for thread in &mut worker.threads {
+                thread.bound_for = thread.bound_for.or(dealt.get(&thread.id).copied());
             }
         }
         let transfer = |order| Transfer { order, sending: None, credit: 0.0, done: false };

@@ -6,7 +6,7 @@ use crate::node::Thread;
 use crate::work::Habit;
 use crate::world::{BIRTH_BYTES, World};
 use std::collections::BTreeSet;
-use tidewater_model::{JobId, ThreadId};
+use tidewater_model::{JobId, ThreadId, ThreadKey};
 
 impl World {
     pub(crate) fn spawn_and_join(&mut self) {
@@ -26,7 +26,12 @@ impl World {
         for node in &mut self.nodes {
             let is_up = node.is_up();
             let Some(worker) = node.workers.get_mut(&job) else { continue };
-            worker.threads.retain(|thread| thread.parent.is_none() || thread.cpu_s < cpu_s);
+            for ended in
+                worker.threads.extract_if(.., |it| it.parent.is_some() && it.cpu_s >= cpu_s)
+            {
+                self.planner.locate(ThreadKey { job, thread: ended.id }, None);
+                worker.waits += 1.0;
+            }
             for thread in &worker.threads {
                 match thread.parent {
                     Some(parent) => drop(joining.insert(parent)),

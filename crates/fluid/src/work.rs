@@ -177,7 +177,16 @@ impl Node {
                 allowed => cpus * (threads / allowed).max(1.0).min(threads / cpus),
             };
             let runnable = if worker.allowed >= worker.wanted { cpus } else { runnable };
-            worker.account(cpus, runnable, if runnable > 0.9 * threads { runnable } else { 0.0 });
+            // Its heaviest thread keeps it busy, and so does the time that its rate needs for them all.
+            let speed = if worker.allowed < worker.wanted { worker.allowed } else { worker.rate };
+            let heaviest = worker.threads.iter().filter(|it| it.can_run(now));
+            let heaviest = heaviest.map(|it| it.work * limits.pace(&jobs[id], it, own_pace));
+            let busy =
+                heaviest.fold(if speed > 0.0 { cpus / speed } else { runnable }, f64::max).min(1.0);
+            let runnable = runnable.max(busy);
+            worker.account(cpus, runnable, busy);
+            worker.waits +=
+                cpus * TICK.as_secs_f64() / jobs[id].exchange.map_or(0.01, |it| it.step_s);
             left -= cpus;
             used.push((*id, cpus));
         }
@@ -188,9 +197,10 @@ impl Node {
                 let each = cpus / worker.work_at(now);
                 worker.spend(now, |thread| thread.work * each);
             }
-            worker.account(cpus, worker.wanted, worker.wanted);
+            worker.account(cpus, worker.wanted, worker.wanted.min(1.0));
             used.push((*id, cpus));
         }
+        self.idle_time += TICK.mul_f64((left - part * asked).max(0.0));
         used
     }
 }
@@ -265,8 +275,9 @@ impl Worker {
         sum
     }
 
-    fn account(&mut self, cpus: f64, runnable: f64, runnable_now: f64) {
-        self.runnable_now = (runnable_now - 1e-9).ceil() as u64;
+    fn account(&mut self, cpus: f64, runnable: f64, busy: f64) {
+        self.runnable_now = if busy > 0.9 { (runnable - 1e-9).ceil() as u64 } else { 0 };
+        self.busy_time += TICK.mul_f64(busy);
         self.runnable_time += TICK.mul_f64(runnable);
         self.cpu_time += TICK.mul_f64(cpus);
     }

@@ -10,7 +10,9 @@ use crate::work::{Exchange, Habit};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
-use tidewater_model::{CpuNeed, Digest, Job, JobId, JobSpec, NodeId, TenantId, ThreadId};
+use tidewater_model::{
+    CpuNeed, Digest, Job, JobId, JobSpec, NodeId, TenantId, ThreadId, ThreadKey,
+};
 use tidewater_scheduler::{Issued, Planner, Wait};
 
 pub const TICK: Duration = Duration::from_millis(10);
@@ -84,12 +86,20 @@ impl World {
 
     /// Replaces the planner with one that knows only what is durable.
     pub fn fail_over(&mut self) {
+        let lags = self.planner.lags();
         self.planner = Planner::new(self.now, self.now.as_nanos() as u64);
         self.nodes.iter().for_each(|node| self.planner.set_member(&node.member));
         for (id, &weight) in (0..).zip(&self.weights) {
-            self.planner.set_tenant(TenantId(id), &format!("tenant{id}"), weight, None);
+            self.planner.set_tenant(TenantId(id), weight);
         }
         self.jobs.values().for_each(|running| self.planner.add_job(&running.job));
+        self.planner.inherit_lags(&lags);
+        for node in &self.nodes {
+            for (&job, worker) in &node.workers {
+                let keys = worker.threads.iter().map(|it| ThreadKey { job, thread: it.id });
+                keys.for_each(|key| self.planner.locate(key, Some(node.member.id)));
+            }
+        }
     }
 
     /// A number from 0 up to 1.
@@ -200,7 +210,14 @@ impl World {
     pub(crate) fn house(&mut self, node: NodeId, job: JobId, thread: Thread) {
         let wanted_bytes = thread.bytes + thread.wanted_bytes;
         let thread = Thread { bytes: 0, wanted_bytes, bound_for: None, ..thread };
-        self.nodes[node.0 as usize].admit(job, thread);
+        self.admit_to(node.0 as usize, job, thread);
+    }
+
+    /// Puts a thread on a node, and tells the planner as the directory would.
+    pub fn admit_to(&mut self, node: usize, job: JobId, thread: Thread) {
+        let node = &mut self.nodes[node];
+        self.planner.locate(ThreadKey { job, thread: thread.id }, Some(node.member.id));
+        node.admit(job, thread);
     }
 
     fn restore(&mut self) {
@@ -351,7 +368,7 @@ impl World {
 
                 if let Some((job, thread)) = self.nodes[from].send(at, bytes) {
                     self.threads_moved[self.jobs[&job].job.tenant.0 as usize] += 1;
-                    self.nodes[links[1] - count].admit(job, thread);
+                    self.admit_to(links[1] - count, job, thread);
                 }
             }
         }

@@ -1,9 +1,10 @@
 //! Applies the governor's division of this node's CPUs to its workers.
 
 use crate::session::Session;
+use crate::workers::Running;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
-use tidewater_model::{JobId, TenantId};
+use tidewater_model::{Job, JobId, TenantId};
 use tidewater_scheduler::{Governor, Sample};
 use tidewater_worker::{Slice, host::Worker, lease_clock};
 
@@ -92,23 +93,9 @@ impl Session {
             .values()
             .filter_map(|hosted| Some((&hosted.job, hosted.worker.as_ref()?)))
             .collect();
-        let sample =
-            |(job, worker): &(&std::sync::Arc<tidewater_model::Job>, &crate::workers::Running)| {
-                let load = worker.process.load();
-                Sample {
-                    job: job.id,
-                    tenant: job.tenant,
-                    cpu_time: worker.process.cpu_time(),
-                    queued_time: (self.cpu.governor)
-                        .wants_queued_time(now - self.cpu.began, job.id)
-                        .then(|| worker.process.queued_time()),
-                    runnable_time: load.runnable_time,
-                    runnable_now: load.runnable_now,
-                    moves: worker.moves,
-                }
-            };
-        let samples: Vec<_> = workers.iter().map(sample).collect();
-        let decision = self.cpu.governor.step(now - self.cpu.began, &samples);
+        let samples = Vec::from_iter(workers.iter().map(|(job, worker)| sample(job, worker)));
+        let decision =
+            self.cpu.governor.step(now - self.cpu.began, &samples, crate::headroom::read);
         self.cpu.fenced = lease_clock() > self.deadline + FENCE_AFTER;
         let was_stopped = std::mem::take(&mut self.cpu.stopped);
         let was_hungry = std::mem::take(&mut self.cpu.hungry);
@@ -128,6 +115,16 @@ impl Session {
             }
         }
         self.cpu.next_step = now + decision.next_step;
+    }
+
+    /// Brings up to date what is known of each worker's threads, for a report.
+    pub fn read_meters(&mut self) {
+        for hosted in self.jobs.values_mut() {
+            if let Some(worker) = &mut hosted.worker {
+                let sample = sample(&hosted.job, worker);
+                worker.meter.read(self.cpu.began.elapsed(), sample, worker.process.thread_times());
+            }
+        }
     }
 
     /// Notes that the planner has had a thread moved into the job's worker, or out of it. Its CPU for
@@ -158,6 +155,20 @@ impl Session {
             }
         }
         totals.into_iter().collect()
+    }
+}
+
+fn sample(job: &Job, worker: &Running) -> Sample {
+    let load = worker.process.load();
+    Sample {
+        job: job.id,
+        tenant: job.tenant,
+        cpu_time: worker.process.cpu_time(),
+        runnable_time: load.runnable_time,
+        busy_time: load.busy_time,
+        runnable_now: load.runnable_now,
+        waits: load.waits,
+        moves: worker.moves,
     }
 }
 

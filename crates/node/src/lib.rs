@@ -15,7 +15,7 @@
 //! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
-//! | limits | [`cpu`], [`quota`], [`warden`] |
+//! | limits | [`cpu`], [`headroom`], [`quota`], [`warden`] |
 //! | the disk | [`holder`], [`tending`] |
 //!
 //! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
@@ -31,6 +31,7 @@ mod direct;
 mod dispatch;
 mod errand;
 mod events;
+mod headroom;
 mod holder;
 mod job_recovery;
 mod jobs;

@@ -5,14 +5,18 @@ use crate::resident::Resident;
 use crate::session::Session;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::{JobId, ThreadKey};
+use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
-use tidewater_protocol::wire::control::{Advice, Heartbeat, JobAdvice, JobLoad, Report};
+use tidewater_protocol::deal::is_notable;
+use tidewater_protocol::wire::control::{
+    Advice, Heartbeat, JobAdvice, JobLoad, Report, ThreadLoad,
+};
 use tidewater_protocol::wire::peer::{ThreadState, ThreadStatus};
 use tidewater_sabotage::{Bug, planted};
 
 impl Session {
     pub fn heartbeat(&mut self) -> Heartbeat {
+        self.read_meters();
         let mut also_jobs = self.node.chains.jobs();
         also_jobs.extend(self.locations.jobs());
         also_jobs.retain(|job| !self.jobs.contains_key(job));
@@ -28,6 +32,7 @@ impl Session {
             cpu_used: self.cpu_used(),
             cpu_spun: self.cpu_spun(),
             memory_bytes: self.used_bytes(),
+            undelivered: self.cpu.governor.undelivered(),
             memory_wanted_bytes: self
                 .quota
                 .wanted_bytes()
@@ -59,14 +64,14 @@ impl Session {
             job,
             runnable: self.cpu.governor.runnable(job),
             turned_ago: self.cpu.turned_ago(job),
-            saturated: self.cpu.governor.is_saturated(job),
+            activity: hosted.worker.as_ref().map(|it| it.meter.activity()).unwrap_or_default(),
             progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
             ..JobLoad::default()
         };
         let (mut warm, mut exposed) = (BTreeMap::new(), 0);
-        let threads =
-            hosted.threads.iter().map(|&thread| &self.threads[&ThreadKey { job, thread }]);
-        for thread in threads {
+        let thread_cpus = hosted.thread_cpus();
+        for key in hosted.threads.iter().map(|&thread| ThreadKey { job, thread }) {
+            let thread = &self.threads[&key];
             exposed += u64::from(thread.is_exposed());
             if !thread.is_living() {
                 continue;
@@ -80,12 +85,34 @@ impl Session {
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
             load.memory_bytes += thread.copy.charge_bytes;
             load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);
+            let wanted_bytes = self.quota.wanted_by(key);
+            load.wanted_bytes = load.wanted_bytes.saturating_add(wanted_bytes);
+            let cpus = thread_cpus.get(&key.thread).copied().unwrap_or(0.0);
+            if is_notable(
+                cpus,
+                thread.copy.charge_bytes.saturating_add(wanted_bytes),
+                &self.node.spec,
+            ) {
+                load.notable.push(self.thread_load(key, &thread_cpus));
+            }
             for node in thread.copy.warm_nodes().filter(|node| *node != self.seat.node) {
                 *warm.entry(node).or_default() += 1;
             }
         }
         load.warm = warm.into_iter().collect();
         (load, exposed)
+    }
+
+    /// `thread_cpus` is that of the thread's job.
+    pub fn thread_load(&self, key: ThreadKey, thread_cpus: &BTreeMap<ThreadId, f64>) -> ThreadLoad {
+        let copy = &self.threads[&key].copy;
+        ThreadLoad {
+            thread: key.thread,
+            cpus: thread_cpus.get(&key.thread).copied().unwrap_or(0.0),
+            bytes: copy.charge_bytes,
+            wanted_bytes: self.quota.wanted_by(key),
+            warm: copy.warm_nodes().filter(|node| *node != self.seat.node).collect(),
+        }
     }
 
     pub fn on_renewal(&mut self, deadline: Duration) {
@@ -142,6 +169,14 @@ impl Session {
             })
         };
         self.keys_of(job).into_iter().filter_map(status).collect()
+    }
+}
+
+impl Hosted {
+    /// The CPUs that each thread has lately used, for those where it is known and matters.
+    pub fn thread_cpus(&self) -> BTreeMap<ThreadId, f64> {
+        let meter = self.worker.as_ref().map(|worker| &worker.meter);
+        meter.map(|meter| meter.thread_cpus(self.threads.len() as u64)).unwrap_or_default()
     }
 }
 

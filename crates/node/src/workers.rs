@@ -22,6 +22,7 @@ pub struct Running {
     threads: usize,
     /// How many have moved in or out.
     pub moves: u64,
+    pub meter: tidewater_scheduler::Meter,
     pub mail_room: mail_room::Room,
     pub links: crate::direct::Links,
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
@@ -73,6 +74,7 @@ impl Session {
             serial,
             threads: 0,
             moves: 0,
+            meter: Default::default(),
             mail_room: Default::default(),
             links: Default::default(),
             dropping: HashMap::new(),

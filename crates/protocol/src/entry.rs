@@ -78,6 +78,13 @@ pub enum Files {
     Lost,
 }
 
+impl Entry {
+    /// The node that owns the thread, unless it has exited.
+    pub fn living_on(&self) -> Option<NodeId> {
+        self.owner.filter(|_| !self.exited).map(|seat| seat.node)
+    }
+}
+
 /// A node, for as long as one lease lasts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seat {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::{
     Cpu, CpuNeed, Digest, Job, JobId, JobSpec, Member, NodeId, NodeSpec, SessionId, TenantId,
+    ThreadId, ThreadKey,
 };
 use tidewater_protocol::wire::control::{JobLoad, Report};
 use tidewater_scheduler::Planner;
@@ -27,7 +28,7 @@ impl Cluster {
         (0..nodes).for_each(|id| planner.set_member(&member(id)));
         for id in 0..TENANTS {
             let weight = if id <= SPIKER { 50.0 } else { f64::from(1 + id % 3) };
-            planner.set_tenant(TenantId(id), "tenant", weight, None);
+            planner.set_tenant(TenantId(id), weight);
             planner.add_job(&job(id));
         }
         Self { planner, now: Duration::ZERO, loads: BTreeMap::new() }
@@ -38,9 +39,17 @@ impl Cluster {
         let placed = self.planner.place_ranks(self.now, job, threads).expect("there is room");
         let took = start.elapsed();
         for (node, threads) in placed {
-            self.loads.entry(node).or_default().insert(job, threads);
+            self.put(job, node, threads);
         }
         took
+    }
+
+    fn put(&mut self, job: JobId, node: NodeId, threads: u64) {
+        self.loads.entry(node).or_default().insert(job, threads);
+        for nth in 0..threads {
+            let thread = ThreadId(u64::from(node.0) << 20 | nth);
+            self.planner.locate(ThreadKey { job, thread }, Some(node));
+        }
     }
 
     /// Reports and plans for some seconds, and returns how long each plan took, in order of that.
@@ -66,9 +75,9 @@ fn main() {
         for everywhere in [false, true] {
             let mut cluster = Cluster::new(nodes);
             if everywhere {
-                let loads = (0..TENANTS).filter(|&id| id != SPIKER).map(|id| (JobId(id.into()), 4));
-                cluster.loads =
-                    (0..nodes).map(|id| (NodeId(id), loads.clone().collect())).collect();
+                for tenant in (0..TENANTS).filter(|&id| id != SPIKER) {
+                    (0..nodes).for_each(|id| cluster.put(JobId(tenant.into()), NodeId(id), 4));
+                }
             } else {
                 cluster.submit(BORROWER, 100 * u64::from(nodes));
                 (SPIKER + 1..TENANTS).for_each(|id| _ = cluster.submit(id, 2 * u64::from(nodes)));

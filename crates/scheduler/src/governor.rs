@@ -6,11 +6,13 @@
 //! without waiting for a step. The rates may add up to more than the node has. What is overdrawn
 //! before the next step is paid back in the following ones, so the node keeps to its CPUs.
 
-mod crowding;
+mod capacity;
 mod turning;
 
+use crate::parameters::{TOLERANCE, smooth};
 use crate::{Claim, MaxMin};
-use crowding::Crowding;
+use capacity::Capacity;
+pub use capacity::Headroom;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -46,11 +48,11 @@ const CEILING_LIFE: Duration = Duration::from_secs(1);
 /// The node's balance is settled over this time: slowly, so that paying back goes unnoticed.
 const SETTLE_S: f64 = 1.5;
 /// Bounds on the node's balance, in seconds of the whole node.
-const MOST_CREDIT_S: f64 = 0.05;
+const MOST_CREDIT_S: f64 = 0.4;
 const MOST_DEBT_S: f64 = 1.0;
 /// Bounds on what is handed out while the balance is settled, as parts of the node.
 const LEAST_BUDGET: f64 = 0.5;
-const MOST_BUDGET: f64 = 1.05;
+const MOST_BUDGET: f64 = 1.25;
 
 /// A worker is stopped once it is this many CPU seconds beyond `RATE_TOLERANCE` times its rate.
 /// An honest one gets part of the way there when it is told to start many threads at once.
@@ -63,17 +65,19 @@ const MOVE_S: f64 = 0.001;
 /// longer as its overrun grows, or many workers could together take the node in those steps.
 const STOP_S: RangeInclusive<f64> = 1.0..=16.0;
 
-/// One worker's counters. Only those about runnable threads are the worker's own word.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// One worker's counters. Only those about its threads are the worker's own word.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sample {
     pub job: JobId,
     pub tenant: TenantId,
     pub cpu_time: Duration,
-    /// Its time spent waiting for a core, if [`Governor::wants_queued_time`].
-    pub queued_time: Option<Duration>,
     /// The integral of threads that were running or waiting for a CPU.
     pub runnable_time: Duration,
+    /// The time for which any was.
+    pub busy_time: Duration,
     pub runnable_now: u64,
+    /// How often a thread has stopped to wait for another.
+    pub waits: u64,
     /// How many threads have moved into it or out of it.
     pub moves: u64,
 }
@@ -99,6 +103,7 @@ pub struct Rate {
 #[derive(Debug)]
 pub struct Governor {
     cpus: f64,
+    capacity: Capacity,
     weights: BTreeMap<TenantId, f64>,
     ceilings: BTreeMap<TenantId, f64>,
     ceilings_until: Duration,
@@ -115,14 +120,15 @@ struct Worker {
     rate: f64,
     used: f64,
     runnable: f64,
-    /// It had threads to run at this step and at the one before.
+    /// The part of the time for which it has had any thread to run.
+    busy: f64,
+    /// It has had threads to run for nearly all of this step, and still has.
     backlogged: bool,
     /// For how long that has been so.
     backlog_s: f64,
     /// Its use and its rate, both averaged alike.
     mean_used: f64,
     mean_rate: f64,
-    crowding: Crowding,
     turning: Turning,
     idle_s: f64,
     /// For how long it has had more threads to run than CPUs to run them on.
@@ -137,6 +143,7 @@ impl Governor {
     pub fn new(cpus: f64) -> Self {
         Self {
             cpus,
+            capacity: Capacity::new(cpus),
             weights: BTreeMap::new(),
             ceilings: BTreeMap::new(),
             ceilings_until: Duration::ZERO,
@@ -168,37 +175,39 @@ impl Governor {
         now.saturating_sub(self.workers.get(&job).map_or(now, |worker| worker.turning.turned_at))
     }
 
-    /// Whether the job has lately never lacked threads to spend its rate on.
-    pub fn is_saturated(&self, job: JobId) -> bool {
-        self.workers.get(&job).is_some_and(|worker| worker.saturated_s >= SATURATED_S)
-    }
-
-    /// Whether the next sample should say how long the job's worker has waited for cores.
-    pub fn wants_queued_time(&self, now: Duration, job: JobId) -> bool {
-        self.workers.len() > 1
-            && self.workers.get(&job).is_some_and(|worker| worker.crowding.wants_reading(now))
+    /// The part of the CPUs that the node offers which its machine does not deliver.
+    pub fn undelivered(&self) -> f64 {
+        self.capacity.undelivered()
     }
 
     /// Takes one sample for each worker, and forgets workers that have none.
-    pub fn step(&mut self, now: Duration, samples: &[Sample]) -> Decision {
+    pub fn step(
+        &mut self,
+        now: Duration,
+        samples: &[Sample],
+        read_headroom: impl FnOnce() -> Option<Headroom>,
+    ) -> Decision {
         let elapsed_s = now.saturating_sub(self.stepped_at).as_secs_f64();
         self.stepped_at = now;
-        self.observe(now, elapsed_s, samples);
+        let used_s = self.observe(now, elapsed_s, samples);
+        let due: f64 = self.workers.values().map(|worker| worker.demand().min(worker.rate)).sum();
+        self.capacity.observe(now, (due.min(self.cpus) * elapsed_s, used_s), read_headroom);
+        self.cpus = self.capacity.cpus();
         if now >= self.ceilings_until {
             self.ceilings.clear();
         }
 
         let brisk_step = BRISK_STEP.mul_f64((SMALL_NODE_CPUS / self.cpus).clamp(1.0, 100.0));
 
+        // A machine that is full has nothing with which to make up for time that was left unused.
+        let most = if self.capacity.is_limited() { 1.0 } else { MOST_BUDGET };
         let budget = (self.cpus + self.balance_s / SETTLE_S)
-            .clamp(LEAST_BUDGET * self.cpus, MOST_BUDGET * self.cpus);
-        let worst = self.workers.values().map(|it| it.crowding.served()).fold(1.0, f64::min);
-        // What a crowded worker could not use is not there to be lent.
-        let is_crowded = self.workers.values().any(|it| it.crowding.trim(worst) < 1.0);
-        let changed = self.divide(if is_crowded { budget.min(self.cpus) } else { budget }, worst);
+            .clamp(LEAST_BUDGET * self.cpus, most * self.cpus);
+        let changed = self.divide(budget);
 
         let workers = || self.workers.values();
-        self.anyone_waiting = workers().any(|worker| worker.demand() > worker.rate);
+        let is_held = |worker: &Worker| self.ceilings.contains_key(&worker.last.tenant);
+        self.anyone_waiting = workers().any(|it| it.demand() > it.rate && !is_held(it));
         let demand: f64 = workers().map(Worker::demand).sum();
         let next_step = match self.workers.len() {
             0 => EMPTY_STEP,
@@ -216,7 +225,8 @@ impl Governor {
         Decision { rates: samples.iter().map(rate).collect(), next_step }
     }
 
-    fn observe(&mut self, now: Duration, elapsed_s: f64, samples: &[Sample]) {
+    /// Returns the CPU seconds that the workers have used since the last step.
+    fn observe(&mut self, now: Duration, elapsed_s: f64, samples: &[Sample]) -> f64 {
         let mut before = std::mem::take(&mut self.workers);
         let mut used_s = 0.0;
         for &sample in samples {
@@ -231,12 +241,18 @@ impl Governor {
             self.workers.insert(sample.job, worker);
         }
         let most_credit_s = if self.anyone_waiting { MOST_CREDIT_S } else { 0.0 };
+        // Credit is for filling gaps. On a machine with no cores to spare it would only crowd workers.
+        let used: f64 = self.workers.values().map(|worker| worker.mean_used).sum();
+        if self.balance_s > 0.0 && used > (1.0 - TOLERANCE / 10.0) * self.cpus {
+            smooth(&mut self.balance_s, 0.0, elapsed_s, 3.0 * MEMORY_S);
+        }
         self.balance_s = (self.balance_s + self.cpus * elapsed_s - used_s)
             .clamp(-MOST_DEBT_S * self.cpus, most_credit_s * self.cpus);
+        used_s
     }
 
     /// Sets every rate, and says whether any changed by much.
-    fn divide(&mut self, budget: f64, worst_served: f64) -> bool {
+    fn divide(&mut self, budget: f64) -> bool {
         let unlisted = self.weights.values().copied().reduce(f64::max).unwrap_or(1.0);
         let ceiling = |tenant| self.ceilings.get(&tenant).copied().unwrap_or(f64::INFINITY);
         let mut tenants: BTreeMap<TenantId, (Claim, Vec<&mut Worker>)> = BTreeMap::new();
@@ -260,7 +276,6 @@ impl Governor {
                 MaxMin::new(cpus, workers.iter().enumerate().map(|(nth, it)| job_claim(nth, it)));
             for (nth, worker) in workers.into_iter().enumerate() {
                 let rate = jobs.potential(job_claim(nth, worker)).min(budget);
-                let rate = rate * worker.crowding.trim(worst_served);
                 changed |= (rate - worker.rate).abs() > 0.1 * self.cpus;
                 worker.rate = rate;
             }
@@ -274,13 +289,14 @@ impl Worker {
         Self {
             last: sample,
             rate: 0.0,
-            used: 0.0,
+            // A worker is started for a thread, which is about to run.
+            used: 1.0,
             runnable: sample.runnable_now as f64,
-            backlogged: sample.runnable_now > 0,
+            busy: 0.0,
+            backlogged: true,
             backlog_s: 0.0,
             mean_used: 0.0,
             mean_rate: 0.0,
-            crowding: Crowding::default(),
             turning: Turning::new(now),
             idle_s: 0.0,
             saturated_s: SATURATED_S,
@@ -291,9 +307,14 @@ impl Worker {
     }
 
     /// The CPUs to set aside for it. Threads that wake together for a moment queue behind one
-    /// another, so the count of runnable threads is believed only while there is a backlog.
+    /// another, so the count of runnable threads is believed only while there is a backlog. Time that
+    /// they spend waiting for a core counts, or a neighbour could keep what it had crowded them out of.
     fn demand(&self) -> f64 {
-        if self.backlogged { self.runnable.max(self.used) } else { self.used }
+        if self.backlogged {
+            self.runnable.max(self.used)
+        } else {
+            self.used.max(self.runnable.min(self.busy * self.rate))
+        }
     }
 
     /// The same over a longer time, for the planner. Threads that queue only for moments, and leave
@@ -323,18 +344,14 @@ impl Worker {
         self.used = used.min(self.used + blend * (used - self.used));
         self.runnable += blend * (runnable_s / elapsed_s - self.runnable);
         let throughout = sample.runnable_now.min(self.last.runnable_now);
-        self.backlogged = throughout > 0;
+        let busy_s = sample.busy_time.saturating_sub(self.last.busy_time).as_secs_f64();
+        self.busy += blend * (busy_s / elapsed_s - self.busy);
+        self.backlogged = sample.runnable_now > 0 && busy_s >= 0.9 * elapsed_s;
         self.saturated_s =
             if sample.runnable_now as f64 > self.rate { self.saturated_s + elapsed_s } else { 0.0 };
-        let unbroken = self.backlogged && runnable_s >= 0.9 * elapsed_s;
-        self.backlog_s = if unbroken { self.backlog_s + elapsed_s } else { 0.0 };
+        self.backlog_s = if self.backlogged { self.backlog_s + elapsed_s } else { 0.0 };
         self.mean_used += blend * (used - self.mean_used);
         self.mean_rate += blend * (self.rate - self.mean_rate);
-        let due = (self.backlog_s >= HUNGRY_S).then(|| self.rate.min(runnable_s / elapsed_s));
-        self.crowding.observe(elapsed_s, due, used);
-        if let Some(queued_time) = sample.queued_time {
-            self.crowding.read(now, queued_time);
-        }
         self.turning.observe(now, elapsed_s, sample.runnable_now);
         // A lasting backlog is believed at once, so that an owner who returns is not kept waiting.
         self.runnable = self.runnable.max((throughout as f64).min(runnable_s / elapsed_s));

@@ -5,8 +5,11 @@
 
 mod governor;
 mod max_min;
+mod meter;
+mod parameters;
 mod planner;
 
-pub use governor::{Decision, Governor, Rate, Sample};
+pub use governor::{Decision, Governor, Headroom, Rate, Sample};
 pub use max_min::{Claim, MaxMin};
+pub use meter::Meter;
 pub use planner::{Issued, Plan, Planner, Share, Wait};

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::Contents;
 use tidewater_model::api::{DEFAULT_TENANT, TenantChange};
-use tidewater_model::{JobId, ThreadId};
+use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::cells::Cells;
 use tidewater_protocol::entry::Entry;
 use tidewater_protocol::leases::Leases;
@@ -41,6 +41,9 @@ impl State {
                 state.directory.stop_job(id, outcome);
             }
             state.planner.add_job(spec);
+            for (thread, entry) in state.directory.entries(id) {
+                state.planner.locate(ThreadKey { job: id, thread }, entry.living_on());
+            }
             state.published.recoveries.insert(id, recoveries);
         }
         if records.is_empty() {
@@ -95,6 +98,7 @@ impl State {
                 }
             }
             Key::Upload(owner, digest) => self.uploads.insert(owner, digest, from_bytes(value)?),
+            Key::Lags => self.planner.inherit_lags(&from_bytes::<Vec<_>>(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, from_bytes(value)?));
             }
@@ -129,6 +133,7 @@ impl State {
             gather_until: now,
             next_plan: now,
             plans: 0,
+            lags: Default::default(),
             next_capacity_check: now,
             next_housekeeping: now + HOUSEKEEPING_EVERY,
             decisions: Default::default(),

@@ -11,6 +11,7 @@ mod admission;
 mod gauges;
 mod health;
 mod jobs;
+mod lags;
 mod load;
 mod members;
 mod moves;
@@ -42,6 +43,7 @@ use tidewater_model::api::Decision;
 use tidewater_model::{JobId, NodeId, SessionId, TenantId};
 use tidewater_protocol::cells::Cells;
 use tidewater_protocol::directory::Directory;
+use tidewater_protocol::entry::Entry;
 use tidewater_protocol::leases::Leases;
 use tidewater_protocol::ledger::Ledger;
 use tidewater_protocol::time::Majority;
@@ -88,6 +90,7 @@ pub struct State {
     gather_until: Duration,
     next_plan: Duration,
     plans: u64,
+    lags: lags::Lags,
     next_capacity_check: Duration,
     next_housekeeping: Duration,
     /// The planner's newest orders.
@@ -114,6 +117,7 @@ impl State {
         }
         self.cells.forget_silent(self.now);
         self.sample_gauges();
+        self.save_lags();
         self.age_uploads();
         self.end_stalled_stops();
         if self.now >= self.next_capacity_check {
@@ -168,6 +172,7 @@ impl State {
     fn absorb_directory(&mut self) {
         let changes = self.directory.take_changes();
         for (key, entry) in changes.entries {
+            self.planner.locate(key, entry.as_ref().and_then(Entry::living_on));
             match entry {
                 Some(entry) => self.writes.put(Key::Thread(key), &entry),
                 None => self.writes.delete(Key::Thread(key)),

@@ -114,6 +114,7 @@ impl State {
     fn give(&mut self, key: ThreadKey, node: NodeId) {
         let seat = self.nodes[&node].seat().expect("the planner chooses only nodes that are up");
         self.directory.place(key, seat);
+        self.planner.locate(key, self.directory.entry(key).and_then(Entry::living_on));
     }
 
     pub(super) fn remember(&mut self, Issued { from, tenant, order, reason }: Issued) {

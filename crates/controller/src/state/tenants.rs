@@ -143,7 +143,7 @@ impl State {
     pub(super) fn install_tenant(&mut self, id: TenantId, tenant: Tenant) {
         self.ledger.set_tenant(id, &tenant.name, tenant.quota());
         let weight = if planted(Bug::IgnoreWeights) { 1.0 } else { tenant.weight };
-        self.planner.set_tenant(id, &tenant.name, weight, tenant.max_threads);
+        self.planner.set_tenant(id, weight);
         self.tokens.retain(|_, tenant| *tenant != id);
         self.tokens.extend(tenant.tokens.iter().map(|&token| (token, id)));
         self.tenants.insert(id, tenant);

@@ -50,7 +50,7 @@ impl Network {
                 if let Some(mut thread) = world.nodes[haul.from].release(convoy.job, id) {
                     thread.paused_until = world.now + TICK + RESUMING;
                     world.threads_moved[wish.flow.tenant.0 as usize] += 1;
-                    world.nodes[haul.to].admit(convoy.job, thread);
+                    world.admit_to(haul.to, convoy.job, thread);
                 }
             }
             for id in convoy.lanes[haul.lane].paused() {

@@ -68,10 +68,6 @@ fn world(trace: &Trace, hardware: Hardware) -> World {
     });
     let mut world = World::new(nodes, &Vec::from_iter(trace.tenants.iter().map(|it| it.weight)));
     world.network = Some(Network::new(hardware));
-    for (tenant, id) in trace.tenants.iter().zip(0..) {
-        let id = tidewater_model::TenantId(id);
-        world.planner.set_tenant(id, &tenant.name, tenant.weight, tenant.max_threads);
-    }
     world
 }
 

@@ -74,15 +74,11 @@ impl Session {
             }
         }
         for (job, orders) in new {
+            let thread_cpus = self.jobs.get(&job).map(|it| it.thread_cpus()).unwrap_or_default();
             let candidate = |key: ThreadKey| {
-                let thread = Some(&self.threads[&key])
-                    .filter(|thread| thread.is_living() && thread.copy.convoy.is_none())?;
-                Some(Candidate {
-                    thread: key.thread,
-                    bytes: thread.copy.charge_bytes.saturating_add(self.quota.wanted_by(key)),
-                    is_cramped: self.quota.wanted_by(key) > 0,
-                    warm: thread.copy.warm_nodes().collect(),
-                })
+                let thread = &self.threads[&key];
+                (thread.is_living() && thread.copy.convoy.is_none())
+                    .then(|| Candidate::new(self.thread_load(key, &thread_cpus), &self.node.spec))
             };
             let hands =
                 deal(self.keys_of(job).into_iter().filter_map(candidate).collect(), &orders);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_model::{
-    Amount, Digest, Epoch, Job, JobId, Member, NodeId, NodeSpec, TenantId, ThreadKey,
+    Amount, Digest, Epoch, Job, JobId, Member, NodeId, NodeSpec, TenantId, ThreadId, ThreadKey,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +104,8 @@ pub struct Report {
     pub cpu_used: Vec<(TenantId, Duration)>,
     /// The part of that which workers say they spent spinning while their threads waited for mail.
     pub cpu_spun: Vec<(TenantId, Duration)>,
+    /// The part of the CPUs that it offers which its machine has been measured not to deliver.
+    pub undelivered: f64,
     /// Charged to threads here, or reserved for ones on their way.
     pub memory_bytes: u64,
     /// What threads here are waiting for because this node is full.
@@ -128,11 +130,14 @@ pub struct JobLoad {
     pub runnable: f64,
     /// How long ago they last woke, or began to go to sleep, which dates a change in `runnable`.
     pub turned_ago: Duration,
-    /// There were always enough of them to use all that the node gave.
-    pub saturated: bool,
+    pub activity: Activity,
     /// Their charge.
     pub memory_bytes: u64,
     pub largest_thread_bytes: u64,
+    /// What they are waiting for because this node is full.
+    pub wanted_bytes: u64,
+    /// Those of them that are each [a large part](crate::deal::is_notable) of the node.
+    pub notable: Vec<ThreadLoad>,
     /// The sum of their `progress` calls.
     pub progress: u64,
     /// How many of them have a checkpoint or a log that could not be written when last tried.
@@ -141,6 +146,29 @@ pub struct JobLoad {
     pub warm: Vec<(NodeId, u64)>,
     /// The longest that any of them has gone without a checkpoint.
     pub unsaved_for: Duration,
+}
+
+/// What a job's threads on one node have done, on average over about the last second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    pub cpus: f64,
+    /// How many were running or waiting for a CPU, and the part of the time for which any was.
+    pub runnable: f64,
+    pub busy: f64,
+    /// How often one stopped to wait for another thread.
+    pub waits_per_s: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ThreadLoad {
+    pub thread: ThreadId,
+    /// The CPUs that it has lately used, if that is known.
+    pub cpus: f64,
+    /// Its charge, and what it is waiting for because its node is full.
+    pub bytes: u64,
+    pub wanted_bytes: u64,
+    /// The other nodes that have a checkpoint of it.
+    pub warm: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -220,14 +248,14 @@ pub struct JobAdvice {
     pub retreat: Vec<(NodeId, f64)>,
 }
 
-/// Move threads of a job, of the node's choosing, until either limit is reached.
+/// Move so many threads of a job: those that are named, and others of the node's choosing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Order {
     pub id: u64,
     pub job: JobId,
     pub to: NodeId,
     pub threads: u64,
-    pub bytes: u64,
+    pub named: Vec<ThreadId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

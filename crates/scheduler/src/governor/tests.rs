@@ -12,8 +12,11 @@ struct Node {
     rates: Vec<Rate>,
     /// This worker takes this multiple of its rate.
     cheat: Option<(usize, f64)>,
-    /// This worker gets only this part of its rate, and spends the rest queueing or not.
-    hindered: Option<(usize, f64, bool)>,
+    /// This worker uses only this part of what it could.
+    slack: Option<(usize, f64)>,
+    /// The CPUs that the machine has for the workers, and how long they have stood idle.
+    machine_cpus: f64,
+    headroom: Headroom,
 }
 
 impl Node {
@@ -24,11 +27,8 @@ impl Node {
         let sample = |(job, &(tenant, runnable_now))| Sample {
             job: JobId(job),
             tenant: TenantId(tenant),
-            cpu_time: Duration::ZERO,
-            queued_time: None,
-            runnable_time: Duration::ZERO,
             runnable_now,
-            moves: 0,
+            ..Sample::default()
         };
         let samples = (0..).zip(workers).map(sample).collect();
         let now = Duration::ZERO;
@@ -40,7 +40,9 @@ impl Node {
             samples,
             rates: Vec::new(),
             cheat: None,
-            hindered: None,
+            slack: None,
+            machine_cpus: 64.0,
+            headroom: Headroom::default(),
         }
     }
 
@@ -49,22 +51,30 @@ impl Node {
         let mut used = vec![0.0; self.samples.len()];
         for _ in 0..ms {
             if self.now >= self.due {
-                let decision = self.governor.step(self.now, &self.samples);
+                let decision = self.governor.step(self.now, &self.samples, || Some(self.headroom));
                 (self.rates, self.due) = (decision.rates, self.now + decision.next_step);
                 self.steps += 1;
             }
-            for (at, (sample, rate)) in self.samples.iter_mut().zip(&self.rates).enumerate() {
+            let asked = |(at, (sample, rate)): (usize, (&Sample, &Rate))| {
                 let greed = self.cheat.filter(|(which, _)| *which == at).map(|(_, greed)| greed);
                 assert!(greed.is_some() || !rate.stop, "an honest worker was stopped");
                 let limit = rate.cpus * greed.unwrap_or(1.0);
-                let cpus = if rate.stop { 0.0 } else { limit.min(sample.runnable_now as f64) };
-                let hindered = self.hindered.filter(|(which, ..)| *which == at);
-                let (_, part, queues) = hindered.unwrap_or((at, 1.0, false));
-                let queued = TICK.mul_f64(if queues { cpus * (1.0 - part) } else { 0.0 });
-                sample.queued_time = Some(sample.queued_time.unwrap_or_default() + queued);
-                let cpus = cpus * part;
+                let part = self.slack.filter(|(which, _)| *which == at).map_or(1.0, |it| it.1);
+                if rate.stop { 0.0 } else { part * limit.min(sample.runnable_now as f64) }
+            };
+            let asked = Vec::from_iter(self.samples.iter().zip(&self.rates).enumerate().map(asked));
+            let all: f64 = asked.iter().sum();
+            self.headroom.idle_time += TICK.mul_f64((self.machine_cpus - all).max(0.0));
+            // A full machine gives each worker as much as any other, whatever its rate.
+            let kernel = MaxMin::new(
+                self.machine_cpus,
+                asked.iter().map(|&demand| Claim { weight: 1.0, demand }),
+            );
+            for (at, (sample, demand)) in self.samples.iter_mut().zip(asked).enumerate() {
+                let cpus = kernel.share(Claim { weight: 1.0, demand });
                 sample.cpu_time += TICK.mul_f64(cpus);
                 sample.runnable_time += TICK * sample.runnable_now as u32;
+                sample.busy_time += TICK * sample.runnable_now.min(1) as u32;
                 used[at] += cpus / f64::from(ms);
             }
             self.now += TICK;
@@ -166,28 +176,23 @@ fn a_few_moves_do_not_excuse_a_worker_that_ignores_its_rate() {
 }
 
 #[test]
-fn all_fall_short_alike_when_the_kernel_keeps_one_waiting_for_a_core() {
+fn a_machine_that_delivers_less_than_its_node_offers_is_divided_by_weight() {
     let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 9), (1, 9)]);
-    node.hindered = Some((1, 0.8, true));
+    node.machine_cpus = 1.6;
     node.run(10_000);
     assert_near(&node.run(5000), &[0.4, 1.2], 0.04);
-    node.hindered = None;
-    node.run(10_000);
+    assert_near(&[node.governor.undelivered()], &[0.2], 0.1);
+    node.machine_cpus = 64.0;
+    node.run(20_000);
     assert_near(&node.run(5000), &[0.5, 1.5], 0.02);
-}
-
-#[test]
-fn a_loss_too_small_to_tell_from_the_grain_of_pacing_slows_nobody() {
-    let mut node = Node::new(0.5, &[99.0, 1.0], &[(0, 9), (1, 9)]);
-    node.hindered = Some((1, 0.7, true));
-    assert!(node.run(10_000)[0] >= 0.49);
 }
 
 #[test]
 fn a_worker_that_only_claims_to_be_waiting_slows_nobody() {
     let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 9), (1, 9)]);
-    node.hindered = Some((1, 0.1, false));
+    (node.slack, node.machine_cpus) = (Some((1, 0.1)), 2.0);
     assert!(node.run(10_000)[0] >= 0.5);
+    assert!(node.governor.undelivered() < 0.01);
 }
 
 #[test]

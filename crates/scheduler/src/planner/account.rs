@@ -1,132 +1,182 @@
-//! What to aim at for each tenant: its entitlement corrected for its debt, and what it steadily wants.
+//! One account for each tenant: its *lag*, which is what it was entitled to less what it was served.
+//!
+//! A window's error is the change in lag over it, so a lag that stays within its bound keeps P4.
+//!
+//! Reports come late, and each covers a different stretch of time. So every plan writes down a slice
+//! of time as it then seems, later reports correct it, and it enters the accounts only when they
+//! are all due. A report that never comes therefore means that nothing changed.
 
-use super::books::Books;
-use super::debts::Debt;
-use super::survey::{Survey, shares};
-use super::temper::Temper;
+use crate::parameters::{
+    HORIZON_S, LAG_BOUND_S, MEMORY_S, PAYBACK_S, REPORTS_DUE_S, ratio, smooth,
+};
 use crate::{Claim, MaxMin};
-use std::time::Duration;
-
-/// A large tenant is never asked to do without more than this part of its share, even for a moment.
-const MOST_WITHHELD: f64 = 0.03;
-/// Nor is it given more than this many times its share.
-const MOST_MADE_UP: f64 = 1.1;
-/// While a borrower is shrunk, an owner is aimed at this much of its share, for what it loses in the
-/// moments before weights catch up. The borrower's debt then wins most of that back.
-const OWNERS_PART: f64 = 1.05;
-/// After this much unbroken contention a tenant is taken to be hungry for good.
-const CONTENTION_SETTLES: Duration = Duration::from_secs(1);
-
-/// Bursts are averaged over this time.
-const STEADY_S: f64 = 5.0;
-/// A peak in entitlement fades over this time.
-const PEAK_S: f64 = 30.0;
-/// A change of this many machines' worth of CPUs is believed at once instead of being averaged.
-const JUMP_MACHINES: f64 = 1.5;
-/// So is one that many tenants make together, if it is also this part of another's entitlement.
-/// A smaller one may be chance, and the average will catch up with it if not.
-const JUMP_PART: f64 = 0.4;
-/// For this long after a jump, what follows is put down to it.
-const JUMP_ECHO: Duration = Duration::from_secs(3);
+use std::collections::{BTreeMap, VecDeque};
+use tidewater_model::TenantId;
 
 #[derive(Debug, Default)]
-pub struct Account {
-    pub debt: Debt,
-    contending_since: Option<Duration>,
-    /// The mean of its recent entitlements.
-    usual_cpus: f64,
-    peak_cpus: f64,
-    pub temper: Temper,
-    jumped_at: Option<Duration>,
+pub struct Accounts {
+    accounts: BTreeMap<TenantId, Account>,
+    open: VecDeque<Slice>,
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    lag_cpu_s: f64,
+    /// Its entitlement lately, while it wanted CPU.
+    share_cpus: f64,
+    /// The most that it has wanted in the last moment.
+    peak_demand: f64,
+    /// For each of the last seconds: its number, and the CPU seconds that were due and served.
+    seconds: VecDeque<(u64, f64, f64)>,
+}
+
+/// A stretch of time, which lasts until the next begins.
+#[derive(Debug)]
+pub struct Slice {
+    pub from_s: f64,
+    pub capacity_cpus: f64,
+    pub tenants: BTreeMap<TenantId, Entry>,
+}
+
+/// One tenant in one slice.
+#[derive(Debug)]
+pub struct Entry {
+    weight: f64,
+    demand: Rate,
+    served: Rate,
+}
+
+/// A rate that may change during a slice whose end is not yet known.
+#[derive(Debug)]
+struct Rate {
+    last_cpus: f64,
+    /// What the slice held beyond its last rate, before that began.
+    extra_cpu_s: f64,
+}
+
+impl Entry {
+    pub fn new(claim: Claim, served_cpus: f64) -> Self {
+        let [demand, served] =
+            [claim.demand, served_cpus].map(|last_cpus| Rate { last_cpus, extra_cpu_s: 0.0 });
+        Self { weight: claim.weight, demand, served }
+    }
+}
+
+impl Rate {
+    fn correct(&mut self, more_cpus: f64, late_s: f64) {
+        self.last_cpus += more_cpus;
+        self.extra_cpu_s -= more_cpus * late_s;
+    }
+
+    fn mean(&self, elapsed_s: f64) -> f64 {
+        (self.last_cpus + ratio(self.extra_cpu_s, elapsed_s)).max(0.0)
+    }
+}
+
+impl Accounts {
+    /// The tenant's lag, in seconds of a share of so many CPUs. It is positive if the tenant is owed.
+    pub fn lag_s(&self, tenant: TenantId, share_cpus: f64) -> f64 {
+        let lag_cpu_s = self.accounts.get(&tenant).map_or(0.0, |account| account.lag_cpu_s);
+        ratio(lag_cpu_s, share_cpus).clamp(-LAG_BOUND_S, LAG_BOUND_S)
+    }
+
+    /// Every lag, in CPU seconds.
+    pub fn lags(&self) -> Vec<(TenantId, f64)> {
+        self.accounts.iter().map(|(&tenant, account)| (tenant, account.lag_cpu_s)).collect()
+    }
+
+    pub fn set_lag(&mut self, tenant: TenantId, lag_cpu_s: f64) {
+        self.accounts.entry(tenant).or_default().lag_cpu_s = lag_cpu_s;
+    }
+
+    pub fn remove(&mut self, tenant: TenantId) {
+        self.accounts.remove(&tenant);
+        self.open.iter_mut().for_each(|slice| _ = slice.tenants.remove(&tenant));
+    }
+
+    /// The mean CPUs that the tenant was entitled to and was served, over the last minute.
+    pub fn means(&self, tenant: TenantId) -> (f64, f64) {
+        let seconds = self.accounts.get(&tenant).into_iter().flat_map(|account| &account.seconds);
+        let (count, due_s, served_s) =
+            seconds.fold((0.0, 0.0, 0.0), |sum, it| (sum.0 + 1.0, sum.1 + it.1, sum.2 + it.2));
+        (ratio(due_s, count), ratio(served_s, count))
+    }
+
+    /// Since `from_s` the tenant has wanted, and has been served, so many more CPUs than it seemed.
+    pub fn correct(&mut self, tenant: TenantId, from_s: f64, wanted: f64, served: f64) {
+        for slice in self.open.iter_mut().rev() {
+            if let Some(entry) = slice.tenants.get_mut(&tenant) {
+                let late_s = (from_s - slice.from_s).max(0.0);
+                entry.demand.correct(wanted, late_s);
+                entry.served.correct(served, late_s);
+            }
+            if slice.from_s <= from_s {
+                break;
+            }
+        }
+    }
+
+    /// Adds the newest slice, and closes those that no report should change any more.
+    pub fn record(&mut self, slice: Slice) {
+        let due_s = slice.from_s - REPORTS_DUE_S;
+        self.open.push_back(slice);
+        while let Some(until_s) = self.open.get(1).map(|next| next.from_s).filter(|&at| at <= due_s)
+        {
+            let slice = self.open.pop_front().expect("there are two");
+            self.close(slice, until_s);
+        }
+    }
+
+    /// Tenants that want more than their shares (*contenders*) are measured against one another, by
+    /// dividing up what they were served in all. CPU that nobody got puts nobody in debt.
+    fn close(&mut self, slice: Slice, until_s: f64) {
+        let elapsed_s = until_s - slice.from_s;
+        let mean = |(&tenant, it): (&TenantId, &Entry)| {
+            // Threads that are due to sleep must each run once more to find that out, and the last of
+            // them could claim a whole share meanwhile. So demand begins and ends when half of it has.
+            let (account, demand) =
+                (self.accounts.entry(tenant).or_default(), it.demand.mean(elapsed_s));
+            smooth(&mut account.peak_demand, 0.0, elapsed_s, REPORTS_DUE_S / 2.0);
+            account.peak_demand = account.peak_demand.max(demand);
+            let soon = self.open.iter().filter_map(|slice| slice.tenants.get(&tenant));
+            let peak = soon.map(|entry| entry.demand.last_cpus).fold(account.peak_demand, f64::max);
+            let is_turning = demand < peak / 2.0;
+            let claim = Claim { weight: it.weight, demand: if is_turning { 0.0 } else { demand } };
+            (tenant, (claim, it.served.mean(elapsed_s)))
+        };
+        let tenants = BTreeMap::from_iter(slice.tenants.iter().map(mean));
+        let all = MaxMin::new(slice.capacity_cpus, tenants.values().map(|it| it.0));
+        let contends = |claim: Claim| all.share(claim) < claim.demand;
+        let contenders = || tenants.iter().filter(|(_, (claim, _))| contends(*claim));
+        let served: f64 = contenders().map(|(_, (_, served))| served).sum();
+        let among = MaxMin::new(served, contenders().map(|(_, (claim, _))| *claim));
+        // Bounding the lags can leave them all on one side, where they would say nothing.
+        let common_cpu_s: f64 =
+            contenders().filter_map(|(id, _)| Some(self.accounts.get(id)?.lag_cpu_s)).sum();
+
+        for (&tenant, &(claim, served_cpus)) in &tenants {
+            let account = self.accounts.entry(tenant).or_default();
+            let entitled = all.share(claim);
+            let due = match contends(claim) {
+                true => among.share(claim) * (1.0 - ratio(common_cpu_s, served) / MEMORY_S),
+                // What a tenant lacks of less than its share cannot be made up, so it is forgotten.
+                false => entitled - account.lag_cpu_s / (MEMORY_S / 2.0),
+            };
+            account.lag_cpu_s += (due - served_cpus) * elapsed_s;
+            account.note(until_s as u64, entitled * elapsed_s, served_cpus * elapsed_s);
+            let awake_s = elapsed_s * ratio(entitled, account.share_cpus.max(entitled)).max(0.1);
+            smooth(&mut account.share_cpus, entitled, awake_s, PAYBACK_S);
+            let bound_cpu_s = LAG_BOUND_S
+                * if contends(claim) { entitled } else { entitled.max(account.share_cpus) };
+            account.lag_cpu_s = account.lag_cpu_s.clamp(-bound_cpu_s, bound_cpu_s);
+        }
+    }
 }
 
 impl Account {
-    /// Whether the tenant's call on the cluster has just changed by a lot.
-    pub fn has_jumped(&self, now: Duration) -> bool {
-        self.jumped_at.is_some_and(|at| now < at + JUMP_ECHO)
-    }
-
-    pub fn note_jump(&mut self, now: Duration) {
-        self.jumped_at = Some(now);
-    }
-
-    fn contends_steadily(&self, now: Duration) -> bool {
-        self.contending_since.is_some_and(|since| now >= since + CONTENTION_SETTLES)
-    }
-}
-
-/// Averages in the entitlements that have held since `past` was taken.
-pub fn remember(elapsed: Duration, past: &Survey, books: &mut Books) {
-    let fade = |over_s: f64| (-elapsed.as_secs_f64() / over_s).exp();
-    for tenant in &past.tenants {
-        let Some(book) = books.tenants.get_mut(&tenant.id) else { continue };
-        let account = &mut book.account;
-        account.usual_cpus += (1.0 - fade(STEADY_S)) * (tenant.entitled - account.usual_cpus);
-        account.peak_cpus =
-            tenant.entitled + fade(PEAK_S) * (account.peak_cpus - tenant.entitled).max(0.0);
-    }
-}
-
-/// Fills in each tenant's `target`, `steady` and `peak`, and its temper.
-pub fn aim(now: Duration, survey: &mut Survey, books: &mut Books) {
-    let jump_cpus = JUMP_MACHINES * survey.machine_cpus;
-    let (mut corrected, mut usual) = (Vec::new(), Vec::new());
-    for (tenant, book) in survey.tenants.iter_mut().zip(books.tenants.values_mut()) {
-        let account = &mut book.account;
-        account.temper.observe(now, tenant);
-        tenant.peak = account.peak_cpus.max(tenant.entitled);
-        let was_steady = account.contends_steadily(now);
-        account.contending_since =
-            tenant.contends().then(|| account.contending_since.unwrap_or(now));
-        if tenant.contends() {
-            account.debt.note_contention(now, tenant);
-        }
-        tenant.overdrawn = account.debt.is_overdrawn();
-        let weight = tenant.weight * account.debt.correction();
-        corrected.push(Claim { weight, ..tenant.claim() });
-
-        // A steady contender's entitlement moves because of what others do, not what it does.
-        let steady = was_steady && tenant.contends();
-        if !steady && (tenant.entitled - account.usual_cpus).abs() > jump_cpus {
-            account.note_jump(now);
-        }
-        let believed = steady || account.has_jumped(now);
-        if believed {
-            account.usual_cpus = tenant.entitled;
-        }
-        let demand = if believed { tenant.claim().demand } else { account.usual_cpus };
-        usual.push(Claim { weight: tenant.weight, demand });
-    }
-
-    let mut steady = shares(survey.cpus, &usual);
-    let jumped_together = survey.tenants.iter().zip(&steady).any(|(tenant, steady)| {
-        (tenant.entitled - steady).abs() > jump_cpus.max(JUMP_PART * steady)
-    });
-    if jumped_together {
-        steady = survey.tenants.iter().map(|tenant| tenant.entitled).collect();
-        books.tenants.values_mut().for_each(|book| book.account.note_jump(now));
-    }
-    let jumpers = books.tenants.values().filter(|book| book.account.has_jumped(now)).count();
-    survey.after_jump = jumpers > 0;
-    for (tenant, book) in survey.tenants.iter_mut().zip(books.tenants.values()) {
-        tenant.yielding |= jumpers > usize::from(book.account.has_jumped(now));
-    }
-    let large_cpus = survey.large_cpus();
-    let split = MaxMin::new(survey.cpus, corrected.iter().copied());
-    let is_handover = books.anyone_is_yielding();
-    for ((tenant, steady), claim) in survey.tenants.iter_mut().zip(steady).zip(corrected) {
-        let squeezed = books.tenants[&tenant.id].patience.is_yielding();
-        tenant.steady = steady;
-        (tenant.target, tenant.potential_target) = (split.share(claim), split.potential(claim));
-        if tenant.potential > large_cpus {
-            let least = (1.0 - MOST_WITHHELD) * tenant.potential;
-            tenant.potential_target =
-                tenant.potential_target.clamp(least, MOST_MADE_UP * tenant.potential);
-        }
-        if tenant.entitled > large_cpus {
-            let least = if is_handover && !squeezed { OWNERS_PART } else { 1.0 - MOST_WITHHELD };
-            let part = (tenant.target / tenant.entitled).clamp(least, MOST_MADE_UP);
-            tenant.target = (part * tenant.entitled).min(tenant.demand);
-        }
+    fn note(&mut self, second: u64, due_s: f64, served_s: f64) {
+        while self.seconds.pop_front_if(|it| it.0 + HORIZON_S as u64 <= second).is_some() {}
+        let last = self.seconds.pop_back_if(|it| it.0 == second).unwrap_or((second, 0.0, 0.0));
+        self.seconds.push_back((second, last.1 + due_s, last.2 + served_s));
     }
 }

@@ -4,8 +4,6 @@
 //! the next came. The first cannot be told from a lone job, and never waits. Those that follow it
 //! closely wait for a lull, and are then placed with one another's demand in view.
 
-use super::survey::{Standing, Survey, shares};
-use crate::Claim;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{JobId, TenantId};
@@ -52,20 +50,9 @@ impl Crowd {
         self.members.remove(&job);
     }
 
-    /// What a tenant with this demand will be due once the jobs that wait are placed, if any do.
-    pub fn share(&self, survey: &Survey, tenant: usize, demand: f64) -> Option<f64> {
-        let mut waiting = self.members.values().filter(|it| it.waits_until.is_some()).peekable();
-        waiting.peek()?;
-        let mut demands = Vec::from_iter(survey.tenants.iter().map(|it| it.demand));
-        demands[tenant] = demand;
-        for member in waiting {
-            demands[survey.tenant(member.tenant)?] += member.ranks as f64;
-        }
-        let claim = |(it, demand): (&Standing, f64)| Claim {
-            weight: it.weight,
-            demand: it.usable_cpus(demand),
-        };
-        let claims = Vec::from_iter(survey.tenants.iter().zip(demands).map(claim));
-        Some(shares(survey.cpus, &claims)[tenant])
+    /// The tenant and the ranks of each job that waits.
+    pub fn waiting(&self) -> impl Iterator<Item = (TenantId, u64)> {
+        let waiting = self.members.values().filter(|member| member.waits_until.is_some());
+        waiting.map(|member| (member.tenant, member.ranks))
     }
 }

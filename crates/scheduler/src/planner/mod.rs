@@ -1,105 +1,72 @@
-//! Plans for the whole cluster, in terms of tenants, jobs and nodes, and never of single threads.
+//! Plans for the whole cluster: one account for each tenant, one objective and one search.
 //!
 //! ```text
-//! reports ─▶ books ─▶ survey ─▶ account ───▶ fit ───┬─▶ room ─▶ placement
-//!                  entitlements   debts   what each │
-//!                                      tenant gets  └─▶ reasons to move ─▶ balance ─▶ routes
+//! directory, reports ─▶ cluster ─▶ demand ─▶ survey ─┬─▶ weights ─▶ each node's governor
+//!                          │                   ▲     │
+//!                          └─────▶ account ────┘     └─▶ forecast ─▶ home ─▶ layout ─▶ search ─▶ orders
+//!                                                                     │        ▲  └───▶ placement
+//!                                                                  retreat  objective
 //! ```
 //!
-//! | reason | moves threads when |
-//! |---|---|
-//! | `shrink` | a tenant's entitlement has fallen, and it is on more machines than it needs |
-//! | `grow` | no weights can give a tenant its share where its threads are |
-//! | `glut` | a small tenant has a node to itself, and so far more than its share |
-//! | `fill` | a node has run dry while others have threads waiting |
-//! | `bridge` | an owner and a shrunk borrower have no node in common |
-//! | `gather` | a small job is split, and one node could now serve it |
-//! | `roam` | a tenant with few threads is in a crowd |
-//! | `pace` | threads that wait for one another run far more slowly on some nodes |
-//! | `level` | a large tenant's memory is uneven |
-//! | `relief` | a node drains, or lacks memory |
-//!
 //! CPU comes first and bytes second: weights give each tenant its share wherever its threads are,
-//! and threads move only to make possible what weights cannot do. Nothing here is durable. A new
-//! planner learns it all again from one round of reports.
+//! and threads move only when that lowers the objective by more than the move costs. Shrinking a
+//! borrower, growing it back, draining a node and making room all follow from that.
+//!
+//! Only the lags are worth saving. A new planner learns the rest from the directory and the reports.
 
 mod account;
-mod backlog;
-mod balance;
-mod books;
-mod bridge;
+mod cluster;
 mod crowd;
-mod debts;
-mod fill;
-mod fit;
-mod gather;
-mod glut;
-mod grow;
-mod level;
-mod lockstep;
-mod lodging;
-mod minute;
+mod demand;
+mod forecast;
+mod home;
+mod layout;
+mod newcomers;
+mod objective;
 mod orders;
-mod pace;
-mod patience;
 mod placement;
-mod pressure;
-mod queue;
-mod relief;
+mod reports;
 mod retreat;
-mod roam;
-mod room;
-mod routes;
-mod shrink;
-mod spread;
+mod search;
 mod survey;
-mod tally;
-mod temper;
-mod unhoused;
 mod weights;
 
 pub use orders::Issued;
 pub use placement::Wait;
 
-use books::{Books, JobBook};
-use orders::{Orders, Purpose};
-use placement::Newcomers;
+use crate::Claim;
+use crate::parameters::{
+    HORIZON_S, LAG_BOUND_S, MEMORY_S, PAUSED_PART, READING_S, TOLERANCE, ratio, smooth,
+};
+use account::{Accounts, Entry, Slice};
+use cluster::Cluster;
+use forecast::Present;
+use layout::Layout;
+use orders::Orders;
+use search::Search;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use survey::{Aim, Survey};
-use tidewater_model::{Job, JobId, Member, NodeId, TenantId};
-use tidewater_protocol::wire::control::{Order, Report};
+use survey::Survey;
+use tidewater_model::{Job, JobId, Member, NodeId, TenantId, ThreadKey};
+use tidewater_protocol::wire::control::Order;
+use weights::Division;
 
-/// How often to plan: while a move is about to fall due, while jobs run, and while none does.
-const WATCHFUL_PERIOD: Duration = Duration::from_millis(40);
-const BUSY_PERIOD: Duration = Duration::from_millis(100);
-const IDLE_PERIOD: Duration = Duration::from_millis(500);
-/// Keeps planning to a small part of a core, however many tenants share however many nodes.
-const PERIOD_PER_CELL: Duration = Duration::from_micros(6);
-/// A new planner moves nothing for shares' sake until every node has had time to report.
-const WARM_UP: Duration = Duration::from_millis(1500);
-/// How long a job stays where a user put it.
-const PIN: Duration = Duration::from_secs(300);
+/// How often to plan while jobs run.
+const PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub struct Planner {
-    books: Books,
+    cluster: Cluster,
+    accounts: Accounts,
     orders: Orders,
-    started_at: Duration,
-    planned_at: Duration,
-    /// The cluster as it was then.
+    crowd: crowd::Crowd,
+    started_at_s: f64,
+    planned_at_s: f64,
+    /// The cluster as it was planned then.
     planned: Survey,
-    weights: BTreeMap<NodeId, Vec<(TenantId, f64)>>,
-    ceilings: BTreeMap<NodeId, Vec<(TenantId, f64)>>,
-    /// Places for single threads, worked out in batches and good until the next plan.
-    slots: BTreeMap<(JobId, u64), Slots>,
-}
-
-#[derive(Debug, Default)]
-struct Slots {
-    /// The next to use is the last.
-    nodes: Vec<NodeId>,
-    used: u64,
+    divisions: BTreeMap<NodeId, Division>,
+    /// For placing a job's threads one by one. They are good until the next plan.
+    stages: BTreeMap<(JobId, u64), newcomers::Stage>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -120,328 +87,309 @@ pub struct Share {
     pub used_cpus: f64,
     pub entitled_now_cpus: f64,
     pub demand_now_cpus: f64,
+    /// What it is owed, or if negative what it owes, in seconds of its share.
+    pub lag_s: f64,
+}
+
+impl Share {
+    /// Whether the tenant is owed as much as can be, so that any more is lost and P4 is in danger.
+    pub fn is_starved(&self) -> bool {
+        self.lag_s >= LAG_BOUND_S * (1.0 - TOLERANCE)
+    }
 }
 
 impl Planner {
     /// Orders are numbered from `first_order_id`, which must be above any earlier planner's.
     pub fn new(now: Duration, first_order_id: u64) -> Self {
         Self {
-            books: Books::default(),
+            cluster: Cluster::default(),
+            accounts: Accounts::default(),
             orders: Orders::new(first_order_id),
-            started_at: now,
-            planned_at: now,
+            crowd: Default::default(),
+            started_at_s: now.as_secs_f64(),
+            planned_at_s: now.as_secs_f64(),
             planned: Survey::default(),
-            weights: BTreeMap::new(),
-            ceilings: BTreeMap::new(),
-            slots: BTreeMap::new(),
+            divisions: BTreeMap::new(),
+            stages: BTreeMap::new(),
         }
     }
 
     /// Adds or updates a node. If its session has ended, its load and its orders are forgotten.
     pub fn set_member(&mut self, member: &Member) {
-        let joined = member.session.is_some() && !self.books.nodes.contains_key(&member.id);
-        let ended = self.books.set_member(member);
-        if joined || ended {
-            self.books.tenants.values_mut().for_each(|book| book.pressure.start_afresh());
-        }
-        if ended {
-            self.books.disturbed_at = Some(self.planned_at);
-        }
-        let node = member.id;
-        if ended || member.draining {
-            // A shrink that has lost a destination is planned afresh, all at once as before.
-            let cut =
-                |open: &&orders::Open| open.order.to == node && open.purpose == Purpose::Shrink;
-            let mut cut: Vec<_> = self.orders.all().filter(cut).map(|open| open.tenant).collect();
-            cut.dedup();
-            self.orders.forget(|open| {
-                let replanned = open.purpose == Purpose::Shrink && cut.contains(&open.tenant);
-                open.order.to == node || (ended && open.from == node) || replanned
-            });
-            self.slots.clear();
-        } else if !self.orders.from(node).is_empty() {
-            self.orders.forget(|open| open.from == node && open.purpose == Purpose::Drain);
-        }
+        let ended = self.cluster.set_member(member);
+        let is_closed = ended || member.draining;
+        self.orders.withdraw(|from, open| {
+            (is_closed && open.order.to == member.id) || (ended && from == member.id)
+        });
+        self.stages.clear();
     }
 
     /// Adds or updates a tenant.
-    pub fn set_tenant(&mut self, id: TenantId, name: &str, weight: f64, max_threads: Option<u64>) {
-        let book = self.books.tenants.entry(id).or_default();
-        let weight = weight.clamp(1e-9, 1e9);
-        if book.weight != 0.0 && book.weight != weight {
-            book.account.note_jump(self.planned_at);
-        }
-        (book.name, book.weight, book.max_threads) = (name.to_owned(), weight, max_threads);
+    pub fn set_tenant(&mut self, id: TenantId, weight: f64) {
+        self.cluster.tenants.entry(id).or_default().weight = weight.clamp(1e-9, 1e9);
     }
 
     pub fn remove_tenant(&mut self, id: TenantId) {
-        self.books.tenants.remove(&id);
+        self.cluster.tenants.remove(&id);
+        self.accounts.remove(id);
+    }
+
+    /// Each tenant's lag in CPU seconds, to be given to the next planner.
+    pub fn lags(&self) -> Vec<(TenantId, f64)> {
+        self.accounts.lags()
+    }
+
+    pub fn inherit_lags(&mut self, lags: &[(TenantId, f64)]) {
+        let known = lags.iter().filter(|(tenant, _)| self.cluster.tenants.contains_key(tenant));
+        known.for_each(|&(tenant, lag_cpu_s)| self.accounts.set_lag(tenant, lag_cpu_s));
     }
 
     /// Reports about a job are ignored until it has been added.
     pub fn add_job(&mut self, job: &Job) {
-        self.books.jobs.entry(job.id).or_insert(JobBook {
-            tenant: job.tenant,
-            need: job.cpu,
-            birth_bytes: job.birth_bytes,
-            threads: 0,
-            appetite: Default::default(),
-            thread_bytes: job.birth_bytes,
-            placed_at: None,
-            pinned_until: Duration::ZERO,
-            cramped_until: Duration::ZERO,
-        });
+        let sleepiness = self.cluster.tenants.get(&job.tenant).map_or(0.0, |it| it.sleepiness);
+        self.cluster.jobs.entry(job.id).or_insert_with(|| cluster::Job::new(job, 1.0 - sleepiness));
     }
 
-    pub fn remove_job(&mut self, job: JobId) {
-        self.books.remove_job(self.planned_at, job);
-        self.orders.forget(|open| open.order.job == job);
+    pub fn remove_job(&mut self, id: JobId) {
+        if let Some(job) = self.cluster.jobs.remove(&id)
+            && let Some(tenant) = self.cluster.tenants.get_mut(&job.tenant)
+        {
+            tenant.forecast.keep_place_of(&job);
+            tenant.sleepiness =
+                1.0 - ratio(job.usual_demand.0.max(job.thread_demand), job.thread_cpus).min(1.0);
+        }
+        self.crowd.forget(id);
+        self.orders.withdraw(|_, open| open.order.job == id);
     }
 
-    /// Leaves a job where it is for some minutes, unless its node drains or runs out of memory.
-    pub fn pin(&mut self, now: Duration, job: JobId) {
-        if let Some(book) = self.books.jobs.get_mut(&job) {
-            book.pinned_until = now + PIN;
-            self.orders.cancel(now, |open| open.order.job == job && open.purpose != Purpose::Drain);
+    /// Says which node owns a living thread, if any does. Call it for every change in the directory,
+    /// and for a thread that has been placed before placing the next.
+    pub fn locate(&mut self, key: ThreadKey, node: Option<NodeId>) {
+        let Some(job) = self.cluster.jobs.get_mut(&key.job) else { return };
+        let node = node.filter(|node| self.cluster.nodes.contains_key(node));
+        if let Some(from) = job.locate(key.thread, node).filter(|&from| Some(from) != node) {
+            self.orders.note_departure(key.job, key.thread, from, node);
         }
     }
 
-    pub fn report(&mut self, now: Duration, node: NodeId, report: &Report) {
-        self.books.report(now, node, report);
-        self.orders.finish(now, node, &report.orders_done);
-    }
-
-    /// Places all of a new job's ranks or none. Neighbouring nodes are listed together, and
-    /// consecutive ranks should be given to them in that order.
-    pub fn place_ranks(
-        &mut self,
-        now: Duration,
-        job: JobId,
-        count: u64,
-    ) -> Result<Vec<(NodeId, u64)>, Wait> {
-        let &JobBook { birth_bytes: bytes, tenant, .. } =
-            self.books.jobs.get(&job).ok_or(Wait::Unknown)?;
-        if self.books.crowd.holds_back(now, job, tenant, count) {
-            return Err(Wait::Crowd);
+    /// Leaves a job where it is for some minutes, unless its node drains or runs out of memory, or
+    /// its tenant must make way for another.
+    pub fn pin(&mut self, now: Duration, id: JobId) {
+        let Some(job) = self.cluster.jobs.get_mut(&id) else { return };
+        job.pinned_until_s = now.as_secs_f64() + 5.0 * HORIZON_S;
+        if !self.planned.must_give_way(job.tenant) {
+            let is_draining = |node| self.cluster.nodes.get(&node).is_some_and(|it| it.draining);
+            self.orders.withdraw(|from, open| open.order.job == id && !is_draining(from));
         }
-        let mut counts: BTreeMap<NodeId, u64> = BTreeMap::new();
-        for node in self.place(now, job, count, bytes, None)? {
-            *counts.entry(node).or_default() += 1;
-        }
-        let mut counts = Vec::from_iter(counts);
-        counts
-            .sort_by_key(|(node, _)| (self.books.nodes[node].rack, self.books.nodes[node].machine));
-        for &(node, threads) in &counts {
-            self.books.book(now, job, node, threads, bytes);
-        }
-        self.books.jobs.entry(job).and_modify(|book| book.placed_at = Some(now));
-        Ok(counts)
-    }
-
-    /// Places a spawned thread: beside its parent, if there is CPU for it there.
-    pub fn place_spawn(
-        &mut self,
-        now: Duration,
-        job: JobId,
-        parent_at: NodeId,
-    ) -> Result<NodeId, Wait> {
-        let bytes = self.books.jobs.get(&job).ok_or(Wait::Unknown)?.birth_bytes;
-        self.place_one(now, job, bytes, Some(parent_at))
-    }
-
-    /// Places a thread that must be restored: on a node of `prefer`, which hold its checkpoint,
-    /// unless that would spread a contending tenant onto a machine that it does not have.
-    pub fn place_recovered(
-        &mut self,
-        now: Duration,
-        job: JobId,
-        prefer: &[NodeId],
-    ) -> Result<NodeId, Wait> {
-        let book = self.books.jobs.get(&job).ok_or(Wait::Unknown)?;
-        let (bytes, survey) = (book.thread_bytes, &self.planned);
-        let tenant = survey.tenant(book.tenant);
-        let rank = |id: &NodeId| {
-            let node = self.books.nodes.get(id)?;
-            let site = survey.site(*id);
-            let cell =
-                site.and_then(|at| survey.cells_at(at).iter().find(|c| Some(c.tenant) == tenant));
-            let at_home = cell.is_some_and(|cell| !cell.leaving);
-            let welcome = at_home || !tenant.is_some_and(|at| survey.tenants[at].contends());
-            let fits =
-                !node.draining && node.spec.cpu.meets(book.need) && node.has_room(job, bytes);
-            let threads = node.loads.get(&job).map_or(0, |load| load.threads());
-            (welcome && fits).then_some((threads, *id))
-        };
-        let holder = || prefer.iter().filter_map(rank).min().map(|(_, node)| node);
-        match roam::refuge(now, &self.books, job, prefer).or_else(holder) {
-            Some(node) => {
-                self.books.book(now, job, node, 1, bytes);
-                Ok(node)
-            }
-            // The survivors' size is only a guess at its own. If it is too large, its node will say.
-            None => (self.place_one(now, job, bytes, None))
-                .or_else(|_| self.place_one(now, job, self.books.jobs[&job].birth_bytes, None)),
-        }
-    }
-
-    /// Batches double, so that placing many threads one by one takes few surveys.
-    fn place_one(
-        &mut self,
-        now: Duration,
-        job: JobId,
-        bytes: u64,
-        near: Option<NodeId>,
-    ) -> Result<NodeId, Wait> {
-        let mut slots = self.slots.remove(&(job, bytes)).unwrap_or_default();
-        let has_room = |node: &NodeId| self.books.nodes[node].has_room(job, bytes);
-        if !slots.nodes.last().is_some_and(has_room) {
-            let batch = slots.used.max(self.books.nodes.len() as u64 / 16).max(1);
-            slots.nodes = match self.place(now, job, batch, bytes, near) {
-                Err(Wait::NoMemory { fit, .. }) if batch > 1 => {
-                    self.place(now, job, fit.max(1), bytes, near)?
-                }
-                placed => placed?,
-            };
-            slots.nodes.reverse();
-        }
-        let node =
-            slots.nodes.pop().expect("a placement that succeeds names a node for each thread");
-        slots.used += 1;
-        self.slots.insert((job, bytes), slots);
-        self.books.book(now, job, node, 1, bytes);
-        Ok(node)
-    }
-
-    fn place(
-        &mut self,
-        now: Duration,
-        job: JobId,
-        threads: u64,
-        thread_bytes: u64,
-        near: Option<NodeId>,
-    ) -> Result<Vec<NodeId>, Wait> {
-        let survey = self.survey(now, Aim::Placing);
-        let book = self.books.jobs.get(&job).ok_or(Wait::Unknown)?;
-        let tenant = survey.tenant(book.tenant).ok_or(Wait::Unknown)?;
-        let first = self.books.nodes.values().all(|node| !node.loads.contains_key(&job));
-        let new = Newcomers { tenant, need: book.need, threads, thread_bytes, first, near };
-        let sites = placement::place(&survey, &self.books, new)?;
-        Ok(sites.into_iter().map(|site| survey.sites[site].id).collect())
-    }
-
-    fn survey(&mut self, now: Duration, aim: Aim) -> Survey {
-        self.books.tidy(now);
-        self.orders.tidy(now);
-        backlog::pool(&mut self.books);
-        let mut survey = Survey::take(now, &self.books, &self.orders, aim);
-        account::aim(now, &mut survey, &mut self.books);
-        fit::fit(&mut survey);
-        survey
     }
 
     /// Revises weights and orders. Call it at `Plan::next`, and after any change but a report.
     pub fn plan(&mut self, now: Duration) -> Plan {
-        let elapsed = now.saturating_sub(self.planned_at);
-        debts::settle(self.planned_at, now, &self.planned, &mut self.books);
-        account::remember(elapsed, &self.planned, &mut self.books);
-        self.books.learn_habits(elapsed);
-        lockstep::learn(&mut self.books, elapsed, &self.orders.unsettled_tenants());
-        let mut survey = self.survey(now, Aim::Planning);
-        let (books, orders) = (&mut self.books, &mut self.orders);
+        let now_s = now.as_secs_f64();
+        let elapsed_s = (now_s - self.planned_at_s).max(0.0);
+        self.stages.clear();
+        self.orders.tidy(now_s);
+        let largest_cpus =
+            self.cluster.nodes.values().map(|node| node.spec.cpus).fold(0.0, f64::max);
+        for job in self.cluster.jobs.values_mut() {
+            demand::estimate(job, now_s, elapsed_s, largest_cpus.min(1.0));
+        }
 
-        // A new job's map is drawn at once. After a failover it waits for every node's report.
-        let warmed_up = now >= self.started_at + WARM_UP;
-        let unsettled = orders.unsettled_tenants();
-        retreat::update(now, &survey, books, |at| {
-            let is_new = || survey.cells_of(at).all(|cell| !cell.established);
-            !unsettled.contains(&survey.tenants[at].id) && (warmed_up || is_new())
-        });
-        relief::drain(&mut survey, books, orders);
+        let mut survey = Survey::take(now_s, &self.cluster, &self.orders);
+        survey.divide(&self.accounts);
+        let served = self.keep_accounts(&survey, now_s);
+        let mut poke = self.weigh(&mut survey, elapsed_s);
+        self.foresee(&mut survey, &served, now_s, elapsed_s);
+        survey
+            .lots
+            .iter_mut()
+            .filter(|lot| survey.jobs[lot.job].fleeting)
+            .for_each(|lot| lot.is_passing = true);
+        let mut layout = self.lay_out(survey, now_s);
 
-        if warmed_up || books.nodes.values().all(|node| node.has_reported()) {
-            roam::review(now, &mut survey, books, orders);
+        // A new planner moves nothing until every node has had time to say what its threads do.
+        let is_informed = self.cluster.nodes.values().all(|node| node.reported_at_s.is_some());
+        let (mut issued, mut period) = (Vec::new(), PERIOD);
+        let is_early =
+            self.cluster.tenants.values().any(|it| it.forecast.is_about_to_change(now_s));
+        if (is_informed || now_s >= self.started_at_s + READING_S) && !is_early {
+            self.note_trouble(&layout, elapsed_s);
+            let outcome = Search::new(&mut layout, now.as_nanos() as u64).run();
+            issued = self.orders.revise(&layout.survey, &layout.surveyed, &outcome.reasons);
+            period /= if outcome.is_unfinished { 4 } else { 1 };
         }
-        let mut watchful = false;
-        if warmed_up {
-            shrink::review(now, &mut survey, books, orders);
-            watchful = fill::review(now, &mut survey, books, orders);
-            grow::review(now, elapsed, &mut survey, books, orders);
-            bridge::review(now, &mut survey, books, orders);
-            gather::review(now, &mut survey, books, orders);
-            pace::review(now, &mut survey, books, orders);
-            level::review(now, &mut survey, books, orders);
-        }
-        relief::make_room(now, &mut survey, books, orders);
+        self.note_moves(&layout, &issued, now_s, elapsed_s);
 
-        let (issued, mut poke) = orders.take_news();
-        let ids = survey.sites.iter().map(|site| site.id);
-        let mut weights = weights::advise(&survey);
-        weights::expect(&survey, orders, &mut weights);
-        let weights: BTreeMap<_, _> = ids.zip(weights).collect();
-        for (node, new) in &weights {
-            if weights::differ(self.weights.get(node).map_or(&[], Vec::as_slice), new) {
-                poke.insert(*node);
-            }
+        poke.extend(std::mem::take(&mut self.orders.changed));
+        poke.retain(|node| self.cluster.nodes.contains_key(node));
+        poke.sort();
+        poke.dedup();
+        // Planning keeps to a small part of a core, however many tenants share however many nodes.
+        let least = Duration::from_micros(6) * layout.survey.lots.len() as u32;
+        let period = if self.cluster.jobs.is_empty() { 5 * PERIOD } else { period.max(least) };
+        (self.planned_at_s, self.planned) = (now_s, layout.survey);
+        Plan { poke, issued, next: now + period }
+    }
+
+    /// Writes down the time since the last plan, and returns the CPUs that each tenant is being served.
+    fn keep_accounts(&mut self, survey: &Survey, now_s: f64) -> Vec<f64> {
+        let mut served = vec![0.0; survey.tenants.len()];
+        for (&tenant, &(_, cpus)) in self.cluster.nodes.values().flat_map(|node| &node.service) {
+            survey.tenant(tenant).into_iter().for_each(|at| served[at] += cpus);
         }
-        let ceilings = weights::ceilings(&survey, orders);
-        for (node, new) in &ceilings {
-            if weights::are_lower(self.ceilings.get(node).map_or(&[], Vec::as_slice), new) {
-                poke.insert(*node);
-            }
-        }
-        self.ceilings = ceilings;
-        poke.retain(|node| weights.contains_key(node));
-        watchful |= books.tenants.values().any(|book| book.patience.is_watching(now));
-        let period = match books.jobs.is_empty() {
-            true => IDLE_PERIOD,
-            false if watchful => WATCHFUL_PERIOD,
-            false => BUSY_PERIOD,
+        let entry = |(it, &cpus): (&survey::Standing, &f64)| {
+            (it.id, Entry::new(Claim { weight: it.weight, demand: it.demand }, cpus))
         };
-        let period = period.max(PERIOD_PER_CELL * survey.cells.len() as u32);
-        (self.planned_at, self.planned, self.weights) = (now, survey, weights);
-        self.slots.clear();
-        Plan { poke: poke.into_iter().collect(), issued, next: now + period }
+        let tenants = survey.tenants.iter().zip(&served).map(entry).collect();
+        self.accounts.record(Slice { from_s: now_s, capacity_cpus: survey.cpus, tenants });
+        served
+    }
+
+    /// Fits the weights, and returns the nodes that should hear of theirs at once.
+    fn weigh(&mut self, survey: &mut Survey, elapsed_s: f64) -> Vec<NodeId> {
+        let tenants = &mut self.cluster.tenants;
+        let mut boosts = Vec::from_iter(tenants.values().map(|tenant| tenant.boost));
+        let fit = weights::fit(survey, &mut boosts);
+        // CPU that stands idle is the objective's concern, and no sign that weights have failed.
+        let contenders = || survey.tenants.iter().zip(&fit.served).filter(|it| it.0.contends());
+        let usual =
+            ratio(contenders().map(|it| it.1).sum(), contenders().map(|it| it.0.target).sum());
+        for (at, (tenant, standing)) in tenants.values_mut().zip(&mut survey.tenants).enumerate() {
+            let short = ratio(usual.min(1.0) * standing.target - fit.served[at], standing.target);
+            smooth(&mut tenant.shortfall, short, elapsed_s, MEMORY_S / 4.0);
+            let strain = (1.5 * (standing.lag_s / LAG_BOUND_S).max(tenant.shortfall / TOLERANCE)
+                - 0.5)
+                .clamp(0.0, 1.0);
+            let memory_s = if strain > tenant.stress { READING_S } else { MEMORY_S };
+            smooth(&mut tenant.stress, strain, elapsed_s, memory_s);
+            tenant.lacking_cpus = standing.target - fit.served[at];
+            (tenant.boost, standing.stress) = (boosts[at], tenant.stress);
+        }
+        let new = BTreeMap::from_iter(survey.sites.iter().map(|site| site.id).zip(fit.divisions));
+        let old = std::mem::replace(&mut self.divisions, new);
+        let is_news = |(node, new): &(&NodeId, &Division)| {
+            old.get(node).unwrap_or(&Division::default()).is_far_from(new)
+        };
+        self.divisions.iter().filter(is_news).map(|(&node, _)| node).collect()
+    }
+
+    fn foresee(&mut self, survey: &mut Survey, served: &[f64], now_s: f64, elapsed_s: f64) {
+        let mut jobs = Vec::from_iter(survey.tenants.iter().map(|_| Vec::new()));
+        for job in self.cluster.jobs.values_mut() {
+            survey
+                .tenant(job.tenant)
+                .into_iter()
+                .zip([job])
+                .for_each(|(at, job)| jobs[at].push(job));
+        }
+        for (at, tenant) in self.cluster.tenants.values_mut().enumerate() {
+            let &survey::Standing { demand, potential, .. } = &survey.tenants[at];
+            let present = Present {
+                demand,
+                potential,
+                served: served[at],
+                node_cpus: ratio(survey.cpus, survey.sites.len() as f64),
+            };
+            tenant.forecast.update(now_s, elapsed_s, present, &mut jobs[at]);
+            survey.tenants[at].peak = tenant.forecast.peak;
+        }
+        survey.jobs.iter_mut().for_each(|job| job.believed = self.cluster.jobs[&job.id].believed);
+        survey.believe(self.cluster.tenants.values().map(|tenant| &tenant.forecast.ended));
+    }
+
+    fn lay_out(&mut self, mut survey: Survey, now_s: f64) -> Layout {
+        let tenants = &mut self.cluster.tenants;
+        let mut homes = Vec::from_iter(tenants.values_mut().map(|it| std::mem::take(&mut it.home)));
+        home::redraw(&survey, &mut homes, None, now_s - self.planned_at_s);
+        for at in 0..survey.jobs.len() {
+            let tenant = survey.tenants[survey.jobs[at].tenant].id;
+            survey.jobs[at].is_pushed_back = homes[survey.jobs[at].tenant].is_pushed_back;
+            survey.jobs[at].pinned &= !survey.must_give_way(tenant);
+        }
+        let layout = Layout::new(survey, &homes);
+        for (at, (tenant, home)) in tenants.values_mut().zip(homes).enumerate() {
+            tenant.retreat.follow(now_s, &layout.survey, at, &home);
+            tenant.home = home;
+        }
+        layout
+    }
+
+    fn note_trouble(&mut self, layout: &Layout, elapsed_s: f64) {
+        for (at, node) in self.cluster.nodes.values_mut().enumerate() {
+            let uneven = layout.cost_at(at).uneven / node.cpus;
+            let is_uneven =
+                uneven > TOLERANCE.powi(3) * if node.uneven_s > 0.0 { 1.0 } else { 4.0 };
+            node.uneven_s = if is_uneven { node.uneven_s + elapsed_s } else { 0.0 };
+            if layout.cost_at(at).present() > TOLERANCE * TOLERANCE * node.cpus {
+                node.trouble_s = HORIZON_S.min(node.trouble_s + elapsed_s);
+            } else {
+                smooth(&mut node.trouble_s, 0.0, elapsed_s, MEMORY_S);
+            }
+        }
+    }
+
+    fn note_moves(&mut self, layout: &Layout, issued: &[Issued], now_s: f64, elapsed_s: f64) {
+        for node in issued.iter().flat_map(|issued| [issued.from, issued.order.to]) {
+            self.cluster.nodes.entry(node).and_modify(|node| node.trouble_s = 0.0);
+        }
+        let survey = &layout.survey;
+        let mut is_moving = vec![false; survey.jobs.len()];
+        survey
+            .lots
+            .iter()
+            .for_each(|lot| is_moving[lot.job] |= lot.threads > 0 && lot.at != lot.from);
+        for (work, is_moving) in survey.jobs.iter().zip(is_moving) {
+            let job = self.cluster.jobs.get_mut(&work.id).expect("it was surveyed");
+            if is_moving {
+                job.disturbed_until_s = now_s + READING_S;
+            }
+            job.paused_s = (job.paused_s + elapsed_s * (f64::from(is_moving) - PAUSED_PART))
+                .clamp(0.0, LAG_BOUND_S);
+        }
+        for (node, load) in self.cluster.nodes.values_mut().zip(&layout.loads) {
+            node.is_receiving = load.receiving_s > 1e-9;
+        }
     }
 
     pub fn weights(&self, node: NodeId) -> Vec<(TenantId, f64)> {
-        self.weights.get(&node).cloned().unwrap_or_default()
+        self.divisions.get(&node).map(|division| division.weights.clone()).unwrap_or_default()
     }
 
     /// The most CPUs that these tenants may have on the node for now, even if the rest stand idle.
     pub fn ceilings(&self, node: NodeId) -> Vec<(TenantId, f64)> {
-        self.ceilings.get(&node).cloned().unwrap_or_default()
+        self.divisions.get(&node).map(|division| division.ceilings.clone()).unwrap_or_default()
     }
 
     pub fn orders(&self, node: NodeId) -> Vec<Order> {
-        let under_way = self.orders.from(node).iter().filter(|open| !open.is_done());
+        let under_way = self.orders.from(node).iter().filter(|open| open.done_at_s.is_none());
         under_way.map(|open| open.order.clone()).collect()
     }
 
     /// Where the job's threads on a node would go if its tenant shrank, with each node's part.
     /// Empty if they would stay, or if their checkpoints are best left where they are.
     pub fn retreat(&self, node: NodeId, job: JobId) -> Vec<(NodeId, f64)> {
-        let Some(job) = self.books.jobs.get(&job) else { return Vec::new() };
-        let tenant = self.books.tenants.get(&job.tenant);
-        let mut retreat = tenant.map(|tenant| tenant.retreat.of(node)).unwrap_or_default();
-        retreat.retain(|(to, _)| {
-            self.books.nodes.get(to).is_some_and(|to| !to.draining && to.spec.cpu.meets(job.need))
-        });
-        retreat
+        let Cluster { nodes, tenants, jobs, .. } = &self.cluster;
+        let Some(job) = jobs.get(&job) else { return Vec::new() };
+        let retreat = tenants.get(&job.tenant).into_iter().flat_map(|it| it.retreat.of(node));
+        let takes_it =
+            |to| nodes.get(to).is_some_and(|it| !it.draining && it.spec.cpu.meets(job.need));
+        retreat.filter(|(to, _)| takes_it(to)).copied().collect()
     }
 
     pub fn shares(&self) -> Vec<Share> {
-        let share = |(&tenant, book): (&TenantId, &books::TenantBook)| {
-            let (entitled_cpus, used_cpus) = book.account.debt.minute.means();
+        let share = |(&tenant, it): (&TenantId, &cluster::Tenant)| {
+            let (entitled_cpus, used_cpus) = self.accounts.means(tenant);
             let now = self.planned.tenant(tenant).map(|at| &self.planned.tenants[at]);
             Share {
                 tenant,
-                weight: book.weight,
+                weight: it.weight,
                 entitled_cpus,
                 used_cpus,
                 entitled_now_cpus: now.map_or(0.0, |now| now.entitled),
                 demand_now_cpus: now.map_or(0.0, |now| now.demand),
+                lag_s: now.map_or(0.0, |now| now.lag_s),
             }
         };
-        self.books.tenants.iter().map(share).collect()
+        self.cluster.tenants.iter().map(share).collect()
     }
 }

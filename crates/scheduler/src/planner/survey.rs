@@ -1,368 +1,251 @@
-//! The cluster at one instant, laid out for arithmetic: sites (nodes) by standings (tenants), with
-//! a cell wherever a tenant has threads. All refer to one another by index.
+//! The cluster at one moment, in flat lists that the rest of a plan can index.
+//!
+//! Threads appear in *lots*: like threads of one job, which are on the same node and bound for the
+//! same node. Threads that an order has yet to move are already counted at their destination.
 
-use super::balance::is_small_job;
-use super::books::{Books, NodeBook};
-use super::lockstep;
+use super::account::Accounts;
+use super::cluster::{Cluster, Job, Node, Tenant};
 use super::orders::Orders;
+use crate::parameters::{CONFIRM_S, MAJOR_PART, PAYBACK_S, READING_S, TOLERANCE, ratio};
 use crate::{Claim, MaxMin};
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
-use std::time::Duration;
-use tidewater_model::{Cpu, CpuNeed, NodeId, TenantId};
+use std::collections::BTreeMap;
+use tidewater_model::{Cpu, CpuNeed, JobId, NodeId, TenantId, ThreadId};
 
-/// One worker holds a job's threads on a node, and the kernel limits its mappings.
-pub const MOST_THREADS_OF_A_JOB: u64 = 15_000;
-/// This many threads on a node can be divided finely.
-pub const MANY_THREADS: u64 = 16;
-/// What a link is taken to carry if its operator did not say.
-const USUAL_LINK_BITS_PER_S: u64 = 10_000_000_000;
-
-/// The demand of each tenant for each kind of processor.
-type Demands = BTreeMap<CpuNeed, BTreeMap<usize, f64>>;
-
-/// What a survey is for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Aim {
-    /// Every new thread is presumed busy, so that they are not all put in one place.
-    Placing,
-    #[default]
-    Planning,
-}
+/// Taken for a link whose speed nobody knows.
+const USUAL_LINK_BITS_PER_S: u64 = 4_000_000_000;
 
 #[derive(Debug, Default)]
 pub struct Survey {
-    pub aim: Aim,
-    /// In order of id.
     pub sites: Vec<Site>,
-    /// In order of id.
     pub tenants: Vec<Standing>,
-    /// In order of site.
-    pub cells: Vec<Cell>,
+    pub jobs: Vec<Work>,
+    pub lots: Vec<Lot>,
+    /// The CPUs of the nodes that are not draining.
     pub cpus: f64,
-    /// The mean CPUs of a machine.
-    pub machine_cpus: f64,
-    /// Somebody's call on the cluster has just changed by a lot.
-    pub after_jump: bool,
 }
 
+/// A node.
 #[derive(Debug)]
 pub struct Site {
     pub id: NodeId,
     pub machine: u32,
     pub rack: u32,
     pub cpu: Cpu,
-    pub draining: bool,
-    /// Zero while draining.
     pub cpus: f64,
-    pub memory_bytes: u64,
-    pub free_bytes: u64,
+    /// The tickets that are kept for jobs which have ended, in case others like them follow.
+    pub kept_tickets: f64,
+    pub kept_sated: f64,
+    pub memory_bytes: f64,
+    pub other_bytes: f64,
     pub link_bytes_per_s: f64,
-    /// What orders under way will bring here.
-    pub inbound_bytes: u64,
-    pub inbound_cpus: f64,
-    pub cells: Range<usize>,
+    pub draining: bool,
+    pub silent: bool,
+    pub trouble_s: f64,
+    pub uneven_s: f64,
 }
 
-#[derive(Debug, Default)]
+/// A tenant, in CPUs.
+#[derive(Debug)]
 pub struct Standing {
     pub id: TenantId,
     pub weight: f64,
-    pub cells: Vec<usize>,
-    pub threads: u64,
-    /// Those of its jobs that are not yet established.
-    pub young_threads: u64,
-    /// How many of its threads want a CPU.
     pub demand: f64,
-    /// The most that each can have: one, unless every node has less.
-    pub thread_cpus: f64,
-    pub jobs: usize,
-    /// The threads of its jobs that are on several nodes.
-    pub split_threads: u64,
-    /// The threads of its jobs that never seem to wait.
-    pub free_threads: u64,
-    /// How much of its demand is of threads that are waiting for slower ones.
-    pub held_demand: f64,
-    /// Its threads have lately been seen to wait for one another.
-    pub coupled: bool,
-    /// Its entitlement keeps falling and rebounding.
-    pub volatile: bool,
-    /// It does so because its own threads all sleep and wake.
-    pub naps: bool,
-    /// Many of its threads have just woken or gone to sleep, and some nodes may not have said so yet.
-    pub stirring: bool,
-    /// It has had so much more than its share that it must have no more.
-    pub overdrawn: bool,
-    /// It is leaving machines, or may be about to.
-    pub yielding: bool,
-    /// Some job of its is established.
-    pub established: bool,
-    /// The CPU that each thread has been getting, on its best node and on its worst.
-    pub fastest_pace: f64,
-    pub slowest_pace: f64,
-    /// The part of its demand that nodes have seen for themselves.
-    pub reported_demand: f64,
-    /// Its weighted max-min share.
+    /// Its demand when the jobs that come and go are awake.
+    pub waking_demand: f64,
     pub entitled: f64,
-    /// Its entitlement if it wanted everything.
+    /// What it would be entitled to if it wanted everything.
     pub potential: f64,
-    /// Its entitlement with others' short bursts averaged out.
-    pub steady: f64,
-    /// About the most that it has lately been entitled to.
-    pub peak: f64,
-    /// The most threads that it may have.
-    pub quota: f64,
-    /// Its entitlement, corrected for what it has lately had too much or too little of.
+    pub lag_s: f64,
+    /// Its entitlement, raised or lowered to pay back its lag.
     pub target: f64,
-    /// Its target if it wanted everything.
-    pub potential_target: f64,
-    /// What the weights will give it where its threads now are.
-    pub given: f64,
+    pub stress: f64,
+    pub lacking_cpus: f64,
+    /// Its demand and its entitlement in the forecast.
+    pub believed: f64,
+    pub lasting: f64,
+    /// If its demand comes and goes, the most that it has lately been entitled to.
+    pub peak: Option<f64>,
 }
 
-/// One tenant on one site.
-#[derive(Debug, Default)]
-pub struct Cell {
-    pub site: usize,
+/// A job.
+#[derive(Debug)]
+pub struct Work {
+    pub id: JobId,
     pub tenant: usize,
+    pub need: CpuNeed,
     pub threads: u64,
-    pub largest_job_threads: u64,
-    /// Some job here is too large to be kept on one node.
-    pub has_large_job: bool,
-    pub bytes: u64,
-    pub largest_thread_bytes: u64,
-    /// How many of the threads want a CPU, or would if no other node held them back.
     pub demand: f64,
-    /// How many do as things are.
-    pub runnable: f64,
-    /// How many are awake in jobs that have been short of memory, whose others are presumed busy.
-    pub stragglers: f64,
-    /// The least CPU that it is given, and the most that would do its tenant any good.
-    pub floor: f64,
-    pub ceiling: f64,
-    /// Its part of what its tenant would be entitled to if all its threads woke.
-    pub rightful: f64,
-    pub given: f64,
-    /// What it would be given once the short jobs here have ended.
-    pub lasting: f64,
-    /// How many of the threads have a checkpoint on another node.
-    pub warm: u64,
-    /// Some job here is established.
-    pub established: bool,
+    pub believed: f64,
+    /// The CPUs that it has lately used.
+    pub used: f64,
+    /// The least demand that a thread of it is given room for, even while it sleeps.
+    pub waking_demand: f64,
+    /// The memory that its threads have or wait for.
+    pub bytes: f64,
+    pub nodes: usize,
+    pub age_s: f64,
+    pub moves: f64,
+    /// It has been paused by moves for as long as its share allows, for now.
+    pub is_resting: bool,
+    pub is_pushed_back: bool,
+    pub coupled: bool,
+    /// It is due more than a node, or so much of its tenant's share that other jobs cannot make up for it.
+    pub is_major: bool,
+    /// It is both coupled and major.
+    pub rigid: bool,
+    pub fleeting: bool,
+    /// Its threads have yet to show their size and their work.
+    pub young: bool,
     pub pinned: bool,
-    /// Every thread here has been ordered away.
-    pub leaving: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Lot {
+    pub job: usize,
+    /// Set for a notable thread, which is a lot by itself.
+    pub thread: Option<ThreadId>,
+    pub threads: u64,
+    /// The site that the threads are on, and the one that they are bound for.
+    pub from: usize,
+    pub at: usize,
+    /// The order that is already taking them there.
+    pub order: Option<u64>,
+    /// No new order could move them now.
+    pub is_fixed: bool,
+    /// They will soon have ended, and their successors will start wherever there is CPU for them.
+    pub is_passing: bool,
+    /// For each thread: its demand, its memory, and the memory that it waits for.
+    pub demand: f64,
+    pub bytes: f64,
+    pub wanted_bytes: f64,
+    /// How many of the threads at `from` have a checkpoint on each other site.
+    pub warm: Vec<(usize, u64)>,
+}
+
+impl Lot {
+    pub fn empty(job: usize, site: usize) -> Self {
+        Self { job, from: site, at: site, ..Self::default() }
+    }
+}
+
+impl Standing {
+    /// Whether it wants more than it is entitled to.
+    pub fn contends(&self) -> bool {
+        self.target < self.demand * (1.0 - 1e-9)
+    }
+
+    /// The same in the forecast.
+    pub fn will_contend(&self) -> bool {
+        self.lasting < self.believed * (1.0 - 1e-9)
+    }
+
+    /// The part of its demand that each of its threads gets if they all run at one pace.
+    pub fn pace(&self) -> f64 {
+        if self.contends() { self.target / self.demand } else { 1.0 }
+    }
+
+    /// The same when it is awake, and its neighbours are as they are expected to be.
+    pub fn waking_pace(&self) -> f64 {
+        let share = match self.peak {
+            Some(peak) => peak,
+            None if self.will_contend() => {
+                self.lasting * ratio(self.target, self.entitled).min(1.0)
+            }
+            None => self.potential.max(self.demand),
+        };
+        (share / self.waking_demand.max(1e-9)).min(1.0)
+    }
+
+    /// Above 1 if it is owed CPU, and below 1 if it is ahead.
+    pub fn urgency(&self) -> f64 {
+        (self.lag_s / PAYBACK_S).exp()
+    }
 }
 
 impl Survey {
-    /// Fills in all but what `account::aim` and `fit::fit` do.
-    pub fn take(now: Duration, books: &Books, orders: &Orders, aim: Aim) -> Self {
-        let thread_cpus =
-            books.nodes.values().map(|node| node.spec.cpus).fold(0.0, f64::max).min(1.0);
-        let standing = |(&id, book): (&TenantId, &super::books::TenantBook)| Standing {
-            id,
-            weight: book.weight,
-            thread_cpus,
-            coupled: book.account.temper.is_coupled(now),
-            slowest_pace: f64::INFINITY,
-            quota: book.max_threads.map_or(f64::INFINITY, |threads| threads as f64),
-            ..Standing::default()
+    /// Entitlements are left for [`Survey::divide`], and forecasts for [`Survey::believe`].
+    pub fn take(now_s: f64, cluster: &Cluster, orders: &Orders) -> Self {
+        let site = |(&id, node): (&NodeId, &Node)| {
+            let link = node
+                .spec
+                .link_bits_per_s
+                .or(node.measured_link_bits_per_s)
+                .unwrap_or(USUAL_LINK_BITS_PER_S) as f64
+                / 8.0;
+            Site {
+                id,
+                machine: node.machine,
+                rack: node.rack,
+                cpu: node.spec.cpu,
+                cpus: node.cpus,
+                kept_tickets: 0.0,
+                kept_sated: 0.0,
+                memory_bytes: node.spec.memory_bytes as f64,
+                other_bytes: node.other_bytes,
+                link_bytes_per_s: link,
+                draining: node.draining,
+                silent: node.is_silent(now_s),
+                trouble_s: node.trouble_s,
+                uneven_s: node.uneven_s,
+            }
         };
-        let mut survey =
-            Self { tenants: books.tenants.iter().map(standing).collect(), aim, ..Self::default() };
-        let mut demands = BTreeMap::new();
-        for (&id, node) in &books.nodes {
-            survey.add_site(now, books, id, node, &mut demands);
-        }
-        let usable = survey.sites.iter().filter(|site| !site.draining);
-        let machines: BTreeSet<u32> = usable.map(|site| site.machine).collect();
-        survey.machine_cpus = survey.cpus / machines.len().max(1) as f64;
-        for job in books.jobs.values() {
-            if let Some(at) = survey.tenant(job.tenant) {
-                survey.tenants[at].jobs += 1;
-            }
-        }
-        survey.note_orders(orders);
-        survey.sum_demands(demands);
-        survey.entitle();
-        survey
-    }
-
-    fn add_site(
-        &mut self,
-        now: Duration,
-        books: &Books,
-        id: NodeId,
-        node: &NodeBook,
-        demands: &mut Demands,
-    ) {
-        let (site, first) = (self.sites.len(), self.cells.len());
-        for (job, load) in node.loads.iter().filter(|(_, load)| load.threads() > 0) {
-            let book = &books.jobs[job];
-            let Some(tenant) = self.tenant(book.tenant) else { continue };
-            let demand = match self.aim {
-                Aim::Placing => load.demand(now),
-                Aim::Planning => books.likely_demand(now, *job, load),
-            };
-            let is_coupled = self.tenants[tenant].coupled;
-            let appetite = demand
-                .max(load.reported.threads as f64 * lockstep::appetite(book, load, is_coupled));
-            *demands.entry(book.need).or_default().entry(tenant).or_default() += appetite;
-            let standing = &mut self.tenants[tenant];
-            let at =
-                standing.cells.last().copied().filter(|&at| at >= first).unwrap_or_else(|| {
-                    standing.cells.push(self.cells.len());
-                    self.cells.push(Cell { site, tenant, ..Cell::default() });
-                    self.cells.len() - 1
-                });
-            let cell = &mut self.cells[at];
-            let warm: u64 = load.reported.warm.iter().map(|&(_, threads)| threads).sum();
-            cell.threads += load.threads();
-            cell.largest_job_threads = cell.largest_job_threads.max(load.threads());
-            cell.bytes += load.reported.memory_bytes;
-            cell.largest_thread_bytes =
-                cell.largest_thread_bytes.max(load.reported.largest_thread_bytes);
-            cell.demand += appetite;
-            cell.has_large_job |= !is_small_job(book.threads, node.spec.cpus);
-            cell.runnable += demand;
-            cell.stragglers += if now < book.cramped_until { load.reported.runnable } else { 0.0 };
-            cell.warm += warm.min(load.reported.threads);
-            cell.established |= book.is_established(now);
-            cell.pinned |= book.is_pinned(now);
-            standing.threads += load.threads();
-            standing.young_threads += if book.is_established(now) { 0 } else { load.threads() };
-            standing.split_threads +=
-                if load.threads() < book.threads { load.threads() } else { 0 };
-            standing.free_threads += if book.appetite.runs_free() { load.threads() } else { 0 };
-            standing.held_demand += appetite - demand;
-            standing.reported_demand +=
-                if now < book.cramped_until { demand } else { load.reported.runnable };
-        }
-        for cell in &mut self.cells[first..] {
-            let tenant = &mut self.tenants[cell.tenant];
-            tenant.established |= cell.established;
-            let Some(meter) = node.meters.get(&tenant.id) else { continue };
-            tenant.fastest_pace = tenant.fastest_pace.max(meter.cpus / cell.threads as f64);
-            tenant.slowest_pace = tenant.slowest_pace.min(meter.cpus / cell.threads as f64);
-        }
-        let cpus = if node.draining { 0.0 } else { node.spec.cpus };
-        self.cpus += cpus;
-        let link = node.spec.link_bits_per_s.unwrap_or(USUAL_LINK_BITS_PER_S).max(1);
-        self.sites.push(Site {
+        let standing = |(&id, tenant): (&TenantId, &Tenant)| Standing {
             id,
-            machine: node.machine,
-            rack: node.rack,
-            cpu: node.spec.cpu,
-            draining: node.draining,
-            cpus,
-            memory_bytes: node.spec.memory_bytes,
-            free_bytes: node.free_bytes(),
-            link_bytes_per_s: link as f64 / 8.0,
-            inbound_bytes: 0,
-            inbound_cpus: 0.0,
-            cells: first..self.cells.len(),
-        });
-    }
-
-    fn note_orders(&mut self, orders: &Orders) {
-        for open in orders.all() {
-            if let Some(to) = self.site(open.order.to) {
-                self.sites[to].inbound_cpus += open.cpus;
-                self.sites[to].inbound_bytes += if open.is_done() { 0 } else { open.bytes };
-            }
-            if open.purpose.empties_the_source()
-                && let (Some(from), Some(tenant)) = (self.site(open.from), self.tenant(open.tenant))
-            {
-                let cells = &mut self.cells[self.sites[from].cells.clone()];
-                cells.iter_mut().filter(|c| c.tenant == tenant).for_each(|c| c.leaving = true);
-                self.tenants[tenant].yielding = true;
-            }
+            weight: tenant.weight,
+            demand: 0.0,
+            waking_demand: 0.0,
+            entitled: 0.0,
+            potential: 0.0,
+            lag_s: 0.0,
+            target: 0.0,
+            stress: tenant.stress,
+            lacking_cpus: tenant.lacking_cpus,
+            believed: 0.0,
+            lasting: 0.0,
+            peak: None,
+        };
+        let sites = Vec::from_iter(cluster.nodes.iter().map(site));
+        let mut survey = Self {
+            cpus: sites.iter().filter(|site| !site.draining).map(|site| site.cpus).sum(),
+            sites,
+            tenants: cluster.tenants.iter().map(standing).collect(),
+            ..Self::default()
+        };
+        for (&id, job) in &cluster.jobs {
+            let Some(tenant) = survey.tenant(job.tenant) else { continue };
+            survey.add_lots(id, job, orders);
+            survey.jobs.push(Work {
+                id,
+                tenant,
+                need: job.need,
+                threads: job.threads(),
+                demand: 0.0,
+                believed: job.believed,
+                used: job.cells.values().map(|cell| cell.load.activity.cpus).sum(),
+                waking_demand: if job.is_coupled() || job.is_fleeting() {
+                    0.0
+                } else {
+                    job.waking_demand()
+                },
+                bytes: 0.0,
+                nodes: job.cells.len(),
+                age_s: job.age_s,
+                moves: job.moves,
+                is_resting: job.is_coupled() && job.paused_s > CONFIRM_S / 2.0,
+                is_pushed_back: true,
+                coupled: job.is_coupled(),
+                is_major: false,
+                rigid: false,
+                young: job.age_s < READING_S,
+                fleeting: job.is_fleeting(),
+                pinned: now_s < job.pinned_until_s,
+            });
         }
-    }
-
-    /// A tenant cannot use more CPUs than its quota has threads, nor CPUs that its jobs cannot run on.
-    fn sum_demands(&mut self, demands: Demands) {
-        for (need, demands) in demands {
-            let fit = self.sites.iter().filter(|site| site.accepts(need));
-            let fit_cpus: f64 = fit.map(|site| site.cpus).sum();
-            let most = if fit_cpus < self.cpus { fit_cpus } else { f64::INFINITY };
-            for (at, demand) in demands {
-                let tenant = &mut self.tenants[at];
-                tenant.demand = tenant.quota.min(tenant.demand + demand.min(most));
-            }
+        for lot in &survey.lots {
+            survey.jobs[lot.job].demand += lot.demand * lot.threads as f64;
+            survey.jobs[lot.job].bytes += (lot.bytes + lot.wanted_bytes) * lot.threads as f64;
         }
-    }
-
-    fn entitle(&mut self) {
-        let split = MaxMin::new(self.cpus, self.tenants.iter().map(Standing::claim));
-        for tenant in &mut self.tenants {
-            tenant.entitled = split.share(tenant.claim());
-            tenant.potential = split.potential(tenant.claim());
-        }
-    }
-
-    /// Every tenant's entitlement if one had this demand instead of its own.
-    pub fn entitlements_if(&self, tenant: usize, demand: f64) -> Vec<f64> {
-        let mut claims: Vec<Claim> = self.tenants.iter().map(Standing::claim).collect();
-        claims[tenant].demand = self.tenants[tenant].usable_cpus(demand);
-        shares(self.cpus, &claims)
-    }
-
-    /// The same, as that tenant should plan for them. A large one looks past the short jobs of small
-    /// ones, since it will be due their CPUs too before it could move there.
-    pub fn outlook(&self, tenant: usize, demand: f64) -> Vec<f64> {
-        let mut claims: Vec<Claim> = self.tenants.iter().map(Standing::claim).collect();
-        claims[tenant].demand = self.tenants[tenant].usable_cpus(demand);
-        let now = shares(self.cpus, &claims);
-        if !self.is_large(now[tenant]) || now[tenant] >= demand {
-            return now;
-        }
-        for at in (0..claims.len()).filter(|&at| at != tenant && self.is_passing(at)) {
-            claims[at].demand = 0.0;
-        }
-        shares(self.cpus, &claims)
-    }
-
-    /// Whether a tenant has only a small job or two, which have just begun and may soon be over.
-    pub fn is_passing(&self, tenant: usize) -> bool {
-        let standing = &self.tenants[tenant];
-        !standing.established
-            && standing.demand <= standing.entitled.min(self.machine_cpus.max(1.0))
-    }
-
-    /// Whether a tenant with these CPUs is one that is dealt whole machines.
-    pub fn is_large(&self, cpus: f64) -> bool {
-        cpus > self.large_cpus()
-    }
-
-    pub fn large_cpus(&self) -> f64 {
-        2.0 * self.machine_cpus
-    }
-
-    /// Each of a tenant's cells, and the part by which it has more or fewer threads than is even.
-    /// `None` if an even number is so few that one more would matter.
-    pub fn unevenness(&self, tenant: usize) -> impl Iterator<Item = (&Cell, Option<f64>)> {
-        let cpus: f64 = self.cells_of(tenant).map(|cell| self.sites[cell.site].cpus).sum();
-        self.cells_of(tenant).map(move |cell| {
-            let even = self.tenants[tenant].threads as f64 * self.sites[cell.site].cpus / cpus;
-            (cell, (even >= 16.0).then(|| (cell.threads as f64 / even - 1.0).abs()))
-        })
-    }
-
-    /// How long all a tenant's threads would keep one link busy for.
-    pub fn link_s(&self, tenant: usize) -> f64 {
-        let link_s = |cell: &Cell| cell.bytes as f64 / self.sites[cell.site].link_bytes_per_s;
-        self.cells_of(tenant).map(link_s).sum()
-    }
-
-    /// Whether one of its threads, on average, would keep a link busy for over a second.
-    pub fn is_dear_to_move(&self, tenant: usize) -> bool {
-        self.link_s(tenant) > self.tenants[tenant].threads as f64
-    }
-
-    /// Whether a tenant wants more than it is due, and is due so little that a moment counts.
-    pub fn is_light(&self, tenant: &Standing) -> bool {
-        tenant.contends() && !self.is_large(tenant.entitled) && tenant.entitled < self.cpus / 5.0
+        survey
     }
 
     pub fn site(&self, id: NodeId) -> Option<usize> {
@@ -373,86 +256,167 @@ impl Survey {
         self.tenants.binary_search_by_key(&id, |tenant| tenant.id).ok()
     }
 
-    pub fn cells_at(&self, site: usize) -> &[Cell] {
-        &self.cells[self.sites[site].cells.clone()]
+    pub fn job(&self, id: JobId) -> Option<usize> {
+        self.jobs.binary_search_by_key(&id, |job| job.id).ok()
     }
 
-    pub fn cells_of(&self, tenant: usize) -> impl Iterator<Item = &Cell> + Clone {
-        self.tenants[tenant].cells.iter().map(|&at| &self.cells[at])
+    fn add_lots(&mut self, id: JobId, job: &Job, orders: &Orders) {
+        let mut notable_counts: BTreeMap<NodeId, u64> = BTreeMap::new();
+        for (&thread, notable) in &job.notables {
+            let Some((node, from)) = job.owner(thread).and_then(|it| Some((it, self.site(it)?)))
+            else {
+                continue;
+            };
+            *notable_counts.entry(node).or_default() += 1;
+            let open = orders.of(node, id).find(|open| open.named.contains(&thread));
+            let warm = notable.load.warm.iter().filter_map(|&node| Some((self.site(node)?, 1)));
+            self.lots.push(Lot {
+                thread: Some(thread),
+                threads: 1,
+                is_fixed: self.sites[from].silent || open.is_some_and(|it| it.done_at_s.is_some()),
+                at: open.and_then(|open| self.site(open.order.to)).unwrap_or(from),
+                order: open.map(|open| open.order.id),
+                demand: notable.demand,
+                bytes: notable.load.bytes as f64,
+                wanted_bytes: notable.load.wanted_bytes as f64,
+                warm: warm.collect(),
+                ..Lot::empty(self.jobs.len(), from)
+            });
+        }
+        for (&node, cell) in &job.cells {
+            let Some(from) = self.site(node) else { continue };
+            let (bytes, wanted_bytes) = cell.thread_bytes().unwrap_or((job.thread_bytes, 0.0));
+            let warm = cell.load.warm.iter().filter_map(|&(node, n)| Some((self.site(node)?, n)));
+            let mut staying = Lot {
+                threads: cell.threads - notable_counts.get(&node).unwrap_or(&0),
+                is_fixed: self.sites[from].silent,
+                demand: cell.thread_demand,
+                bytes,
+                wanted_bytes,
+                warm: warm.collect(),
+                ..Lot::empty(self.jobs.len(), from)
+            };
+            for open in orders.of(node, id) {
+                // A thread that the order names may have ceased to be notable.
+                let unlisted = open.named.iter().filter(|it| !job.notables.contains_key(it));
+                let threads = staying.threads.min(open.unnamed + unlisted.count() as u64);
+                if let Some(at) = self.site(open.order.to).filter(|_| threads > 0) {
+                    staying.threads -= threads;
+                    let is_fixed = staying.is_fixed || open.done_at_s.is_some();
+                    self.lots.push(Lot {
+                        threads,
+                        at,
+                        order: Some(open.order.id),
+                        is_fixed,
+                        ..staying.clone()
+                    });
+                }
+            }
+            self.lots.extend((staying.threads > 0).then_some(staying));
+        }
     }
 
-    pub fn idle_cpus(&self, site: usize) -> f64 {
-        let given: f64 = self.cells_at(site).iter().map(|cell| cell.given).sum();
-        (self.sites[site].cpus - given).max(0.0)
-    }
-}
-
-/// Each claim's weighted max-min share.
-pub fn shares(cpus: f64, claims: &[Claim]) -> Vec<f64> {
-    let split = MaxMin::new(cpus, claims.iter().copied());
-    claims.iter().map(|&claim| split.share(claim)).collect()
-}
-
-impl Site {
-    pub fn accepts(&self, need: CpuNeed) -> bool {
-        !self.draining && self.cpu.meets(need)
-    }
-
-    /// The memory that further moves may count on.
-    pub fn spare_bytes(&self) -> u64 {
-        self.free_bytes.saturating_sub(self.inbound_bytes)
-    }
-}
-
-impl Standing {
-    pub fn claim(&self) -> Claim {
-        Claim { weight: self.weight, demand: self.usable_cpus(self.demand) }
-    }
-
-    /// The CPUs that it should have wherever others' bursts may go.
-    pub fn lasting_cpus(&self) -> f64 {
-        self.entitled.min(self.steady)
-    }
-
-    /// The CPUs that it could use if it had this demand.
-    pub fn usable_cpus(&self, demand: f64) -> f64 {
-        demand.min(demand.max(self.threads as f64) * self.thread_cpus)
+    /// Divides the cluster among the tenants, by their jobs' present demand.
+    pub fn divide(&mut self, accounts: &Accounts) {
+        for job in &self.jobs {
+            let tenant = &mut self.tenants[job.tenant];
+            tenant.demand += job.demand;
+            tenant.waking_demand += job.demand.max(job.waking_demand * job.threads as f64);
+        }
+        let claim = |it: &Standing| Claim { weight: it.weight, demand: it.demand };
+        let claims = Vec::from_iter(self.tenants.iter().map(claim));
+        let fair = MaxMin::new(self.cpus, claims.iter().copied());
+        let mut scaled = Vec::new();
+        for (tenant, claim) in self.tenants.iter_mut().zip(claims) {
+            (tenant.entitled, tenant.potential) = (fair.share(claim), fair.potential(claim));
+            tenant.lag_s = accounts.lag_s(tenant.id, tenant.entitled);
+            // One that wants less than its share has nothing to pay back.
+            let is_held_back = tenant.entitled < claim.demand;
+            let urgency = tenant.urgency().max(if is_held_back { 0.0 } else { 1.0 });
+            scaled.push(Claim { weight: claim.weight * urgency, ..claim });
+        }
+        let repaying = MaxMin::new(self.cpus, scaled.iter().copied());
+        self.tenants
+            .iter_mut()
+            .zip(scaled)
+            .for_each(|(it, claim)| it.target = repaying.share(claim));
+        let node_cpus = ratio(self.cpus, self.sites.len() as f64);
+        for job in &mut self.jobs {
+            let tenant = &self.tenants[job.tenant];
+            let part = ratio(job.demand, tenant.demand);
+            job.is_major = part > MAJOR_PART || part * tenant.entitled > node_cpus;
+            job.rigid = job.coupled && job.is_major;
+            // One that is due all that it wants cannot catch up later, so it cannot wait to be mended.
+            job.is_resting &= tenant.contends();
+        }
     }
 
-    /// Whether it wants more than it is entitled to.
-    pub fn contends(&self) -> bool {
-        self.claim().demand > self.entitled
+    /// Divides the cluster once more, by the demand that is believed to last. `ended` is each
+    /// tenant's on each node that belongs to no job.
+    pub fn believe<'a>(&mut self, ended: impl Iterator<Item = &'a BTreeMap<NodeId, f64>> + Clone) {
+        self.tenants
+            .iter_mut()
+            .zip(ended.clone())
+            .for_each(|(it, all)| it.believed = all.values().sum());
+        self.jobs.iter().for_each(|job| self.tenants[job.tenant].believed += job.believed);
+        let claim = |it: &Standing| Claim { weight: it.weight, demand: it.believed };
+        let lasting = MaxMin::new(self.cpus, self.tenants.iter().map(claim));
+        self.tenants.iter_mut().for_each(|tenant| tenant.lasting = lasting.share(claim(tenant)));
+        for (at, ended) in ended.enumerate() {
+            let pace = ratio(self.tenants[at].lasting, self.tenants[at].believed);
+            for (&node, demand) in ended {
+                let Some(site) = self.site(node) else { continue };
+                match self.tenants[at].will_contend() {
+                    true => self.sites[site].kept_tickets += pace * demand,
+                    false => self.sites[site].kept_sated += demand,
+                }
+            }
+        }
     }
 
-    /// Whether nearly all its threads can run only as fast as the slowest, which is throttled.
-    /// While it makes way for another, that cannot be allowed for.
-    pub fn is_in_step(&self) -> bool {
-        let is_mixed = (self.threads / 3..self.threads).contains(&self.free_threads);
-        self.coupled
-            && !(is_mixed && self.free_threads > 0)
-            && 5 * self.split_threads >= 4 * self.threads
-            && self.contends()
-            && !self.yielding
+    /// Divides the cluster for placing new threads of a job. Every demand is believed at once, but
+    /// for the short jobs that pass by a contender, and a tenant that is owed CPU gets more room.
+    pub fn believe_the_present(&mut self, job: usize) {
+        let newcomer = self.jobs[job].tenant;
+        // A tenant's many small jobs are spread a little too widely, so that weights have some slack.
+        let slack = if self.jobs[job].is_major { 1.0 } else { 1.0 + 2.0 * TOLERANCE };
+        let newcomer_contends = self.tenants[newcomer].contends();
+        self.tenants.iter_mut().for_each(|tenant| tenant.believed = tenant.demand);
+        for job in &mut self.jobs {
+            let tenant = &mut self.tenants[job.tenant];
+            if tenant.contends() || !newcomer_contends {
+                job.believed = job.demand;
+            }
+            tenant.believed += job.believed - job.demand;
+        }
+        let claim = |it: &Standing| Claim { weight: it.weight * it.urgency(), demand: it.believed };
+        let mut claims = Vec::from_iter(self.tenants.iter().map(claim));
+        claims[newcomer].weight *= slack;
+        let lasting = MaxMin::new(self.cpus, claims.iter().copied());
+        self.tenants
+            .iter_mut()
+            .zip(claims)
+            .for_each(|(it, claim)| it.lasting = lasting.share(claim));
     }
 
-    /// Whether all its threads are ready to run, and so wait for nothing but CPU, of which each gets
-    /// well under one. Then it can use any scrap of CPU that one of its threads is beside.
-    pub fn is_fluid(&self) -> bool {
-        !self.coupled && self.demand >= (1.5 * self.entitled).max(0.8 * self.threads as f64)
+    /// Whether the tenant is held below its demand because another tenant wants CPU too.
+    pub fn must_give_way(&self, tenant: TenantId) -> bool {
+        let is_held_back =
+            |it: &Standing| it.lasting < it.believed.min((1.0 - TOLERANCE) * self.cpus);
+        self.tenant(tenant).is_some_and(|at| is_held_back(&self.tenants[at]))
     }
 
-    /// Whether it has a crowd of threads, some waiting for CPU and some for one another, but not in
-    /// lockstep. It can then use any CPU, and yet its slowest threads hold up the rest in the end.
-    pub fn is_talkative(&self) -> bool {
-        self.threads >= MANY_THREADS * self.cells.len() as u64
-            && self.demand >= 4.0 * self.entitled
-            && !self.is_fluid()
-            && !self.coupled
+    /// The CPUs that one thread of a lot is due for as long as the forecast holds: its *ticket*.
+    /// If every node's tickets fit in its CPUs, every tenant can have its share.
+    pub fn ticket(&self, lot: &Lot) -> f64 {
+        // Of a job that is asleep, all threads count alike.
+        let (job, least) = (&self.jobs[lot.job], 1e-6);
+        let part = ratio(lot.demand + least, job.demand + least * job.threads as f64);
+        if lot.is_passing { 0.0 } else { part * self.job_tickets(job) }
     }
 
-    /// Whether it is fluid with many more threads than CPUs, so that it loses nothing if some of
-    /// them get far less CPU than others.
-    pub fn has_threads_to_spare(&self) -> bool {
-        self.is_fluid() && self.demand >= 4.0 * self.entitled
+    pub fn job_tickets(&self, job: &Work) -> f64 {
+        let tenant = &self.tenants[job.tenant];
+        job.believed * ratio(tenant.lasting, tenant.believed)
     }
 }

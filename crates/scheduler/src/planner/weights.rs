@@ -1,114 +1,196 @@
-//! The fast lever: the weights that make each node's governor divide its CPUs as planned.
+//! Finds weights for each node that give every tenant its target, wherever its threads are now.
+//!
+//! Some threads cannot make up on one node for what they lack on another: those of a tenant that is
+//! due all that it wants, and those of a coupled job. They are served first. The rest of each node
+//! goes to the other threads. A tenant's weight there is its demand times one multiplier, and rounds
+//! of proportional fitting adjust the multipliers until every tenant's total is right.
+//!
+//! The weights that a node is sent are the CPUs that each tenant is expected to get there.
 
-use super::orders::Orders;
-use super::survey::{Cell, Site, Standing, Survey};
-use std::collections::BTreeMap;
-use tidewater_model::{NodeId, TenantId};
+use super::survey::{Site, Standing, Survey};
+use crate::parameters::{LAG_BOUND_S, TOLERANCE, ratio};
+use tidewater_model::TenantId;
 
-/// A tenant that gets all it wants on a node is left room for this much more.
-const HEADROOM: f64 = 1.25;
-/// A tenant that is asleep can have at least this part of a node when it wakes, and all but this.
-const FLOOR: f64 = 0.015;
-/// Light tenants have ceilings while jobs that have just begun are due this part of the cluster.
-const AN_INFLUX: f64 = 0.25;
-/// No ceiling holds threads to less than this part of their tenant's even pace.
-const LEAST_PACE: f64 = 0.6;
-/// A node is told at once of a ceiling that has come down to this part of itself.
-const MUCH_LOWER: f64 = 0.75;
+/// The work of one fit, in visits to one tenant on one node. The next plan carries on from there.
+const FIT_BUDGET: usize = 60_000;
+/// The least weight, as a part of a node. Nobody stops altogether, since others may wait for it.
+const LEAST_PART: f64 = 0.002;
 
-/// The weights for each site, in CPUs. A tenant that wants more than it is given there weighs what
-/// it is given. Any other weighs enough to take its rightful part the moment that it wakes.
-pub fn advise(survey: &Survey) -> Vec<Vec<(TenantId, f64)>> {
-    let advise_site = |site: &Site| {
-        let cells = &survey.cells[site.cells.clone()];
-        let is_short = |cell: &Cell| cell.given < 0.97 * cell.demand;
-        let contested: f64 = cells.iter().filter(|c| is_short(c)).map(|cell| cell.given).sum();
-        let weigh = |cell: &Cell| {
-            let tenant = &survey.tenants[cell.tenant];
-            let weight = if site.draining {
-                tenant.weight
-            } else if is_short(cell) {
-                cell.given.max(1e-6 * site.cpus)
-            } else {
-                let wish = (HEADROOM * cell.demand.ceil().min(cell.rightful).max(cell.demand))
-                    .max(cell.rightful)
-                    .max(FLOOR * site.cpus);
-                let wish = wish.min((1.0 - FLOOR) * site.cpus);
-                (wish * contested / (site.cpus - wish)).max(wish).max(cell.demand)
-            };
-            (tenant.id, weight)
-        };
-        cells.iter().map(weigh).collect()
-    };
-    survey.sites.iter().map(advise_site).collect()
+/// How one node should divide its CPUs.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Division {
+    pub weights: Vec<(TenantId, f64)>,
+    /// The most CPUs that these tenants may have there, even if the rest stand idle.
+    pub ceilings: Vec<(TenantId, f64)>,
 }
 
-/// Adds weights for small contenders that are on their way to a site. It would otherwise take them
-/// for its heaviest until it was next advised.
-pub fn expect(survey: &Survey, orders: &Orders, weights: &mut [Vec<(TenantId, f64)>]) {
-    for open in orders.all() {
-        let Some((to, at)) = survey.site(open.order.to).zip(survey.tenant(open.tenant)) else {
-            continue;
+pub struct Fit {
+    /// One for each site.
+    pub divisions: Vec<Division>,
+    /// For each tenant, the CPUs that it is expected to get in all.
+    pub served: Vec<f64>,
+}
+
+/// One tenant on one node, in CPUs.
+#[derive(Clone, Default)]
+struct Part {
+    tenant: usize,
+    threads: f64,
+    /// Its threads here wake and sleep, or come and go, faster than a plan can follow.
+    is_bursty: bool,
+    /// What is served first.
+    first: f64,
+    /// The demand of the other threads, and what they are given.
+    flexible: f64,
+    given: f64,
+}
+
+impl Division {
+    /// Whether a node that has this division should be told of `new` before its next heartbeat.
+    pub fn is_far_from(&self, new: &Self) -> bool {
+        let part = |weights: &[(TenantId, f64)], weight: f64| {
+            weight / weights.iter().map(|(_, weight)| weight).sum::<f64>()
         };
-        let tenant = &survey.tenants[at];
-        let is_small = tenant.contends() && !survey.is_large(tenant.entitled);
-        if is_small && weights[to].iter().all(|(id, _)| *id != tenant.id) {
-            let part = open.order.threads as f64 / tenant.threads.max(1) as f64;
-            weights[to].push((tenant.id, tenant.target * part.min(1.0)));
-        }
+        let differs = |&(tenant, weight): &(TenantId, f64)| {
+            let old = self.weights.iter().find(|old| old.0 == tenant);
+            old.is_none_or(|old| {
+                (part(&self.weights, old.1) - part(&new.weights, weight)).abs() > 2.0 * TOLERANCE
+            })
+        };
+        let is_lower = |&(tenant, cpus): &(TenantId, f64)| {
+            self.ceilings.iter().all(|old| old.0 != tenant || old.1 > 3.0 * cpus)
+        };
+        new.weights.len() > 1 && new.weights.iter().any(differs)
+            || new.ceilings.iter().any(is_lower)
     }
 }
 
-/// Holds light tenants to their targets while many jobs are starting, wherever their threads are or
-/// are going. They would otherwise be lent the newcomers' CPUs while those load and wait for one
-/// another, and a fraction of a second of that is more than a tenth of their whole next minute.
-///
-/// One that is overdrawn, and sits where weights cannot stop it, is held to its entitlement.
-pub fn ceilings(survey: &Survey, orders: &Orders) -> BTreeMap<NodeId, Vec<(TenantId, f64)>> {
-    let part = |tenant: &Standing, threads: u64| threads as f64 / tenant.threads.max(1) as f64;
-    let young = survey.tenants.iter().map(|it| it.entitled * part(it, it.young_threads));
-    let is_influx = young.sum::<f64>() >= AN_INFLUX * survey.cpus;
-    let most = |tenant: &Standing| match tenant.overdrawn && tenant.given > tenant.entitled {
-        _ if !survey.is_light(tenant) => None,
-        _ if is_influx => Some(tenant.target),
-        is_glutted => is_glutted.then_some(tenant.entitled),
-    };
-    let mut ceilings: BTreeMap<_, Vec<(TenantId, f64)>> = BTreeMap::new();
-    let present = survey.cells.iter().map(|it| (it.site, it.tenant, it.threads, it.given));
-    let expected = orders.all().filter_map(|open| {
-        Some((survey.site(open.order.to)?, survey.tenant(open.tenant)?, open.order.threads, 0.0))
-    });
-    for (site, tenant, threads, given) in present.chain(expected) {
-        let (site, tenant) = (&survey.sites[site], &survey.tenants[tenant]);
-        if let Some(most) = most(tenant).filter(|_| !site.draining) {
-            // A thread that is held far below its job's even pace would keep the others waiting.
-            let even = most * part(tenant, threads).min(1.0);
-            let cpus = (given * (most / tenant.given).min(1.0)).max(LEAST_PACE * even);
-            let listed = ceilings.entry(site.id).or_default();
-            if listed.iter().all(|(id, _)| *id != tenant.id) {
-                listed.push((tenant.id, cpus));
+/// The fit starts from `boosts`: the logarithm of each tenant's multiplier over its even pace.
+pub fn fit(survey: &Survey, boosts: &mut [f64]) -> Fit {
+    let mut sites = parts(survey);
+    let mut owed = Vec::from_iter(survey.tenants.iter().map(|tenant| tenant.target));
+    let mut left = Vec::new();
+    for (parts, site) in sites.iter_mut().zip(&survey.sites) {
+        let first: f64 = parts.iter().map(|part| part.first).sum();
+        for part in parts {
+            part.first *= ratio(site.cpus, first).min(1.0);
+            owed[part.tenant] -= part.first;
+        }
+        left.push((site.cpus - first).max(0.0));
+    }
+
+    let visits: usize = sites.iter().map(Vec::len).sum();
+    for _ in 0..(FIT_BUDGET / visits.max(1)).clamp(2, 40) {
+        let mut given = vec![0.0; owed.len()];
+        let multiplier = |(it, boost): (&Standing, &f64)| it.pace().max(1e-9) * boost.exp();
+        let multipliers = Vec::from_iter(survey.tenants.iter().zip(&*boosts).map(multiplier));
+        for (parts, &cpus) in sites.iter_mut().zip(&left) {
+            fill(parts, cpus, &multipliers);
+            parts.iter().for_each(|part| given[part.tenant] += part.given);
+        }
+        for (at, boost) in boosts.iter_mut().enumerate() {
+            // Multipliers are drawn towards the even pace, or a target that cannot be met would send
+            // one off to infinity.
+            let lack = if given[at] > 0.0 { (owed[at] / given[at]).clamp(0.2, 5.0) } else { 1.0 };
+            *boost = (0.995 * (*boost + lack.ln())).clamp(-7.0, 7.0);
+        }
+    }
+
+    let (mut served, mut threads) = (vec![0.0; owed.len()], vec![0.0; owed.len()]);
+    for part in sites.iter().flatten() {
+        served[part.tenant] += part.first + part.given;
+        threads[part.tenant] += part.threads;
+    }
+    let division =
+        |(parts, site): (&Vec<Part>, &Site)| divide(survey, site.cpus, parts, &served, &threads);
+    Fit { divisions: sites.iter().zip(&survey.sites).map(division).collect(), served }
+}
+
+fn parts(survey: &Survey) -> Vec<Vec<Part>> {
+    let mut sites = vec![Vec::<Part>::new(); survey.sites.len()];
+    for lot in &survey.lots {
+        let job = &survey.jobs[lot.job];
+        let tenant = &survey.tenants[job.tenant];
+        // Threads that are on their way have a weight when they land.
+        for (site, threads) in [(lot.at, 0.0), (lot.from, lot.threads as f64)] {
+            let parts = &mut sites[site];
+            let at =
+                parts.iter().rposition(|part| part.tenant == job.tenant).unwrap_or_else(|| {
+                    parts.push(Part { tenant: job.tenant, ..Part::default() });
+                    parts.len() - 1
+                });
+            let part = &mut parts[at];
+            part.threads += threads;
+            part.is_bursty |= job.coupled;
+            match job.rigid || (job.coupled && job.nodes > 1) || !tenant.contends() {
+                true => part.first += threads * lot.demand * tenant.pace(),
+                false => part.flexible += threads * lot.demand,
             }
         }
     }
-    ceilings
+    // The next threads of a fleeting job may start anywhere, long before the next plan.
+    for job in survey.jobs.iter().filter(|job| job.fleeting) {
+        for parts in &mut sites {
+            match parts.iter_mut().find(|part| part.tenant == job.tenant) {
+                Some(part) => part.is_bursty = true,
+                None => parts.push(Part { tenant: job.tenant, is_bursty: true, ..Part::default() }),
+            }
+        }
+    }
+    sites
 }
 
-/// Whether any ceiling has come down by enough that the node should be told now.
-pub fn are_lower(old: &[(TenantId, f64)], new: &[(TenantId, f64)]) -> bool {
-    new.iter().any(|&(tenant, cpus)| {
-        old.iter()
-            .find(|(other, _)| *other == tenant)
-            .is_none_or(|(_, was)| cpus < MUCH_LOWER * was)
-    })
+/// Divides `cpus` by weighted max-min. This is the fit's inner loop, so it neither sorts nor allocates.
+fn fill(parts: &mut [Part], cpus: f64, multipliers: &[f64]) {
+    let mut level = 0.0;
+    loop {
+        let (mut met, mut weight) = (0.0, 0.0);
+        for part in parts.iter() {
+            match multipliers[part.tenant] * level >= 1.0 {
+                true => met += part.flexible,
+                false => weight += multipliers[part.tenant] * part.flexible,
+            }
+        }
+        let higher = if weight > 0.0 { (cpus - met) / weight } else { level };
+        if higher <= level {
+            break;
+        }
+        level = higher;
+    }
+    for part in parts {
+        part.given = part.flexible * (multipliers[part.tenant] * level).min(1.0);
+    }
 }
 
-/// Whether a governor with the old weights would be far enough out that it should be told now.
-pub fn differ(old: &[(TenantId, f64)], new: &[(TenantId, f64)]) -> bool {
-    let total = |weights: &[(TenantId, f64)]| weights.iter().map(|(_, w)| w).sum::<f64>();
-    let (old_total, new_total) = (total(old), total(new));
-    let changed = |&(tenant, weight): &(TenantId, f64)| {
-        let before = old.iter().find(|(other, _)| *other == tenant);
-        before.is_none_or(|(_, before)| (before / old_total - weight / new_total).abs() > 0.2)
-    };
-    new.len() > 1 && new.iter().any(changed)
+fn divide(survey: &Survey, cpus: f64, parts: &[Part], served: &[f64], threads: &[f64]) -> Division {
+    let contending = parts.iter().filter(|part| survey.tenants[part.tenant].contends());
+    let contended: f64 = contending.map(|part| part.first + part.given).sum();
+    let mut division = Division::default();
+    for part in parts {
+        let tenant = &survey.tenants[part.tenant];
+        let expected = part.first + part.given;
+        let weight = if tenant.contends() {
+            let newcomer = if part.threads == 0.0 { tenant.pace() * cpus.min(1.0) } else { 0.0 };
+            expected.max(newcomer) * if part.is_bursty { tenant.urgency() } else { 1.0 }
+        } else {
+            // Within its share, a thread that wakes runs at once, and contenders fill the gaps.
+            let here = if part.is_bursty { 1.0 } else { ratio(part.threads, threads[part.tenant]) };
+            let burst = (tenant.potential * here).min((1.0 - LEAST_PART) * cpus);
+            (2.0 * expected).max(burst * contended.max(LEAST_PART * cpus) / (cpus - burst))
+        };
+        let least = (LEAST_PART * cpus).min(tenant.potential / survey.sites.len() as f64);
+        division.weights.push((tenant.id, weight.max(least).max(1e-9)));
+
+        // Weights cannot stop a tenant that is alone on a node, or whose neighbours are slow to start.
+        // For a light one that is a large error, and holding it back leaves little idle.
+        let is_ahead = tenant.lag_s < -LAG_BOUND_S / 3.0;
+        let light = if is_ahead { 2.5 * TOLERANCE } else { TOLERANCE };
+        if tenant.contends() && tenant.entitled < light * survey.cpus && !part.is_bursty {
+            let most = if is_ahead { tenant.target } else { 2.0 * tenant.target };
+            let here = ratio(expected, served[part.tenant])
+                .max(ratio(part.threads, threads[part.tenant]) / 2.0);
+            division.ceilings.push((tenant.id, (most * here).max(least)));
+        }
+    }
+    division
 }

@@ -130,6 +130,7 @@ fn unlike_nodes_are_shared_by_their_cpus() {
         world.run(10.0);
     }
     world.run(30.0);
+    world.run(40.0);
     assert_at_rest(&mut world, 40.0);
     assert_fair("unlike nodes", &world);
 }

@@ -1,0 +1,86 @@
+//! Measures how many of the CPUs that a node offers its machine really delivers.
+//!
+//! The node's own work, other programs and a busy host all take from them. So when workers use less
+//! than they were allowed and wanted, the capacity is what they did use plus the time that the
+//! machine stood idle. A worker that only pretends to want CPU changes nothing by that, since the CPU
+//! that is kept for it shows as idle.
+
+use crate::parameters::{MEMORY_S, READING_S, TOLERANCE, smooth};
+use std::time::Duration;
+
+/// A shortfall of this part is too small to look into.
+const MARGIN: f64 = TOLERANCE / 8.0;
+
+/// Counters that say whether the machine had more to give.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Headroom {
+    /// How long the processors that the node may use have stood idle, in all.
+    pub idle_time: Duration,
+    /// How often a quota has kept the node from them.
+    pub throttlings: u64,
+}
+
+#[derive(Debug)]
+pub struct Capacity {
+    offered_cpus: f64,
+    cpus: f64,
+    /// Since when the CPU seconds that workers were due and used have been added up.
+    since: Duration,
+    due_s: f64,
+    used_s: f64,
+    /// The machine's headroom then, if it was read.
+    headroom: Option<Headroom>,
+}
+
+impl Capacity {
+    pub fn new(cpus: f64) -> Self {
+        let since = Duration::ZERO;
+        Self { offered_cpus: cpus, cpus, since, due_s: 0.0, used_s: 0.0, headroom: None }
+    }
+
+    /// It creeps back up while nobody is short, so that one which has risen is noticed.
+    pub fn cpus(&self) -> f64 {
+        self.cpus
+    }
+
+    /// The part of what the node offers that it does not deliver.
+    pub fn undelivered(&self) -> f64 {
+        1.0 - self.cpus / self.offered_cpus
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.undelivered() > MARGIN
+    }
+
+    /// `read_headroom` is called only while workers fall short, since it may be slow.
+    pub fn observe(
+        &mut self,
+        now: Duration,
+        (due_s, used_s): (f64, f64),
+        read_headroom: impl FnOnce() -> Option<Headroom>,
+    ) {
+        (self.due_s, self.used_s) = (self.due_s + due_s, self.used_s + used_s);
+        let elapsed_s = (now - self.since).as_secs_f64();
+        if elapsed_s < READING_S / 3.0 {
+            return;
+        }
+        let is_short = self.used_s < (1.0 - MARGIN) * self.due_s;
+        let headroom = if is_short || self.is_limited() { read_headroom() } else { None };
+        if let Some((after, before)) = headroom.zip(self.headroom) {
+            let idle_s = after.idle_time.saturating_sub(before.idle_time).as_secs_f64();
+            let idle_s = if after.throttlings > before.throttlings { 0.0 } else { idle_s };
+            // A quota that was not reached may be only a little higher, so the capacity rises in small steps.
+            let available =
+                ((self.used_s + idle_s) / elapsed_s).min((1.0 + TOLERANCE / 2.0) * self.cpus);
+            // A full machine says little about a node that has had all that it asked for.
+            if is_short || available > self.cpus {
+                let available = available.clamp(TOLERANCE * self.offered_cpus, self.offered_cpus);
+                smooth(&mut self.cpus, available, elapsed_s, READING_S);
+            }
+        }
+        if !is_short {
+            smooth(&mut self.cpus, self.offered_cpus, elapsed_s, 3.0 * MEMORY_S);
+        }
+        (self.since, self.due_s, self.used_s, self.headroom) = (now, 0.0, 0.0, headroom);
+    }
+}

@@ -1,0 +1,290 @@
+//! What the planner knows of the nodes, the tenants and the jobs.
+//!
+//! The directory says where threads are, and reports say what they do there. So a thread is never
+//! counted twice or not at all, however stale the reports are.
+//!
+//! Invariant: only nodes that hold a lease are here, and only jobs that are running.
+
+use super::forecast::Forecast;
+use super::home::Home;
+use super::retreat::Retreat;
+use crate::parameters::{MEMORY_S, REPORTS_DUE_S, ratio};
+use std::collections::BTreeMap;
+use tidewater_model::{CpuNeed, JobId, Member, NodeId, NodeSpec, SessionId, TenantId, ThreadId};
+use tidewater_protocol::wire::control::{JobLoad, ThreadLoad};
+
+const MOST_RANKS_PRESUMED_COUPLED: u64 = 64;
+
+#[derive(Debug, Default)]
+pub struct Cluster {
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub tenants: BTreeMap<TenantId, Tenant>,
+    pub jobs: BTreeMap<JobId, Job>,
+    /// Numbers the names of machines and racks, in the order first seen.
+    places: BTreeMap<String, u32>,
+}
+
+#[derive(Debug)]
+pub struct Node {
+    session: SessionId,
+    pub spec: NodeSpec,
+    pub draining: bool,
+    pub machine: u32,
+    pub rack: u32,
+    /// The CPUs that it has been measured to deliver.
+    pub cpus: f64,
+    /// Memory that is in use or is waited for there, and that belongs to no thread.
+    pub other_bytes: f64,
+    pub reported_at_s: Option<f64>,
+    /// The jobs in its last report.
+    pub jobs: Vec<JobId>,
+    /// Each tenant's CPU seconds at `metered_at_s`, and the CPUs that it was using then.
+    pub metered_at_s: Option<f64>,
+    pub service: BTreeMap<TenantId, (f64, f64)>,
+    /// For how long, lately, it has been overloaded or idle with no move made to mend that.
+    pub trouble_s: f64,
+    /// For how long it has had too many tickets, or too few.
+    pub uneven_s: f64,
+    /// Whether any order sends threads to it.
+    pub is_receiving: bool,
+    pub measured_link_bits_per_s: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+pub struct Tenant {
+    pub weight: f64,
+    pub forecast: Forecast,
+    pub home: Home,
+    pub retreat: Retreat,
+    /// The logarithm of how far its weights are above its even pace. It starts the next fit.
+    pub boost: f64,
+    /// From 0 to 1: how far weights alone have lately failed to give it its share.
+    pub stress: f64,
+    /// The part of the time for which the threads of its last job slept.
+    pub sleepiness: f64,
+    /// The part of its target that the fit has lately been unable to find for it.
+    pub shortfall: f64,
+    /// The CPUs that the last fit could not find for it. It is negative if it was given too many.
+    pub lacking_cpus: f64,
+}
+
+#[derive(Debug)]
+pub struct Job {
+    pub tenant: TenantId,
+    pub need: CpuNeed,
+    pub birth_bytes: u64,
+    owners: BTreeMap<ThreadId, NodeId>,
+    pub cells: BTreeMap<NodeId, Cell>,
+    /// The few threads that are planned for one by one, since each is a large part of a node.
+    pub notables: BTreeMap<ThreadId, Notable>,
+    /// From 0 to 1: how sure it is that its threads wait for one another.
+    pub coupling: f64,
+    /// For how long it has been measured as a coupled job, undisturbed.
+    pub measured_s: f64,
+    /// The CPUs that its threads would use if nothing held them back.
+    pub demand: f64,
+    /// The demand and the memory of an average thread, when any were last seen.
+    pub thread_demand: f64,
+    pub thread_bytes: f64,
+    /// The mean of `thread_demand` over a longer time, and the mean of its square.
+    pub usual_demand: (f64, f64),
+    /// The threads that have ended since the last plan, and the part of them that ends in a second.
+    pub ended: u64,
+    pub turnover: f64,
+    /// The time for which its threads have been moving, less an allowance for the time since.
+    pub paused_s: f64,
+    /// For how long it has had threads.
+    pub age_s: f64,
+    /// How often each of its threads has been moved in about the last minute.
+    pub moves: f64,
+    /// The most that one thread can use: a CPU, or the largest node if that is less.
+    pub thread_cpus: f64,
+    /// The demand that threads are moved for. See [`Forecast`].
+    pub believed: f64,
+    /// Until then, its readings show the effect of moves or of a wait for memory.
+    pub disturbed_until_s: f64,
+    pub pinned_until_s: f64,
+}
+
+/// One job on one node.
+#[derive(Debug, Default)]
+pub struct Cell {
+    pub threads: u64,
+    pub load: JobLoad,
+    /// The demand of each of the threads that are not notable.
+    pub thread_demand: f64,
+    /// The part of its threads that was runnable by the last report.
+    reported_demand: f64,
+}
+
+#[derive(Debug)]
+pub struct Notable {
+    pub load: ThreadLoad,
+    pub demand: f64,
+    pub listed_at_s: f64,
+}
+
+impl Cluster {
+    /// Returns whether the node's session ended, and with it all that was known of its load.
+    pub fn set_member(&mut self, member: &Member) -> bool {
+        let ended = self.nodes.get(&member.id).is_some_and(|n| Some(n.session) != member.session);
+        if ended {
+            self.nodes.remove(&member.id);
+            for job in self.jobs.values_mut() {
+                if job.cells.remove(&member.id).is_some() {
+                    job.owners.retain(|_, node| *node != member.id);
+                }
+            }
+        }
+        if let Some(session) = member.session {
+            let (machine, rack) = (self.place(&member.spec.machine), self.place(&member.spec.rack));
+            let node = self.nodes.entry(member.id).or_insert_with(|| Node {
+                session,
+                spec: member.spec.clone(),
+                draining: false,
+                machine,
+                rack,
+                cpus: member.spec.cpus,
+                other_bytes: 0.0,
+                reported_at_s: None,
+                jobs: Vec::new(),
+                service: BTreeMap::new(),
+                metered_at_s: None,
+                is_receiving: false,
+                trouble_s: 0.0,
+                uneven_s: 0.0,
+                measured_link_bits_per_s: None,
+            });
+            node.draining = member.draining;
+        }
+        ended
+    }
+
+    fn place(&mut self, name: &str) -> u32 {
+        let next = self.places.len() as u32;
+        *self.places.entry(name.to_owned()).or_insert(next)
+    }
+}
+
+impl Node {
+    /// Whether it has threads and has stopped reporting, so that it may well be gone.
+    pub fn is_silent(&self, now_s: f64) -> bool {
+        !self.jobs.is_empty()
+            && self.reported_at_s.is_some_and(|at| now_s > at + 2.0 * REPORTS_DUE_S)
+    }
+}
+
+impl Job {
+    /// Until it has been measured, each of its threads is taken to want `thread_demand`, and a
+    /// few ranks to wait for one another.
+    pub fn new(job: &tidewater_model::Job, thread_demand: f64) -> Self {
+        Self {
+            tenant: job.tenant,
+            need: job.cpu,
+            birth_bytes: job.birth_bytes,
+            owners: BTreeMap::new(),
+            cells: BTreeMap::new(),
+            notables: BTreeMap::new(),
+            coupling: f64::from((2..=MOST_RANKS_PRESUMED_COUPLED).contains(&job.spec.ranks)) * 0.55,
+            measured_s: 0.0,
+            demand: 0.0,
+            thread_demand,
+            thread_bytes: job.birth_bytes as f64,
+            usual_demand: (0.0, 0.0),
+            ended: 0,
+            turnover: 0.0,
+            paused_s: 0.0,
+            age_s: 0.0,
+            moves: 0.0,
+            thread_cpus: 1.0,
+            believed: 0.0,
+            disturbed_until_s: 0.0,
+            pinned_until_s: 0.0,
+        }
+    }
+
+    pub fn threads(&self) -> u64 {
+        self.owners.len() as u64
+    }
+
+    pub fn owner(&self, thread: ThreadId) -> Option<NodeId> {
+        self.owners.get(&thread).copied()
+    }
+
+    pub fn is_coupled(&self) -> bool {
+        self.coupling > 0.5 && !self.is_fleeting()
+    }
+
+    /// Whether its threads end too soon to be worth moving. Where the next ones start balances it.
+    pub fn is_fleeting(&self) -> bool {
+        self.turnover * MEMORY_S > 1.0
+    }
+
+    /// The demand of one of its threads when they are awake. One that seldom wakes counts for less.
+    pub fn waking_demand(&self) -> f64 {
+        let (mean, mean_square) = self.usual_demand;
+        ratio(mean_square, mean).min(4.0 * mean)
+    }
+
+    /// Records where a thread is, and returns where it was.
+    pub fn locate(&mut self, thread: ThreadId, node: Option<NodeId>) -> Option<NodeId> {
+        let before = match node {
+            Some(node) => self.owners.insert(thread, node),
+            None => self.owners.remove(&thread),
+        };
+        if let Some(cell) = before.and_then(|node| self.cells.get_mut(&node)) {
+            cell.threads -= 1;
+        }
+        self.ended += u64::from(before.is_some() && node.is_none());
+        if before.is_some() && node.is_some() && before != node {
+            self.moves += 1.0 / self.threads() as f64;
+        }
+        if let Some(node) = node {
+            self.cell(node).threads += 1;
+        }
+        before
+    }
+
+    /// Takes in one node's report of the job, and returns how much its demand has risen by that.
+    pub fn report(&mut self, now_s: f64, node: NodeId, load: &JobLoad) -> f64 {
+        let is_free = self.age_s >= REPORTS_DUE_S && !self.is_coupled() && load.wanted_bytes == 0;
+        let thread_cpus = self.thread_cpus;
+        let cell = self.cell(node);
+        let was = cell.reported_demand.min(thread_cpus);
+        cell.load.clone_from(load);
+        // The figure comes from a worker, which may say anything. `max` also turns NaN into zero.
+        cell.load.runnable = load.runnable.max(0.0).min(load.threads as f64);
+        let demand = cell.thread_demand;
+        cell.reported_demand = ratio(cell.load.runnable, load.threads as f64).min(thread_cpus);
+        let rise = (cell.reported_demand - was) * cell.threads.min(load.threads) as f64;
+        for thread in load.notable.iter().filter(|it| self.owners.get(&it.thread) == Some(&node)) {
+            let demand = self.notables.get(&thread.thread).map_or(demand, |known| known.demand);
+            let notable = Notable { load: thread.clone(), demand, listed_at_s: now_s };
+            self.notables.insert(thread.thread, notable);
+        }
+        if is_free { rise } else { 0.0 }
+    }
+
+    fn cell(&mut self, node: NodeId) -> &mut Cell {
+        let thread_demand = self.thread_demand;
+        self.cells.entry(node).or_insert_with(|| Cell {
+            thread_demand,
+            reported_demand: thread_demand,
+            ..Cell::default()
+        })
+    }
+}
+
+impl Cell {
+    /// The mean memory of the reported threads that are not notable, and the mean that they wait for.
+    pub fn thread_bytes(&self) -> Option<(f64, f64)> {
+        let load = &self.load;
+        let threads = load.threads.saturating_sub(load.notable.len() as u64) as f64;
+        let mean = |total: u64, of: fn(&ThreadLoad) -> u64| {
+            ratio(total as f64 - load.notable.iter().map(|it| of(it) as f64).sum::<f64>(), threads)
+        };
+        (threads > 0.0).then(|| {
+            (mean(load.memory_bytes, |it| it.bytes), mean(load.wanted_bytes, |it| it.wanted_bytes))
+        })
+    }
+}

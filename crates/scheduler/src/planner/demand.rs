@@ -1,0 +1,143 @@
+//! Works out how many CPUs a job would use if nothing held it back, and which threads would use them.
+//!
+//! Threads that run freely want a CPU whenever they are runnable. Threads that wait for one another
+//! (a *coupled* job) do not: held back on one node, they all look idle on the others. But what each
+//! of them uses is then in proportion to its work, however starved the job is. With all the CPU that
+//! it wanted, a second of the job would shrink to the time that its heaviest thread ran, plus the
+//! time for which even its busiest node had nothing to run. Its use would grow by the same factor.
+
+use super::cluster::{Cell, Job};
+use crate::parameters::{HORIZON_S, MEMORY_S, READING_S, REPORTS_DUE_S, TOLERANCE, ratio, smooth};
+
+/// No thread can use more than `thread_cpus`.
+pub fn estimate(job: &mut Job, now_s: f64, elapsed_s: f64, thread_cpus: f64) {
+    job.thread_cpus = thread_cpus;
+    job.cells.retain(|_, cell| cell.threads > 0 || cell.load.threads > 0);
+    let notables = std::mem::take(&mut job.notables).into_iter();
+    job.notables = notables
+        .filter(|(thread, it)| job.owner(*thread).is_some() && now_s < it.listed_at_s + READING_S)
+        .collect();
+
+    let is_cramped = job.cells.values().any(|cell| cell.load.wanted_bytes > 0);
+    if is_cramped {
+        job.disturbed_until_s = now_s + READING_S;
+    }
+    let is_disturbed = now_s < job.disturbed_until_s;
+    let turnover = ratio(std::mem::take(&mut job.ended) as f64, job.threads() as f64 * elapsed_s);
+    smooth(&mut job.turnover, turnover, elapsed_s, MEMORY_S / 4.0);
+    smooth(&mut job.moves, 0.0, elapsed_s, HORIZON_S);
+    judge_coupling(job, elapsed_s);
+    job.age_s += if job.threads() > 0 { elapsed_s } else { 0.0 };
+    let has_run = job.cells.values().all(|it| it.threads == 0 || it.load.activity.cpus > 0.0);
+    if job.is_coupled()
+        && (job.measured_s > 0.0 || (has_run && !is_disturbed && job.age_s >= REPORTS_DUE_S))
+    {
+        // The ranks' work seldom changes, so the more readings there are, the less each counts. A job
+        // that waits for memory or for its own moves wants no less than it did before.
+        job.measured_s += if is_disturbed { 1e-9 } else { elapsed_s };
+        let memory_s = (job.measured_s / 4.0).clamp(READING_S / 3.0, READING_S * 2.0);
+        measure_coupled(job, elapsed_s, if is_disturbed { MEMORY_S } else { memory_s });
+    } else if !is_cramped {
+        job.measured_s = 0.0;
+        // Threads that are starting, or waiting for one that moves, say little of what they want.
+        if !(is_disturbed && job.is_coupled()) {
+            measure_free(job, job.age_s >= REPORTS_DUE_S);
+        }
+    }
+
+    job.cells.values_mut().for_each(|it| it.thread_demand = it.thread_demand.min(thread_cpus));
+    job.demand = job.cells.values().map(|cell| cell.thread_demand * cell.threads as f64).sum();
+    for (&thread, notable) in &job.notables {
+        let cell = job.owner(thread).and_then(|node| job.cells.get(&node));
+        job.demand += notable.demand - cell.map_or(0.0, |cell| cell.thread_demand);
+    }
+    job.demand = job.demand.max(0.0);
+    let seen = total(job, |cell| cell.load.threads as f64);
+    if seen > 0.0 && job.threads() > 0 {
+        job.thread_demand = job.demand / job.threads() as f64;
+        job.thread_bytes = total(job, |cell| cell.load.memory_bytes as f64) / seen;
+        smooth(&mut job.usual_demand.0, job.thread_demand, elapsed_s, MEMORY_S / 2.0);
+        smooth(&mut job.usual_demand.1, job.thread_demand.powi(2), elapsed_s, MEMORY_S / 2.0);
+    }
+}
+
+/// A job is coupled if its threads often wait for one another, and that leaves its nodes with nothing
+/// of it to run. One that waits often and yet keeps every node busy may only be well balanced.
+fn judge_coupling(job: &mut Job, elapsed_s: f64) {
+    let used = total(job, |cell| cell.load.activity.cpus);
+    if used <= 0.0 {
+        return;
+    }
+    let waits_often = total(job, |cell| cell.load.activity.waits_per_s) > used;
+    let busy = ratio(total(job, |it| it.load.activity.busy * it.load.activity.cpus), used);
+    let (reading, memory_s) = match (waits_often, busy < 1.0 - TOLERANCE / 4.0) {
+        (true, true) => (1.0, READING_S),
+        // With all its threads on one node, or each on its own, a balanced job keeps them all busy.
+        (true, false) if [1, job.threads()].contains(&(job.cells.len() as u64)) => return,
+        (true, false) => (0.0, MEMORY_S * 10.0),
+        (false, _) => (0.0, READING_S),
+    };
+    smooth(&mut job.coupling, reading, elapsed_s, memory_s);
+}
+
+fn measure_free(job: &mut Job, may_fall: bool) {
+    let reported = total(job, |cell| cell.load.threads as f64);
+    let mean = ratio(total(job, |cell| cell.load.runnable), reported);
+    let is_coupled = job.is_coupled();
+    for cell in job.cells.values_mut().filter(|cell| reported > 0.0 && cell.threads > 0) {
+        // Threads that have come or gone since the report are likelier to be the busy ones.
+        let unseen = cell.threads as f64 - cell.load.threads as f64;
+        let runnable = cell.load.runnable + unseen * (2.0 * mean).min(1.0);
+        // A coupled job's queues show where it is held up, and not where its work is.
+        let runnable = if is_coupled { mean * cell.threads as f64 } else { runnable };
+        let least = if may_fall { 0.0 } else { cell.thread_demand };
+        cell.thread_demand = (runnable / cell.threads as f64).max(least).min(job.thread_cpus);
+    }
+    let threads = Vec::from_iter(job.notables.keys().filter_map(|&it| Some((it, job.owner(it)?))));
+    for (thread, node) in threads {
+        let demand = job.cells[&node].thread_demand;
+        job.notables.entry(thread).and_modify(|notable| notable.demand = demand);
+    }
+}
+
+fn measure_coupled(job: &mut Job, elapsed_s: f64, memory_s: f64) {
+    let most = |of: fn(&Cell) -> f64| job.cells.values().map(of).fold(0.0, f64::max);
+    let waiting = 1.0 - most(|cell| cell.load.activity.busy).min(1.0);
+    let heaviest = most(heaviest_cpus) / job.thread_cpus;
+    // Where nodes take turns to hold the job up, some of that waiting is for them, and shows as queues.
+    let queues =
+        ratio(total(job, |it| it.load.activity.runnable), total(job, |it| it.load.activity.cpus));
+    let speed_up = ratio(1.0, waiting + heaviest).max(queues).min(ratio(1.0, heaviest));
+    let thread_cpus = job.thread_cpus;
+    // Threads that have only just started differ by chance, so at first all are taken to be alike.
+    let mean =
+        ratio(total(job, |it| it.load.activity.cpus), total(job, |it| it.load.threads as f64));
+    let trust = (job.measured_s / (4.0 * READING_S)).min(1.0).powi(2);
+    let follow = |demand: &mut f64, cpus: f64| {
+        let cpus = mean + trust * (cpus - mean);
+        smooth(demand, (cpus * speed_up).clamp(0.0, thread_cpus), elapsed_s, memory_s)
+    };
+    for cell in job.cells.values_mut() {
+        let load = &cell.load;
+        let notable_cpus: f64 = load.notable.iter().map(|thread| thread.cpus).sum();
+        let others = load.threads.saturating_sub(load.notable.len() as u64);
+        if others > 0 {
+            follow(&mut cell.thread_demand, (load.activity.cpus - notable_cpus) / others as f64);
+        }
+    }
+    for notable in job.notables.values_mut() {
+        follow(&mut notable.demand, notable.load.cpus);
+    }
+}
+
+/// The part of the time for which the cell's heaviest thread ran. It is at least its CPUs over the
+/// number of its threads that are runnable at once, which also serves for threads that come and go.
+fn heaviest_cpus(cell: &Cell) -> f64 {
+    let activity = &cell.load.activity;
+    let least = activity.cpus * ratio(activity.busy, activity.runnable).min(1.0);
+    cell.load.notable.iter().map(|thread| thread.cpus).fold(least, f64::max)
+}
+
+fn total(job: &Job, of: fn(&Cell) -> f64) -> f64 {
+    job.cells.values().map(of).sum()
+}

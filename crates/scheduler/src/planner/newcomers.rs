@@ -1,0 +1,191 @@
+//! The planner's side of placing threads: it surveys the cluster as if they were there already.
+
+use super::layout::Layout;
+use super::placement::{Wait, place_many, place_one};
+use super::survey::{Lot, Survey};
+use super::{Planner, home};
+use crate::parameters::{CONFIRM_S, TOLERANCE, ratio};
+use std::cmp::Reverse;
+use std::time::Duration;
+use tidewater_model::units::Size;
+use tidewater_model::{Epoch, JobId, NodeId};
+
+/// A layout in which some more threads of one job are expected.
+#[derive(Debug)]
+pub struct Stage {
+    layout: Layout,
+    /// An empty lot of threads like them.
+    like: usize,
+    expected: u64,
+    placed: u64,
+}
+
+impl Planner {
+    /// Places all of a new job's ranks or none. Neighbouring nodes are listed together, and
+    /// consecutive ranks should be given to them in that order.
+    pub fn place_ranks(
+        &mut self,
+        now: Duration,
+        id: JobId,
+        count: u64,
+    ) -> Result<Vec<(NodeId, u64)>, Wait> {
+        let job = self.cluster.jobs.get(&id).ok_or(Wait::Unknown)?;
+        if self.crowd.holds_back(now, id, job.tenant, count) {
+            return Err(Wait::Crowd);
+        }
+        let Stage { mut layout, like, .. } = self.stage(now, id, count, job.birth_bytes)?;
+        let counts = place_many(&mut layout, like, count)?;
+        self.stages.clear();
+        let mut sites =
+            Vec::from_iter(layout.survey.sites.iter().zip(counts).filter(|it| it.1 > 0));
+        sites.sort_by_key(|(site, _)| (site.rack, site.machine));
+        Ok(sites.into_iter().map(|(site, threads)| (site.id, threads)).collect())
+    }
+
+    /// Places a spawned thread: beside its parent, if there is CPU for it there.
+    pub fn place_spawn(
+        &mut self,
+        now: Duration,
+        job: JobId,
+        parent_at: NodeId,
+    ) -> Result<NodeId, Wait> {
+        let bytes = self.cluster.jobs.get(&job).ok_or(Wait::Unknown)?.birth_bytes;
+        self.place_next(now, job, bytes, (&[parent_at], TOLERANCE))
+    }
+
+    /// Places a thread that must be restored, for choice on one of `holders`, which have its checkpoint.
+    pub fn place_recovered(
+        &mut self,
+        now: Duration,
+        id: JobId,
+        holders: &[NodeId],
+    ) -> Result<NodeId, Wait> {
+        let job = self.cluster.jobs.get(&id).ok_or(Wait::Unknown)?;
+        let (usual_bytes, birth_bytes) = (job.thread_bytes as u64, job.birth_bytes);
+        let near = (holders, 1.0 / TOLERANCE);
+        // The survivors' size is only a guess at its own. If it is too large, its node will say.
+        self.place_next(now, id, usual_bytes, near)
+            .or_else(|_| self.place_next(now, id, birth_bytes, near))
+    }
+
+    /// Places a lost thread that has proved too large for the node that it was given. Only a node that
+    /// owns a thread asks for room to be made, so it goes to one even if none has room yet.
+    /// `epoch` is the thread's, which rises with each try.
+    pub fn place_unhoused(
+        &mut self,
+        now: Duration,
+        job: JobId,
+        bytes: u64,
+        epoch: Epoch,
+    ) -> Result<NodeId, Wait> {
+        self.place_next(now, job, bytes, (&[], 0.0)).or_else(|_| {
+            let need = self.cluster.jobs.get(&job).ok_or(Wait::Unknown)?.need;
+            let mut nodes = Vec::from_iter(self.cluster.nodes.iter().filter(|(_, node)| {
+                node.spec.memory_bytes >= bytes && !node.draining && node.spec.cpu.meets(need)
+            }));
+            nodes.sort_by_key(|(_, node)| Reverse(node.spec.memory_bytes));
+            // Any one node may be full of threads that fit nowhere else, so each gets its turns.
+            let turn = (epoch.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+            let node = turn.checked_rem(nodes.len()).map(|at| *nodes[at].0);
+            node.ok_or(Wait::NoMemory { threads: 1, each: Size(bytes), fit: 0 })
+        })
+    }
+
+    /// The number that are expected doubles, so that placing many threads takes few surveys.
+    fn place_next(
+        &mut self,
+        now: Duration,
+        job: JobId,
+        bytes: u64,
+        (near, attachment): (&[NodeId], f64),
+    ) -> Result<NodeId, Wait> {
+        let known = self.stages.get(&(job, bytes));
+        if known.is_none_or(|stage| stage.placed >= stage.expected) {
+            let least = self.cluster.nodes.len().div_ceil(16) as u64;
+            let stage = self.stage(now, job, known.map_or(least, |it| 2 * it.expected), bytes)?;
+            self.stages.insert((job, bytes), stage);
+        }
+        let Stage { layout, like, placed, .. } = self.stages.get_mut(&(job, bytes)).expect("made");
+        let near = Vec::from_iter(near.iter().filter_map(|&node| layout.survey.site(node)));
+        let site = place_one(layout, *like, (&near, attachment), *placed as usize)?;
+        *placed += 1;
+        Ok(layout.survey.sites[site].id)
+    }
+
+    /// Every tenant is taken to go on wanting what it does now, and the new threads a CPU each.
+    fn stage(&self, now: Duration, id: JobId, expected: u64, bytes: u64) -> Result<Stage, Wait> {
+        let mut survey = Survey::take(now.as_secs_f64(), &self.cluster, &self.orders);
+        let job = survey.job(id).ok_or(Wait::Unknown)?;
+        let demand = survey.sites.iter().map(|site| site.cpus).reduce(f64::max);
+        let demand = demand.ok_or(Wait::NoNode { up: 0 })?.min(1.0);
+        self.presume_busy(&mut survey, job, demand);
+        let work = &mut survey.jobs[job];
+        work.threads += expected;
+        work.demand += expected as f64 * demand;
+        work.used = work.demand;
+        // A tenant that has just started other jobs is expected to start more. Where it must take
+        // machines from others, its first jobs then start among those that it will end up with.
+        let tenant = work.tenant;
+        let others = survey.jobs.iter().filter(|it| it.tenant == tenant && it.id != id);
+        let recent = others.filter(|it| self.cluster.jobs[&it.id].age_s < CONFIRM_S);
+        let expected_cpus = 2.0 * recent.map(|it| it.demand).sum::<f64>();
+        let others = survey.jobs.iter().filter(|it| it.tenant != tenant);
+        if others.map(|it| it.demand).sum::<f64>() > survey.cpus / 2.0 {
+            survey.tenants[tenant].demand += expected_cpus;
+        }
+        for (tenant, ranks) in self.crowd.waiting() {
+            let waiting = survey.tenant(tenant).into_iter();
+            waiting.for_each(|at| survey.tenants[at].demand += ranks as f64 * demand);
+        }
+        survey.divide(&self.accounts);
+        survey.believe_the_present(job);
+
+        let mut homes = Vec::from_iter(self.cluster.tenants.values().map(|it| it.home.clone()));
+        home::redraw(&survey, &mut homes, Some(survey.jobs[job].tenant), 0.0);
+        withdraw_to_homes(&mut survey, &homes, job);
+        let mut layout = Layout::new(survey, &homes);
+        let lot = Lot { demand, bytes: bytes as f64, ..Lot::empty(job, 0) };
+        let like = layout.add_lot(lot, None);
+        layout.expect_more();
+        Ok(Stage { layout, like, expected, placed: 0 })
+    }
+
+    /// The job's threads that no report has shown yet are as busy as those to come.
+    fn presume_busy(&self, survey: &mut Survey, job: usize, demand: f64) {
+        let cells = &self.cluster.jobs[&survey.jobs[job].id].cells;
+        for lot in survey.lots.iter_mut().filter(|lot| lot.job == job && lot.thread.is_none()) {
+            let cell = &cells[&survey.sites[lot.from].id];
+            let unseen =
+                ratio(cell.threads.saturating_sub(cell.load.threads) as f64, cell.threads as f64);
+            let more = unseen * (demand - lot.demand).max(0.0);
+            lot.demand += more;
+            survey.jobs[job].demand += more * lot.threads as f64;
+        }
+    }
+}
+
+/// Shifts other tenants' demand from the threads that are outside their homes to those inside.
+fn withdraw_to_homes(survey: &mut Survey, homes: &[home::Home], job: usize) {
+    let newcomer = survey.jobs[job].tenant;
+    let machines = homes.iter().map(|home| home.machines.iter().collect());
+    let machines: Vec<std::collections::BTreeSet<_>> = machines.collect();
+    let Survey { lots, jobs, sites, .. } = survey;
+    let is_inside = |lot: &Lot| {
+        let tenant = jobs[lot.job].tenant;
+        tenant == newcomer
+            || !homes[tenant].binds
+            || machines[tenant].contains(&sites[lot.at].machine)
+    };
+    let mut demands = vec![(0.0, 0.0); homes.len()];
+    for lot in lots.iter() {
+        let (all, inside) = &mut demands[jobs[lot.job].tenant];
+        *all += lot.demand * lot.threads as f64;
+        *inside += lot.demand * lot.threads as f64 * f64::from(is_inside(lot));
+    }
+    for lot in lots.iter_mut() {
+        let (all, inside) = demands[jobs[lot.job].tenant];
+        if inside > 0.0 {
+            lot.demand *= all / inside * f64::from(is_inside(lot));
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Takes in a node's report, and corrects the accounts for the time that it covers.
+
+use super::Planner;
+use crate::parameters::REPORTS_DUE_S;
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_protocol::wire::control::{JobLoad, Report};
+
+impl Planner {
+    pub fn report(&mut self, now: Duration, id: NodeId, report: &Report) {
+        let now_s = now.as_secs_f64();
+        let Some(node) = self.cluster.nodes.get_mut(&id) else { return };
+        self.orders.finish(now_s, id, &report.orders_done);
+        node.measured_link_bits_per_s = report.link_bits_per_s;
+        node.cpus = node.spec.cpus * (1.0 - report.undelivered.clamp(0.0, 0.95));
+
+        // A rate of use means little over a very short time, so such a report's is left for the next.
+        let since_s = node.metered_at_s.unwrap_or(now_s);
+        if node.metered_at_s.is_none() || now_s >= since_s + REPORTS_DUE_S / 12.0 {
+            for &(tenant, total) in &report.cpu_used {
+                // The first report may hold hours of use from before this planner's time.
+                let total_s = total.as_secs_f64();
+                let start_s = if node.metered_at_s.is_some() { 0.0 } else { total_s };
+                let (was_s, was_cpus) =
+                    node.service.get(&tenant).copied().unwrap_or((start_s, 0.0));
+                let cpus = (total_s - was_s).max(0.0) / (now_s - since_s).max(1e-9);
+                self.accounts.correct(tenant, since_s, 0.0, cpus - was_cpus);
+                node.service.insert(tenant, (total_s, cpus));
+            }
+            node.metered_at_s = Some(now_s);
+        }
+        node.reported_at_s = Some(now_s);
+
+        let listed =
+            Vec::from_iter(report.jobs.iter().filter(|it| it.threads > 0).map(|it| it.job));
+        let gone = std::mem::replace(&mut node.jobs, listed).into_iter();
+        let gone = gone.filter(|job| !node.jobs.contains(job));
+        let gone = Vec::from_iter(gone.map(|job| JobLoad { job, ..JobLoad::default() }));
+        let mut threads_bytes = 0.0;
+        for load in report.jobs.iter().filter(|load| load.threads > 0).chain(&gone) {
+            threads_bytes += load.memory_bytes as f64 + load.wanted_bytes as f64;
+            let Some(job) = self.cluster.jobs.get_mut(&load.job) else { continue };
+            let rise = job.report(now_s, id, load);
+            self.accounts.correct(job.tenant, now_s - load.turned_ago.as_secs_f64(), rise, 0.0);
+        }
+
+        let mut bytes = report.memory_bytes as f64 + report.memory_wanted_bytes as f64;
+        if report.memory_wanted_bytes > 0 {
+            bytes = bytes.max(node.spec.memory_bytes as f64 + 1.0);
+        }
+        // The node has reserved memory for threads on their way, which are already counted there.
+        let most_bytes = if node.is_receiving { node.other_bytes } else { f64::INFINITY };
+        node.other_bytes = (bytes - threads_bytes).clamp(0.0, most_bytes);
+    }
+}
