@@ -1,4 +1,4 @@
-//! A node holds no more memory than it declared.
+//! A node holds no more memory than it declared, and an owner gets the memory that it is due.
 
 use crate::support::{
     TestCluster, launch,
@@ -120,4 +120,25 @@ fn a_thread_that_fits_does_not_wait_for_the_step_that_it_asks_for_ahead_of_need(
     until("it has its last megabyte", || cluster.running(job)[0].memory_bytes > (mib + 1) * MIB);
     let decisions = cluster.client().decisions(0).unwrap();
     assert!(!decisions.iter().any(|it| it.reason.contains("wait for")), "{decisions:?}");
+}
+
+#[test]
+fn an_owners_large_threads_get_their_memory_from_a_borrower_that_has_most_of_every_node() {
+    let cluster = TestCluster::with(4, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.memory_bytes = 2048 * MIB);
+    });
+    let start = |tenant: &str, ranks: u64, mib: u64| {
+        cluster.tidewater(&format!("tenant add {tenant}")).ok();
+        let hold = launch(&compiled("hold.c"), ranks, &[&mib.to_string()]);
+        let job = cluster.submit(&Launch { tenant: Some(tenant.into()), ..hold });
+        // Each takes one more megabyte once it has filled the rest.
+        until(&format!("the {tenant} has its memory"), || {
+            cluster.running(job).iter().all(|thread| thread.memory_bytes > (mib + 1) * MIB)
+        });
+        job
+    };
+    start("borrower", 16, 300);
+    let owner = start("owner", 2, 800);
+    let moves = cluster.alive(owner).moves;
+    assert!(moves <= 4, "its threads were moved {moves} times on the way");
 }
