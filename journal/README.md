@@ -50,6 +50,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 |---|---|
 | [Its workload](spike-workload.md) | How a job of 1,900 threads has its answer checked without being run twice. |
 | [The baseline](baseline.md) | The first version that ran it, which is commit `dee073c`, and what it measured. |
+| [One planner](one-planner.md) | One account for each tenant, one objective and one search replace the rules of the next four entries. It still misses P4 on some loads. |
 | [Fair share](fair-share.md) | CPU is handed over by weights, and threads move only to make possible what weights cannot do. |
 | [Shrinking](shrinking.md) | Each tenant gives up machines in a fixed order, so its checkpoints can lie where it will go. |
 | [Keeping the share](keeping-the-share.md) | Why an owner fell short now and then all through a spike, cause by cause. |
@@ -90,6 +91,7 @@ and their entries say so.
 | Piggybacked logging, and payloads at the receiver's holders | [Each has a ruinous case](logging.md) | `849b31e` | `e863f2d` |
 | Weights from one multiplier for each tenant | [They swing where targets cannot be met](fair-share.md#finding-the-weights) | `afd0e4a` | `9a9d673` |
 | Two debts for each tenant, and two rules for ceilings | [The books paid the wrong tenant](fair-share.md#exact-books) | `48a3e2e` | `218e26e` |
+| A planner of ten rules | [It missed P4 on 260 of 300 random loads](one-planner.md) | `c28b9be` | `@NEW@` |
 | Warm moves from the disk alone | [The links stood idle](warm-moves.md) | `584eae8` | `7cdfed9` |
 | Warm moves by disk or by link, thread by thread | [One large thread held up a lane](warm-moves.md) | `7cdfed9` | `5ac2490` |
 | Only as many runners as a worker's rate pays for | [No gain](thread-model.md#fewer-runners-for-a-throttled-worker-no-gain), until [it was measured again](cores.md) | `dd7dcd5` | `14986da`; brought back in `0a096a5` |

@@ -1,5 +1,7 @@
 # Fair share: weights first, moves second
 
+*The planner that this entry describes has been [replaced](one-planner.md).*
+
 Promise P4 asks that every contending tenant be within 10% of its share in every sliding minute, and the spike
 that an owner have 90% of its entitlement in half a second. No move is that quick, so CPU is handed over by
 weights, and threads move only to make possible what weights cannot do. [Shrinking](shrinking.md) covers the moves.

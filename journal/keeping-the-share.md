@@ -1,5 +1,7 @@
 # Keeping an owner's share through a spike
 
+*The planner that this entry describes has been [replaced](one-planner.md).*
+
 `handover_s` waits for the last 250 ms window in which the owner has under 90% of its entitlement. The owner had its share
 within 0.3 s and the borrower was packed in 6 to 15 s, yet the figure was 35 to 59 s, because a few windows fell short
 all through the spike. Averages were no help. What worked was printing every short window beside where each tenant's

@@ -1,5 +1,7 @@
 # A borrower whose threads take seconds to move
 
+*The planner that this entry describes has been [replaced](one-planner.md).*
+
 In `spike-hot` each of the borrower's threads is 500 MB, rewritten far faster than its link carries, and costs 4 s to move. P4 was not kept:
 `share_error` was 0.13 to 0.29. Each row is one run on 32 cores, with the changes of the rows above it.
 

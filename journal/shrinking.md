@@ -1,5 +1,7 @@
 # Shrinking a borrower, and growing it back
 
+*The planner that this entry describes has been [replaced](one-planner.md).*
+
 The handover ends when the borrower is on the fewest machines that hold its share and its memory. The planner
 decides which machines, when, and where the bytes go. Figures marked *model* come from the fluid simulation
 (see [fair share](fair-share.md)), in which links are perfect and a warm thread costs a tenth of its size.

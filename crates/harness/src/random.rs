@@ -168,3 +168,26 @@ fn summarise(all: &[Result<Played>]) -> Result<()> {
     ensure!(misses == 0, "`cargo xtask random SEED --explain` shows one in detail");
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// P4 is still missed on about half of all seeds, so this guards the typical error. The median
+    /// is near 0.1, and was 0.35 under the first planner.
+    #[test]
+    fn loads_that_nobody_has_seen_are_shared_nearly_fairly() {
+        let first = u64::from(rand::random::<u32>());
+        let args = Args { seeds: None, toml: false, explain: false, fit: None, model: None };
+        let hardware =
+            model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
+        let error = |seed| play(seed, &args, &hardware).unwrap().figures.fair_error.unwrap_or(1.0);
+        let mut errors: Vec<f64> = thread::scope(|scope| {
+            let plays =
+                Vec::from_iter((first..first + 21).map(|seed| scope.spawn(move || error(seed))));
+            plays.into_iter().map(|play| play.join().unwrap()).collect()
+        });
+        errors.sort_by(f64::total_cmp);
+        assert!(errors[10] <= 0.25, "seeds from {first} had these errors: {errors:.3?}");
+    }
+}

@@ -180,3 +180,66 @@ impl Account {
         self.seconds.push_back((second, last.1 + due_s, last.2 + served_s));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TENANTS: [TenantId; 2] = [TenantId(0), TenantId(1)];
+
+    /// Two hungry tenants of equal weight share ten CPUs, and are served so many for these tenths of a second.
+    fn serve(accounts: &mut Accounts, tenths: std::ops::Range<u32>, served: [f64; 2]) {
+        for tenth in tenths {
+            let entry = |cpus| Entry::new(Claim { weight: 1.0, demand: 100.0 }, cpus);
+            let tenants = TENANTS.into_iter().zip(served.map(entry)).collect();
+            accounts.record(Slice {
+                from_s: f64::from(tenth) / 10.0,
+                capacity_cpus: 10.0,
+                tenants,
+            });
+        }
+    }
+
+    #[track_caller]
+    fn assert_lags(accounts: &Accounts, expected_s: [f64; 2]) {
+        let lags_s = TENANTS.map(|tenant| accounts.lag_s(tenant, 5.0));
+        assert!(lags_s.iter().zip(expected_s).all(|(a, b)| (a - b).abs() < 0.01), "{lags_s:?}");
+    }
+
+    #[test]
+    fn what_one_tenant_lacks_the_other_owes_until_it_is_paid_back() {
+        let mut accounts = Accounts::default();
+        serve(&mut accounts, 0..50, [4.0, 6.0]);
+        serve(&mut accounts, 50..70, [5.0, 5.0]);
+        assert_lags(&accounts, [1.0, -1.0]);
+        serve(&mut accounts, 70..95, [7.0, 3.0]);
+        serve(&mut accounts, 95..120, [5.0, 5.0]);
+        assert_lags(&accounts, [0.0, 0.0]);
+    }
+
+    #[test]
+    fn cpu_that_nobody_got_puts_nobody_in_debt() {
+        let mut accounts = Accounts::default();
+        serve(&mut accounts, 0..100, [2.0, 2.0]);
+        assert_lags(&accounts, [0.0, 0.0]);
+    }
+
+    #[test]
+    fn a_long_shortfall_is_owed_only_up_to_the_bound() {
+        let mut accounts = Accounts::default();
+        serve(&mut accounts, 0..600, [0.0, 10.0]);
+        serve(&mut accounts, 600..630, [10.0, 0.0]);
+        serve(&mut accounts, 630..650, [5.0, 5.0]);
+        assert_lags(&accounts, [LAG_BOUND_S - 3.0, 3.0 - LAG_BOUND_S]);
+    }
+
+    #[test]
+    fn use_that_is_reported_late_is_put_where_it_happened() {
+        let mut accounts = Accounts::default();
+        serve(&mut accounts, 0..10, [5.0, 5.0]);
+        accounts.correct(TENANTS[0], 0.5, 0.0, -2.0);
+        accounts.correct(TENANTS[1], 0.5, 0.0, 2.0);
+        serve(&mut accounts, 10..30, [5.0, 5.0]);
+        assert_lags(&accounts, [0.2, -0.2]);
+    }
+}

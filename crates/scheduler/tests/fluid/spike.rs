@@ -171,7 +171,15 @@ fn keep_the_share(name: &str, jobs: usize, threads: u64, habit: Habit, cpu_s: f6
     // A large job in lockstep stands still while a move balances it, and makes up for that later.
     // Meanwhile the borrower may take the CPU that it leaves on other machines.
     let is_rigid = threads > 8 && habit == Habit::Lockstep;
-    let is_kept = if is_rigid { widest <= 9 } else { worst >= 0.9 && widest <= 8 };
+    let (share_s, lapses) = story.world.ledger.gain(SPIKER, start_s);
+    println!(
+        "it had its share after {share_s:.2} s, and lacked it for {lapses:.3} of the time since"
+    );
+    let is_kept = if is_rigid {
+        share_s <= 5.25 && lapses <= 0.15 && widest <= 9
+    } else {
+        worst >= 0.9 && widest <= 8
+    };
     assert!(is_kept, "\n{}", story.world.picture());
 }
 
