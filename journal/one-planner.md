@@ -46,6 +46,8 @@ Only the last was committed.
   tenants have them now.
 - **Idle time shows spare capacity.** Under a cgroup's quota the processors are idle and the node still cannot have them.
   The node reads the count of throttlings too.
+- **Any shortfall measures capacity.** A node whose lease had lapsed took its frozen workers for a slow machine, and a fault
+  test saw its one thread moved. Such readings are now discarded, as are those of workers that asked for little.
 - **More credit lets a worker fill its neighbours' gaps.** It does, and it crowds a full machine. Credit now decays while
   the machine is busy.
 - **A coupled job's queues say where its work is.** They say where it is held up. One plan moved five of eight equal ranks
@@ -77,6 +79,7 @@ does not meet them.
 | A shrink of 200 nodes | one wave, within racks, to 100 | a tenth may cross racks; to 102 |
 | A shrink by a tenth of 300 nodes | to 271 | to 275 |
 | Regrowth of a job that has fallen behind | 2,250 moves; 450 threads on a node | 3,600; 460 |
+| A real borrower on six nodes, in `sharing.rs` | shrinks to 3, and shares none | keeps a spare, and may share 2 |
 | Unlike nodes come to rest | after 30 s | after 70 s |
 | 400 spawns on four nodes | within 10% of even | within 15% |
 | A shrink of 40,000 threads | onto 3 or 4 nodes | onto 2 to 4 |

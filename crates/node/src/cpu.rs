@@ -97,6 +97,9 @@ impl Session {
         let decision =
             self.cpu.governor.step(now - self.cpu.began, &samples, crate::headroom::read);
         self.cpu.fenced = lease_clock() > self.deadline + FENCE_AFTER;
+        if lease_clock() > self.deadline {
+            self.cpu.governor.note_freeze(now - self.cpu.began);
+        }
         let was_stopped = std::mem::take(&mut self.cpu.stopped);
         let was_hungry = std::mem::take(&mut self.cpu.hungry);
         for ((_, worker), rate) in workers.iter().zip(decision.rates) {

@@ -180,6 +180,11 @@ impl Governor {
         self.capacity.undelivered()
     }
 
+    /// Says that workers may not run now, so what they leave unused is no sign of a slow machine.
+    pub fn note_freeze(&mut self, now: Duration) {
+        self.capacity.discard_reading(now);
+    }
+
     /// Takes one sample for each worker, and forgets workers that have none.
     pub fn step(
         &mut self,

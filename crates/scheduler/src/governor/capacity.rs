@@ -52,6 +52,11 @@ impl Capacity {
         self.undelivered() > MARGIN
     }
 
+    /// Forgets the time since the last reading, in which the node or its workers were stopped.
+    pub fn discard_reading(&mut self, now: Duration) {
+        (self.since, self.due_s, self.used_s, self.headroom) = (now, 0.0, 0.0, None);
+    }
+
     /// `read_headroom` is called only while workers fall short, since it may be slow.
     pub fn observe(
         &mut self,
@@ -64,7 +69,12 @@ impl Capacity {
         if elapsed_s < READING_S / 3.0 {
             return;
         }
-        let is_short = self.used_s < (1.0 - MARGIN) * self.due_s;
+        if elapsed_s > READING_S {
+            return self.discard_reading(now);
+        }
+        // Workers that asked for little say nothing of how much there is.
+        let has_asked = self.due_s >= self.cpus * elapsed_s / 4.0;
+        let is_short = has_asked && self.used_s < (1.0 - MARGIN) * self.due_s;
         let headroom = if is_short || self.is_limited() { read_headroom() } else { None };
         if let Some((after, before)) = headroom.zip(self.headroom) {
             let idle_s = after.idle_time.saturating_sub(before.idle_time).as_secs_f64();

@@ -36,7 +36,8 @@ pub use placement::Wait;
 
 use crate::Claim;
 use crate::parameters::{
-    HORIZON_S, LAG_BOUND_S, MEMORY_S, PAUSED_PART, READING_S, TOLERANCE, ratio, smooth,
+    HORIZON_S, LAG_BOUND_S, MEMORY_S, PAUSED_PART, READING_S, REPORTS_DUE_S, TOLERANCE, ratio,
+    smooth,
 };
 use account::{Accounts, Entry, Slice};
 use cluster::Cluster;
@@ -213,7 +214,8 @@ impl Planner {
         let is_early =
             self.cluster.tenants.values().any(|it| it.forecast.is_about_to_change(now_s));
         if (is_informed || now_s >= self.started_at_s + READING_S) && !is_early {
-            self.note_trouble(&layout, elapsed_s);
+            // Nothing is known of a time in which the planner itself did not run.
+            self.note_trouble(&layout, elapsed_s.min(REPORTS_DUE_S));
             let outcome = Search::new(&mut layout, now.as_nanos() as u64).run();
             issued = self.orders.revise(&layout.survey, &layout.surveyed, &outcome.reasons);
             period /= if outcome.is_unfinished { 4 } else { 1 };
