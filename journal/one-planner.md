@@ -2,7 +2,7 @@
 
 The first planner kept promise P4 on the scenario that it was tuned on, and on none of seven others. It had 206
 named constants and ten reasons to move, each added to mend one scenario. On the model it missed P4 on 260 of 300
-[random loads](the-judge.md), with a median `fair_error` of 0.346. It was retired in `@NEW@`, and `@OLD@` is the last
+[random loads](the-judge.md), with a median `fair_error` of 0.346. It was retired in `5ce090a`, and `91507b3` is the last
 commit that has it. [Fair share](fair-share.md), [keeping the share](keeping-the-share.md) and
 [large hot threads](large-hot-threads.md) describe that planner, and are kept for what they found.
 
@@ -56,6 +56,11 @@ Only the last was committed.
   a spike, and `share_s` was 20 to 50 s. Their CPU is now fixed at their job's pace, and `share_s` is under 2 s.
 - **Freeing a node is no cost.** The objective saw the freed node as uneven, and left four ranks on two nodes of 1.5 CPUs
   for half a minute. We first blamed the budget for pauses, and rewrote that twice to no effect.
+- **Every borrower should be packed.** With threads of 500 MB, `spike-hot` lost 17% of its share on the way back, and orders were
+  cancelled and given again every 0.2 s, because a paused thread looked idle. Such threads now keep their demand, and move only for memory,
+  drains, overload or idle CPU. The error is 0.03, but that borrower is never packed, so `spike-hot` has no `handover_s`.
+- **Every debt should be repaid.** P4 leaves out the time until lost threads are restored, and the fault campaign saw debts
+  from that time repaid in the time that it judges. Seeds 9112, 9113 and 8111 broke P4, by 10 to 16%. No lag now changes while threads are lost.
 - **The model would do for tuning.** It has no latency. On real processes a job that spawns and joins children of 5 ms gets
   half its share or less, and no placement mends that.
 
@@ -70,6 +75,8 @@ does not meet them.
 |---|---|---|
 | Regrowth after a cold and a warm spike | 20 s and 8 s | 27 s and 20 s |
 | Of the owner's 100 threads, those moved in a spike | none | 20 |
+| Any other owner, in any 250 ms | at least 90% of its share | at least 85%, and under 90% for 2% of the time at most |
+| A small cold handover, in the harness | 1.6 floors | 1.7 |
 | An owner of large jobs in lockstep | never under 90% of its share after 5 s | under 90% for 15% of the time at most, after 5 s |
 | The borrower's machines in a spike | 7 | 8; and 9 beside large jobs in lockstep, or pinned lodgers |
 | A spike that ends halfway | nothing moves a second later | the borrower regrows at once |
@@ -84,7 +91,7 @@ does not meet them.
 | 400 spawns on four nodes | within 10% of even | within 15% |
 | A shrink of 40,000 threads | onto 3 or 4 nodes | onto 2 to 4 |
 
-On random loads each thread moves 1.4 times, where it moved 0.85 times.
+On random loads each thread moves 1.6 times, where it moved 0.85 times.
 
 ## What is still wrong
 

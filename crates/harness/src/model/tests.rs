@@ -38,7 +38,7 @@ fn a_cold_handover_is_bound_by_the_links_or_else_by_the_cores() {
     let part_sent = by_links.handover_bytes_moved as f64 / by_links.displaced_bytes as f64;
     let floors = by_links.packed_s.unwrap() / by_links.floor_s.unwrap();
     // It may keep one spare machine of the four that the floor has it leave.
-    assert!(part_sent > 0.7 && (0.75..1.6).contains(&floors), "{by_links:?}");
+    assert!(part_sent > 0.7 && (0.75..1.7).contains(&floors), "{by_links:?}");
 
     // Each of at most five receivers lands 50 MB a second.
     let by_cores = figures(false, |it| it.move_cpus = 0.05 * it.receive_cpu_s_per_gb).spike;

@@ -35,6 +35,8 @@ struct Account {
 pub struct Slice {
     pub from_s: f64,
     pub capacity_cpus: f64,
+    /// Threads were lost or being restored. P4 leaves such time out, so it changes no lag.
+    pub is_left_out: bool,
     pub tenants: BTreeMap<TenantId, Entry>,
 }
 
@@ -162,8 +164,11 @@ impl Accounts {
                 // What a tenant lacks of less than its share cannot be made up, so it is forgotten.
                 false => entitled - account.lag_cpu_s / (MEMORY_S / 2.0),
             };
-            account.lag_cpu_s += (due - served_cpus) * elapsed_s;
             account.note(until_s as u64, entitled * elapsed_s, served_cpus * elapsed_s);
+            if slice.is_left_out {
+                continue;
+            }
+            account.lag_cpu_s += (due - served_cpus) * elapsed_s;
             let awake_s = elapsed_s * ratio(entitled, account.share_cpus.max(entitled)).max(0.1);
             smooth(&mut account.share_cpus, entitled, awake_s, PAYBACK_S);
             let bound_cpu_s = LAG_BOUND_S
@@ -195,6 +200,7 @@ mod tests {
             accounts.record(Slice {
                 from_s: f64::from(tenth) / 10.0,
                 capacity_cpus: 10.0,
+                is_left_out: false,
                 tenants,
             });
         }

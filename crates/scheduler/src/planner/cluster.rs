@@ -48,6 +48,8 @@ pub struct Node {
     /// Whether any order sends threads to it.
     pub is_receiving: bool,
     pub measured_link_bits_per_s: Option<u64>,
+    /// Until when lost threads that it has been given may still be starting.
+    pub restoring_until_s: f64,
 }
 
 #[derive(Debug, Default)]
@@ -109,6 +111,8 @@ pub struct Job {
 /// One job on one node.
 #[derive(Debug, Default)]
 pub struct Cell {
+    /// How many of its threads are under orders to leave, and so large that their pauses show.
+    pub leaving: u64,
     pub threads: u64,
     pub load: JobLoad,
     /// The demand of each of the threads that are not notable.
@@ -154,6 +158,7 @@ impl Cluster {
                 trouble_s: 0.0,
                 uneven_s: 0.0,
                 measured_link_bits_per_s: None,
+                restoring_until_s: 0.0,
             });
             node.draining = member.draining;
         }

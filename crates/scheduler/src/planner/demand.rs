@@ -7,6 +7,7 @@
 //! time for which even its busiest node had nothing to run. Its use would grow by the same factor.
 
 use super::cluster::{Cell, Job};
+use super::retreat::FAN_OUT;
 use crate::parameters::{HORIZON_S, MEMORY_S, READING_S, REPORTS_DUE_S, TOLERANCE, ratio, smooth};
 
 /// No thread can use more than `thread_cpus`.
@@ -90,7 +91,9 @@ fn measure_free(job: &mut Job, may_fall: bool) {
         let runnable = cell.load.runnable + unseen * (2.0 * mean).min(1.0);
         // A coupled job's queues show where it is held up, and not where its work is.
         let runnable = if is_coupled { mean * cell.threads as f64 } else { runnable };
-        let least = if may_fall { 0.0 } else { cell.thread_demand };
+        // Threads that a move has paused want no less than they did.
+        let unpaused = (runnable + cell.leaving.min(FAN_OUT as u64) as f64) / cell.threads as f64;
+        let least = if may_fall { unpaused.min(cell.thread_demand) } else { cell.thread_demand };
         cell.thread_demand = (runnable / cell.threads as f64).max(least).min(job.thread_cpus);
     }
     let threads = Vec::from_iter(job.notables.keys().filter_map(|&it| Some((it, job.owner(it)?))));

@@ -6,7 +6,9 @@
 //! the machines that will be kept. A tenant that has all it wants is at home wherever it is.
 
 use super::survey::Survey;
-use crate::parameters::{HORIZON_S, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY, ratio, smooth};
+use crate::parameters::{
+    HORIZON_S, LAG_BOUND_S, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY, ratio, smooth,
+};
 use std::collections::BTreeMap;
 use tidewater_model::Cpu;
 
@@ -68,7 +70,11 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], newcomer: Option<usize>, elap
     let (mut machines, machine_of) = machines(survey);
     let machine_cpus = ratio(survey.cpus, machines.len() as f64);
     let mut holdings = vec![Vec::new(); homes.len()];
+    let mut crossings = vec![(0.0, 0.0); homes.len()];
     for lot in &survey.lots {
+        let (demand, crossing_s) = &mut crossings[survey.jobs[lot.job].tenant];
+        *demand += lot.demand * lot.threads as f64;
+        *crossing_s += survey.crossing_s(lot) * lot.threads as f64;
         let held = &mut holdings[survey.jobs[lot.job].tenant];
         held.resize(machines.len(), Holding::default());
         if let Some(at) = machine_of[lot.at] {
@@ -122,7 +128,10 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], newcomer: Option<usize>, elap
                 home.is_pushed_back = home.usual_cpus - standing.lasting
                     > (1.5 * TOLERANCE * home.usual_cpus).min(2.5 * machine_cpus);
                 let is_large = standing.lasting.max(home.usual_cpus) >= 2.5 * machine_cpus;
-                draft.adopt(home, is_large && standing.will_contend());
+                // Nor is one packed whose threads are so large that it would miss its share on the way back.
+                let (demand, crossing_s) = crossings[tenant];
+                let is_nimble = ratio(crossing_s, demand) * machine_cpus <= LAG_BOUND_S;
+                draft.adopt(home, is_large && is_nimble && standing.will_contend());
                 draft.book(home.binds, 1.0);
             } else if home.binds {
                 draft.book(true, -1.0);

@@ -4,7 +4,8 @@ use super::home::Home;
 use super::objective::{Climate, Cost, Load, link_price};
 use super::survey::{Lot, Site, Standing, Survey};
 use crate::parameters::{
-    HORIZON_S, MOST_IMPORTANCE, ORDER_S, PAUSE_PRICE, SPLIT_PRICE, TOLERANCE, WARM_PART, ratio,
+    HORIZON_S, LAG_BOUND_S, MOST_IMPORTANCE, ORDER_S, PAUSE_PRICE, SPLIT_PRICE, TOLERANCE,
+    WARM_PART, ratio,
 };
 use std::collections::BTreeMap;
 
@@ -317,7 +318,16 @@ impl Layout {
         let warm = warm.saturating_sub(company.alike).min(threads) as f64;
         let sites = &self.survey.sites;
         let uplinks = if sites[lot.from].rack == sites[to].rack { 1.0 } else { 2.0 };
-        let whole = threads as f64 - warm * (1.0 - WARM_PART);
+        // An owner is waiting for threads that are pushed back, so they go where they are warm if they can.
+        let job = &self.survey.jobs[lot.job];
+        let has_haven =
+            || lot.warm.iter().any(|&(site, _)| site != lot.from && !self.is_stray(lot, site));
+        let haste = if job.is_pushed_back && self.is_stray(lot, lot.from) && has_haven() {
+            1.0 / WARM_PART
+        } else {
+            1.0
+        };
+        let whole = (threads as f64 - warm) * haste + warm * WARM_PART;
         uplinks * whole * lot.bytes + threads as f64 * THREAD_OVERHEAD_BYTES
     }
 
@@ -380,8 +390,12 @@ impl Layout {
         } else {
             let mut bytes = self.travelling_bytes[step.lot] * count / lot.threads as f64;
             if lot.order.is_some() {
-                // Half of the order's work may have been done, and it must be given again.
-                (bytes, at.fees) = (bytes / 2.0, at.fees + fee);
+                // Half of the order's work may have been done, and it must be given again. The
+                // thread that is on its way has been paused for nothing, and must start afresh.
+                let wasted_s = (self.survey.crossing_s(lot) - ORDER_S).max(0.0);
+                let waste =
+                    PAUSE_PRICE * wasted_s * self.importance(self.survey.jobs[lot.job].tenant);
+                (bytes, at.fees) = (bytes / 2.0, at.fees + fee + waste);
             } else if step.threads == lot.threads {
                 at.fees -= fee;
             }
@@ -420,7 +434,9 @@ impl Layout {
             (true, None) => (job.age_s / HORIZON_S).min(1.0),
             (false, _) => 1.0,
         };
-        let part = life * self.climate.calm.powi(2);
+        // A thread that takes seconds to move could not come back in time if the load changed again.
+        let is_nimble = self.survey.crossing_s(lot) <= LAG_BOUND_S;
+        let part = if is_nimble { life * self.climate.calm.powi(2) } else { 0.0 };
         if cost.uneven + cost.split < 0.0 {
             cost = Cost {
                 uneven: part * cost.uneven,

@@ -36,8 +36,8 @@ pub use placement::Wait;
 
 use crate::Claim;
 use crate::parameters::{
-    HORIZON_S, LAG_BOUND_S, MEMORY_S, PAUSED_PART, READING_S, REPORTS_DUE_S, TOLERANCE, ratio,
-    smooth,
+    CONFIRM_S, HORIZON_S, LAG_BOUND_S, MEMORY_S, PAUSED_PART, READING_S, REPORTS_DUE_S, TOLERANCE,
+    ratio, smooth,
 };
 use account::{Accounts, Entry, Slice};
 use cluster::Cluster;
@@ -243,7 +243,17 @@ impl Planner {
             (it.id, Entry::new(Claim { weight: it.weight, demand: it.demand }, cpus))
         };
         let tenants = survey.tenants.iter().zip(&served).map(entry).collect();
-        self.accounts.record(Slice { from_s: now_s, capacity_cpus: survey.cpus, tenants });
+        let is_lost =
+            |node: &&cluster::Node| now_s < node.restoring_until_s || node.is_silent(now_s);
+        let lost_cpus: f64 =
+            self.cluster.nodes.values().filter(is_lost).map(|node| node.cpus).sum();
+        let is_left_out = lost_cpus > TOLERANCE / 2.0 * survey.cpus;
+        self.accounts.record(Slice {
+            from_s: now_s,
+            capacity_cpus: survey.cpus,
+            is_left_out,
+            tenants,
+        });
         served
     }
 
@@ -347,6 +357,16 @@ impl Planner {
             }
             job.paused_s = (job.paused_s + elapsed_s * (f64::from(is_moving) - PAUSED_PART))
                 .clamp(0.0, LAG_BOUND_S);
+        }
+        let cells = self.cluster.jobs.values_mut().flat_map(|job| job.cells.values_mut());
+        cells.for_each(|cell| cell.leaving = 0);
+        for lot in survey
+            .lots
+            .iter()
+            .filter(|lot| lot.at != lot.from && survey.crossing_s(lot) > CONFIRM_S)
+        {
+            let job = self.cluster.jobs.get_mut(&survey.jobs[lot.job].id).expect("it was surveyed");
+            job.cells.entry(survey.sites[lot.from].id).and_modify(|it| it.leaving += lot.threads);
         }
         for (node, load) in self.cluster.nodes.values_mut().zip(&layout.loads) {
             node.is_receiving = load.receiving_s > 1e-9;

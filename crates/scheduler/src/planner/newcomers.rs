@@ -4,7 +4,7 @@ use super::layout::Layout;
 use super::placement::{Wait, place_many, place_one};
 use super::survey::{Lot, Survey};
 use super::{Planner, home};
-use crate::parameters::{CONFIRM_S, TOLERANCE, ratio};
+use crate::parameters::{CONFIRM_S, READING_S, TOLERANCE, ratio};
 use std::cmp::Reverse;
 use std::time::Duration;
 use tidewater_model::units::Size;
@@ -64,8 +64,12 @@ impl Planner {
         let (usual_bytes, birth_bytes) = (job.thread_bytes as u64, job.birth_bytes);
         let near = (holders, 1.0 / TOLERANCE);
         // The survivors' size is only a guess at its own. If it is too large, its node will say.
-        self.place_next(now, id, usual_bytes, near)
-            .or_else(|_| self.place_next(now, id, birth_bytes, near))
+        let node = self
+            .place_next(now, id, usual_bytes, near)
+            .or_else(|_| self.place_next(now, id, birth_bytes, near))?;
+        let until_s = now.as_secs_f64() + READING_S;
+        self.cluster.nodes.entry(node).and_modify(|node| node.restoring_until_s = until_s);
+        Ok(node)
     }
 
     /// Places a lost thread that has proved too large for the node that it was given. Only a node that

@@ -415,6 +415,11 @@ impl Survey {
         if lot.is_passing { 0.0 } else { part * self.job_tickets(job) }
     }
 
+    /// The time that one thread of a lot takes to cross its node's link.
+    pub fn crossing_s(&self, lot: &Lot) -> f64 {
+        lot.bytes / self.sites[lot.from].link_bytes_per_s
+    }
+
     pub fn job_tickets(&self, job: &Work) -> f64 {
         let tenant = &self.tenants[job.tenant];
         job.believed * ratio(tenant.lasting, tenant.believed)

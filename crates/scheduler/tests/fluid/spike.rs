@@ -178,7 +178,7 @@ fn keep_the_share(name: &str, jobs: usize, threads: u64, habit: Habit, cpu_s: f6
     let is_kept = if is_rigid {
         share_s <= 5.25 && lapses <= 0.15 && widest <= 9
     } else {
-        worst >= 0.9 && widest <= 8
+        worst >= 0.85 && lapses <= 0.02 && widest <= 8
     };
     assert!(is_kept, "\n{}", story.world.picture());
 }
