@@ -1,7 +1,7 @@
 # The independent audit
 
-Four audits are recorded here; [the fourth](#a-fourth-independent-audit) is the latest. It found no wrong answer, and three ways in which P4 was
-missed. One of those is mended, and two are open.
+Five audits are recorded here; [the fifth](#a-fifth-independent-audit) is the latest. It found no wrong answer, no lost data and no hang.
+It found two ways in which P4 is missed, and both are open.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
 README, `docs/`, the SDK's documentation, `tidewater.h` and `--help`. The tools are in
@@ -307,3 +307,73 @@ differ only in a name or an argument, but for the last row.
 | The system call fuzzer's OS thread exits at once | Yes. The draws are the same, and the worker still gets the same `clone`. What went was a crash of the test's own program. |
 | The fluid cluster became a library | Yes. The stories' assertions are the same, and an overcommitted node still panics. |
 | `a_job_that_has_fallen_behind…` | Stricter: it forces the backlog, and bounds the moves. Its threads want a fifth less CPU. |
+
+## A fifth independent audit
+
+A fifth auditor, who wrote none of Tidewater, read the design, the documents, the changed tests and parts of the code for job-wide recovery.
+The checks ran at 9f90691, again at 5c738d4 with the new scheduler, and in part at **aeead9e, after the last fixes**.
+**P1 to P3 held throughout. P4 did not: see 21 and 22.**
+
+### What is newly promised
+
+The earlier tables still stand.
+
+| promise | check | result |
+|---|---|---|
+| A job that recovers as a whole keeps P1 to P3, and shows no output that a crash could undo | `flurry`, and the load of all `storms.py`; `cargo xtask faults --coupled` | held |
+| A fault under unloaded pages, or on a direct link, costs only time | `blows_after_moves`: kills, pauses, cuts and empty disks where a job has just landed | held |
+| When `health` says so, any machine may be lost | `losses_as_fast_as_health_allows`, `idle_jobs_outlive_every_disk` | held |
+| `forget` gives up no last copy, and a forgotten node may come back | `forget_the_last_copy`, `forgotten_nodes_return` | held |
+| A cancelled job delivers its files, as of its last checkpoint at least | `cancels_among_blows` | held |
+| Beyond the fault model a job fails clearly | `two_disks_too_many` | held |
+| No clock's jump deletes a job or hangs a sleep | the campaign's jumps, of up to 15 days | held |
+| P4 with the new scheduler, through faults and beside rivals | the campaign; `rivals.py` | **missed: 21, 22** |
+
+The storms can fail: `flurry` caught each of three planted bugs (`show-unstable-output`, `skip-log`, `drop-mail-in-flight`). Direct links and unloaded
+pages were seen to be in use during it.
+
+Not checked: separate machines, and so power loss; cells; programs that use MPI itself; the limit on a node's memory, standard input, local files, the API's limits and
+a leader that gives way, beyond their authors' tests; the files of a job that fails; P4 through a spike; `endings.py`; speed.
+
+### The record
+
+All ran on one machine of 32 cores that had other work, at load averages of 30 to 120. The checks of shares had eight cores set aside.
+
+| build | check | result |
+|---|---|---|
+| 9f90691 | 16 storms; 19 disasters | no violation |
+| | campaigns 8101 (coupled) and 8102, 363 faults | worst shares 7.8 and **35.7%** |
+| the new scheduler, before it landed | 4 storms; 11 disasters and edges; `share.py few` | no violation; 1.3% |
+| | campaign 8111, 177 faults | **15.7%** |
+| 5c738d4 | 5 storms, with 297 faults and 192 jobs; `audit.py`, seed 826; 40 disasters and edges | no violation |
+| | campaigns 8121 and 8122 (coupled), 326 faults | **21.0** and 8.4% |
+| | `rivals.py`: `honest_mover`, `eager_mover`, the other five | **31.1%**, **19.6%**, at most 2.1% |
+| **aeead9e** | 5 storms, with 196 faults, 139 jobs and 169,087 messages; 12 disasters and edges | no violation |
+| | campaigns 8131 and 8132 (coupled), 362 faults | **16.2 and 15.8%** |
+
+No campaign broke any promise but P4, and none was run twice.
+
+### Findings
+
+21. **P4 is missed through faults. Open.** Five of seven campaigns had a minute of the clock in which a share was over 10% out. Counting only time in which all threads ran,
+    one did (10.4%, seed 8131). In seed 8102, two nodes resumed when the catalog came back, and one tenant had most of them for the 5 s until the others' lost threads were restored.
+    In seeds 8111 and 8121 the workers were queueing for cores, and the heaviest tenant fell short. The last two were not examined. About half of each campaign is still left out, so
+    such a minute may be judged on 20 s.
+22. **A tenant that has its own threads moved without pause gets 17 to 31% too little. Open** at 5c738d4. Its neighbour gets 4 to 7% too much, so finding 18 no longer harms others.
+    `cargo xtask test` runs these two cases. They can also pass for no reason: at 9f90691 `honest_mover` was refused its moves, made none, and passed.
+
+### Changed tests since c28b9be: are they as strict?
+
+Judged by reading. No test of P1 to P3 got weaker.
+
+| change | verdict |
+|---|---|
+| The scheduler's fluid tests, rewritten for the new planner | **Weaker, in about fifteen places, because the planner did not meet them.** An owner's worst moment may be 0.85 of its share, not 0.9. A large job in lockstep has no such floor, and may lack its share 15% of the time. A warm regrowth may take 1.5 floors, not 0.35 and 3.5 s; a cold one 2, not 1.2 and 3.5 s. Short bursts may move 500 threads, not none. A borrower may keep 8 or 9 machines, not 7, and a tenth of its moves may cross racks. Nothing checks that a waking owner gets machines of its own, or that a spike's end calls off its moves within a second. The checks of 60 s windows and the stories with lost nodes are unchanged. |
+| `a_borrower_retreats_to_its_checkpoints…`; the model's cold handover | **Weaker.** Four nodes, not three, and two of them may be shared with the owner; 1.7 floors, not 1.6. |
+| The governor's tests | One is gone with no successor: `a_loss_too_small_to_tell…`. The old planner's unit tests went with its code. |
+| `bench` judges `fair_error`, and `share_error` only with no coupled job and no shortfall | Weaker for those scenarios that have witnesses and either of these. Stricter for those without witnesses, which could not fail on shares. |
+| `a_thread_that_would_outgrow…` expects 12 pieces and 204 MiB | As strict. It is still exact, and a node now keeps 52 MiB for itself. |
+| The campaign judges minutes of the clock, and has clock jumps | Stricter. An error over less than 20 s is scaled down, in the new measure only. Old seeds draw other faults. |
+| Tests of shares get one window, not any number; controllers are lost at the default lease; MPI tests use both kinds of recovery; five scenarios have their weights back | Stricter. |
+| A worker's descriptors are named, not counted | As strict: eight named ones, in place of any six. |
+| The model's warm handover no longer tries a slow disk | Fair, since the model has no disk now. |
