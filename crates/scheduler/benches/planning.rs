@@ -35,9 +35,14 @@ impl Cluster {
     }
 
     fn submit(&mut self, tenant: u32, threads: u64) -> Duration {
-        let (job, start) = (JobId(tenant.into()), Instant::now());
-        let placed = self.planner.place_ranks(self.now, job, threads).expect("there is room");
-        let took = start.elapsed();
+        let job = JobId(tenant.into());
+        let (placed, took) = loop {
+            let start = Instant::now();
+            match self.planner.place_ranks(self.now, job, threads) {
+                Err(tidewater_scheduler::Wait::Crowd) => self.now += Duration::from_millis(100),
+                placed => break (placed.expect("there is room"), start.elapsed()),
+            }
+        };
         for (node, threads) in placed {
             self.put(job, node, threads);
         }
