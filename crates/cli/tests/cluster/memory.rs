@@ -50,8 +50,12 @@ fn a_full_node_stays_within_its_memory_while_large_heaps_come_and_go() {
         job
     };
     let (large, lone, small) = (start(2, "500"), start(1, "500"), start(60, "4"));
-    cluster.tidewater("undrain node-0").ok();
     let goes = |job, rank, to| cluster.client().move_threads(job, to, Some(vec![rank])).is_ok();
+    // The planner leaves alone a job that has been moved by hand. Otherwise it might fill the node first.
+    for job in [large, lone, small] {
+        until("it has been moved", || goes(job, 0, "node-1") && goes(job, 0, "node-2"));
+    }
+    cluster.tidewater("undrain node-0").ok();
 
     let peak = peak_bytes(&cluster, "node-0", || {
         assert!(goes(large, 0, "node-0") && goes(large, 1, "node-0"));

@@ -26,6 +26,8 @@ struct Account {
     share_cpus: f64,
     /// The most that it has wanted in the last moment.
     peak_demand: f64,
+    /// When it last wanted no more than its share.
+    sated_at_s: f64,
     /// For each of the last seconds: its number, and the CPU seconds that were due and served.
     seconds: VecDeque<(u64, f64, f64)>,
 }
@@ -35,7 +37,7 @@ struct Account {
 pub struct Slice {
     pub from_s: f64,
     pub capacity_cpus: f64,
-    /// Threads were lost or being restored. P4 leaves such time out, so it changes no lag.
+    /// Threads were lost or being restored. P4 leaves such time out, so nothing is owed for it.
     pub is_left_out: bool,
     pub tenants: BTreeMap<TenantId, Entry>,
 }
@@ -141,8 +143,13 @@ impl Accounts {
             smooth(&mut account.peak_demand, 0.0, elapsed_s, REPORTS_DUE_S / 2.0);
             account.peak_demand = account.peak_demand.max(demand);
             let soon = self.open.iter().filter_map(|slice| slice.tenants.get(&tenant));
-            let peak = soon.map(|entry| entry.demand.last_cpus).fold(account.peak_demand, f64::max);
-            let is_turning = demand < peak / 2.0;
+            let soon = soon.map(|entry| entry.demand.last_cpus);
+            let peak = soon.clone().fold(account.peak_demand, f64::max);
+            // Demand that only flickers above the tenant's share is neither beginning nor ending.
+            if soon.fold(demand, f64::min) <= account.share_cpus {
+                account.sated_at_s = until_s;
+            }
+            let is_turning = demand < peak / 2.0 && until_s < account.sated_at_s + PAYBACK_S;
             let claim = Claim { weight: it.weight, demand: if is_turning { 0.0 } else { demand } };
             (tenant, (claim, it.served.mean(elapsed_s)))
         };
@@ -166,6 +173,8 @@ impl Accounts {
             };
             account.note(until_s as u64, entitled * elapsed_s, served_cpus * elapsed_s);
             if slice.is_left_out {
+                // The loss began some time before it was noticed, so recent debts are likely its too.
+                smooth(&mut account.lag_cpu_s, 0.0, elapsed_s, REPORTS_DUE_S);
                 continue;
             }
             account.lag_cpu_s += (due - served_cpus) * elapsed_s;
