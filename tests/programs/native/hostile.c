@@ -189,7 +189,7 @@ static void link_(void) {
     char rubbish[4096] = "\x40\0\0\0";
     struct sockaddr elsewhere = {AF_INET, {0, 22, 127, 0, 0, 1}}, nowhere = {AF_UNSPEC};
     long unlimited = -1;
-    for (int pause = 0; pause < 20; pause++) exchange(50), usleep(100000);
+    for (int pause = 0; pause < 100; pause++) exchange(50), usleep(100000);
     take_over(); /* It may be in another worker by now. */
     for (int fd = 2; fd < 32; fd++) {
         attempt("disconnecting", RAW(SYS_connect, fd, &nowhere, sizeof nowhere));
