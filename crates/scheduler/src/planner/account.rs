@@ -174,7 +174,7 @@ impl Accounts {
             account.note(until_s as u64, entitled * elapsed_s, served_cpus * elapsed_s);
             if slice.is_left_out {
                 // The loss began some time before it was noticed, so recent debts are likely its too.
-                smooth(&mut account.lag_cpu_s, 0.0, elapsed_s, REPORTS_DUE_S);
+                smooth(&mut account.lag_cpu_s, 0.0, elapsed_s, REPORTS_DUE_S / 2.0);
                 continue;
             }
             account.lag_cpu_s += (due - served_cpus) * elapsed_s;

@@ -8,7 +8,7 @@
 use super::forecast::Forecast;
 use super::home::Home;
 use super::retreat::Retreat;
-use crate::parameters::{MEMORY_S, REPORTS_DUE_S, ratio};
+use crate::parameters::{CONFIRM_S, MEMORY_S, REPORTS_DUE_S, ratio};
 use std::collections::BTreeMap;
 use tidewater_model::{CpuNeed, JobId, Member, NodeId, NodeSpec, SessionId, TenantId, ThreadId};
 use tidewater_protocol::wire::control::{JobLoad, ThreadLoad};
@@ -48,8 +48,8 @@ pub struct Node {
     /// Whether any order sends threads to it.
     pub is_receiving: bool,
     pub measured_link_bits_per_s: Option<u64>,
-    /// Until when lost threads that it has been given may still be starting.
-    pub restoring_until_s: f64,
+    /// When it was last given a lost thread to restore.
+    pub restored_at_s: Option<f64>,
 }
 
 #[derive(Debug, Default)]
@@ -129,6 +129,19 @@ pub struct Notable {
 }
 
 impl Cluster {
+    /// The CPUs of the nodes that are silent, or have yet to run the lost threads that they were given.
+    pub fn lost_cpus(&self, now_s: f64) -> f64 {
+        let is_behind = |id: &NodeId| {
+            let mut cells = self.jobs.values().filter_map(|job| job.cells.get(id));
+            cells.any(|cell| cell.threads > cell.load.threads)
+        };
+        let is_lost = |(id, node): &(&NodeId, &Node)| {
+            let since_s = node.restored_at_s.map_or(f64::INFINITY, |at_s| now_s - at_s);
+            node.is_silent(now_s) || since_s < CONFIRM_S || (since_s < MEMORY_S && is_behind(id))
+        };
+        self.nodes.iter().filter(is_lost).map(|(_, node)| node.cpus).sum()
+    }
+
     /// Returns whether the node's session ended, and with it all that was known of its load.
     pub fn set_member(&mut self, member: &Member) -> bool {
         let ended = self.nodes.get(&member.id).is_some_and(|n| Some(n.session) != member.session);
@@ -158,7 +171,7 @@ impl Cluster {
                 trouble_s: 0.0,
                 uneven_s: 0.0,
                 measured_link_bits_per_s: None,
-                restoring_until_s: 0.0,
+                restored_at_s: None,
             });
             node.draining = member.draining;
         }

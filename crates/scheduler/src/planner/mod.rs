@@ -243,10 +243,7 @@ impl Planner {
             (it.id, Entry::new(Claim { weight: it.weight, demand: it.demand }, cpus))
         };
         let tenants = survey.tenants.iter().zip(&served).map(entry).collect();
-        let is_lost =
-            |node: &&cluster::Node| now_s < node.restoring_until_s || node.is_silent(now_s);
-        let lost_cpus: f64 =
-            self.cluster.nodes.values().filter(is_lost).map(|node| node.cpus).sum();
+        let lost_cpus = self.cluster.lost_cpus(now_s);
         let is_left_out = lost_cpus > TOLERANCE / 2.0 * survey.cpus;
         self.accounts.record(Slice {
             from_s: now_s,

@@ -4,7 +4,7 @@ use super::layout::Layout;
 use super::placement::{Wait, place_many, place_one};
 use super::survey::{Lot, Survey};
 use super::{Planner, home};
-use crate::parameters::{CONFIRM_S, READING_S, TOLERANCE, ratio};
+use crate::parameters::{CONFIRM_S, TOLERANCE, ratio};
 use std::cmp::Reverse;
 use std::time::Duration;
 use tidewater_model::units::Size;
@@ -67,8 +67,10 @@ impl Planner {
         let node = self
             .place_next(now, id, usual_bytes, near)
             .or_else(|_| self.place_next(now, id, birth_bytes, near))?;
-        let until_s = now.as_secs_f64() + READING_S;
-        self.cluster.nodes.entry(node).and_modify(|node| node.restoring_until_s = until_s);
+        self.cluster
+            .nodes
+            .entry(node)
+            .and_modify(|node| node.restored_at_s = Some(now.as_secs_f64()));
         Ok(node)
     }
 

@@ -22,6 +22,8 @@ pub struct Survey {
     pub lots: Vec<Lot>,
     /// The CPUs of the nodes that are not draining.
     pub cpus: f64,
+    /// Whether a node is silent, or lost threads were restored in the last few seconds.
+    pub is_recovering: bool,
 }
 
 /// A node.
@@ -207,6 +209,10 @@ impl Survey {
         let sites = Vec::from_iter(cluster.nodes.iter().map(site));
         let mut survey = Self {
             cpus: sites.iter().filter(|site| !site.draining).map(|site| site.cpus).sum(),
+            is_recovering: cluster.nodes.values().any(|node| {
+                node.is_silent(now_s)
+                    || node.restored_at_s.is_some_and(|at_s| now_s < at_s + PAYBACK_S)
+            }),
             sites,
             tenants: cluster.tenants.iter().map(standing).collect(),
             ..Self::default()

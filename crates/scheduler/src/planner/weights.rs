@@ -183,10 +183,12 @@ fn divide(survey: &Survey, cpus: f64, parts: &[Part], served: &[f64], threads: &
 
         // Weights cannot stop a tenant that is alone on a node, or whose neighbours are slow to start.
         // For a light one that is a large error, and holding it back leaves little idle.
+        // After a loss, its neighbours' threads are missing or heaped up for a while.
+        let is_recovering = survey.is_recovering;
         let is_ahead = tenant.lag_s < -LAG_BOUND_S / 3.0;
-        let light = if is_ahead { 2.5 * TOLERANCE } else { TOLERANCE };
+        let light = if is_ahead || is_recovering { 2.5 * TOLERANCE } else { TOLERANCE };
         if tenant.contends() && tenant.entitled < light * survey.cpus && !part.is_bursty {
-            let most = if is_ahead { tenant.target } else { 2.0 * tenant.target };
+            let most = if is_ahead || is_recovering { tenant.target } else { 2.0 * tenant.target };
             let here = ratio(expected, served[part.tenant])
                 .max(ratio(part.threads, threads[part.tenant]) / 2.0);
             division.ceilings.push((tenant.id, (most * here).max(least)));
