@@ -26,8 +26,8 @@ struct Account {
     share_cpus: f64,
     /// The most that it has wanted in the last moment.
     peak_demand: f64,
-    /// When it last wanted no more than its share.
-    sated_at_s: f64,
+    /// Until when a low demand may be one that is beginning or ending.
+    turning_until_s: f64,
     /// For each of the last seconds: its number, and the CPU seconds that were due and served.
     seconds: VecDeque<(u64, f64, f64)>,
 }
@@ -146,10 +146,12 @@ impl Accounts {
             let soon = soon.map(|entry| entry.demand.last_cpus);
             let peak = soon.clone().fold(account.peak_demand, f64::max);
             // Demand that only flickers above the tenant's share is neither beginning nor ending.
-            if soon.fold(demand, f64::min) <= account.share_cpus {
-                account.sated_at_s = until_s;
+            let least = soon.fold(demand, f64::min);
+            if least <= account.share_cpus {
+                let turning_s = if least <= 1e-9 { PAYBACK_S } else { REPORTS_DUE_S / 2.0 };
+                account.turning_until_s = account.turning_until_s.max(until_s + turning_s);
             }
-            let is_turning = demand < peak / 2.0 && until_s < account.sated_at_s + PAYBACK_S;
+            let is_turning = demand < peak / 2.0 && until_s < account.turning_until_s;
             let claim = Claim { weight: it.weight, demand: if is_turning { 0.0 } else { demand } };
             (tenant, (claim, it.served.mean(elapsed_s)))
         };

@@ -8,7 +8,7 @@
 use super::forecast::Forecast;
 use super::home::Home;
 use super::retreat::Retreat;
-use crate::parameters::{CONFIRM_S, MEMORY_S, REPORTS_DUE_S, ratio};
+use crate::parameters::{CONFIRM_S, MEMORY_S, REPORTS_DUE_S, TOLERANCE, ratio};
 use std::collections::BTreeMap;
 use tidewater_model::{CpuNeed, JobId, Member, NodeId, NodeSpec, SessionId, TenantId, ThreadId};
 use tidewater_protocol::wire::control::{JobLoad, ThreadLoad};
@@ -129,6 +129,16 @@ pub struct Notable {
 }
 
 impl Cluster {
+    /// Whether many nodes are silent or new to the planner, or have lately been given lost threads.
+    pub fn is_recovering(&self, now_s: f64) -> bool {
+        let is_unsettled = |node: &&Node| {
+            let is_restored = node.restored_at_s.is_some_and(|at_s| now_s < at_s + MEMORY_S / 2.0);
+            is_restored || node.is_silent(now_s) || node.reported_at_s.is_none()
+        };
+        self.nodes.values().filter(is_unsettled).count() as f64
+            > TOLERANCE * self.nodes.len() as f64
+    }
+
     /// The CPUs of the nodes that are silent, or have yet to run the lost threads that they were given.
     pub fn lost_cpus(&self, now_s: f64) -> f64 {
         let is_behind = |id: &NodeId| {

@@ -22,7 +22,7 @@ pub struct Survey {
     pub lots: Vec<Lot>,
     /// The CPUs of the nodes that are not draining.
     pub cpus: f64,
-    /// Whether a node is silent, or lost threads were restored in the last few seconds.
+    /// Whether much of the cluster has lately been lost or restored.
     pub is_recovering: bool,
 }
 
@@ -209,10 +209,7 @@ impl Survey {
         let sites = Vec::from_iter(cluster.nodes.iter().map(site));
         let mut survey = Self {
             cpus: sites.iter().filter(|site| !site.draining).map(|site| site.cpus).sum(),
-            is_recovering: cluster.nodes.values().any(|node| {
-                node.is_silent(now_s)
-                    || node.restored_at_s.is_some_and(|at_s| now_s < at_s + PAYBACK_S)
-            }),
+            is_recovering: cluster.is_recovering(now_s),
             sites,
             tenants: cluster.tenants.iter().map(standing).collect(),
             ..Self::default()

@@ -188,11 +188,24 @@ fn divide(survey: &Survey, cpus: f64, parts: &[Part], served: &[f64], threads: &
         let is_ahead = tenant.lag_s < -LAG_BOUND_S / 3.0;
         let light = if is_ahead || is_recovering { 2.5 * TOLERANCE } else { TOLERANCE };
         if tenant.contends() && tenant.entitled < light * survey.cpus && !part.is_bursty {
-            let most = if is_ahead || is_recovering { tenant.target } else { 2.0 * tenant.target };
+            let most = match (is_recovering, is_ahead) {
+                (true, _) => tenant.target * others_part(survey, served, part.tenant),
+                (false, true) => tenant.target,
+                (false, false) => 2.0 * tenant.target,
+            };
             let here = ratio(expected, served[part.tenant])
                 .max(ratio(part.threads, threads[part.tenant]) / 2.0);
             division.ceilings.push((tenant.id, (most * here).max(least)));
         }
     }
     division
+}
+
+/// The part of their targets that the other contenders can get where their threads are now.
+fn others_part(survey: &Survey, served: &[f64], tenant: usize) -> f64 {
+    let others = survey.tenants.iter().zip(served).enumerate();
+    let others = others.filter(|&(at, (it, _))| at != tenant && it.contends());
+    let (got, due) =
+        others.fold((0.0, 0.0), |sum, (_, (it, got))| (sum.0 + got, sum.1 + it.target));
+    if due > 0.0 { (got / due).clamp(TOLERANCE, 1.0) } else { 1.0 }
 }
