@@ -360,7 +360,7 @@ No campaign broke any promise but P4, and none was run twice.
     In seeds 8111 and 8121 the workers were queueing for cores, and the heaviest tenant fell short. The last two were not examined. About half of each campaign is still left out, so
     such a minute may be judged on 20 s.
 22. **A tenant that has its own threads moved without pause gets 17 to 31% too little. Open** at 5c738d4. Its neighbour gets 4 to 7% too much, so finding 18 no longer harms others.
-    `cargo xtask test` runs these two cases. They can also pass for no reason: at 9f90691 `honest_mover` was refused its moves, made none, and passed.
+    `cargo xtask test` ran these cases for a few commits, and no longer does: they need idle cores, and failed. [The cause was then found](one-planner.md#wrong-guesses). They can also pass for no reason: at 9f90691 `honest_mover` was refused its moves, made none, and passed.
 
 ### Changed tests since c28b9be: are they as strict?
 

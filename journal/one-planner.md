@@ -60,7 +60,11 @@ Only the last was committed.
   cancelled and given again every 0.2 s, because a paused thread looked idle. Such threads now keep their demand, and move only for memory,
   drains, overload or idle CPU. The error is 0.03, but that borrower is never packed, so `spike-hot` has no `handover_s`.
 - **Every debt should be repaid.** P4 leaves out the time until lost threads are restored, and the fault campaign saw debts
-  from that time repaid in the time that it judges. Seeds 9112, 9113 and 8111 broke P4, by 10 to 16%. No lag now changes while threads are lost.
+  from that time repaid in the time that it judges. Seeds 9112, 9113 and 8111 broke P4, by 10 to 16%. Freezing the lags while threads were lost left one
+  campaign in six broken, and forgiving them one in five. What remained was a light tenant with a node to itself while the others' restored threads were heaped up.
+  It is now held to their pace while the cluster recovers.
+- **Demand that halves is going to sleep.** A tenant whose sleeping threads were moved without pause had a demand that flickered far above its share.
+  Its account took that for sleep and put it in debt, so it got 15 to 39% too little. Demand must now also fall below the share.
 - **The model would do for tuning.** It has no latency. On real processes a job that spawns and joins children of 5 ms gets
   half its share or less, and no placement mends that.
 
@@ -100,6 +104,8 @@ On random loads each thread moves 1.6 times, where it moved 0.85 times.
   does not stay packed in either.
 - **A crash under a coupled job that recovers thread by thread.** One rank replays while the others wait.
 - **Loads that flap faster than threads can move.** `spike-flap` is at about 0.23.
+- **On real processes the spike got worse.** The owner lapses late in it, the demo's borrower often keeps two spare machines, and `share-sleepers` is 11 to 24% out.
+  The model shows none of these, and their causes have not been found.
 - **It is not as small as was meant.** The planner has 3,700 lines, where the first had 6,150. `parameters.rs` names 17 numbers,
   but some dozens of unnamed factors remain, and many were chosen by trial on seeds 0 to 149 and on `spike`.
 - Tenants do not yet pay for the node's work on their checkpoints and moves, and no order avoids a slow receiver.
