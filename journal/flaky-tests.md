@@ -45,3 +45,10 @@ call a log final that had grown since. It now asks both before and after.
 - With 32 cluster tests at once on the slower VM, two ran into their deadline of 240 s: `seismic_is_right_while_moved` and
   `losing_every_controller_and_etcd_member_delays_work_and_loses_none`. The first was still moving and saving its threads, and the
   second is taken to have been slow too. With 8 at once, on the other VM, they take 47 and 42 s.
+
+## A checkpoint declared lost while a good copy was only away
+
+`corrupt_pages_are_noticed_and_the_other_copy_is_used` failed once, at `6e42ca3`. Its job was ended as having lost both copies, while the
+node with the good one was down. **The cause is not proved.** From reading, one way is open: the restarted holder takes the port of the one that is
+down, and its own corrupt copy is then counted twice. An answer that comes from the other holder's disk is now ignored. A third node at that address would still be believed,
+because the answer does not name its sender.

@@ -62,9 +62,10 @@ Only the last was committed.
 - **Every debt should be repaid.** P4 leaves out the time until lost threads are restored, and the fault campaign saw debts
   from that time repaid in the time that it judges. Seeds 9112, 9113 and 8111 broke P4, by 10 to 16%. Freezing the lags while threads were lost left one
   campaign in six broken, and forgiving them one in five. What remained was a light tenant with a node to itself while the others' restored threads were heaped up.
-  It is now held to their pace while the cluster recovers.
+  It is now held to their pace while the cluster recovers. The two campaigns run since were 9.9% and 10.1% out, so **the campaign can still fail**.
 - **Demand that halves is going to sleep.** A tenant whose sleeping threads were moved without pause had a demand that flickered far above its share.
-  Its account took that for sleep and put it in debt, so it got 15 to 39% too little. Demand must now also fall below the share.
+  Its account took that for sleep and put it in debt, so it got 15 to 39% too little. Demand must now also fall below the share. That is not enough: three runs in four still miss, by 15 to 18%.
+  A stricter form passed five in five, but moved more threads at the start of large jobs, and was not kept.
 - **The model would do for tuning.** It has no latency. On real processes a job that spawns and joins children of 5 ms gets
   half its share or less, and no placement mends that.
 

@@ -48,6 +48,8 @@ pub struct Node {
     /// Whether any order sends threads to it.
     pub is_receiving: bool,
     pub measured_link_bits_per_s: Option<u64>,
+    /// Whether a thread there waits for memory.
+    pub is_cramped: bool,
     /// When it was last given a lost thread to restore.
     pub restored_at_s: Option<f64>,
 }
@@ -181,6 +183,7 @@ impl Cluster {
                 trouble_s: 0.0,
                 uneven_s: 0.0,
                 measured_link_bits_per_s: None,
+                is_cramped: false,
                 restored_at_s: None,
             });
             node.draining = member.draining;

@@ -45,7 +45,8 @@ impl Planner {
         }
 
         let mut bytes = report.memory_bytes as f64 + report.memory_wanted_bytes as f64;
-        if report.memory_wanted_bytes > 0 {
+        node.is_cramped = report.memory_wanted_bytes > 0;
+        if node.is_cramped {
             bytes = bytes.max(node.spec.memory_bytes as f64 + 1.0);
         }
         // The node has reserved memory for threads on their way, which are already counted there.

@@ -222,6 +222,9 @@ impl<'a> Search<'a> {
             || self.layout.loads[site].bytes > survey.sites[site].memory_bytes;
         let is_movable = |&index: &usize| {
             let (lot, job) = (&survey.lots[index], &survey.jobs[survey.lots[index].job]);
+            // A node that only seems full, as it does while threads arrive, is no reason to overrule a user.
+            let must = must
+                && (!job.pinned || survey.sites[site].draining || survey.sites[site].is_cramped);
             lot.threads > 0
                 && !lot.is_fixed
                 && (must

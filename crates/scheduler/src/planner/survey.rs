@@ -42,6 +42,7 @@ pub struct Site {
     pub link_bytes_per_s: f64,
     pub draining: bool,
     pub silent: bool,
+    pub is_cramped: bool,
     pub trouble_s: f64,
     pub uneven_s: f64,
 }
@@ -187,6 +188,7 @@ impl Survey {
                 link_bytes_per_s: link,
                 draining: node.draining,
                 silent: node.is_silent(now_s),
+                is_cramped: node.is_cramped,
                 trouble_s: node.trouble_s,
                 uneven_s: node.uneven_s,
             }
