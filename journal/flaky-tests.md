@@ -49,6 +49,12 @@ call a log final that had grown since. It now asks both before and after.
 ## A checkpoint declared lost while a good copy was only away
 
 `corrupt_pages_are_noticed_and_the_other_copy_is_used` failed once, at `6e42ca3`. Its job was ended as having lost both copies, while the
-node with the good one was down. **The cause is not proved.** From reading, one way is open: the restarted holder takes the port of the one that is
-down, and its own corrupt copy is then counted twice. An answer that comes from the other holder's disk is now ignored. A third node at that address would still be believed,
-because the answer does not name its sender.
+node with the good one was down. A holder's answer did not name its sender, so whoever had been given the absent holder's port answered for it, with a disk
+that was not the recorded one, and the absent copy was counted as lost. Had the other holder come back with an old disk, that would have been believed alone, which breaks P2.
+`a_node_at_the_address_of_an_absent_holder_does_not_answer_for_it` arranges this, and the old code ends the job with the very same words.
+The ports of the one failure were not kept, so that it had this cause is an inference.
+
+We first ignored an answer that came from the other holder's disk, which left a third node believed. Naming the sender in that one reply would have left
+its siblings: a direct link was filed under the node that was dialled, and orders to move, questions about threads and notices to forget a checkpoint all went
+to whoever had the address. So the check is now in the transport's greeting, where every connection passes. A node is dialled as `name@host:port`, and
+refuses a dialler that names another node or none, so no new caller can forget it. Controllers have no names, since their addresses are their identities.

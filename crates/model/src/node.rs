@@ -23,6 +23,13 @@ pub struct NodeSpec {
     pub boot: u64,
 }
 
+impl NodeSpec {
+    /// What to dial. It reaches this node or nobody, even once another has been given the address.
+    pub fn contact(&self) -> String {
+        format!("{}@{}", self.name, self.address)
+    }
+}
+
 /// A node as the cluster knows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Member {

@@ -74,7 +74,15 @@ fn parse_cpus(text: &str) -> Result<f64, &'static str> {
         .ok_or("expected a number above zero")
 }
 
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
 impl Args {
+    pub(crate) fn name(&self) -> String {
+        self.name.clone().unwrap_or_else(host_name)
+    }
+
     pub(crate) fn link_bits_per_s(&self) -> Option<u64> {
         match self.link {
             Link::Measured => None,
@@ -88,14 +96,14 @@ impl Args {
     }
 
     pub(crate) fn spec(&self, bound: SocketAddr, cpu: Cpu, disk: u64) -> NodeSpec {
-        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let host = host_name();
         let address = if bound.ip().is_unspecified() {
             format!("{host}:{}", bound.port())
         } else {
             bound.to_string()
         };
         NodeSpec {
-            name: self.name.clone().unwrap_or_else(|| host.clone()),
+            name: self.name(),
             address: self.advertise.clone().unwrap_or(address),
             machine: self.machine.clone().unwrap_or(host),
             rack: self.rack.clone(),

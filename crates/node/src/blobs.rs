@@ -96,7 +96,7 @@ impl Library {
     }
 
     async fn copy_from_peer(&self, node: &Node, digest: Digest, least_bytes: u64) -> bool {
-        let find = Request::FindBlob(digest, node.spec.address.clone());
+        let find = Request::FindBlob(digest, node.spec.contact());
         let Some(Reply::Source(Some(source))) = node.controllers.ask_patiently(&find).await else {
             return false;
         };

@@ -83,7 +83,7 @@ impl Session {
         let Some(member) = self.roster.live(to).filter(|_| self.may_add_link(job)) else { return };
         let invitation = Invitation { job, from: self.seat.node, secret: rand::random() };
         let (address, node, handle) =
-            (member.spec.address.clone(), self.node.clone(), self.handle.clone());
+            (member.spec.contact(), self.node.clone(), self.handle.clone());
         tokio::spawn(async move {
             match node.endpoint.invite(&address, invitation).await {
                 Ok(link) => handle.post(move |session| session.add_link(to, invitation, link)),

@@ -34,7 +34,7 @@ pub fn append(node: &Node, holder: Holder, appends: Vec<(ThreadKey, Append)>) ->
 }
 
 pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>) -> Reply {
-    // Only the disk and the boot matter to the asker, which knows whom it asked.
+    // Only the disk and the boot matter to the asker, whose connection is to this node by name.
     let holder =
         Holder { node: NodeId::default(), disk: node.chains.disk_id(), boot: node.spec.boot };
     Reply::Sealed(holder, node.chains.revert(keys))

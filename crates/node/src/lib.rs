@@ -119,6 +119,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let chains = await_room(|| Chains::open(args.dir.join("chains"))).await.with_context(in_dir)?;
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
     let options = Options {
+        name: Some(args.name()),
         link_bits_per_s: args.link_bits_per_s(),
         storm_control: !args.no_storm_control,
         ..Options::default()

@@ -70,7 +70,7 @@ async fn choose_peers(node: &Node) -> Option<Vec<String>> {
         let others =
             session.roster.all_live().filter(|it| it.spec.machine != session.node.spec.machine);
         let chosen = others.choose_multiple(&mut rand::rng(), MOST_PEERS);
-        Vec::from_iter(chosen.into_iter().map(|member| member.spec.address.clone()))
+        Vec::from_iter(chosen.into_iter().map(|member| member.spec.contact()))
     });
     peers.await.filter(|peers| !peers.is_empty())
 }

@@ -240,7 +240,7 @@ impl Session {
 
     pub fn notify(&self, node: NodeId, notice: &Notice) {
         if let Some(member) = self.roster.live(node) {
-            self.node.endpoint.send(&member.spec.address, notice);
+            self.node.endpoint.send(&member.spec.contact(), notice);
         }
     }
 }

@@ -14,6 +14,8 @@ use tokio::sync::oneshot;
 
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// An endpoint with a name is reached only as `name@host:port`, and no other is reached so.
+    pub name: Option<String>,
     /// The speed of this machine's link, each way, if it is known.
     pub link_bits_per_s: Option<u64>,
     /// How many peers may be kept dialled for notices and calls.
@@ -24,7 +26,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { link_bits_per_s: None, max_connections: 1024, storm_control: true }
+        Self { name: None, link_bits_per_s: None, max_connections: 1024, storm_control: true }
     }
 }
 
@@ -67,7 +69,7 @@ impl Endpoint {
             Parts { address, pool, streams, credentials, meter, background, _running: running };
         let Parts { credentials, meter, streams, background, .. } = &parts;
         let (credentials, meter, streams) = (credentials.clone(), meter.clone(), streams.clone());
-        let listener = Listener { credentials, inbox, meter, streams, owner };
+        let listener = Listener { credentials, name: options.name, inbox, meter, streams, owner };
         background.spawn(listener.run(socket));
         Ok((Self(Arc::new(parts)), incoming))
     }

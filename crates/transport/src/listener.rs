@@ -7,7 +7,7 @@ use crate::bulk::Streams;
 use crate::error::warn_sparingly;
 use crate::inbox::Inbox;
 use crate::pace::Meter;
-use crate::tls::{self, Purpose};
+use crate::tls::{self, Name, Purpose};
 use crate::{Credentials, DirectLink, Inbound, message};
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,6 +18,7 @@ const MAX_HANDSHAKES: usize = 512;
 
 pub(crate) struct Listener {
     pub credentials: Credentials,
+    pub name: Name,
     pub inbox: Inbox,
     pub meter: Arc<Meter>,
     pub streams: Arc<Streams>,
@@ -50,7 +51,7 @@ impl Listener {
                         if oldest_first.len() == MAX_HANDSHAKES {
                             oldest_first.pop_front().inspect(AbortHandle::abort);
                         }
-                        let greeting = greet(socket, from, self.credentials.clone());
+                        let greeting = greet(socket, from, self.credentials.clone(), self.name.clone());
                         oldest_first.push_back(handshakes.spawn(greeting));
                     }
                     Err(error) => {
@@ -106,10 +107,11 @@ async fn greet(
     socket: TcpStream,
     from: SocketAddr,
     credentials: Credentials,
+    name: Name,
 ) -> Option<(tls::Channel, Purpose)> {
     let refused = |error: &io::Error| match error.kind() {
         io::ErrorKind::Unsupported => warn_sparingly(format_args!("refused {from}: {error}")),
         _ => tracing::debug!("refused {from}: {error}"),
     };
-    tls::accept(socket, &credentials).await.inspect_err(refused).ok()
+    tls::accept(socket, &credentials, name).await.inspect_err(refused).ok()
 }

@@ -6,10 +6,12 @@ use crate::support::{TestCluster, eventually, launch, programs, until};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
+    net::{Shutdown, TcpListener, TcpStream},
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     process::Command,
+    sync::Arc,
     thread,
     time::Duration,
 };
@@ -255,6 +257,48 @@ fn corrupt_pages_are_noticed_and_the_other_copy_is_used() {
     diary.kill(&[&owner, &other]);
     corrupt(&diary.chains(&other).join("heap"), 4096);
     diary.waits_for(&owner, &other);
+}
+
+/// Passes on all connections to `address`, as if whoever listens at `to` had been given it.
+fn take_address(address: &str, to: String) {
+    let listener = eventually("the address is free", || TcpListener::bind(address).ok());
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&to) else { return };
+            let (near, far) = (Arc::new(near), Arc::new(far));
+            for (from, to) in [(near.clone(), far.clone()), (far, near)] {
+                thread::spawn(move || {
+                    let _ = io::copy(&mut &*from, &mut &*to);
+                    to.shutdown(Shutdown::Both)
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn a_node_at_the_address_of_an_absent_holder_does_not_answer_for_it() {
+    let diary = Diary::start(3, 1);
+    diary.is_protected();
+    let holders = diary.cluster.running(diary.job).remove(0).holders;
+    let (good, bad) = (holders[0].as_str(), holders[1].as_str());
+    let nodes = diary.cluster.client().nodes().unwrap();
+    let absent = nodes.iter().find(|node| node.name == good).unwrap();
+    let stranger = nodes.iter().find(|node| !holders.contains(&node.name)).unwrap();
+    [good, bad].iter().for_each(|name| diary.cluster.pause(name).unwrap());
+    diary.kill(&[good, bad]);
+    take_address(&absent.address, stranger.address.clone());
+    corrupt(&diary.chains(bad).join("heap"), 4096);
+
+    diary.restart(&[bad]);
+    until("the job waits for the good copy", || {
+        let why = diary.cluster.alive(diary.job).waiting.unwrap_or_default();
+        why.contains(&format!("tidewater forget {good}"))
+    });
+    thread::sleep(TEMPTATION);
+    diary.cluster.alive(diary.job);
+    diary.restart(&[good]);
+    diary.is_protected();
 }
 
 #[test]

@@ -90,7 +90,7 @@ pub async fn arrivals(
     Path(name): Path<String>,
     Query(Since { from_serial }): Query<Since>,
 ) -> Result<Json<Vec<ArrivalInfo>>> {
-    let address = leader.decide(|state| Ok(state.address_of(state.node_id(&name)?))).await??;
+    let address = leader.decide(|state| Ok(state.contact_of(state.node_id(&name)?))).await??;
     let silent = || Error::Refused(format!("node {name} does not answer; see `tidewater nodes`"));
     let (address, request) = (address.ok_or_else(silent)?, Request::Arrivals { from_serial });
     let Ok(Reply::Arrivals(arrivals)) =

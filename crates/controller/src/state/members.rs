@@ -157,9 +157,9 @@ impl State {
     }
 
     /// `None` while the node is down.
-    pub fn address_of(&self, id: NodeId) -> Option<String> {
+    pub fn contact_of(&self, id: NodeId) -> Option<String> {
         let member = &self.nodes.get(&id)?.member;
-        member.session.map(|_| member.spec.address.clone())
+        member.session.map(|_| member.spec.contact())
     }
 
     pub fn name_of(&self, id: NodeId) -> String {

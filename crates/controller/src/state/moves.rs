@@ -95,7 +95,7 @@ impl State {
             self.remember_move_by_hand(pending);
         }
         let sources = self.by_owner(pending, most).into_iter();
-        Ok(sources.filter_map(|(node, threads)| Some((self.address_of(node)?, threads))).collect())
+        Ok(sources.filter_map(|(node, threads)| Some((self.contact_of(node)?, threads))).collect())
     }
 
     fn pin_for_administrator(&mut self, pending: &PendingMove) {

@@ -56,7 +56,7 @@ impl State {
     }
 
     fn way_to(&self, id: NodeId) -> Option<(Option<String>, String)> {
-        let address = self.address_of(id)?;
+        let address = self.contact_of(id)?;
         match &self.nodes[&id].route {
             Route::Direct => Some((None, address)),
             Route::Steward(steward) => Some((Some(steward.clone()), address)),

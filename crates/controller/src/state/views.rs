@@ -57,7 +57,7 @@ impl State {
         let mut owners = BTreeMap::new();
         let threads = self.directory.entries(job).map(|(id, entry)| {
             let node = entry.owner.map(|seat| self.name_of(seat.node));
-            if let Some(address) = entry.owner.and_then(|seat| self.address_of(seat.node)) {
+            if let Some(address) = entry.owner.and_then(|seat| self.contact_of(seat.node)) {
                 owners.extend(node.clone().map(|name| (name, address)));
             }
             let state = match entry {

@@ -257,13 +257,8 @@ impl Session {
     fn open_lane(&mut self, id: u64) {
         let convoy = self.moves.convoys.get_mut(&id).expect("the caller has it");
         let job = &self.jobs[&convoy.job].job;
-        let address = self
-            .roster
-            .get(convoy.to.node)
-            .expect("members are never forgotten")
-            .spec
-            .address
-            .clone();
+        let address =
+            self.roster.get(convoy.to.node).expect("members are never forgotten").spec.contact();
         let flow = self.jobs[&convoy.job].flow(Class::Move);
         let opening =
             Opening::Move { job: Box::new((**job).clone()), from: self.seat.node, to: convoy.to };

@@ -70,10 +70,6 @@ async fn consult(
         }
         let Some((id, reply)) = calls.next().await else { return decisions };
         let Some(Reply::Sealed(now, chains)) = reply else { continue };
-        // One holder may have taken the address of the other, which is down, and cannot speak for it.
-        if batch[0].holders.iter().any(|holder| holder.node != id && holder.disk == now.disk) {
-            continue;
-        }
         for (heard, chain) in heard.iter_mut().zip(chains) {
             let (_, testimony) =
                 heard.iter_mut().find(|(holder, _)| holder.node == id).expect("it was asked");

@@ -140,10 +140,7 @@ impl Session {
             let batch: Vec<_> = self.restores.waiting.extract_if(.., same).collect();
             let address = |holder: &Holder| {
                 let member = self.roster.get(holder.node).filter(|member| !member.forgotten)?;
-                Some((
-                    holder.node,
-                    (holder.node != self.seat.node).then(|| member.spec.address.clone()),
-                ))
+                Some((holder.node, (holder.node != self.seat.node).then(|| member.spec.contact())))
             };
             let addresses = holders.iter().filter_map(address).collect();
             let before_asking = |holder: &Holder| match self.roster.get(holder.node) {

@@ -232,9 +232,8 @@ impl Session {
 
     /// Each holder with its address, or `None` if it is this node.
     fn addresses(&self, holders: &[Holder]) -> Vec<(Holder, Option<String>)> {
-        let address = |node| {
-            self.roster.get(node).map(|member| member.spec.address.clone()).unwrap_or_default()
-        };
+        let address =
+            |node| self.roster.get(node).map(|member| member.spec.contact()).unwrap_or_default();
         holders
             .iter()
             .map(|holder| (*holder, (holder.node != self.seat.node).then(|| address(holder.node))))

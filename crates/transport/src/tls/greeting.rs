@@ -1,8 +1,12 @@
 //! Makes and accepts connections: TCP, then TLS, then one record each way.
 //!
 //! Both records start with the wire version, as four little-endian bytes. That much never changes,
-//! so any two releases can tell each other why they cannot talk. The dialler adds its [`Purpose`],
-//! and the acceptor whatever that purpose calls for.
+//! so any two releases can tell each other why they cannot talk. The dialler adds the name of whom it
+//! wants and its [`Purpose`], and the acceptor whatever that purpose calls for.
+//!
+//! Invariant: a connection to `name@host:port` is made only with the endpoint of that name, and one
+//! to `host:port` only with an endpoint that has none. Addresses pass from one process to another,
+//! and what one node says of its disk must never be taken for another's.
 
 use super::handshake::{self, Established};
 use super::{Opener, Sealer};
@@ -35,6 +39,9 @@ pub(crate) enum Purpose {
     },
     Direct(crate::Invitation),
 }
+
+/// See [`Options::name`](crate::Options::name).
+pub(crate) type Name = Option<String>;
 
 /// An authenticated connection.
 pub(crate) struct Channel {
@@ -74,7 +81,7 @@ impl Channel {
 
     /// Ends the greeting of an accepted connection.
     pub async fn welcome(&mut self, answer: &impl Serialize) -> io::Result<()> {
-        self.greet(WIRE_VERSION, answer).await
+        self.greet(WIRE_VERSION, &Ok::<_, Name>(answer)).await
     }
 }
 
@@ -93,15 +100,16 @@ async fn dial_as<Answer: DeserializeOwned>(
     own: &Credentials,
     purpose: Purpose,
 ) -> io::Result<(Channel, Answer)> {
+    let (name, to) = to.rsplit_once('@').map_or((None, to), |(name, to)| (Some(name), to));
     let mut socket = within(CONNECT_DEADLINE, "connection", connect(to)).await?;
     tune(&socket)?;
     within(HANDSHAKE_DEADLINE, "handshake", async {
         let established = handshake::as_client(&mut socket, own.trust()).await?;
         let mut channel = Channel::new(socket, established);
-        channel.greet(version, &purpose).await?;
+        channel.greet(version, &(name, purpose)).await?;
         let answer = check_version(version, channel.read_record().await?)?;
-        let answer = postcard::from_bytes(answer).map_err(invalid_data)?;
-        Ok((channel, answer))
+        let answer: Result<_, Name> = postcard::from_bytes(answer).map_err(invalid_data)?;
+        Ok((channel, answer.map_err(someone_else)?))
     })
     .await
 }
@@ -110,6 +118,7 @@ async fn dial_as<Answer: DeserializeOwned>(
 pub(crate) async fn accept(
     mut socket: TcpStream,
     own: &Credentials,
+    name: Name,
 ) -> io::Result<(Channel, Purpose)> {
     tune(&socket)?;
     within(HANDSHAKE_DEADLINE, "handshake", async {
@@ -117,7 +126,12 @@ pub(crate) async fn accept(
         let mut channel = Channel::new(socket, established);
         match check_version(WIRE_VERSION, channel.read_record().await?) {
             Ok(rest) => {
-                let purpose = postcard::from_bytes(rest).map_err(invalid_data)?;
+                let (wanted, purpose): (Name, _) =
+                    postcard::from_bytes(rest).map_err(invalid_data)?;
+                if wanted != name {
+                    channel.greet(WIRE_VERSION, &Err::<(), _>(&name)).await?;
+                    return Err(someone_else(name));
+                }
                 Ok((channel, purpose))
             }
             // Our version tells the dialler what is wrong.
@@ -125,6 +139,11 @@ pub(crate) async fn accept(
         }
     })
     .await
+}
+
+fn someone_else(name: Name) -> io::Error {
+    let name = name.as_deref().unwrap_or("a member that is no node");
+    io::Error::new(io::ErrorKind::ConnectionRefused, format!("that address now belongs to {name}"))
 }
 
 fn tune(socket: &TcpStream) -> io::Result<()> {

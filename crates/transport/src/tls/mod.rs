@@ -8,6 +8,6 @@ mod handshake;
 mod record;
 mod trust;
 
-pub(crate) use greeting::{Channel, Purpose, accept, dial};
+pub(crate) use greeting::{Channel, Name, Purpose, accept, dial};
 pub(crate) use record::{Draft, Opener, Sealer};
 pub(crate) use trust::Trust;

@@ -3,7 +3,10 @@
 use crate::bulk::{connect, exchange, noise};
 use crate::{DEADLINE, Peer, relay::Relay};
 use std::time::Duration;
-use tidewater_transport::{Authority, Endpoint, Error, Inbound, Options, Role};
+use tidewater_model::{JobId, NodeId, TenantId};
+use tidewater_transport::{
+    Authority, Class, Endpoint, Error, Flow, Inbound, Invitation, Options, Role,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
@@ -96,6 +99,27 @@ async fn a_peer_that_restarts_on_its_port_is_reached_again() {
     Peer { endpoint, incoming, address: address.clone() }.serve();
 
     assert_eq!(call().await.unwrap(), 2);
+}
+
+#[tokio::test]
+async fn nothing_reaches_a_peer_that_only_has_the_address_of_the_one_that_was_meant() {
+    let authority = Authority::generate().unwrap();
+    let named = Options { name: Some("b".into()), ..Options::default() };
+    let a = Peer::node(&authority).await;
+    let b = Peer::new(&authority, Role::Node, named).await.serve();
+    let nameless = Peer::node(&authority).await.serve();
+
+    assert_eq!(a.endpoint.call::<u64>(&format!("b@{b}"), &1_u64, DEADLINE).await.unwrap(), 2);
+    for wrong in [format!("c@{b}"), b, format!("b@{nameless}")] {
+        let refusal = a.endpoint.call::<u64>(&wrong, &1_u64, DEADLINE).await.unwrap_err();
+        assert!(refusal.to_string().contains("now belongs to"), "{refusal}");
+        let invitation = Invitation { job: JobId(1), from: NodeId(1), secret: Default::default() };
+        assert!(a.endpoint.invite(&wrong, invitation).await.is_err());
+        let (endpoint, class) = (a.endpoint.clone(), Class::Move);
+        let flow = Flow { tenant: TenantId::default(), weight: 1.0, class };
+        let opened = tokio::task::spawn_blocking(move || endpoint.open(&wrong, flow).is_ok());
+        assert!(!opened.await.unwrap());
+    }
 }
 
 #[tokio::test]

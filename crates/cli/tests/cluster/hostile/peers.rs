@@ -8,7 +8,8 @@ use tidewater_transport::{Authority, Endpoint, Options, Role};
 #[tokio::test]
 async fn a_node_obeys_only_its_own_clusters_controllers() {
     let scene = Scene::start();
-    let node = scene.cluster.client().nodes().unwrap().remove(0).address;
+    let node = scene.cluster.client().nodes().unwrap().remove(0);
+    let node = format!("{}@{}", node.name, node.address);
     let ours = Authority::load(scene.cluster.layout().dir.join("keys/authority")).unwrap();
     let answers = async |authority: &Authority, role, request| {
         let credentials = authority.issue(role, "visitor").unwrap();
