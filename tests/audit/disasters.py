@@ -15,6 +15,7 @@ def expect(what, holds, detail=""):
     print("ok  " if holds else "FAIL", what, repr(detail)[:400], flush=True)
     if not holds:
         failures.append(what)
+        client.describe()
 
 
 def detach(*args):

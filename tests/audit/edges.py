@@ -23,6 +23,7 @@ def expect(what, holds, detail=""):
     print("ok  " if holds else "FAIL", what, repr(detail)[:300], flush=True)
     if not holds:
         failures.append(what)
+        client.describe()
 
 
 def gives(status, *args, out=None):

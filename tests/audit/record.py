@@ -9,6 +9,7 @@ class Client:
         self.env = dict(os.environ, TIDEWATER_CONFIG=str(config))
         self.folder.mkdir(parents=True, exist_ok=True)
         self.history = open(self.folder / "history.jsonl", "a", buffering=1)
+        self.described = None
 
     def note(self, **event):
         self.history.write(json.dumps(dict(event, end=time.time())) + "\n")
@@ -25,7 +26,29 @@ class Client:
             (self.folder / into).write_bytes(out)
         out = "" if into else out.decode(errors="replace")
         self.note(args=args, start=start, status=status, out=out, err=err.decode(errors="replace")[-2000:])
+        if status is None and limit >= 60:
+            self.describe()
         return status, out
+
+    def describe(self):
+        """Saves what the cluster says of itself at the first sign of trouble, for `run` to show if the case fails."""
+        def ask(*args):
+            try:
+                return subprocess.run([self.binary, *args], env=self.env, capture_output=True, timeout=3, text=True).stdout
+            except subprocess.TimeoutExpired:
+                return ""
+
+        def save():
+            jobs = [job["id"] for job in json.loads(ask("jobs", "--json") or "[]") if job["ended_at"] is None]
+            with open(self.folder / "state.txt", "w") as state:
+                for args in (["nodes"], *(["threads", job] for job in jobs[:2]), ["decisions"]):
+                    lines = ask(*args).splitlines()
+                    print("\n".join(lines[-4:] if args == ["decisions"] else lines[:5]), file=state, flush=True)
+
+        if not self.described:
+            # On a thread of its own, so that the case's timing stays as it was.
+            self.described = threading.Thread(target=save)
+            self.described.start()
 
     def listing(self, *args):
         status, out = self.call(*args, "--json")

@@ -1,5 +1,6 @@
 //! The repository's own chores. It depends on next to nothing, so that it starts at once.
 
+mod excerpt;
 mod skips;
 mod test;
 mod tools;

@@ -2,10 +2,15 @@
 //!
 //! A test says so by printing `skipped: WHY`, and any other check by a line that begins `SKIPPED`.
 
+use crate::excerpt::Excerpt;
 use anyhow::{Context, Result};
 use std::{
-    io::{BufRead, BufReader},
-    process::{Command, Stdio},
+    collections::VecDeque,
+    io::{self, BufRead, BufReader},
+    process::Command,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::Duration,
 };
 
 /// Reads the output of `cargo test -- --show-output`, or of another check.
@@ -35,24 +40,54 @@ impl Reader {
     }
 }
 
-/// Returns whether the command passed, and what it skipped.
-pub fn run(command: &mut Command) -> Result<(bool, Vec<String>)> {
+#[derive(Default)]
+pub struct Outcome {
+    pub passed: bool,
+    pub skips: Vec<String>,
+    /// The end of what it said about its failures.
+    pub last_words: VecDeque<String>,
+}
+
+pub fn run(mut command: Command) -> Result<Outcome> {
     let program = command.get_program().display().to_string();
-    let mut child = command.stdout(Stdio::piped()).spawn().context(program)?;
-    let mut reader = Reader::default();
-    for line in BufReader::new(child.stdout.take().expect("it is piped")).split(b'\n') {
-        let line = String::from_utf8_lossy(&line?).into_owned();
+    let (output, input) = io::pipe()?;
+    let mut child = command.stdout(input.try_clone()?).stderr(input).spawn().context(program)?;
+    // It holds the pipe open.
+    drop(command);
+    let (mut reader, mut excerpt) = (Reader::default(), Excerpt::default());
+    let (sender, lines) = mpsc::channel();
+    thread::spawn(move || {
+        BufReader::new(output).split(b'\n').try_for_each(|line| sender.send(line))
+    });
+    loop {
+        let line = match lines.recv_timeout(Duration::from_secs(1)) {
+            Ok(line) => String::from_utf8_lossy(&line?).into_owned(),
+            Err(RecvTimeoutError::Timeout) if child.try_wait()?.is_none() => continue,
+            // A process that the command left behind may keep the pipe open for ever.
+            Err(_) => break,
+        };
         if reader.take(&line) {
             println!("{line}");
+            excerpt.take(&line);
         }
     }
     reader.skips.dedup();
-    Ok((child.wait()?.success(), reader.skips))
+    let passed = child.wait()?.success();
+    Ok(Outcome { passed, skips: reader.skips, last_words: excerpt.finish() })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_last_words_of_a_failed_command_come_from_both_its_streams() {
+        let mut command = Command::new("sh");
+        command.args(["-c", "echo out; echo error >&2; exit 1"]);
+        let outcome = run(command).unwrap();
+        assert!(!outcome.passed);
+        assert_eq!(outcome.last_words, ["out", "error"]);
+    }
 
     #[test]
     fn a_test_that_skips_is_named_and_a_failure_is_still_shown() {

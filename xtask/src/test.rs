@@ -4,7 +4,8 @@
 //! and is left out by that name, which the summary then says. It also names each test that
 //! skipped itself.
 
-use crate::{cargo, faults, root, run, skips, target_dir, tools};
+use crate::skips::{self, Outcome};
+use crate::{cargo, faults, root, run, target_dir, tools};
 use anyhow::{Result, ensure};
 use std::{fs, path::PathBuf, process::Command, time::Instant};
 
@@ -33,19 +34,29 @@ const AUDIT_MINUTES: &str = "5";
 #[derive(Default)]
 struct Summary {
     lines: Vec<String>,
-    failures: usize,
+    /// Repeated at the very end, since that may be all that is kept of a run.
+    failures: Vec<String>,
 }
 
 impl Summary {
     fn step(&mut self, name: &str, command: impl FnOnce() -> Result<Command>) {
         eprintln!("\n── {name}");
         let began = Instant::now();
-        let outcome = command().and_then(|mut it| skips::run(it.env("PATH", tools::search_path())));
-        let (passed, skipped) = outcome.inspect_err(|it| eprintln!("{it:#}")).unwrap_or_default();
-        self.failures += usize::from(!passed);
+        let outcome = command().and_then(|mut command| {
+            command.env("PATH", tools::search_path());
+            skips::run(command)
+        });
+        let Outcome { passed, skips, last_words } = outcome.unwrap_or_else(|error| Outcome {
+            last_words: [format!("{error:#}")].into(),
+            ..Outcome::default()
+        });
+        if !passed {
+            self.failures
+                .push(format!("── the end of: {name}\n{}", Vec::from(last_words).join("\n")));
+        }
         let verdict = if passed { "ok" } else { "FAILED" };
         self.lines.push(format!("{verdict:8} {name} ({} s)", began.elapsed().as_secs()));
-        skipped.iter().for_each(|what| self.skip(what));
+        skips.iter().for_each(|what| self.skip(what));
     }
 
     fn skip(&mut self, what: &str) {
@@ -94,7 +105,8 @@ pub fn run_all() -> Result<()> {
         ));
     }
     eprintln!("\n{}", summary.lines.join("\n"));
-    ensure!(summary.failures == 0, "{} of the steps failed", summary.failures);
+    summary.failures.iter().for_each(|failure| eprintln!("\n{failure}"));
+    ensure!(summary.failures.is_empty(), "{} of the steps failed", summary.failures.len());
     Ok(())
 }
 
