@@ -58,3 +58,22 @@ We first ignored an answer that came from the other holder's disk, which left a 
 its siblings: a direct link was filed under the node that was dialled, and orders to move, questions about threads and notices to forget a checkpoint all went
 to whoever had the address. So the check is now in the transport's greeting, where every connection passes. A node is dialled as `name@host:port`, and
 refuses a dialler that names another node or none, so no new caller can forget it. Controllers have no names, since their addresses are their identities.
+
+## A move that was refused for ever, and a thread that never ran
+
+The audit's `big_mail` moves two ranks without pause while they swap messages of 200 MiB, on nodes of 2 GiB. It hung once in CI. Run two to four at a time
+on five VMs of 8 cores, it failed 8 times in 30. We suspected a restore that found no room, since the job had said that it was being restored. That was wrong: in
+every failure that we reproduced a thread was `moving`, its source's worker used all the CPU that it was allowed, and one `move` command had been under way for a minute.
+
+A destination had just begun to [reserve room for arriving mail](node-memory.md), piece by piece. With the other rank there it had none, so it declined the move and sent its
+reason. The directory's word of the decline reached the source first, since the source was still writing 400 MB of mail and not listening. So the reason was dropped, and the
+controller took the move for one that was merely early and asked again. Each try packed the mail anew, at the tenant's cost, which left the thread no CPU with which to get rid of it.
+
+| option | verdict |
+|---|---|
+| Only deliver the reason | A client or a planner that asks again starves the thread all the same. |
+| Rest a thread after a failed move | The right length depends on its CPU rate, and a rest after a move to a dead node would slow a handover. |
+| **Say in the offer how much mail there is** | A refusal then costs nothing, has no decline to race with, and two arrivals cannot each take half the room that they need. |
+
+The worker reports a thread's mail whenever it has changed by 8 MiB. Mail beyond the offer is still reserved by the piece, and the source now listens between pieces.
+`a_node_with_no_room_for_a_threads_mail_says_so_before_any_is_packed` hangs on the old code.

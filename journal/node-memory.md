@@ -20,7 +20,7 @@ count for a node and its workers every millisecond. With large messages it was f
 | A checkpoint's buffer of pages: up to 128 MiB, ten at once | Taken from free memory. With none, the thread stays stopped while its pages are written. |
 | A record with all its thread's mail, read whole by the node that stores it | Written to the disk as it arrives. |
 | The same record, read whole by each scrub and each warm move | Read only for a restore. |
-| Mail that arrives with a thread | Reserved piece by piece. The move is refused if it does not fit. |
+| Mail that arrives with a thread | Named in the offer and reserved then. The move is refused if it does not fit. |
 | The two copies of mail that a capture makes | Kept spare, as below. |
 
 The reserve comes off the capacity that the controller is told of. Reporting it as used would have been as true, but then the largest

@@ -92,6 +92,7 @@ impl Session {
             Event::Reached { round, log_end } => copy.wishes.agent.on_reached(round, log_end),
             Event::WantRound { after } => copy.wishes.agent.on_want_round(after),
             Event::Stopped => copy.wishes.stopped = true,
+            Event::Mail { bytes } => copy.mail_bytes = bytes,
             Event::Shrunk { charge_bytes } => self.shrink_charge(key, charge_bytes),
             Event::Spawn { ordinal, child } => {
                 if child.rank().is_some() || copy.wishes.children.len() > BACKLOG_CHILDREN {

@@ -109,6 +109,10 @@ impl Session {
         self.free_bytes().saturating_sub(self.overhead.copies_of_mail_bytes)
     }
 
+    pub fn soon_unneeded_bytes(&self) -> u64 {
+        self.soon_free_bytes().saturating_sub(self.overhead.copies_of_mail_bytes)
+    }
+
     /// What will be free without anything having to move.
     pub fn soon_free_bytes(&self) -> u64 {
         self.node.spec.memory_bytes - self.used_bytes()

@@ -51,6 +51,8 @@ pub struct LocalCopy {
     pub child_numbers: (Range<u64>, u64),
     /// Mail that came while the thread could not take it.
     pub parked: Vec<Packet>,
+    /// About how much mail it holds, by its worker's word.
+    pub mail_bytes: u64,
     /// Its mail has been packed here before, so its records for moves may leave some out.
     pub has_luggage: bool,
     /// Room for the mail that has come ahead of it, until it runs.
@@ -87,6 +89,7 @@ impl LocalCopy {
             freezes: VecDeque::new(),
             wishes: Wishes::default(),
             parked: Vec::new(),
+            mail_bytes: 0,
             has_luggage: false,
             mail_leases: Vec::new(),
             saving: Default::default(),

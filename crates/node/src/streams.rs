@@ -47,6 +47,8 @@ pub struct Offer {
     pub epoch: Epoch,
     pub extents: Vec<Extent>,
     pub charge_bytes: u64,
+    /// About how much mail will be sent ahead of it.
+    pub mail_bytes: u64,
     pub history: History,
     /// Pages that have not changed since `history.base`, if the destination holds that checkpoint.
     pub unchanged: PageSet,

@@ -3,7 +3,7 @@
 use crate::support::{
     TestCluster, launch,
     programs::{behave, compiled, rust},
-    system::status_number,
+    system::{page_faults, status_number},
     until,
 };
 use std::{
@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 use tidewater_client::Launch;
+use tidewater_model::PAGE_BYTES;
 
 const MIB: u64 = 1 << 20;
 
@@ -105,6 +106,30 @@ fn mail_and_its_checkpoints_stay_within_a_nodes_memory() {
         assert!(peaks.iter().all(|&peak| peak <= DECLARED_BYTES), "the nodes held {peaks:?}");
         assert_eq!(cluster.threads_restored(), 0);
     }
+}
+
+/// Packing the mail for each try would take all the worker's CPU, and the thread would never run.
+#[test]
+fn a_node_with_no_room_for_a_threads_mail_says_so_before_any_is_packed() {
+    let cluster = TestCluster::with(3, |layout| layout.nodes[0].memory_bytes = 400 * MIB);
+    cluster.tidewater("drain node-0").ok();
+    let job =
+        cluster.submit(&Launch { checkpoint_every: None, ..launch(&rust("unread"), 2, &["200"]) });
+    cluster.lines(job, 1);
+    let go = |to: &str| cluster.spawn(&format!("move {job} --rank 0 --to {to}"));
+    go("node-1").finish().ok();
+    cluster.tidewater("undrain node-0").ok();
+
+    let workers = cluster.workers("node-1");
+    let faults = || workers.iter().map(|&pid| page_faults(pid)).sum::<u64>();
+    let before = faults();
+    for _ in 0..20 {
+        go("node-0").finish().refused(&["node-0", "no room for thread 0's mail"]);
+    }
+    let copies = (faults() - before) * PAGE_BYTES / (200 * MIB);
+    assert!(copies < 5, "the worker copied the mail {copies} times");
+    go("node-2").finish().ok();
+    assert_eq!(cluster.threads_restored(), 0);
 }
 
 #[test]

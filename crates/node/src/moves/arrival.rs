@@ -3,6 +3,7 @@
 use super::ARRIVALS_KEPT;
 use super::receive::Receipts;
 use crate::errand::{Errand, Kind, Waiting};
+use crate::overhead::MAIL_COPIES;
 use crate::session::Session;
 use crate::streams::{Offer, Receipt, Release};
 use std::ops::Range;
@@ -89,12 +90,19 @@ impl Session {
                 key.thread
             )));
         }
+        let mail_cost_bytes = offer.mail_bytes * MAIL_COPIES;
+        let fits = |free_bytes: u64| {
+            offer.mail_bytes == 0 || offer.charge_bytes + mail_cost_bytes <= free_bytes
+        };
+        if !fits(self.soon_unneeded_bytes()) {
+            return Err(Some(self.no_room_for_mail(key)));
+        }
         // With a rival for its addresses, one of the two is stale, and time will tell which.
         let contested = self
             .jobs
             .get(&job.id)
             .is_some_and(|hosted| !hosted.claims.rivals(key.thread, &offer.extents).is_empty());
-        let is_early = offer.charge_bytes > self.free_bytes();
+        let is_early = offer.charge_bytes > self.free_bytes() || !fits(self.unneeded_bytes());
         if to != self.seat || contested || is_early || self.has_ended(job.id) {
             return Err(None);
         }
@@ -106,20 +114,23 @@ impl Session {
         self.evict(key);
         self.hand_over_quota(key);
         self.set_charge(key, offer.charge_bytes);
+        let lease = self.lease_for_arriving_mail(offer.mail_bytes);
+        self.thread(key).copy.mail_leases.extend(lease.filter(|lease| lease.bytes > 0));
         self.claim_extents(key, offer.extents.clone());
         Ok(self.begin_errand(key, Kind::Arrival))
     }
 
-    /// An offer does not say how much mail its thread has, so room is found as each piece comes.
+    /// For mail beyond what the offer foresaw.
     pub(super) fn reserve_for_mail(&mut self, key: ThreadKey, bytes: u64) -> Result<(), String> {
-        let lease = self.lease_for_arriving_mail(bytes).ok_or_else(|| {
-            let (name, thread) = (&self.node.spec.name, key.thread);
-            format!(
-                "{name} is full: it has no room for thread {thread}'s mail; choose another node"
-            )
-        })?;
+        let lease =
+            self.lease_for_arriving_mail(bytes).ok_or_else(|| self.no_room_for_mail(key))?;
         self.thread(key).copy.mail_leases.push(lease);
         Ok(())
+    }
+
+    fn no_room_for_mail(&self, key: ThreadKey) -> String {
+        let (name, thread) = (&self.node.spec.name, key.thread);
+        format!("{name} is full: it has no room for thread {thread}'s mail; choose another node")
     }
 
     pub(super) fn land(

@@ -10,6 +10,7 @@ use crate::streams::{Effects, Offer};
 use tidewater_model::{NodeId, PageSet, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::entry::{Op, Seat};
+use tidewater_protocol::wire::worker::MAIL_REPORT_BYTES;
 
 impl Session {
     pub(super) fn begin_departure(&mut self, key: ThreadKey, to: Seat) -> Cargo {
@@ -19,6 +20,7 @@ impl Session {
         self.moves.note_traffic();
         self.node.loader.stand_aside();
         let errand = self.begin_errand(key, Kind::Departure);
+        let mail_bytes = self.mail_to_offer(key);
         let thread = self.thread(key);
         let intend = thread.custody.leave(to);
         let copy = &thread.copy;
@@ -27,12 +29,24 @@ impl Session {
             epoch: thread.custody.epoch(),
             extents: copy.extents.clone(),
             charge_bytes: copy.charge_bytes,
+            mail_bytes,
             history: copy.keeper.history(),
             unchanged: PageSet::default(),
         };
         let warm = copy.warm_nodes().any(|node| node == to.node);
         self.petition(key, intend);
         Cargo { errand, offer, warm }
+    }
+
+    /// It errs on the high side, so that a refusal comes before the mail is packed and not after. The
+    /// worker is believed only as far as the kernel agrees, or it could make its thread fit nowhere.
+    fn mail_to_offer(&mut self, key: ThreadKey) -> u64 {
+        let reported_bytes = self.thread(key).copy.mail_bytes;
+        if reported_bytes <= MAIL_REPORT_BYTES {
+            return 0;
+        }
+        let held_bytes = self.worker(key.job).map_or(0, |worker| worker.process.footprint_bytes());
+        reported_bytes.min(held_bytes) + MAIL_REPORT_BYTES
     }
 
     pub fn wake_if_intent_recorded(&mut self, key: ThreadKey) {

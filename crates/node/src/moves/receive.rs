@@ -45,6 +45,8 @@ struct Arriving {
     pages: Destination,
     /// The mail that has come ahead of its record.
     luggage_bytes: u64,
+    /// How much of that has room already. A little fits in what every worker has for nothing.
+    foreseen_mail_bytes: u64,
     turn: Option<Turn>,
 }
 
@@ -189,6 +191,7 @@ impl Lane<'_> {
                     replica: replica.clone(),
                     pages: Destination::default(),
                     luggage_bytes: 0,
+                    foreseen_mail_bytes: offer.mail_bytes.max(CHUNK_BYTES),
                     turn: None,
                 };
                 self.arriving.insert(offer.thread, arriving);
@@ -204,8 +207,7 @@ impl Lane<'_> {
         let arriving = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
         arriving.luggage_bytes += bytes.len() as u64;
         let len = bytes.len() as u64;
-        // A little mail fits in what every worker has for nothing.
-        if arriving.luggage_bytes > CHUNK_BYTES
+        if arriving.luggage_bytes > arriving.foreseen_mail_bytes
             && let Err(why) = arriving.errand.query(move |it, key| it.reserve_for_mail(key, len))?
         {
             arriving.errand.post(Session::lose);

@@ -158,6 +158,10 @@ impl Lane<'_> {
             if piece.is_empty() {
                 return Ok(bytes);
             }
+            self.catch_up()?;
+            if !self.offered.contains_key(&errand.key.thread) {
+                return Err(Halt::Thread);
+            }
         }
     }
 

@@ -14,6 +14,9 @@ use std::ops::Range;
 use std::time::Duration;
 use tidewater_model::{Epoch, Exit, Extent, PageSet, ThreadId};
 
+/// The grain of [`Event::Mail`]. It is coarse, so that a stream of messages seldom wakes the node.
+pub const MAIL_REPORT_BYTES: u64 = 8 << 20;
+
 /// Mail between two threads of a job. Nodes route it, and may drop, repeat or reorder it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packet {
@@ -176,6 +179,10 @@ pub enum Event {
     /// The thread's charge has fallen to this.
     Shrunk {
         charge_bytes: u64,
+    },
+    /// The thread's mail has come to this, and stays within [`MAIL_REPORT_BYTES`] of it until the next.
+    Mail {
+        bytes: u64,
     },
     /// Record this child. The log that grants it is safe.
     Spawn {

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use tidewater_model::ThreadId;
 use tidewater_protocol::thread_io::Effects;
-use tidewater_protocol::wire::worker::{Command, FromWorker, Packet, ToWorker};
+use tidewater_protocol::wire::worker::{
+    Command, Event, FromWorker, MAIL_REPORT_BYTES, Packet, ToWorker,
+};
 
 const LINK_BURST: u32 = 8;
 
@@ -194,7 +196,7 @@ impl Courier {
             self.has_news = true;
         }
         self.set_timer(slot.id, seat);
-        self.publish_load(seat);
+        self.publish_load(slot.id, seat);
     }
 
     fn route(&mut self, sender: &Arc<Slot>, packet: Packet) {
@@ -227,7 +229,7 @@ impl Courier {
         }
     }
 
-    fn publish_load(&mut self, seat: &mut Seat) {
+    fn publish_load(&mut self, id: ThreadId, seat: &mut Seat) {
         let (page, runnable) = (self.world.page, seat.wants_cpu());
         if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
             self.world.queue.count_runnable(runnable, self.fx.now);
@@ -239,6 +241,11 @@ impl Courier {
             Occupant::Thread(thread) => (thread.io.mail_bytes(), mem::take(&mut thread.progress)),
             _ => (0, 0),
         };
+        if mail_bytes.abs_diff(seat.reported_mail_bytes) > MAIL_REPORT_BYTES {
+            seat.reported_mail_bytes = mail_bytes;
+            self.world.uplink.push(&FromWorker::Thread(id, Event::Mail { bytes: mail_bytes }));
+            self.has_news = true;
+        }
         // Reported coarsely, or every message would contend for this line.
         const GRAIN_BYTES: u64 = 4096;
         let mail_bytes = mail_bytes / GRAIN_BYTES * GRAIN_BYTES;

@@ -83,6 +83,8 @@ pub struct Seat {
     /// What it has contributed to the shared page.
     pub counted_runnable: bool,
     pub counted_mail_bytes: u64,
+    /// What the node was last told of its mail.
+    pub reported_mail_bytes: u64,
     pub stopwatch: Stopwatch,
 }
 
@@ -221,7 +223,7 @@ impl Seat {
 
     /// Frees any thread, and returns the memory that was prepared for the next, or else none.
     fn vacate(&mut self, world: &'static World) -> Backing {
-        (self.frozen, self.blocked) = (None, false);
+        (self.frozen, self.blocked, self.reported_mail_bytes) = (None, false, 0);
         world.page.thread_times.release(&mut self.stopwatch);
         match mem::take(&mut self.occupant) {
             Occupant::Expected(backing) => backing,

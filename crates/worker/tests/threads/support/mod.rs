@@ -252,7 +252,7 @@ impl Rig {
             Event::Exited { exit, .. } => return seen.exit = Some(exit),
             // The thread asks again wherever it lands.
             _ if seen.moving || seen.place != place => return,
-            Event::Drained => return,
+            Event::Drained | Event::Mail { .. } => return,
             Event::Reached { .. } | Event::WantRound { .. } => panic!("no job is coupled here"),
             Event::Stopped => panic!("no thread is stopped here"),
             Event::Need(Need::Files) => vec![Command::FilesRecorded],
