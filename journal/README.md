@@ -11,7 +11,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [The thread model](thread-model.md) | Each thread is a private instance of a whole static executable, so any program can be moved at any instruction. |
 | [Addresses](address-scheme.md) | Each job has the whole address space, and a thread asks the directory for more of it as it grows. |
 | [Isolation](isolation.md) | A node believes the kernel's accounting, and never what a worker says of itself. |
-| [A node's memory](node-memory.md) | What a node declares covers its own overhead, and what can wait gets only memory that copies of mail will not need. |
+| [A node's memory](node-memory.md) | What a node declares covers its own overhead, and records are passed on in parts, so that mail is never in memory twice. |
 | [MPI](mpi.md) | Sends are eager, on one stream for each pair of ranks, so that most receives need no log. |
 
 ## The promises

@@ -1,7 +1,7 @@
 # A node's memory
 
 A node used to hand all the memory that it declared to threads, and took its own on top. It now keeps a reserve, counts what passes
-it, and gives whatever can wait only memory that copies of mail will not need. One case can still pass the limit, and the end says which.
+it, and passes records on in parts, so that mail is in memory only once. The end says what is still not counted.
 
 ## The problem
 
@@ -19,22 +19,33 @@ count for a node and its workers every millisecond. With large messages it was f
 | A thread that had left, until its worker unmapped it or died | Counted until the worker says so, or its socket closes. |
 | A checkpoint's buffer of pages: up to 128 MiB, ten at once | Taken from free memory. With none, the thread stays stopped while its pages are written. |
 | A record with all its thread's mail, read whole by the node that stores it | Written to the disk as it arrives. |
-| The same record, read whole by each scrub and each warm move | Read only for a restore. |
+| The same record, read whole by each scrub and each warm move | Read only for a restore, and then in parts. |
 | Mail that arrives with a thread | Named in the offer and reserved then. The move is refused if it does not fit. |
-| The two copies of mail that a capture makes | Kept spare, as below. |
+| The two copies of mail that a capture made, and the two that a landing made | Gone, as below. |
+| Mail in a checkpoint that is being restored | Reserved before it is read. |
+| The half of its room again that a worker may take in from others | Counted as used. |
 
 The reserve comes off the capacity that the controller is told of. Reporting it as used would have been as true, but then the largest
 thread that fits, and the room on an empty node, would both have been guesses.
 
-## Copies of mail: a hard reservation lost
+## Copies of mail: two reservations lost to making no copies
 
-While a thread is captured its mail exists three times, and a worker may hold half as much again as its room. So a room can cost
-4.5 times its size. We first counted all of that as used. Two of eight runs of the mail test were then still going after 130 s, where the others took
-under 60. Our reading is that the reservation took the memory which a stuck room needs to break its deadlock. Two more runs reached 400 MiB
-anyway, which led us to the records that scrubs and warm moves read.
+While a thread was captured its mail existed three times: in its mailbox, in its record, and in the node. A worker may also hold half as
+much again as its room, so a room could cost 4.5 times its size.
 
-So the reservation is soft. What can be done without (more room for mail, a buffer of pages, an arrival with mail) gets only what is free beyond
-it. What cannot (an allocation, whose refusal is final, and the least room that lets a message pass) may take it.
+| option | result |
+|---|---|
+| Count all of that as used | Two of eight runs of the mail test were still going after 130 s, where the others took under 60. Our reading is that the reservation took the memory which a stuck room needs to break its deadlock. |
+| Keep it spare, but let an allocation or a stuck room take it | The tests passed, but one large message still broke the limit: a node of 600 MiB held 710 while it saved a message of 230. Such a thread could not be moved to an empty node of that size either. |
+| **Pass the record on in parts** | The same thread is saved, moved and restored within 600 MiB. The audit's `big_mail` takes 29 to 38 s, where `5a8c8f8` took 67 to 85 beside it on the same crowded VM. |
+
+A record is now the payloads of the thread's messages and then all the rest (`worker::record`). A capture shares the payloads with the thread, which costs nothing
+since they never change, and encodes 512 KiB whenever the node has passed a part on. A payload that the thread lets go of meanwhile still counts against
+its room. A worker that receives a record decodes each part as it comes. The node reads a large record from its disk twice for a restore,
+because the one checksum covers all of it, and a rotten charge in its first bytes would have the thread wait for room that no node has.
+
+A thread arrives with its mail whatever the room, so that mail counts as overhead at first. The worker then asks for room for it. We
+missed that this counted it twice, until the planner moved a thread away from a node on which it fitted. Room for mail that is already there is now free.
 
 ## A step ahead is never waited for
 
@@ -43,7 +54,6 @@ threads moved, although what it needed was there. It now refuses at once, and th
 
 ## What is left
 
-- If allocations fill a node after its rooms have grown, or one message is over a third of what is free, a capture can pass the limit while it
-  lasts. Streaming records out of the worker would remove both copies, and is the real cure.
-- A room for mail now grows to about a fifth of a node's free memory, where it grew to half. On a tight node senders wait for checkpoints sooner.
-- A restore reads its record whole, and nothing reserves memory for that. Pages of programs and inputs are the kernel's cache, and are not counted.
+- What a record says about each message is still copied whole, and so are payloads of under 16 bytes. For mail of such tiny messages that is up to half its size, for a moment.
+- A room that cannot wait gets the least that it needs even if its margin is not free, since the alternative is a deadlock. Mail from others can then pass the limit by up to that margin.
+- A restore holds the thread's log whole, which is at most 128 MiB and usually a few KB. Pages of programs and inputs are the kernel's cache, and are not counted.

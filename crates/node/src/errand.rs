@@ -6,7 +6,9 @@
 //! lands in a thread that has since been restored at the same addresses.
 
 use crate::lazy::Unloaded;
+use crate::record::Import;
 use crate::session::{Handle, Session};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -69,6 +71,7 @@ pub struct Duty {
     pub ticket: u64,
     pub kind: Kind,
     pub waiting: Option<Waiting>,
+    pub import: Import,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,6 +88,8 @@ pub enum Waiting {
     Files(Vec<Extent>, mpsc::Sender<()>),
     Prepared(mpsc::Sender<()>),
     Frozen(mpsc::Sender<Capture>),
+    /// The next part of the captured record.
+    Part(mpsc::Sender<Bytes>),
     Intent(mpsc::Sender<()>),
     /// The worker's word that a landed thread runs.
     Landing(mpsc::Sender<()>),
@@ -127,17 +132,25 @@ impl Errand {
         &self,
         ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
     ) -> Result<T, CalledOff> {
+        self.wait_longer(&mut 0, ask)
+    }
+
+    /// As [`Errand::wait`], for one of several answers that share a deadline.
+    pub fn wait_longer<T: Send + 'static>(
+        &self,
+        waited_s: &mut u32,
+        ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
+    ) -> Result<T, CalledOff> {
         let (answer, answered) = mpsc::channel();
         self.post(move |session, key| ask(session, key, answer));
-        let mut waited_s = 0;
         loop {
             match answered.recv_timeout(Duration::from_secs(1)) {
                 Ok(value) => return Ok(value),
                 Err(RecvTimeoutError::Disconnected) => return Err(CalledOff),
                 Err(RecvTimeoutError::Timeout) => {
                     let at_worker = self.query_is_waiting_for_worker();
-                    waited_s = if at_worker { waited_s + 1 } else { 0 };
-                    if waited_s == WORKER_DEADLINE_S {
+                    *waited_s = if at_worker { *waited_s + 1 } else { 0 };
+                    if *waited_s == WORKER_DEADLINE_S {
                         self.post(|session, key| {
                             session.kill_worker(key.job, "did not answer in time")
                         });
@@ -154,7 +167,12 @@ impl Errand {
                 && session.duty(key, ticket).is_some_and(|duty| {
                     matches!(
                         duty.waiting,
-                        Some(Waiting::Prepared(_) | Waiting::Frozen(_) | Waiting::Landing(_))
+                        Some(
+                            Waiting::Prepared(_)
+                                | Waiting::Frozen(_)
+                                | Waiting::Part(_)
+                                | Waiting::Landing(_)
+                        )
                     )
                 })
         };
@@ -181,6 +199,7 @@ impl Errand {
         let ticket = self.ticket;
         self.wait(move |session, key, answer| {
             session.await_on(key, Waiting::Frozen(answer));
+            session.duty(key, ticket).expect("the errand is on").import = Import::Asked;
             let copy = &mut session.thread(key).copy;
             copy.frozen = Some(purpose);
             copy.freezes.push_back((ticket, purpose));
@@ -258,7 +277,7 @@ impl Session {
         let (ticket, session) = (self.serial(), self.handle.clone());
         let copy = &mut self.thread(key).copy;
         assert!(copy.duty.is_none(), "a thread has one errand at a time");
-        copy.duty = Some(Duty { ticket, kind, waiting: None });
+        copy.duty = Some(Duty { ticket, kind, waiting: None, import: Import::Idle });
         copy.tracker.lock().ticket = ticket;
         Errand { key, ticket, session, tracker: copy.tracker.clone() }
     }
@@ -267,7 +286,9 @@ impl Session {
     pub fn end_errand(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
         thread.revoke_pages();
-        thread.copy.duty = None;
+        if thread.copy.duty.take().is_some_and(|duty| duty.import.is_open()) {
+            self.command(key, Command::DropCapture);
+        }
         self.thaw(key);
         self.stir(key);
     }

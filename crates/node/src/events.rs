@@ -5,6 +5,7 @@
 
 use crate::errand::Waiting;
 use crate::output;
+use crate::record::Import;
 use crate::resident::LocalCopy;
 use crate::session::Session;
 use crate::warden::Dropping;
@@ -64,6 +65,7 @@ impl Session {
         match event {
             Event::Prepared => self.on_prepared(key),
             Event::Frozen(capture) => return self.on_frozen(key, capture),
+            Event::Part(part) => return self.on_part(key, part),
             Event::Broken(reason) if !live => {
                 tracing::warn!("thread {key} cannot be put into its worker: {reason}");
                 self.lose(key);
@@ -129,6 +131,7 @@ impl Session {
     fn on_started(&mut self, key: ThreadKey, charge_bytes: u64, children: u64) {
         self.attach_memory(key);
         self.begin_loading(key);
+        self.count_landed_mail(key);
         let thread = self.thread(key);
         thread.copy.started = true;
         if thread.copy.arrival.is_some() {
@@ -147,6 +150,11 @@ impl Session {
     }
 
     fn on_frozen(&mut self, key: ThreadKey, capture: Capture) -> Result<(), &'static str> {
+        // The record will take room on disks, and an honest one is no larger than its worker.
+        let process = &self.worker(key.job).expect("it has just spoken").process;
+        if capture.rest_bytes > 0 && capture.rest_bytes / 2 > process.footprint_bytes() {
+            return Err("captured a thread with more mail than it has");
+        }
         let copy = &mut self.thread(key).copy;
         let (ticket, purpose) = copy.freezes.pop_front().ok_or("froze a thread unasked")?;
         if copy.logged.as_ref().is_some_and(|logged| capture.log_end < logged.end) {
@@ -161,6 +169,7 @@ impl Session {
         if let Some(duty) = self.duty(key, ticket)
             && let Some(Waiting::Frozen(answer)) = duty.waiting.take()
         {
+            duty.import = Import::Streaming { parts: [].into(), left_bytes: capture.rest_bytes };
             if purpose == Purpose::Checkpoint {
                 self.thread(key).copy.note_capture(&capture);
             }

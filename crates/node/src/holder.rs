@@ -7,6 +7,7 @@
 use crate::Node;
 use crate::errand::CHUNK_BYTES;
 use crate::streams::{Committed, Deposit, Head, chunk_buffer, read_pages};
+use bytes::Bytes;
 use std::io;
 use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Append, Refusal, Stamp};
@@ -65,15 +66,9 @@ impl Intake {
     pub fn take(&mut self, deposit: &Deposit, bytes: &[u8]) {
         match deposit {
             Deposit::Begin(key, save) => self.open = Some((*key, self.chains.begin(*key, *save))),
-            Deposit::Pages(pages) => {
-                if let Some((_, state)) = &mut self.open
-                    && let Ok(saving) = state
-                    && let Err(refusal) = saving.write(pages, bytes)
-                {
-                    *state = Err(refusal);
-                }
-            }
-            Deposit::Finish { record, present, log_from, .. } => match self.open.take() {
+            Deposit::Pages(pages) => self.write(|saving| saving.write(pages, bytes)),
+            Deposit::Part(part) => self.write(|saving| saving.write_record(part)),
+            Deposit::Finish { record, present, log_from } => match self.open.take() {
                 Some((key, Ok(saving))) => self
                     .finished
                     .push((key, saving.finish(record.clone(), present.clone(), *log_from))),
@@ -84,11 +79,10 @@ impl Intake {
         }
     }
 
-    /// Takes part of the record, ahead of `Deposit::Finish`.
-    fn take_record(&mut self, part: &[u8]) {
+    fn write(&mut self, write: impl FnOnce(&mut Saving) -> Result<(), Refusal>) {
         if let Some((_, state)) = &mut self.open
             && let Ok(saving) = state
-            && let Err(refusal) = saving.write_record(part)
+            && let Err(refusal) = write(saving)
         {
             *state = Err(refusal);
         }
@@ -114,15 +108,6 @@ pub fn take_saves(
     let (mut intake, mut buffer) = (Intake::new(node.chains.clone()), chunk_buffer());
     loop {
         let deposit = reader.recv()?;
-        if let Deposit::Finish { record_bytes, .. } = &deposit {
-            // It has all the thread's mail, for which this node may have no room.
-            let record_bytes = *record_bytes as u64;
-            for at in (0..record_bytes).step_by(CHUNK_BYTES as usize) {
-                let part = &mut buffer[..CHUNK_BYTES.min(record_bytes - at) as usize];
-                reader.read_exact(part)?;
-                intake.take_record(part);
-            }
-        }
         match &deposit {
             Deposit::Commit => break,
             Deposit::Pages(pages) => {
@@ -143,9 +128,25 @@ pub fn open(node: &Node, key: ThreadKey, is_it: impl FnOnce(Stamp) -> bool) -> O
     node.chains.open_checkpoint(key).ok()?.filter(|checkpoint| is_it(checkpoint.stamp()))
 }
 
-/// `None` if the record is corrupt.
+/// `None` if the record is corrupt. All of it is checked, since a restore acts on its first bytes.
 pub fn head(checkpoint: &Checkpoint) -> Option<Head> {
-    Some(Head { record: checkpoint.record().ok()?, present: checkpoint.present().clone() })
+    let (mut first, mut record_bytes) = (None, 0);
+    let note = |part: &[u8]| {
+        first.get_or_insert_with(|| Bytes::copy_from_slice(part));
+        record_bytes += part.len() as u64;
+    };
+    checkpoint.scan_record(note).ok()?;
+    Some(Head { record: first?, record_bytes, present: checkpoint.present().clone() })
+}
+
+/// Shows `sink` the record's parts, none of them empty. Returns whether they may be believed.
+pub fn scan_record(checkpoint: &Checkpoint, mut sink: impl FnMut(Bytes)) -> bool {
+    let copy = |part: &[u8]| {
+        if !part.is_empty() {
+            sink(Bytes::copy_from_slice(part));
+        }
+    };
+    checkpoint.scan_record(copy).is_ok()
 }
 
 /// Reads one chunk into the front of `buffer`, unless it is corrupt.
@@ -172,7 +173,19 @@ pub fn give_checkpoints(
         let checkpoint = open(node, key, |held| held == stamp);
         let head = checkpoint.as_ref().and_then(head);
         writer.send(&head)?;
-        let (Some(checkpoint), Some(_)) = (checkpoint, head) else { continue };
+        let (Some(checkpoint), Some(head)) = (checkpoint, head) else { continue };
+        if !head.is_whole() {
+            let mut sent = Ok(());
+            let is_sound = scan_record(&checkpoint, |part| {
+                if sent.is_ok() {
+                    sent = writer.send(&Some(part));
+                }
+            });
+            sent.and_then(|()| writer.send(&is_sound.then(Bytes::new)))?;
+            if !is_sound {
+                continue;
+            }
+        }
         for pages in checkpoint.present().chunks(CHUNK_BYTES) {
             let bytes = read(&checkpoint, &pages, &mut buffer);
             writer.send(&bytes.is_some())?;

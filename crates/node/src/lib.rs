@@ -45,6 +45,7 @@ mod moves;
 mod output;
 mod overhead;
 mod quota;
+mod record;
 mod recoveries;
 mod report;
 mod resident;

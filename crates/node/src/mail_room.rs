@@ -6,9 +6,8 @@
 //!
 //! A sender could wait, but an allocation that is refused is lost. So a worker's room grows only
 //! while as much again stays free, in the quota and on the node, unless its threads are stuck.
-//! On the node it also needs memory for the copies that checkpoints and moves make of it.
+//! On the node it also needs a *margin* of half as much again, which mail from other workers may fill.
 
-use crate::overhead::mail_cost_bytes;
 use crate::session::Session;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
@@ -65,12 +64,14 @@ impl Growth {
         self.matched_bytes.map_or(bytes, |matched| matched + 2 * bytes)
     }
 
-    /// As [`Growth::within`], for a node's memory, which must also hold the copies. A room that cannot
-    /// wait gets the least that it needs even without them, since the alternative is a deadlock.
-    fn within_node(self, session: &Session) -> u64 {
-        let steps = session.unneeded_bytes() / mail_cost_bytes(STEP_BYTES);
+    /// As [`Growth::within`], for a node's memory, which must also hold the margin. A room that cannot
+    /// wait gets the least that it needs even without that, since the alternative is a deadlock.
+    fn within_node(self, session: &Session, job: JobId) -> u64 {
+        let free_bytes = session.free_bytes();
         let needed_bytes = if self.matched_bytes.is_none() { self.least_bytes } else { 0 };
-        (steps * STEP_BYTES).max(needed_bytes).min(self.within(session.free_bytes()))
+        let held_bytes = session.mail_beyond_room_bytes(job);
+        let least_bytes = needed_bytes.min(held_bytes + free_bytes).max(held_bytes);
+        self.within(free_bytes / 3 * 2).max(least_bytes.min(self.most_bytes))
     }
 
     fn within(self, free_bytes: u64) -> u64 {
@@ -101,8 +102,12 @@ impl Room {
         FREE_BYTES + self.charged_bytes
     }
 
+    pub fn margin_bytes(&self) -> u64 {
+        self.charged_bytes / 2
+    }
+
     /// What the worker cannot do without.
-    pub fn lacking_bytes(&self) -> u64 {
+    fn lacking_bytes(&self) -> u64 {
         self.want.map_or(0, |(want, _)| want.total_bytes.saturating_sub(self.bytes()))
     }
 }
@@ -110,6 +115,20 @@ impl Room {
 impl Session {
     fn room(&mut self, job: JobId) -> Option<&mut Room> {
         Some(&mut self.jobs.get_mut(&job)?.worker.as_mut()?.mail_room)
+    }
+
+    /// Threads arrive with their mail whatever the room. The node has counted that as overhead, so
+    /// room for it takes no more memory. The worker is believed only as far as the kernel agrees.
+    fn mail_beyond_room_bytes(&self, job: JobId) -> u64 {
+        let Some(worker) = self.worker(job) else { return 0 };
+        let bytes = worker.process.load().mail_bytes.saturating_sub(worker.mail_room.bytes());
+        bytes.min(worker.scales.uncharged_bytes).min(self.overhead.beyond_reserve_bytes)
+    }
+
+    /// How much more of the node's memory the job's mail cannot do without.
+    pub fn mail_shortfall_bytes(&self, job: JobId) -> u64 {
+        let lacking_bytes = self.worker(job).map_or(0, |worker| worker.mail_room.lacking_bytes());
+        lacking_bytes.saturating_sub(self.mail_beyond_room_bytes(job))
     }
 
     pub fn on_mail_want(&mut self, job: JobId, mut want: MailWant) {
@@ -133,11 +152,14 @@ impl Session {
     fn grow_mail_room(&mut self, job: JobId) -> bool {
         // The job may have left while its grant was on the way.
         let Some(growth) = self.room(job).and_then(|room| room.growth()) else { return false };
-        let (tenant, most_bytes) = (self.hosted(job).job.tenant, growth.within_node(self));
+        let (tenant, most_bytes) = (self.hosted(job).job.tenant, growth.within_node(self, job));
         let purse = self.tenant_purse(tenant);
         let granted = growth.within((purse.leased() - purse.used()).bytes).min(most_bytes);
         purse.spend(Amount::bytes(granted)).expect("that much is spare");
         self.quota.charged_bytes += granted;
+        let held_bytes = self.mail_beyond_room_bytes(job).min(granted);
+        self.hosted(job).worker.as_mut().expect("it has a room").scales.uncharged_bytes -=
+            held_bytes;
         self.set_mail_charge(job, |charged| charged + granted);
         granted < most_bytes
     }
@@ -156,7 +178,7 @@ impl Session {
     /// What to ask the controller for.
     pub fn mail_want(&mut self, job: JobId) -> Option<Want> {
         let (tenant, growth) = (self.jobs.get(&job)?.job.tenant, self.room(job)?.growth()?);
-        let (most_bytes, purse) = (growth.within_node(self), self.tenant_purse(tenant));
+        let (most_bytes, purse) = (growth.within_node(self, job), self.tenant_purse(tenant));
         let spare = Amount::bytes((purse.leased() - purse.used()).bytes);
         let short = |bytes| Amount::bytes(growth.takes(bytes)) - spare;
         let need = short(growth.least_bytes.min(most_bytes));

@@ -9,16 +9,14 @@
 //! The reserve covers the usual overhead, so a node's capacity is steady and the planner can trust it.
 //! Many workers, very many threads or much mail pass it, and the rest then counts as used.
 //!
-//! Checkpoints and moves copy mail for a moment, so some of what is free is kept *spare* for that. More
-//! room for mail, a checkpoint's buffer and an arrival with mail can all be done without, and get only
-//! what is free beyond the spare. An allocation cannot, since a refusal is final, so it may take it.
+//! Mail is in memory once. Checkpoints, moves and restores pass it on a part at a time (`record`).
 
 use crate::mail_room::FREE_BYTES;
 use crate::session::Session;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tidewater_model::PAGE_BYTES;
+use tidewater_model::{PAGE_BYTES, ThreadKey};
 
 /// The node's code and tables, its buffers, and its first worker.
 const LEAST_RESERVE_BYTES: u64 = 48 << 20;
@@ -32,9 +30,6 @@ const LEAST_PAGE_BUFFER_BYTES: u64 = 128 << 20;
 const WORKER_BYTES: u64 = (2 << 20) + FREE_BYTES;
 /// A thread's record and its first page tables.
 const THREAD_BYTES: u64 = 32 << 10;
-/// While a thread is checkpointed or moved, its mail exists three times: in its mailbox, as a record
-/// or a frame in the worker, and in the node.
-pub const MAIL_COPIES: u64 = 3;
 /// One entry of eight bytes maps a page.
 const PAGE_TABLE_DIVISOR: u64 = PAGE_BYTES / 8;
 
@@ -44,16 +39,10 @@ pub fn capacity_bytes(declared_bytes: u64) -> u64 {
     declared_bytes - reserve_bytes.min(declared_bytes / 2)
 }
 
-/// What a room for mail can come to cost. A worker takes in up to half as much again as its room.
-pub fn mail_cost_bytes(room_bytes: u64) -> u64 {
-    room_bytes * 3 / 2 * MAIL_COPIES
-}
-
 #[derive(Default)]
 pub struct State {
     /// As of the last count.
     pub beyond_reserve_bytes: u64,
-    copies_of_mail_bytes: u64,
     /// The charges of threads that their workers have been told to drop, and may still hold.
     pub dropping_bytes: u64,
     /// What each worker that was killed held, by its serial, until the kernel has taken it back.
@@ -104,15 +93,6 @@ impl Session {
         self.soon_free_bytes().saturating_sub(self.overhead.being_freed_bytes())
     }
 
-    /// What is free, less what copies of mail could come to take.
-    pub fn unneeded_bytes(&self) -> u64 {
-        self.free_bytes().saturating_sub(self.overhead.copies_of_mail_bytes)
-    }
-
-    pub fn soon_unneeded_bytes(&self) -> u64 {
-        self.soon_free_bytes().saturating_sub(self.overhead.copies_of_mail_bytes)
-    }
-
     /// What will be free without anything having to move.
     pub fn soon_free_bytes(&self) -> u64 {
         self.node.spec.memory_bytes - self.used_bytes()
@@ -123,39 +103,41 @@ impl Session {
         used_bytes.min(self.node.spec.memory_bytes)
     }
 
-    /// Takes a buffer from `held_bytes` towards `wanted_bytes`, out of what is unneeded. Threads may have
+    /// Takes a buffer from `held_bytes` towards `wanted_bytes`, out of what is free. Threads may have
     /// to wait for that memory, so one buffer gets only a part of the node's.
     pub fn lease_page_buffer(&self, held_bytes: u64, wanted_bytes: u64) -> Lease {
         let most_bytes = (self.node.spec.memory_bytes / 4).max(LEAST_PAGE_BUFFER_BYTES);
         let more_bytes = wanted_bytes.min(most_bytes).saturating_sub(held_bytes);
-        self.overhead.page_buffers.take(more_bytes.min(self.unneeded_bytes()))
+        self.overhead.page_buffers.take(more_bytes.min(self.free_bytes()))
     }
 
-    pub fn lease_for_arriving_mail(&self, mail_bytes: u64) -> Option<Lease> {
-        let bytes = mail_bytes * MAIL_COPIES;
-        (bytes <= self.unneeded_bytes()).then(|| self.overhead.arriving_mail.take(bytes))
+    /// The caller has found that much free.
+    pub fn lease_for_arriving_mail(&mut self, key: ThreadKey, bytes: u64) {
+        let lease = (bytes > 0).then(|| self.overhead.arriving_mail.take(bytes));
+        self.thread(key).copy.mail_leases.extend(lease);
+    }
+
+    /// The thread runs, so the mail that it came with now counts as its worker's.
+    pub fn count_landed_mail(&mut self, key: ThreadKey) {
+        if !self.thread(key).copy.mail_leases.is_empty() {
+            self.weigh(key.job, true);
+            self.count_overhead();
+            self.thread(key).copy.mail_leases.clear();
+        }
     }
 
     /// A worker counts for what it should need, or for what it was last found to hold if that is
     /// more. Measuring alone would miss overhead for as long as charged pages lie untouched.
     pub fn count_overhead(&mut self) {
-        let (mut workers_bytes, mut copies_bytes) = (0, 0);
+        let mut workers_bytes = 0;
         for hosted in self.jobs.values() {
             let Some(worker) = &hosted.worker else { continue };
             let expected_bytes = WORKER_BYTES
+                + worker.mail_room.margin_bytes()
                 + THREAD_BYTES * hosted.threads.len() as u64
                 + hosted.charged_bytes / PAGE_TABLE_DIVISOR;
             workers_bytes += expected_bytes.max(worker.scales.uncharged_bytes);
-            // Threads arrive with their mail whatever the room. How much there is now is the worker's
-            // word, so that is believed only as far as the kernel agrees.
-            let mail_bytes = worker.process.load().mail_bytes.min(worker.scales.footprint_bytes);
-            let (now_bytes, room_bytes) = (
-                mail_bytes.saturating_sub(FREE_BYTES) * MAIL_COPIES,
-                worker.mail_room.charged_bytes,
-            );
-            copies_bytes += mail_cost_bytes(room_bytes).max(now_bytes) - room_bytes;
         }
-        self.overhead.copies_of_mail_bytes = copies_bytes;
         let own_bytes = own_resident_bytes().saturating_sub(self.overhead.page_buffers.bytes());
         let overhead_bytes = own_bytes + BUFFER_BYTES + workers_bytes;
         let reserve_bytes = self.node.declared_memory_bytes - self.node.spec.memory_bytes;
@@ -163,8 +145,7 @@ impl Session {
     }
 }
 
-/// This has the records that are being saved or moved, the logs that it holds for others, and all
-/// buffers.
+/// This has the logs that it holds for others, and all buffers.
 fn own_resident_bytes() -> u64 {
     let statm = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
     statm.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0) * PAGE_BYTES

@@ -22,8 +22,7 @@ impl Session {
         also_jobs.retain(|job| !self.jobs.contains_key(job));
         let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
         let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
-        let workers = self.jobs.values().filter_map(|hosted| hosted.worker.as_ref());
-        let mail_bytes = workers.map(|worker| worker.mail_room.lacking_bytes());
+        let mail_bytes = self.jobs.keys().map(|&job| self.mail_shortfall_bytes(job));
         let mail_bytes = mail_bytes.fold(0, u64::saturating_add).min(self.node.spec.memory_bytes);
         let (loads, exposed): (Vec<_>, Vec<_>) =
             self.jobs.values().map(|hosted| self.load_of(hosted)).unzip();

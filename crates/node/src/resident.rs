@@ -67,7 +67,7 @@ pub struct LocalCopy {
     /// While some of its pages are only on this node's disk.
     pub demand: Option<Box<crate::lazy::Demand>>,
     /// What restoring it has been found to need, and since when there has been no room for that.
-    pub unhoused: Option<(u64, Instant)>,
+    pub unhoused: Option<(crate::restore::Footprint, Instant)>,
     /// Nothing that has failed is tried again before this.
     pub not_before: Option<Instant>,
 }

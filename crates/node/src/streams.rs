@@ -19,8 +19,9 @@ pub enum Opening {
     Move { job: Box<Job>, from: NodeId, to: Seat },
     /// Answered by each chain's stamp, as `Result<Vec<Option<Stamp>>, Refusal>`. [`Deposit`]s follow.
     Save { holder: Holder, keys: Vec<ThreadKey> },
-    /// Each is answered by an `Option<Head>`, and then for each chunk of its pages by `true` and
-    /// the bytes, or by `false`, which ends that checkpoint.
+    /// Each is answered by an `Option<Head>`. A large record's parts follow as `Option<Bytes>`, and an
+    /// empty one ends them. Then comes `true` and the bytes for each chunk of its pages. A `None` or a
+    /// `false` means that the checkpoint is corrupt, and ends it.
     Fetch(Vec<(ThreadKey, Stamp)>),
     /// Answered by whether the link is free. If so, filler follows, which is thrown away.
     Probe,
@@ -30,7 +31,7 @@ pub enum Opening {
 pub enum Shipment {
     Offer(Offer),
     Pages(ThreadId, PageSet),
-    /// A piece of the mail that the record will leave out. An empty one ends it.
+    /// A part of a record, for [`Command::Part`](tidewater_protocol::wire::worker::Command::Part).
     Luggage(ThreadId, Bytes),
     /// Asks for a turn on the destination's link. It is for so many bytes of this thread.
     AskTurn(ThreadId, u64),
@@ -56,6 +57,7 @@ pub struct Offer {
 
 #[derive(Serialize, Deserialize)]
 pub struct Release {
+    /// Its last part.
     pub record: Bytes,
     pub present: PageSet,
     /// Those of `present` that follow the release, in a post-copy.
@@ -104,11 +106,10 @@ pub enum Deposit {
     /// Abandons any checkpoint that was begun and not finished.
     Begin(ThreadKey, Save),
     Pages(PageSet),
-    /// The record follows the frame, like pages, since encoding it would copy all the thread's mail.
+    /// A part of the record, ahead of the last.
+    Part(Bytes),
     Finish {
-        #[serde(skip)]
         record: Bytes,
-        record_bytes: u32,
         present: PageSet,
         log_from: u64,
     },
@@ -121,8 +122,16 @@ pub type Committed = Vec<(ThreadKey, Result<(), Refusal>)>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Head {
+    /// All of a small record, and the first part of a large one.
     pub record: Bytes,
+    pub record_bytes: u64,
     pub present: PageSet,
+}
+
+impl Head {
+    pub fn is_whole(&self) -> bool {
+        self.record.len() as u64 == self.record_bytes
+    }
 }
 
 pub fn chunk_buffer() -> Block {

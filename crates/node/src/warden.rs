@@ -3,8 +3,8 @@
 //! Invariant: nothing here rests on a worker's word. One that is caught is killed, and its threads
 //! are restored, so a mistake costs an honest job time and never its answer.
 //!
-//! A worker needs memory beyond its threads' charges and its room for mail, for records on their
-//! way. That *excess* may come to its tenant's quota, and all workers' together to the node's free
+//! A worker needs memory beyond its threads' charges and its room for mail, for mail that is
+//! arriving. That *excess* may come to its tenant's quota, and all workers' together to the node's free
 //! memory and a quarter more. Past that, the worker with the most goes.
 
 use crate::jobs::Hosted;

@@ -57,8 +57,16 @@ impl Checkpoint {
         self.log_from
     }
 
-    pub fn record(&self) -> Result<Bytes, Refusal> {
-        self.record.clone().map_or_else(|| Ok(self.stack.head()?.1), Ok)
+    /// Shows `sink` the record in parts, which may be believed only if this then succeeds. A small
+    /// record is one part.
+    pub fn scan_record(&self, mut sink: impl FnMut(&[u8])) -> Result<(), Refusal> {
+        if let Some(record) = &self.record {
+            sink(record);
+            return Ok(());
+        }
+        let Stack { store, key, image } = &self.stack;
+        let scanned = image.scan_head(&store.heap, sink);
+        scanned.map(drop).map_err(|why| store.blame(*key, &image.head, why))
     }
 
     /// Frees the record, which may be large, for one that is kept open only for its pages.
@@ -97,13 +105,8 @@ impl Checkpoint {
         let rest = &self.places[self.rank(address)..];
         let (now, later) =
             rest.split_at(rest.len().min(budget_bytes.div_ceil(PAGE_BYTES) as usize));
-        let Stack { store, key, image } = &self.stack;
-        if self.record.is_none() {
-            image
-                .scan_head(&store.heap, |_| ())
-                .map_err(|why| store.blame(*key, &image.head, why))?;
-        }
-        let cost = (now.len() as u64 + image.head.pages + 1) * PAGE_BYTES;
+        self.scan_record(|_| ())?;
+        let cost = (now.len() as u64 + self.stack.image.head.pages + 1) * PAGE_BYTES;
         *budget_bytes = budget_bytes.saturating_sub(cost);
         let mut block = Block::zeroed(now.len().min(READ_SLOTS as usize) * PAGE);
         now.chunks(READ_SLOTS as usize).try_for_each(|now| self.stack.read(now, &mut block))?;

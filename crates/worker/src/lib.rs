@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `runtime` | the control thread, the runners, the lease, the sandbox |
 //! | `thread` | one thread's record, and the answers to its calls and faults |
+//! | `record` | how that record is cut into parts |
 //! | `space` | its addresses, and the mappings behind them |
 //! | `cpu` | its registers, and the switch into and out of it |
 //! | `kernel` | wrappers over system calls |
@@ -21,6 +22,7 @@ mod job_files;
 mod kernel;
 mod probe;
 pub mod program;
+mod record;
 mod runtime;
 mod shared_page;
 mod space;

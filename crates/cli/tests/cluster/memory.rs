@@ -3,7 +3,7 @@
 use crate::support::{
     TestCluster, launch,
     programs::{behave, compiled, rust},
-    system::{page_faults, status_number},
+    system::{read_bytes, status_number},
     until,
 };
 use std::{
@@ -12,7 +12,6 @@ use std::{
     time::Duration,
 };
 use tidewater_client::Launch;
-use tidewater_model::PAGE_BYTES;
 
 const MIB: u64 = 1 << 20;
 
@@ -21,17 +20,17 @@ const MIB: u64 = 1 << 20;
 fn held_bytes(cluster: &TestCluster, node: &str) -> u64 {
     let kib = |pid, field| status_number(pid, field).unwrap_or(0);
     let own = |pid| ["RssAnon", "RssShmem", "VmPTE"].map(|field| kib(pid, field));
-    let pid = cluster.pid(node).unwrap();
+    let Some(pid) = cluster.pid(node) else { return 0 };
     let processes = cluster.workers(node).into_iter().chain([pid]);
     (processes.flat_map(own).sum::<u64>() + kib(pid, "RssFile")) << 10
 }
 
-/// Runs `work`, and returns the most that the node held meanwhile.
-fn peak_bytes(cluster: &TestCluster, node: &str, work: impl FnOnce() + Send) -> u64 {
+/// Runs `work`, and returns the most that any of the nodes held meanwhile.
+fn peak_bytes(cluster: &TestCluster, nodes: &[&str], work: impl FnOnce() + Send) -> u64 {
     thread::scope(|scope| {
         let (work, mut peak) = (scope.spawn(work), 0);
         while !work.is_finished() {
-            peak = peak.max(held_bytes(cluster, node));
+            peak = nodes.iter().map(|node| held_bytes(cluster, node)).fold(peak, u64::max);
             thread::sleep(Duration::from_millis(1));
         }
         peak
@@ -58,7 +57,7 @@ fn a_full_node_stays_within_its_memory_while_large_heaps_come_and_go() {
     }
     cluster.tidewater("undrain node-0").ok();
 
-    let peak = peak_bytes(&cluster, "node-0", || {
+    let peak = peak_bytes(&cluster, &["node-0"], || {
         assert!(goes(large, 0, "node-0") && goes(large, 1, "node-0"));
         assert!((0..60).any(|rank| !goes(small, rank, "node-0")), "the node never filled");
         // Three threads compete for two places, so one is always knocking when another leaves.
@@ -98,7 +97,7 @@ fn mail_and_its_checkpoints_stay_within_a_nodes_memory() {
         let peaks = thread::scope(|scope| {
             let watch = |node| {
                 let cluster = &cluster;
-                scope.spawn(move || peak_bytes(cluster, node, || drop(cluster.succeeded(job))))
+                scope.spawn(move || peak_bytes(cluster, &[node], || drop(cluster.succeeded(job))))
             };
             ["node-0", "node-1"].map(watch).map(|peak| peak.join().unwrap())
         });
@@ -108,10 +107,45 @@ fn mail_and_its_checkpoints_stay_within_a_nodes_memory() {
     }
 }
 
+/// The mail would not fit three times, nor twice beside the heap that it is sent from.
+#[test]
+fn a_thread_whose_mail_fills_its_node_is_saved_moved_and_restored_within_that_memory() {
+    const DECLARED_BYTES: u64 = 600 * MIB;
+    let cluster = TestCluster::with(4, |layout| {
+        layout.nodes.iter_mut().for_each(|node| node.memory_bytes = DECLARED_BYTES);
+    });
+    let checkpoint_every = Some(Duration::from_millis(500));
+    let job = cluster.submit(&Launch { checkpoint_every, ..launch(&rust("unread"), 2, &["230"]) });
+    let await_checkpoint = || {
+        let checkpoints = || {
+            let node = cluster.running(job).into_iter().find(|it| it.rank == Some(0))?.node;
+            let nodes = cluster.client().nodes().unwrap();
+            Some(nodes.iter().find(|it| Some(&it.name) == node.as_ref())?.counters.checkpoints)
+        };
+        let before = checkpoints().unwrap();
+        until("its node has saved more", || checkpoints() > Some(before + 2));
+    };
+    let work = || {
+        cluster.lines(job, 1);
+        cluster.tidewater(&format!("move {job} --rank 1 --to node-3")).ok();
+        cluster.tidewater(&format!("move {job} --rank 0 --to node-0")).ok();
+        for to in ["node-1", "node-2"] {
+            await_checkpoint();
+            cluster.tidewater(&format!("move {job} --rank 0 --to {to}")).ok();
+        }
+        cluster.kill("node-2").unwrap();
+        until("it has been restored", || cluster.threads_restored() > 0);
+        await_checkpoint();
+    };
+    let peak = peak_bytes(&cluster, &["node-0", "node-1", "node-2", "node-3"], work);
+    assert!(peak <= DECLARED_BYTES, "a node held {} MiB", peak / MIB);
+    assert_eq!(cluster.threads_restored(), 1);
+}
+
 /// Packing the mail for each try would take all the worker's CPU, and the thread would never run.
 #[test]
 fn a_node_with_no_room_for_a_threads_mail_says_so_before_any_is_packed() {
-    let cluster = TestCluster::with(3, |layout| layout.nodes[0].memory_bytes = 400 * MIB);
+    let cluster = TestCluster::with(3, |layout| layout.nodes[0].memory_bytes = 240 * MIB);
     cluster.tidewater("drain node-0").ok();
     let job =
         cluster.submit(&Launch { checkpoint_every: None, ..launch(&rust("unread"), 2, &["200"]) });
@@ -120,14 +154,13 @@ fn a_node_with_no_room_for_a_threads_mail_says_so_before_any_is_packed() {
     go("node-1").finish().ok();
     cluster.tidewater("undrain node-0").ok();
 
-    let workers = cluster.workers("node-1");
-    let faults = || workers.iter().map(|&pid| page_faults(pid)).sum::<u64>();
-    let before = faults();
+    let source = cluster.pid("node-1").unwrap();
+    let before = read_bytes(source);
     for _ in 0..20 {
         go("node-0").finish().refused(&["node-0", "no room for thread 0's mail"]);
     }
-    let copies = (faults() - before) * PAGE_BYTES / (200 * MIB);
-    assert!(copies < 5, "the worker copied the mail {copies} times");
+    let copies = (read_bytes(source) - before) / (200 * MIB);
+    assert!(copies < 5, "the node took the mail from its worker {copies} times");
     go("node-2").finish().ok();
     assert_eq!(cluster.threads_restored(), 0);
 }

@@ -3,7 +3,6 @@
 use super::ARRIVALS_KEPT;
 use super::receive::Receipts;
 use crate::errand::{Errand, Kind, Waiting};
-use crate::overhead::MAIL_COPIES;
 use crate::session::Session;
 use crate::streams::{Offer, Receipt, Release};
 use std::ops::Range;
@@ -90,11 +89,8 @@ impl Session {
                 key.thread
             )));
         }
-        let mail_cost_bytes = offer.mail_bytes * MAIL_COPIES;
-        let fits = |free_bytes: u64| {
-            offer.mail_bytes == 0 || offer.charge_bytes + mail_cost_bytes <= free_bytes
-        };
-        if !fits(self.soon_unneeded_bytes()) {
+        let needed_bytes = offer.charge_bytes + offer.mail_bytes;
+        if needed_bytes > self.soon_free_bytes() {
             return Err(Some(self.no_room_for_mail(key)));
         }
         // With a rival for its addresses, one of the two is stale, and time will tell which.
@@ -102,7 +98,7 @@ impl Session {
             .jobs
             .get(&job.id)
             .is_some_and(|hosted| !hosted.claims.rivals(key.thread, &offer.extents).is_empty());
-        let is_early = offer.charge_bytes > self.free_bytes() || !fits(self.unneeded_bytes());
+        let is_early = needed_bytes > self.free_bytes();
         if to != self.seat || contested || is_early || self.has_ended(job.id) {
             return Err(None);
         }
@@ -114,17 +110,17 @@ impl Session {
         self.evict(key);
         self.hand_over_quota(key);
         self.set_charge(key, offer.charge_bytes);
-        let lease = self.lease_for_arriving_mail(offer.mail_bytes);
-        self.thread(key).copy.mail_leases.extend(lease.filter(|lease| lease.bytes > 0));
+        self.lease_for_arriving_mail(key, offer.mail_bytes);
         self.claim_extents(key, offer.extents.clone());
         Ok(self.begin_errand(key, Kind::Arrival))
     }
 
     /// For mail beyond what the offer foresaw.
     pub(super) fn reserve_for_mail(&mut self, key: ThreadKey, bytes: u64) -> Result<(), String> {
-        let lease =
-            self.lease_for_arriving_mail(bytes).ok_or_else(|| self.no_room_for_mail(key))?;
-        self.thread(key).copy.mail_leases.push(lease);
+        if bytes > self.free_bytes() {
+            return Err(self.no_room_for_mail(key));
+        }
+        self.lease_for_arriving_mail(key, bytes);
         Ok(())
     }
 
@@ -196,12 +192,6 @@ impl Session {
     }
 
     pub fn on_running(&mut self, key: ThreadKey) {
-        let leases = std::mem::take(&mut self.thread(key).copy.mail_leases);
-        if !leases.is_empty() {
-            self.weigh(key.job, true);
-            self.count_overhead();
-        }
-        drop(leases);
         let now = self.node.clock.now();
         let landing = self.thread(key).copy.arrival.as_mut().expect("it has landed");
         // The machines' own clocks miss the time in transit, and wall clocks may differ: take

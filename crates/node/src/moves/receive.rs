@@ -215,7 +215,7 @@ impl Lane<'_> {
             self.receipts.send(Receipt::Refused(thread, Some(why)));
             return Ok(());
         }
-        arriving.errand.post(|session, key| session.command(key, Command::Luggage(bytes)));
+        arriving.errand.post(|session, key| session.command(key, Command::Part(bytes)));
         Ok(())
     }
 

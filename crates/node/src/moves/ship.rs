@@ -9,7 +9,7 @@ use bytes::Bytes;
 use std::time::{Duration, Instant};
 use tidewater_model::PageSet;
 use tidewater_protocol::migration::{Source, Step};
-use tidewater_protocol::wire::worker::Purpose;
+use tidewater_protocol::wire::worker::{Capture, Purpose};
 use tidewater_sabotage::{Step as CrashPoint, reach};
 
 /// A paced socket still holds this much when its last byte has been written.
@@ -24,7 +24,7 @@ struct Transfer<'a> {
     source: Source,
     luggage_bytes: u64,
     turn: Option<Turn>,
-    /// The thread's record, and when it was frozen by the time of day and by this machine's clock.
+    /// The end of the thread's record, and when it was frozen by the time of day and by this machine's clock.
     frozen: Option<(Bytes, Duration, Instant)>,
     /// It has been released with pages still to follow.
     is_lending: bool,
@@ -74,7 +74,12 @@ impl Lane<'_> {
                 Step::Freeze { is_long } => {
                     self.urge.hurried = is_long;
                     let (at, since) = (self.node.clock.now(), Instant::now());
-                    transfer.frozen = Some((errand.freeze(Purpose::Move)?.record, at, since));
+                    let Capture { record, rest_bytes, .. } = errand.freeze(Purpose::Move)?;
+                    let last_part = errand.stream_record(record, rest_bytes, |part| {
+                        transfer.luggage_bytes += part.len() as u64;
+                        self.send_part(errand, part)
+                    })?;
+                    transfer.frozen = Some((last_part, at, since));
                     reach(CrashPoint::Frozen);
                 }
                 Step::CopyInPause(pages) => self.copy(errand, &pages)?,
@@ -149,20 +154,21 @@ impl Lane<'_> {
         if !errand.query(Session::needs_luggage)? {
             return Ok(0);
         }
-        let mut luggage = errand.freeze(Purpose::Luggage)?.record;
+        let Capture { record, rest_bytes, .. } = errand.freeze(Purpose::Luggage)?;
         errand.post(Session::thaw);
-        let bytes = luggage.len() as u64;
-        loop {
-            let piece = luggage.split_to(luggage.len().min(CHUNK_BYTES as usize));
-            self.writer.send(&Shipment::Luggage(errand.key.thread, piece.clone()))?;
-            if piece.is_empty() {
-                return Ok(bytes);
-            }
+        let bytes = record.len() as u64 + rest_bytes;
+        let last_part = errand.stream_record(record, rest_bytes, |part| {
+            self.send_part(errand, part)?;
             self.catch_up()?;
-            if !self.offered.contains_key(&errand.key.thread) {
-                return Err(Halt::Thread);
-            }
-        }
+            if self.offered.contains_key(&errand.key.thread) { Ok(()) } else { Err(Halt::Thread) }
+        })?;
+        self.send_part(errand, last_part)?;
+        self.send_part(errand, Bytes::new())?;
+        Ok(bytes)
+    }
+
+    fn send_part(&mut self, errand: &Errand, part: Bytes) -> Result<(), Halt> {
+        Ok(self.writer.send(&Shipment::Luggage(errand.key.thread, part))?)
     }
 
     fn copy(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {

@@ -3,7 +3,7 @@
 //! Invariant: a holder is sealed before it is read. Otherwise a late append could let the old copy
 //! release a message that the restored one goes on to contradict.
 
-use super::{Addresses, Patient};
+use super::{Addresses, Footprint, Patient};
 use crate::errand::{CHUNK_BYTES, CalledOff};
 use crate::session::Session;
 use crate::streams::{Head, Opening, chunk_buffer, read_pages};
@@ -133,23 +133,22 @@ fn load_from_disk(node: &Node, plans: Vec<Plan>) {
             continue;
         };
         let Some(head) = holder::head(&checkpoint) else { continue };
-        // Without the kernel's help a thread cannot run before it has all its pages.
-        if node.post_copy {
-            if plan.prepare(&head).is_ok() {
-                plan.land(head, Some(checkpoint));
-            }
+        if plan.prepare(&head).is_err()
+            || !(head.is_whole() || holder::scan_record(&checkpoint, |part| plan.send_part(part)))
+        {
             continue;
         }
-        let mut fill = |pages: PageSet| {
+        // Without the kernel's help a thread cannot run before it has all its pages.
+        if node.post_copy {
+            plan.land(head, Some(checkpoint));
+            continue;
+        }
+        let fill = |pages: PageSet| {
             plan.patient
                 .errand
                 .fill(&pages, holder::read(&checkpoint, &pages, &mut buffer).ok_or(CalledOff)?)
         };
-        if plan
-            .prepare(&head)
-            .and_then(|()| head.present.chunks(CHUNK_BYTES).try_for_each(&mut fill))
-            .is_ok()
-        {
+        if head.present.chunks(CHUNK_BYTES).try_for_each(fill).is_ok() {
             plan.land(head, None);
         }
     }
@@ -163,9 +162,17 @@ fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()
     ))?;
     writer.flush()?;
     let mut buffer = chunk_buffer();
-    for plan in plans {
+    'plans: for plan in plans {
         let Some(head) = reader.recv::<Option<Head>>()? else { continue };
         let mut whole = plan.prepare(&head).is_ok();
+        let mut has_parts = !head.is_whole();
+        while has_parts {
+            let Some(part) = reader.recv::<Option<Bytes>>()? else { continue 'plans };
+            has_parts = !part.is_empty();
+            if whole && has_parts {
+                plan.send_part(part);
+            }
+        }
         for pages in head.present.chunks(CHUNK_BYTES) {
             if !reader.recv::<bool>()? {
                 whole = false;
@@ -202,7 +209,7 @@ impl Patient {
         let (history, bytes) =
             (History::restored(self.epoch, stamp), recovery::charge_bytes(&[], &log));
         self.errand.post(move |session, key| {
-            if session.reserve_for_restore(key, bytes) {
+            if session.reserve_for_restore(key, Footprint { charge_bytes: bytes, mail_bytes: 0 }) {
                 session.give_birth(key, history, Some(log.into()));
             }
         });
@@ -212,15 +219,26 @@ impl Patient {
 impl Plan {
     fn prepare(&self, head: &Head) -> Result<(), CalledOff> {
         let errand = &self.patient.errand;
-        let bytes = recovery::charge_bytes(&head.record, &self.log).max(head.present.bytes());
-        if !errand.query(move |session, key| session.reserve_for_restore(key, bytes))? {
+        let [captured_bytes, charge_bytes] = [&[], &self.log[..]]
+            .map(|log| recovery::charge_bytes(&head.record, log).max(head.present.bytes()));
+        // It had this mail when it had that charge. With its highest it may never have fitted anywhere.
+        let record_bytes = if head.is_whole() { 0 } else { head.record_bytes };
+        let mail_bytes = record_bytes.saturating_sub(charge_bytes - captured_bytes);
+        let footprint = Footprint { charge_bytes, mail_bytes };
+        if !errand.query(move |session, key| session.reserve_for_restore(key, footprint))? {
             return Err(CalledOff);
         }
         errand.prepare(self.patient.extents.clone())
     }
 
+    fn send_part(&self, part: Bytes) {
+        self.patient.errand.post(|session, key| session.command(key, Command::Part(part)));
+    }
+
     /// With `on_disk`, the pages have not been filled in, and are loaded from it later.
-    fn land(self, Head { record, present }: Head, on_disk: Option<Checkpoint>) {
+    fn land(self, head: Head, on_disk: Option<Checkpoint>) {
+        let record = if head.is_whole() { head.record } else { Bytes::new() };
+        let present = head.present;
         let Plan { patient: Patient { errand, epoch, extents, .. }, stamp, log } = self;
         errand.post(move |session, key| {
             let mut missing = PageSet::default();

@@ -48,6 +48,20 @@ struct Patient {
     point: Option<Point>,
 }
 
+/// The memory that a restore needs.
+#[derive(Clone, Copy, Default)]
+pub struct Footprint {
+    charge_bytes: u64,
+    /// For the mail in its checkpoint.
+    mail_bytes: u64,
+}
+
+impl Footprint {
+    fn bytes(self) -> u64 {
+        self.charge_bytes + self.mail_bytes
+    }
+}
+
 /// Each holder's address. `None` for this node.
 type Addresses = BTreeMap<NodeId, Option<String>>;
 
@@ -71,8 +85,8 @@ impl Session {
             }
             return;
         }
-        let bytes = self.thread(key).copy.unhoused.map_or(birth_bytes, |(bytes, _)| bytes);
-        if !self.reserve_for_restore(key, bytes) {
+        let known = self.thread(key).copy.unhoused.map(|(footprint, _)| footprint);
+        if !self.reserve_for_restore(key, known.unwrap_or_default()) {
             return self.hand_back_if_hopeless(key);
         }
         let errand = self.begin_errand(key, Kind::Restore);
@@ -163,29 +177,34 @@ impl Session {
             self.thread(key).copy.not_before = Some(Instant::now() + RETRY);
         }
         self.set_charge(key, 0);
+        self.thread(key).copy.mail_leases.clear();
         self.end_errand(key);
     }
 
-    fn reserve_for_restore(&mut self, key: ThreadKey, bytes: u64) -> bool {
+    fn reserve_for_restore(&mut self, key: ThreadKey, mut needed: Footprint) -> bool {
         let hosted = self.hosted(key.job);
         // The size is a worker's word, and must not make others give up more than the job may have.
         let cap = hosted.job.spec.memory_cap_bytes.unwrap_or(u64::MAX).min(hosted.most_bytes);
-        let (bytes, charged) =
-            (bytes.min(cap).max(hosted.job.birth_bytes), self.thread(key).copy.charge_bytes);
-        let fits = bytes <= self.node.spec.memory_bytes
-            && self.has_room(key, bytes.saturating_sub(charged));
+        needed.charge_bytes = needed.charge_bytes.min(cap).max(hosted.job.birth_bytes);
+        let copy = &mut self.thread(key).copy;
+        copy.mail_leases.clear();
+        let charged = copy.charge_bytes;
+        let fits = needed.bytes() <= self.node.spec.memory_bytes
+            && self.has_room(key, needed.bytes().saturating_sub(charged));
         let copy = &mut self.thread(key).copy;
         let since = copy.unhoused.take().map_or_else(Instant::now, |(_, since)| since);
         if fits {
-            self.set_charge(key, bytes.max(charged));
+            self.set_charge(key, needed.charge_bytes.max(charged));
+            self.lease_for_arriving_mail(key, needed.mail_bytes);
         } else {
-            copy.unhoused = Some((bytes, since));
+            copy.unhoused = Some((needed, since));
         }
         fits
     }
 
     fn hand_back_if_hopeless(&mut self, key: ThreadKey) {
-        let (bytes, since) = self.thread(key).copy.unhoused.expect("it has just found no room");
+        let (needed, since) = self.thread(key).copy.unhoused.expect("it has just found no room");
+        let bytes = needed.bytes();
         if bytes > self.node.spec.memory_bytes || since.elapsed() > ROOM_PATIENCE {
             let petition = self.thread(key).custody.hand_back(bytes);
             self.evict(key);

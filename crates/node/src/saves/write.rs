@@ -198,15 +198,11 @@ impl Crew {
         for (pages, chunk) in buffered {
             self.deposit(&Deposit::Pages(pages), &chunk)?;
         }
-        self.deposit(
-            &Deposit::Finish {
-                record: capture.record.clone(),
-                record_bytes: capture.record.len().try_into().expect("a frame is under 4 GiB"),
-                present: scan.present,
-                log_from: capture.log_end,
-            },
-            &capture.record,
-        )
+        let record = errand.stream_record(capture.record, capture.rest_bytes, |part| {
+            self.deposit(&Deposit::Part(part), &[])
+        })?;
+        let (present, log_from) = (scan.present, capture.log_end);
+        self.deposit(&Deposit::Finish { record, present, log_from }, &[])
     }
 
     fn stream(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
@@ -222,7 +218,10 @@ impl Crew {
             match sink {
                 Sink::Here(intake) => intake.take(deposit, bytes),
                 Sink::There(writer, _) => {
-                    self.sent_bytes += bytes.len() as u64;
+                    self.sent_bytes += match deposit {
+                        Deposit::Part(part) | Deposit::Finish { record: part, .. } => part.len(),
+                        _ => bytes.len(),
+                    } as u64;
                     let sent = writer.send(deposit).and_then(|()| writer.write_all(bytes));
                     let flushed = sent.and_then(|()| {
                         if matches!(deposit, Deposit::Commit) { writer.flush() } else { Ok(()) }

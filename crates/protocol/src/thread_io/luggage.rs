@@ -9,7 +9,6 @@
 use super::ThreadIo;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
 use std::num::NonZeroU32;
 use std::ops::Deref;
 
@@ -38,10 +37,10 @@ impl Deref for Body {
     }
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Luggage {
-    packing: u64,
-    bodies: Vec<Bytes>,
+    pub packing: u64,
+    pub bodies: Vec<Bytes>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -61,14 +60,12 @@ impl ThreadIo {
         Luggage { packing: self.packings, bodies }
     }
 
-    /// What to serialise for a move.
-    pub fn without_luggage(&self) -> Cow<'_, Self> {
-        let mut light = Cow::Borrowed(self);
-        if self.packed {
-            let packed = light.to_mut().bodies().filter(|body| body.ticket.is_some());
-            packed.for_each(|body| body.bytes = Bytes::new());
-        }
-        light
+    /// What to serialise for a move, if that is not the value itself.
+    pub fn without_luggage(&self) -> Option<Self> {
+        let mut light = self.packed.then(|| self.clone())?;
+        let packed = light.bodies().filter(|body| body.ticket.is_some());
+        packed.for_each(|body| body.bytes = Bytes::new());
+        Some(light)
     }
 
     /// Completes a value that was deserialised, before it lands.
@@ -79,6 +76,22 @@ impl ThreadIo {
             if let Some(ticket) = body.ticket.take().filter(|_| body.is_empty()) {
                 body.bytes = bodies.get(ticket.get() as usize - 1).ok_or(LostLuggage)?.clone();
             }
+        }
+        Ok(())
+    }
+
+    /// Takes the payloads out, so that the rest can be serialised without a copy of them. Nothing else
+    /// may be done with the value until [`ThreadIo::attach`] has put them back.
+    pub fn detach(&mut self) -> Vec<Bytes> {
+        // Those that are empty already go too, since that is how `attach` finds the gaps.
+        let detached = self.bodies().filter(|body| body.is_empty() || body.len() >= LEAST_BYTES);
+        detached.map(|body| std::mem::take(&mut body.bytes)).collect()
+    }
+
+    pub fn attach(&mut self, payloads: impl IntoIterator<Item = Bytes>) -> Result<(), LostLuggage> {
+        let mut payloads = payloads.into_iter();
+        for body in self.bodies().filter(|body| body.is_empty()) {
+            body.bytes = payloads.next().ok_or(LostLuggage)?;
         }
         Ok(())
     }

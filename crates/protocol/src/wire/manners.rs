@@ -4,7 +4,7 @@
 //! has a bound, and offsets stay far from where sums would overflow.
 
 use super::control::Stream;
-use super::worker::{Event, FromWorker, Need};
+use super::worker::{Event, FromWorker, Need, PART_BYTES};
 use crate::entry::MOST_EXTENTS;
 use tidewater_model::EXTENT_SPACE;
 
@@ -27,7 +27,9 @@ impl FromWorker {
             Event::Broken(reason) => shorten(Some(reason)),
             Event::Exited { exit, .. } => shorten(exit.reason.as_mut()),
             Event::Frozen(capture) => {
-                capture.log_end < LARGEST_NUMBER && capture.unused.len() <= MOST_EXTENTS
+                capture.log_end < LARGEST_NUMBER
+                    && capture.record.len() as u64 <= PART_BYTES
+                    && capture.unused.len() <= MOST_EXTENTS
             }
             Event::Output(chunk) => {
                 chunk.offset < LARGEST_NUMBER

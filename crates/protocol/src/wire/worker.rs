@@ -17,6 +17,11 @@ use tidewater_model::{Epoch, Exit, Extent, PageSet, ThreadId};
 /// The grain of [`Event::Mail`]. It is coarse, so that a stream of messages seldom wakes the node.
 pub const MAIL_REPORT_BYTES: u64 = 8 << 20;
 
+/// A record has all its thread's mail, so it leaves a worker in parts of this size.
+pub const PART_BYTES: u64 = 512 << 10;
+/// How many follow [`Event::Frozen`] unasked.
+pub const PARTS_AHEAD: usize = 2;
+
 /// Mail between two threads of a job. Nodes route it, and may drop, repeat or reorder it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packet {
@@ -69,6 +74,7 @@ pub enum Command {
     Land {
         epoch: Epoch,
         extents: Vec<Extent>,
+        /// What has not been sent as `Part`s.
         record: Bytes,
         present: PageSet,
         /// Those of `present` that the node will write only after `Started`. A scan does not
@@ -99,9 +105,13 @@ pub enum Command {
     Extents(Vec<Extent>),
     /// These missing pages are now in place.
     Delivered(PageSet),
-    /// For a prepared thread: the next piece of the mail that the record in `Land` leaves out. An
-    /// empty one ends it.
-    Luggage(Bytes),
+    /// For a prepared thread: the next part of a record. An empty one ends a record that was captured
+    /// as [`Purpose::Luggage`], and `Land` ends any other.
+    Part(Bytes),
+    /// Answered by `Part`, if the latest capture has any left.
+    NextPart,
+    /// The rest of the latest capture is not wanted.
+    DropCapture,
     /// Answers `Exited`: the directory has the exit, so the thread no longer counts against quota.
     ExitRecorded,
     /// Answers `Need::Files`.
@@ -163,6 +173,8 @@ pub enum Event {
         children: u64,
     },
     Frozen(Capture),
+    /// The next part of the latest capture's record. All but the last are full.
+    Part(Bytes),
     Dropped,
     /// Something waits for this to be safe. It follows on from the last `Log`, or after `Land` or
     /// `Thaw` from what is known to be safe.
@@ -240,8 +252,10 @@ pub enum Need {
 /// All of a thread that is not in its pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Capture {
-    /// Only a worker can read it, but for the thread's charge, which it begins with.
+    /// Its first part. Only a worker can read it, but for the thread's charge, which it begins with.
     pub record: Bytes,
+    /// How much more of it there is.
+    pub rest_bytes: u64,
     /// The length of the log. What a replay has yet to read is in the record, and counts.
     pub log_end: u64,
     /// For a checkpoint: extents that the thread has given up. It will not touch them again

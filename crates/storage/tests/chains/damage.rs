@@ -88,7 +88,7 @@ fn a_long_record_comes_back_whole_or_not_at_all() {
         let [heap, journal] = ["heap", "journal"].map(|it| fs::read(dir.path().join(it)).unwrap());
         let read = |heap: &[u8]| {
             let checkpoint = Sample::open(dir.path(), heap, &journal).open_checkpoint(KEY)?;
-            Ok(checkpoint.unwrap().record()?.to_vec())
+            Ok(record_of(&checkpoint.unwrap())?.to_vec())
         };
 
         assert_eq!(read(&heap), Ok(record));
@@ -167,7 +167,7 @@ fn a_large_record_that_came_in_parts_is_whole_and_its_rot_is_found() {
     parts.chunks(70_001).for_each(|part| saving.write_record(part).unwrap());
     let finished = saving.finish(last.to_vec().into(), PageSet::default(), 0);
     assert_eq!(chains.commit(vec![finished]), [Ok(())]);
-    assert!(chains.open_checkpoint(KEY).unwrap().unwrap().record().unwrap() == record);
+    assert!(record_of(&chains.open_checkpoint(KEY).unwrap().unwrap()).unwrap() == record);
 
     let read = |name| fs::read(dir.path().join(name)).unwrap();
     let (heap, journal) = (read("heap"), read("journal"));
@@ -175,7 +175,7 @@ fn a_large_record_that_came_in_parts_is_whole_and_its_rot_is_found() {
     let (rotten, [read_dir, scrubbed_dir]) =
         (flipped(&heap, at), [(); 2].map(|()| tempdir().unwrap()));
     let checkpoint = Sample::open(read_dir.path(), &rotten, &journal).open_checkpoint(KEY);
-    assert_eq!(checkpoint.unwrap().unwrap().record(), Err(Refusal::Corrupt));
+    assert_eq!(record_of(&checkpoint.unwrap().unwrap()), Err(Refusal::Corrupt));
     assert_eq!(Sample::open(scrubbed_dir.path(), &rotten, &journal).scrub(u64::MAX), [KEY]);
 }
 

@@ -10,11 +10,17 @@ use std::{
 };
 use tidewater_model::{Epoch, JobId, PAGE_BYTES, PageSet, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
-use tidewater_storage::{Chains, Finished};
+use tidewater_storage::{Chains, Checkpoint, Finished};
 
 pub const JOB: JobId = JobId(0xabc);
 pub const EPOCH: Epoch = Epoch(2);
 pub const KEY: ThreadKey = key(0);
+
+pub fn record_of(checkpoint: &Checkpoint) -> Result<Bytes, Refusal> {
+    let mut record = Vec::new();
+    checkpoint.scan_record(|part| record.extend_from_slice(part))?;
+    Ok(record.into())
+}
 
 pub const fn key(thread: u64) -> ThreadKey {
     ThreadKey { job: JOB, thread: ThreadId(thread) }
@@ -109,7 +115,10 @@ impl Memory {
     pub fn check(&self, chains: &Chains, key: ThreadKey) -> Result<(), Refusal> {
         let checkpoint = chains.open_checkpoint(key)?.expect("the checkpoint has vanished");
         assert_eq!(checkpoint.stamp(), stamp(self.number));
-        assert_eq!((checkpoint.record()?, checkpoint.present()), (self.record(), &self.present()));
+        assert_eq!(
+            (record_of(&checkpoint)?, checkpoint.present()),
+            (self.record(), &self.present())
+        );
         for chunk in self.present().chunks(300 * PAGE_BYTES) {
             let mut bytes = vec![0; chunk.bytes() as usize];
             checkpoint.read(&chunk, &mut bytes)?;

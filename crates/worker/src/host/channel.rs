@@ -1,27 +1,24 @@
 //! The node's end of the socket to a worker.
 //!
-//! The thread that uses it also renews the node's lease, and a record can be gigabytes. So one is
-//! never copied, and other tasks have a turn between its pieces.
+//! The thread that uses it also renews the node's lease, and a record can be gigabytes. So its parts
+//! are never copied into the queue, and other tasks have a turn between them.
 
 use crate::chute::Putter;
 use crate::frame::{self, Greeting, HEADER_BYTES};
 use crate::shared_page::SharedPage;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustix::{io::Errno, process::Pid};
+use rustix::io::Errno;
 use std::os::{fd::AsFd, fd::AsRawFd, unix::net::UnixStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{io, io::Write, mem};
-use tidewater_model::ThreadId;
-use tidewater_protocol::wire::worker::{Capture, Command, Event, FromWorker, ToWorker};
+use tidewater_protocol::wire::worker::{Command, FromWorker, ToWorker};
 use tokio::io::{Interest, unix::AsyncFd};
 use tokio::sync::mpsc;
 
-/// A record holds a thread's mail, so it can be this large.
-const MAX_FRAME_BYTES: usize = 3 << 30;
-/// All else is small. It matters because lists take far more room decoded than sent.
-const MAX_BESIDE_RECORD_BYTES: usize = 8 << 20;
+/// It matters because lists take far more room decoded than sent.
+const MAX_FRAME_BYTES: usize = 8 << 20;
 const READ_BYTES: usize = 16 << 10;
 /// A buffer that grew past this is freed after use.
 const KEEP_BYTES: usize = 1 << 20;
@@ -30,7 +27,6 @@ const CARGO_BYTES: usize = 64 << 10;
 
 pub(super) fn open(
     socket: UnixStream,
-    pid: Pid,
     greeting: &Greeting,
     page: Arc<SharedPage>,
 ) -> io::Result<(Sender, Receiver)> {
@@ -45,7 +41,7 @@ pub(super) fn open(
     tokio::spawn(write_out(sender.queue.clone(), rung, socket.try_clone()?));
     // Watching for room as well would wake the node each time that the worker read.
     let socket = Some(watch(socket, Interest::READABLE)?);
-    Ok((sender, Receiver { pid, socket, buffer: Vec::new(), used: 0 }))
+    Ok((sender, Receiver { socket, buffer: Vec::new(), used: 0 }))
 }
 
 fn watch<T: AsFd + AsRawFd>(socket: T, interest: Interest) -> io::Result<AsyncFd<T>> {
@@ -126,7 +122,7 @@ impl Sender {
 
 fn cargo_of(message: &ToWorker) -> Option<&Bytes> {
     match message {
-        ToWorker::Thread(_, Command::Luggage(bytes) | Command::Land { record: bytes, .. }) => {
+        ToWorker::Thread(_, Command::Part(bytes) | Command::Land { record: bytes, .. }) => {
             Some(bytes).filter(|bytes| bytes.len() >= CARGO_BYTES)
         }
         _ => None,
@@ -188,7 +184,6 @@ async fn give_way(copied_bytes: usize) {
 
 #[derive(Debug)]
 pub struct Receiver {
-    pid: Pid,
     socket: Option<AsyncFd<UnixStream>>,
     /// What has been read, and how much of that is done with.
     buffer: Vec<u8>,
@@ -200,17 +195,9 @@ impl Receiver {
     pub async fn recv(&mut self) -> Option<FromWorker> {
         let message = self.next().await;
         if message.is_none() {
-            *self = Self { pid: self.pid, socket: None, buffer: Vec::new(), used: 0 };
+            *self = Self { socket: None, buffer: Vec::new(), used: 0 };
         }
         message
-    }
-
-    /// A worker holds a frame until it has written all of it. So at its start, a frame that is
-    /// larger than the worker could only be meant to fill the node.
-    fn is_bluffing(&self, len: usize) -> bool {
-        len > 8 * MAX_BESIDE_RECORD_BYTES
-            && self.buffer.len() - self.used < MAX_BESIDE_RECORD_BYTES
-            && len as u64 > super::footprint_bytes(self.pid)
     }
 
     async fn next(&mut self) -> Option<FromWorker> {
@@ -219,22 +206,17 @@ impl Receiver {
         loop {
             let unread = &self.buffer[self.used..];
             let len = frame::body_len(unread).unwrap_or(0);
-            if len > MAX_FRAME_BYTES || self.is_bluffing(len) {
+            if len > MAX_FRAME_BYTES {
                 return None;
             }
             if let Some(body) = unread.get(HEADER_BYTES..HEADER_BYTES + len) {
-                let start = self.used + HEADER_BYTES;
-                if len <= KEEP_BYTES {
-                    self.used = start + len;
-                    return postcard::from_bytes(body).ok();
-                }
-                let rest = self.buffer.split_off(start + len);
-                self.used = 0;
-                return decode_large(
-                    Bytes::from(mem::replace(&mut self.buffer, rest)).slice(start..),
-                );
+                self.used += HEADER_BYTES + len;
+                return postcard::from_bytes(body).ok();
             }
             self.buffer.drain(..mem::take(&mut self.used));
+            if len < KEEP_BYTES {
+                self.buffer.shrink_to(2 * KEEP_BYTES);
+            }
             // Grows with what has arrived, not with what the header claims.
             self.buffer.reserve(len.clamp(READ_BYTES, KEEP_BYTES / 4));
             let room = (self.buffer.capacity() - self.buffer.len()).min(KEEP_BYTES);
@@ -255,40 +237,4 @@ fn read_onto(buffer: &mut Vec<u8>, socket: &UnixStream, room: usize) -> Result<u
     // SAFETY: the kernel has just filled that much of the spare capacity.
     unsafe { buffer.set_len(buffer.len() + read) };
     Ok(read)
-}
-
-/// Leaves a record where it was read to, since copying it would cost as much again.
-fn decode_large(body: Bytes) -> Option<FromWorker> {
-    // How `FromWorker::Thread(_, Event::Frozen(Capture { record, .. }))` starts.
-    let head = postcard::take_from_bytes::<(u32, ThreadId, u32, &[u8])>(&body);
-    let Ok(((0, thread, 2, record), rest)) = head else {
-        return postcard::from_bytes(body.get(..MAX_BESIDE_RECORD_BYTES).unwrap_or(&body)).ok();
-    };
-    let rest = Some(rest).filter(|rest| rest.len() <= MAX_BESIDE_RECORD_BYTES)?;
-    let (log_end, unused, exited) = postcard::from_bytes(rest).ok()?;
-    let capture = Capture { record: body.slice_ref(record), log_end, unused, exited };
-    Some(FromWorker::Thread(thread, Event::Frozen(capture)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tidewater_model::Extent;
-
-    fn accepts(record_bytes: usize, extents: usize) -> bool {
-        let capture = Capture {
-            record: Bytes::from(vec![0; record_bytes]),
-            log_end: 0,
-            unused: vec![Extent { base: 0, len: 0 }; extents],
-            exited: false,
-        };
-        let message = FromWorker::Thread(ThreadId(7), Event::Frozen(capture));
-        decode_large(postcard::to_stdvec(&message).unwrap().into()).is_some()
-    }
-
-    #[test]
-    fn only_a_record_may_make_a_frame_large() {
-        assert!(accepts(2 * MAX_BESIDE_RECORD_BYTES, 3));
-        assert!(!accepts(3, MAX_BESIDE_RECORD_BYTES));
-    }
 }

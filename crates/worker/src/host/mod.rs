@@ -119,7 +119,7 @@ impl Worker {
             short_slices: setup.short_slices,
             dirty_tracking,
         };
-        let (sender, receiver) = channel::open(channel, pid, &greeting, page.clone())?;
+        let (sender, receiver) = channel::open(channel, &greeting, page.clone())?;
         let memory = Memory::new(pid, hatch);
         Ok((
             Self { _child: child, pid, page, memory, link_hatch, seen: Mutex::default() },

@@ -246,6 +246,7 @@ impl Courier {
             self.world.uplink.push(&FromWorker::Thread(id, Event::Mail { bytes: mail_bytes }));
             self.has_news = true;
         }
+        let mail_bytes = mail_bytes + seat.export.count_retained_bytes(mail_bytes);
         // Reported coarsely, or every message would contend for this line.
         const GRAIN_BYTES: u64 = 4096;
         let mail_bytes = mail_bytes / GRAIN_BYTES * GRAIN_BYTES;

@@ -10,6 +10,7 @@
 mod control;
 mod courier;
 mod direct;
+mod export;
 mod mail_room;
 mod pacer;
 mod porter;

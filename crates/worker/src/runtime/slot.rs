@@ -6,7 +6,9 @@
 //! the thread can be captured, and the control thread never waits for a busy one.
 
 use super::World;
+use super::export::Export;
 use super::run_queue::Turn;
+use crate::record::Reader;
 use crate::space::Backing;
 use crate::thread::{Thread, broken};
 use crate::thread_times::Stopwatch;
@@ -69,9 +71,10 @@ pub enum Input {
 pub struct Seat {
     pub occupant: Occupant,
     frozen: Option<Purpose>,
-    /// What was sent ahead of the thread that is expected, and the pieces of it until it is whole.
+    /// What was sent ahead of the thread that is expected, and the record that is arriving.
     luggage: Luggage,
-    pieces: Vec<u8>,
+    arriving: Reader,
+    pub export: Export,
     /// Nothing has happened that could let its call go ahead.
     pub blocked: bool,
     /// It is in the run queue, though it may no longer want to run.
@@ -161,9 +164,11 @@ impl Seat {
                 self.start(Thread::birth(program, backing, extents, io), world, fx);
             }
             Command::Land { epoch, extents, record, present, missing, replay } => {
-                let luggage = mem::take(&mut self.luggage);
+                self.arriving.push(&record);
+                let (luggage, record) =
+                    (mem::take(&mut self.luggage), mem::take(&mut self.arriving));
                 let landed =
-                    Thread::land(program, self.vacate(world), extents, &record, &present, &missing);
+                    Thread::land(program, self.vacate(world), extents, record, &present, &missing);
                 let landed = landed.and_then(|mut thread| {
                     thread.io.unpack(&luggage).map_err(io::Error::other)?;
                     thread.io.land(epoch, replay, fx);
@@ -171,14 +176,16 @@ impl Seat {
                 });
                 self.start(landed, world, fx);
             }
-            Command::Luggage(piece) if !piece.is_empty() => self.pieces.extend_from_slice(&piece),
+            Command::Part(part) if !part.is_empty() => self.arriving.push(&part),
             // If it is garbled, the landing fails for want of it.
-            Command::Luggage(_) => {
-                self.luggage =
-                    postcard::from_bytes(&mem::take(&mut self.pieces)).unwrap_or_default()
+            Command::Part(_) => {
+                let (bodies, packing) = mem::take(&mut self.arriving).finish().unwrap_or_default();
+                self.luggage = Luggage { packing, bodies };
             }
+            Command::NextPart => self.export.send_part(&mut fx.events),
+            Command::DropCapture => self.export = Export::default(),
             Command::Drop => {
-                (self.luggage, self.pieces) = Default::default();
+                (self.luggage, self.arriving, self.export) = Default::default();
                 drop(self.vacate(world));
                 fx.events.push(Event::Dropped);
             }
@@ -188,7 +195,9 @@ impl Seat {
                         (was @ Some(Purpose::Move), _) | (was, Purpose::Luggage) => was,
                         _ => Some(purpose),
                     };
-                    fx.events.push(Event::Frozen(thread.capture(purpose, fx.now)));
+                    let (capture, rest) = thread.capture(purpose, fx.now);
+                    fx.events.push(Event::Frozen(capture));
+                    self.export = Export::start(rest, thread.io.mail_bytes(), &mut fx.events);
                 }
             }
             Command::Thaw => {

@@ -17,6 +17,7 @@ mod linux;
 
 use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
+use crate::record::{Reader, Writer};
 use crate::shared_page::SharedPage;
 use crate::space::{Backing, BadAddress, Layout, Space};
 use arrival::Stalls;
@@ -28,12 +29,12 @@ use std::task::Poll;
 use std::time::Duration;
 use std::{io, mem};
 use tidewater_model::{Exit, Extent, Job, PageSet};
-use tidewater_protocol::thread_io::{Effects, ThreadIo};
+use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo};
 use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
 
 /// In every record, after the charge. Raised whenever a record or a log changes shape or meaning.
-pub const RECORD_VERSION: u32 = 7;
+pub const RECORD_VERSION: u32 = 8;
 
 /// What all the threads of a worker have in common.
 pub struct Program {
@@ -152,20 +153,13 @@ impl Thread {
         program: &'static Program,
         backing: Backing,
         extents: Vec<Extent>,
-        record: &[u8],
+        record: Reader,
         present: &PageSet,
         missing: &PageSet,
     ) -> io::Result<Self> {
-        let ((_charge_bytes, version), record): ((u64, u32), _) =
-            postcard::take_from_bytes(record).map_err(io::Error::other)?;
-        if version != RECORD_VERSION {
-            return Err(io::Error::other(format!(
-                "its record has version {version}, and this release of Tidewater reads \
-                 {RECORD_VERSION}; submit the job again"
-            )));
-        }
-        let (state, layout, io): (State, Layout, ThreadIo) =
-            postcard::from_bytes(record).map_err(io::Error::other)?;
+        let (payloads, (state, layout, mut io)): (_, (State, Layout, ThreadIo)) =
+            record.finish()?;
+        io.attach(payloads).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
         }
@@ -186,21 +180,25 @@ impl Thread {
         this
     }
 
-    pub fn capture(&mut self, purpose: Purpose, now: Duration) -> Capture {
-        let log_end = self.io.capture(purpose, now);
-        // Growing by doubling would copy the mail again and again.
-        let buffer = Vec::with_capacity(self.io.mail_bytes() as usize + 4096);
-        // The charge comes first, where a node can read it: see `recovery::charge_bytes`.
-        let head = (self.charge_bytes(), RECORD_VERSION, &self.state, self.space.layout());
-        let record = match purpose {
-            Purpose::Checkpoint => postcard::to_io(&(head, &self.io), buffer),
-            Purpose::Move => postcard::to_io(&(head, self.io.without_luggage()), buffer),
-            Purpose::Luggage => postcard::to_io(&self.io.pack(), buffer),
+    /// Returns the capture, and the rest of its record.
+    pub fn capture(&mut self, purpose: Purpose, now: Duration) -> (Capture, Writer) {
+        let (log_end, charge_bytes) = (self.io.capture(purpose, now), self.charge_bytes());
+        let mut rest = if purpose == Purpose::Luggage {
+            let Luggage { packing, bodies } = self.io.pack();
+            Writer::new(charge_bytes, bodies, &packing)
+        } else {
+            let mut light = (purpose == Purpose::Move).then(|| self.io.without_luggage()).flatten();
+            let io = light.as_mut().unwrap_or(&mut self.io);
+            let payloads = io.detach();
+            let trailer = (&self.state, self.space.layout(), &*io);
+            let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
+            io.attach(payloads).expect("they are its own");
+            writer
         };
-        let record = record.expect("a vector takes every write").into();
+        let (record, rest_bytes) = (rest.next_part(), rest.left_bytes());
         let unused =
             if purpose == Purpose::Checkpoint { self.give_up_extents() } else { Vec::new() };
-        Capture { record, log_end, unused, exited: self.io.has_exited() }
+        (Capture { record, rest_bytes, log_end, unused, exited: self.io.has_exited() }, rest)
     }
 
     /// Whether it may ever run again.

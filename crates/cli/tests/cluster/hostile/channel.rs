@@ -55,7 +55,8 @@ impl Scene {
 #[test]
 fn a_malformed_frame_costs_only_its_own_worker() {
     let scene = Scene::start();
-    let capture = Capture { record: vec![].into(), log_end: 0, unused: vec![], exited: false };
+    let capture =
+        Capture { record: vec![].into(), rest_bytes: 0, log_end: 0, unused: vec![], exited: false };
     let too_large = FromWorker::Mail(vec![packet(ThreadId(0), ThreadId(0), 1 << 20)]);
     let endless = "sent an event that is out of bounds";
     for (frames, offence) in [
@@ -202,11 +203,18 @@ fn random_event(rng: &mut StdRng) -> Event {
     let (a, b, flag) = (number(rng), number(rng), rng.random());
     let (bytes, unused) = (vec![1; a as usize % 9], vec![Extent { base: a, len: b }]);
     match rng.random_range(0..60) {
-        0 => Event::Frozen(Capture { record: bytes.into(), log_end: b, unused, exited: flag }),
+        0 => Event::Frozen(Capture {
+            record: bytes.into(),
+            rest_bytes: a,
+            log_end: b,
+            unused,
+            exited: flag,
+        }),
         1 => Event::Started { charge_bytes: a, children: b },
         2 => Event::Exited { exit: Exit { status: 0, reason: None }, holds_mail: flag },
         3..6 => Event::Drained,
-        6..9 => Event::Prepared,
+        6..8 => Event::Prepared,
+        8 => Event::Part(bytes.into()),
         9..12 => Event::Fault { wanted: a..a.saturating_add(b.max(1)), stalled: Duration::MAX },
         12..15 => Event::Whole { stalled: Duration::from_secs(a) },
         15..22 => Event::Log { from: b * u64::from(flag && a < 2), bytes: bytes.into() },

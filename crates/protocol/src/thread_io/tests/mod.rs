@@ -149,7 +149,7 @@ fn packed_mail_is_left_out_of_the_record_and_only_its_own_luggage_completes_it()
     for rank in 0..2 {
         let io = world.threads.get_mut(&ThreadId(rank)).unwrap().io.as_mut().unwrap();
         let (stale, luggage) = (io.pack(), io.pack());
-        let record = postcard::to_stdvec(&io.without_luggage()).unwrap();
+        let record = postcard::to_stdvec(&io.without_luggage().unwrap()).unwrap();
         assert!(record.len() < 1_000 && postcard::to_stdvec(io).unwrap().len() > 3_000);
         let unpack = |luggage| postcard::from_bytes::<ThreadIo>(&record).unwrap().unpack(luggage);
         assert!(unpack(&stale).is_err() && unpack(&luggage).is_ok());

@@ -222,7 +222,11 @@ impl World {
             io.capture(Purpose::Move, now);
             thread.epoch = thread.epoch.moved();
             self.counts.moves += 1;
-            self.start(id, Some(postcard::to_stdvec(&io.without_luggage()).unwrap()), None);
+            self.start(
+                id,
+                Some(postcard::to_stdvec(&io.without_luggage().unwrap_or(io)).unwrap()),
+                None,
+            );
         } else if self.rng.random_bool(self.weather.moves) {
             let thread = self.thread(id);
             thread.luggage = thread.io.as_mut().unwrap().pack();

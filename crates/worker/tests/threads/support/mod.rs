@@ -244,6 +244,13 @@ impl Rig {
                 seen.log.resize(seen.log.len().max(capture.log_end as usize), 0);
                 return seen.capture = Some(capture).filter(|_| seen.freezes.pop_front().unwrap());
             }
+            Event::Part(part) => {
+                if let Some(Capture { record, rest_bytes, .. }) = &mut seen.capture {
+                    *rest_bytes -= part.len() as u64;
+                    *record = [&record[..], &part].concat().into();
+                }
+                return self.tell(place, id, Command::NextPart);
+            }
             Event::Fault { wanted, .. } => {
                 return (seen.fault, seen.faults) = (Some(wanted), seen.faults + 1);
             }
@@ -323,7 +330,8 @@ impl Rig {
         seen.moving = purpose == Purpose::Move;
         let place = seen.place;
         self.tell(place, id, Command::Freeze(purpose));
-        self.until(|rig| rig.threads[&id].capture.is_some()).await;
+        self.until(|rig| rig.threads[&id].capture.as_ref().is_some_and(|it| it.rest_bytes == 0))
+            .await;
         self.seen(id).capture.take().unwrap()
     }
 
