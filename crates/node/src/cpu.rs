@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::{Job, JobId, TenantId};
 use tidewater_scheduler::{Governor, Sample};
-use tidewater_worker::{Slice, host::Worker, lease_clock};
+use tidewater_worker::{Slice, host::Worker, lease_clock, set_slice};
 
 /// An honest worker has held its threads back before the lease ends, and needs no signal. This
 /// spares it one if the renewal is only a little late.
@@ -16,6 +16,23 @@ const FENCE_AFTER: Duration = Duration::from_millis(100);
 /// would, and the switching would cost them time that they cannot spare.
 pub fn wants_short_slices(cpus: f64) -> bool {
     cpus >= 0.1
+}
+
+/// While it lasts, this kernel thread and any that it starts take a core as soon as they wake.
+/// It is for work that a stopped thread is waiting for.
+pub struct Prompt(());
+
+impl Prompt {
+    pub fn begin() -> Self {
+        set_slice(0, Slice::Short);
+        Self(())
+    }
+}
+
+impl Drop for Prompt {
+    fn drop(&mut self) {
+        set_slice(0, Slice::Usual);
+    }
 }
 
 pub struct State {
@@ -50,6 +67,11 @@ impl State {
             hungry,
             fenced,
         }
+    }
+
+    /// The time since the session began.
+    pub fn uptime(&self) -> Duration {
+        self.began.elapsed()
     }
 
     pub fn step_now(&mut self) {

@@ -1,7 +1,10 @@
 //! Reads what this node's machine has left unused, from which the node's capacity is worked out.
 
 use rustix::thread::{CpuSet, sched_getaffinity};
-use std::{fs::read_to_string, time::Duration};
+use std::{
+    fs::read_to_string,
+    time::{Duration, Instant},
+};
 use tidewater_scheduler::Headroom;
 
 /// `/proc/stat` counts in hundredths of a second on every x86-64 kernel.
@@ -10,6 +13,31 @@ const TICK_MS: u64 = 10;
 pub fn read() -> Option<Headroom> {
     let idle_time = parse(&read_to_string("/proc/stat").ok()?, &sched_getaffinity(None).ok()?);
     Some(Headroom { idle_time, throttlings: throttlings().unwrap_or(0) })
+}
+
+/// Tells background work whether it would take CPU from anybody.
+pub struct Idleness {
+    read_at: Instant,
+    last: Option<Headroom>,
+    has_spare_core: bool,
+}
+
+impl Idleness {
+    pub fn new() -> Self {
+        Self { read_at: Instant::now(), last: read(), has_spare_core: false }
+    }
+
+    pub fn has_spare_core(&mut self) -> bool {
+        let elapsed = self.read_at.elapsed();
+        if elapsed >= Duration::from_millis(10 * TICK_MS) {
+            let now = read();
+            self.has_spare_core = self.last.zip(now).is_some_and(|(last, now)| {
+                now.throttlings == last.throttlings && now.idle_time >= last.idle_time + elapsed
+            });
+            (self.read_at, self.last) = (Instant::now(), now);
+        }
+        self.has_spare_core
+    }
 }
 
 /// How often the node's cgroup has run out of its quota of CPU, under either version of cgroups.

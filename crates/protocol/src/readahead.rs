@@ -5,6 +5,9 @@
 //! sweep through an array or down one column of it. A stream is read ahead at its own stride, further
 //! with each fault that confirms it. Any other fault loads the block around its page, and blocks grow
 //! as such faults mount up. So a thread with no pattern soon loads everything in large pieces.
+//!
+//! Every thread also uses its stack, its statics and its allocator's books. Those are short runs among
+//! pages that it has written, and the first fault brings them all.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,6 +15,8 @@ use tidewater_model::{PAGE_BYTES, PageSet};
 
 /// With no more than this left, one read of it all is cheaper than another fault.
 const REMNANT_BYTES: u64 = 256 << 10;
+/// The first fault brings the shortest runs of pages, up to this much in all.
+const SHORT_RUNS_BYTES: u64 = 128 << 10;
 const REMEMBERED_FAULTS: usize = 8;
 const MOST_STREAMS: usize = 4;
 /// How many steps of a stream are read ahead at first, and by what factor that grows.
@@ -33,6 +38,7 @@ pub struct Readahead {
     /// The latest faults that belonged to no stream, the newest first.
     faults: VecDeque<i64>,
     misses: u32,
+    has_faulted: bool,
     /// The most recently used first.
     streams: VecDeque<Stream>,
 }
@@ -58,11 +64,29 @@ pub struct Plan {
 impl Readahead {
     pub fn new(unloaded: PageSet) -> Self {
         let (faults, streams, unasked_bytes) = (VecDeque::new(), VecDeque::new(), unloaded.bytes());
-        Self { unasked: unloaded, unasked_bytes, faults, misses: 0, streams }
+        Self { unasked: unloaded, unasked_bytes, faults, misses: 0, has_faulted: false, streams }
     }
 
     /// The thread waits for every page that `wanted` touches. Its start is the very byte it used.
     pub fn on_fault(&mut self, wanted: Range<u64>) -> Plan {
+        let mut plan = self.predict(wanted);
+        if !std::mem::replace(&mut self.has_faulted, true) {
+            plan.now = plan.now.union(&self.ask(&self.shortest_runs()));
+        }
+        plan
+    }
+
+    fn shortest_runs(&self) -> PageSet {
+        let (mut runs, mut bytes) = (self.unasked.runs().to_vec(), 0);
+        runs.sort_by_key(|run| run.end - run.start);
+        let fits = |run: &Range<u64>| {
+            bytes += run.end - run.start;
+            bytes <= SHORT_RUNS_BYTES
+        };
+        runs.into_iter().take_while(fits).collect()
+    }
+
+    fn predict(&mut self, wanted: Range<u64>) -> Plan {
         let (address, pages) = (wanted.start as i64, PageSet::from_iter([wanted]));
         if self.unasked_bytes <= REMNANT_BYTES {
             let rest = self.unasked.clone();
@@ -80,8 +104,8 @@ impl Readahead {
         if let Some(stream) = self.follow(address).or_else(|| self.detect(address)) {
             self.streams.truncate(MOST_STREAMS - 1);
             self.streams.push_front(stream);
-            let next = self.ask(&stream.pages());
-            let now = if is_asked { pages } else { PageSet::default() };
+            let first = self.ask(&Stream { steps: FIRST_STEPS, ..stream }.pages());
+            let (now, next) = (first.union(&pages), self.ask(&stream.pages()));
             return Plan { now, next, backwards: stream.stride < 0 };
         }
         self.faults.truncate(REMEMBERED_FAULTS - 1);
@@ -112,7 +136,13 @@ impl Readahead {
             let stride = address - last;
             (pages != 0 && self.faults.contains(&(last - stride))).then_some(stride)
         });
-        Some(Stream::new(address, stride?, FIRST_STEPS))
+        // A stride that has repeated to the byte is no accident, as three neighbouring pages may be.
+        let stream = Stream::new(address, stride?, FIRST_STEPS);
+        Some(if stream.is_dense() {
+            stream
+        } else {
+            Stream { steps: FIRST_STEPS * GROWTH, ..stream }
+        })
     }
 
     /// Returns those of `pages` that had not been asked for yet.
@@ -205,6 +235,13 @@ mod tests {
         let scattered = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()) % (64 << 20);
         assert!(walk((0..100_000).map(scattered)).0 < 100);
         assert!(walk((0..10).map(scattered)).1 < 0.001);
+    }
+
+    #[test]
+    fn the_first_fault_brings_the_short_runs_and_not_the_heap() {
+        let short = PageSet::from(vec![0x1000..0x3000, 0x5000..0xc000, 0x20000..0x21000]);
+        let mut readahead = Readahead::new(short.union(&PageSet::from_iter([HEAP])));
+        assert_eq!(readahead.on_fault(0x5008..0x5009), Plan { now: short, ..Plan::default() });
     }
 
     proptest! {

@@ -2,11 +2,13 @@
 //!
 //! Pages that threads have asked for are read at once, by a few readers. Tenants take turns, and within
 //! a tenant small requests and then small threads go first, which keeps the sum of all waits least.
-//! Nobody starves, since each page is loaded only once. One more reader brings in all the rest, slowly, while the node is
-//! quiet, so that a thread does not stay at the mercy of a disk.
+//! Nobody starves, since each page is loaded only once. One more reader brings in all the rest while the node is
+//! quiet, so that a thread does not stay at the mercy of a disk. It goes slowly unless a core stands idle.
 
 use super::Target;
+use crate::cpu::Prompt;
 use crate::errand::CHUNK_BYTES;
+use crate::headroom::Idleness;
 use crate::streams::chunk_buffer;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
@@ -20,13 +22,13 @@ use tokio::task::spawn_blocking;
 /// Enough to keep a disk busy while some are filling pages.
 const MOST_READERS: usize = 8;
 /// A request this small delays nobody, and may be all that its thread needs.
-const SMALL_BYTES: u64 = 32 << 10;
-/// The node is quiet once nothing has been asked for or moved for this long.
+const SMALL_BYTES: u64 = 160 << 10;
+/// The node is quiet once nothing has been moved for this long.
 const QUIET_AFTER: Duration = Duration::from_millis(250);
 /// A thread waits no longer than this for the node to be quiet.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// The background reader rests this many times as long as it works.
-const REST: u32 = 2;
+/// The background reader rests this many times as long as it works, unless it delays nobody.
+const REST: u32 = 8;
 
 #[derive(Default)]
 pub struct Loader(Arc<Mutex<Queues>>);
@@ -100,7 +102,6 @@ impl Queues {
 
     /// The reader that gets `None` must end.
     fn next_request(&mut self) -> Option<(Target, PageSet)> {
-        self.busy_at = Some(Instant::now());
         let Some((tenant, mut requests)) = self.asked.pop_front() else {
             self.readers -= 1;
             return None;
@@ -115,6 +116,7 @@ fn read_what_is_asked(queues: &Mutex<Queues>) {
     // The kernel thread lives on for a while, and is likely to be the next reader too.
     thread_local!(static BUFFER: std::cell::RefCell<tidewater_storage::Block> = chunk_buffer().into());
     let next = || queues.lock().next_request();
+    let _prompt = Prompt::begin();
     while let Some((target, pages)) = next() {
         // A failure has been seen to, and leaves this reader nothing to do.
         let _ = BUFFER.with_borrow_mut(|buffer| target.load(&pages, buffer));
@@ -122,18 +124,20 @@ fn read_what_is_asked(queues: &Mutex<Queues>) {
 }
 
 fn read_the_rest(queues: &Mutex<Queues>) {
-    let mut buffer = chunk_buffer();
+    let (mut buffer, mut idleness) = (chunk_buffer(), Idleness::new());
     loop {
-        let ((target, landed_at), busy_at) = {
+        let ((target, landed_at), busy_at, is_asked) = {
             let queues = queues.lock();
-            (queues.later[0].clone(), queues.busy_at)
+            (queues.later[0].clone(), queues.busy_at, queues.readers > 0)
         };
         let is_busy = busy_at.is_some_and(|at| at.elapsed() < QUIET_AFTER);
         let (pages, began) = (target.some_pages(CHUNK_BYTES), Instant::now());
         match pages {
             Some(_) if is_busy && landed_at.elapsed() < LONGEST_WAIT => sleep(QUIET_AFTER / 5),
             Some(pages) if target.load(&pages, &mut buffer).is_ok() => {
-                sleep(QUIET_AFTER.min(began.elapsed() * REST));
+                if is_asked || !idleness.has_spare_core() {
+                    sleep(QUIET_AFTER.min(began.elapsed() * REST));
+                }
             }
             _ => {
                 let mut queues = queues.lock();

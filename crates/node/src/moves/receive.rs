@@ -5,6 +5,7 @@
 
 use super::arrival::Released;
 use super::turns::{Turn, Way};
+use crate::cpu::Prompt;
 use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Waiting};
 use crate::session::{Handle, Session};
 use crate::streams::{Offer, Receipt, Release, Shipment, chunk_buffer, read_pages};
@@ -70,6 +71,7 @@ pub fn receive(
 ) -> io::Result<()> {
     let session =
         node.session.lock().clone().ok_or_else(|| io::Error::other("this node has no lease"))?;
+    let _prompt = Prompt::begin();
     let (receipts, to_send) = mpsc::channel();
     let receipts = Receipts(receipts);
     let mut lane = Lane {
