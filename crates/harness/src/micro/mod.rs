@@ -8,6 +8,7 @@ mod durability;
 mod messages;
 mod methods;
 mod moves;
+mod neighbour;
 mod peers;
 mod plain;
 mod rig;
@@ -20,7 +21,7 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 15] = [
+const PARTS: [(&str, Measure); 16] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
     ("messages", messages::round_trips),
@@ -30,6 +31,7 @@ const PARTS: [(&str, Measure); 15] = [
     ("warm", methods::warm),
     ("wave", waves::cold_and_warm),
     ("hot", waves::hot),
+    ("neighbour", neighbour::beside_bulk),
     ("coupled-move", coupled::moves),
     ("coupled-stall", coupled::stalls),
     ("coupled-crash", coupled::crashes),

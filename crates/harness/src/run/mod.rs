@@ -197,6 +197,12 @@ fn record(
     let mut trace = std::mem::take(&mut *recorder.trace());
     ensure!(!trace.views.is_empty(), "the cluster never answered");
     if testbed.is_none() {
+        // Nodes that measure their links may not have done so when the run began.
+        for info in client.nodes()? {
+            let node = trace.nodes.iter_mut().find(|node| node.name == info.name);
+            node.into_iter()
+                .for_each(|it| it.link_bits_per_s = it.link_bits_per_s.or(info.link_bits_per_s));
+        }
         trace.samples = reports::samples(&trace, &histories, began_at);
         let outages = reports::outages(&histories, began_at, ended_s);
         match plan.faults_by_hand {

@@ -12,7 +12,8 @@ fn main() -> Result<()> {
         Some("hold") => hold(args),
         Some("ping-pong") => ping_pong(args),
         Some("checkpoints") => checkpoints(args),
-        _ => bail!("say `hold`, `ping-pong` or `checkpoints`"),
+        Some("saves") => saves(args),
+        _ => bail!("say `hold`, `ping-pong`, `checkpoints` or `saves`"),
     }
 }
 
@@ -72,5 +73,22 @@ fn checkpoints(mut args: Arguments) -> Result<()> {
             println!("checkpoint {} {}", changed * 8, began.elapsed().as_secs_f64() * 1e3);
         }
     }
+    Ok(())
+}
+
+/// Rewrites a heap and checkpoints it, with a rest between, and prints each wait in microseconds.
+fn saves(mut args: Arguments) -> Result<()> {
+    let (mut heap, until) = (heap(&mut args)?, args.value_from_str::<_, f64>("--until")?);
+    let mut took_us = Vec::new();
+    checkpoint();
+    while clock::now() < until {
+        heap.iter_mut().for_each(|word| *word = noise::mix(*word));
+        black_box(&mut heap);
+        let began = Instant::now();
+        checkpoint();
+        took_us.push(began.elapsed().as_micros().to_string());
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    println!("saves {}", took_us.join(","));
     Ok(())
 }
