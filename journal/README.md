@@ -64,6 +64,8 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Storm control](storm-control.md) | Receivers grant rates, not credits, and the kernel spaces the packets. |
 | [Ways of moving](move-methods.md) | Pre-copy while it pays; then the rest in the pause, or after it if that is much. All three ways are built. |
 | [Lazy loading](lazy-loading.md) | A warm thread runs once its changed pages have come, and loads the rest from its new disk as it touches them. |
+| [Receivers that pull](stealing.md) | A destination that runs out of work steals the threads that a slow one has not taken. |
+| [Parking](parking.md) | When a thread waits for memory, those that are leaving go by way of their source's disk. |
 | [Warm moves](warm-moves.md) | The destination's disk and the link fill a thread from opposite ends. |
 | [What a move costs](cost-of-a-move.md) | Few, large packets and wake-ups; the link does not help a destination that lacks CPU. Lower priorities lost. |
 | [A message's path](message-path.md) | Where a round trip's time goes, and how the memory that mail takes is bounded. |

@@ -49,6 +49,9 @@ pub struct Args {
     /// Send pages as fast as TCP will take them, to see what pacing buys
     #[arg(long, env = "TIDEWATER_NO_STORM_CONTROL")]
     pub no_storm_control: bool,
+    /// Make threads that need memory wait for the link, to see what parking on the disk buys
+    #[arg(long, env = "TIDEWATER_NO_PARKING")]
+    pub no_parking: bool,
     /// How threads are copied when they leave this node
     #[arg(long, value_enum, default_value_t, env = "TIDEWATER_MOVE_METHOD")]
     pub move_method: Method,

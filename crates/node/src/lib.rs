@@ -82,6 +82,9 @@ struct Node {
     declared_memory_bytes: u64,
     clock: clock::Clock,
     method: moves::Method,
+    dir: std::path::PathBuf,
+    /// Whether departing threads may be put on the disk to make room.
+    parks: bool,
     turns: moves::Turns,
     loader: lazy::Loader,
     single_machine: bool,
@@ -145,6 +148,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         declared_memory_bytes: args.declared_memory_bytes(),
         clock: clock::Clock::new(),
         method: args.move_method,
+        dir: args.dir.clone(),
+        parks: !args.no_parking,
         turns: Default::default(),
         single_machine: args.single_machine,
         post_copy: features.post_copy,

@@ -101,6 +101,7 @@ impl Session {
         if bytes <= self.soon_free_bytes() {
             self.stop_waiting_for_room(key);
         } else if self.quota.cramped.insert(key, bytes).is_none() {
+            tracing::info!("thread {key} waits for room: it needs {} more", Size(bytes));
             self.urge_heartbeat.notify_one();
         }
         self.stir_at(key, Instant::now() + RETRY);

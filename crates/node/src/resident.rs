@@ -58,10 +58,10 @@ pub struct LocalCopy {
     /// Room for the mail that has come ahead of it, until it runs.
     pub mail_leases: Vec<crate::overhead::Lease>,
     pub saving: crate::saves::Schedule,
-    /// The convoy that is to take it.
-    pub convoy: Option<u64>,
     /// It has been released, and its pages are still being sent.
     pub lending: bool,
+    /// Its move is to put its pages on the disk.
+    pub is_parking: bool,
     /// The move that brought it, until it has all its pages in memory.
     pub arrival: Option<crate::moves::Landing>,
     /// While some of its pages are only on this node's disk.
@@ -93,8 +93,8 @@ impl LocalCopy {
             has_luggage: false,
             mail_leases: Vec::new(),
             saving: Default::default(),
-            convoy: None,
             lending: false,
+            is_parking: false,
             arrival: None,
             demand: None,
             unhoused: None,
@@ -224,7 +224,7 @@ impl Session {
         self.thread(key).copy.tracker.lock().close();
         self.list_arrival(key, None);
         self.stop_lending(key);
-        self.leave_convoy(key);
+        self.leave_batch(key);
         let charge_bytes = self.thread(key).copy.charge_bytes;
         self.set_charge(key, 0);
         self.claim_extents(key, Vec::new());
@@ -264,7 +264,7 @@ impl Session {
             if self.serve_job_recovery(key) {
                 self.serve_wishes(key, now);
                 self.schedule_writes(key, now);
-                self.offer_to_convoy(key);
+                self.offer_to_batch(key);
             }
         }
     }

@@ -185,7 +185,7 @@ impl Session {
             while let Some(key) = self.stirred.pop_first() {
                 self.advance(key, now);
             }
-            self.load_convoys();
+            self.dispatch_moves();
             self.start_saves();
             if self.stirred.is_empty() {
                 break;

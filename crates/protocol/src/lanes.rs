@@ -1,4 +1,4 @@
-//! How many lanes carry a convoy of threads, and how much each takes on at a time.
+//! How many lanes carry a batch of threads, and how much each takes on at a time.
 //!
 //! A lane is one stream and the kernel threads at its ends. Its *window* is the threads that it has
 //! offered and not yet landed.
@@ -28,18 +28,18 @@ pub fn time_to_carry(bytes: u64, link_bits_per_s: Option<u64>) -> Duration {
     Duration::from_secs_f64(1.2 * 8.0 * bytes as f64 * to_fill(link_bits_per_s) as f64 / link)
 }
 
-/// The lanes that each of a node's convoys may have.
-pub fn for_each(convoys: usize, link_bits_per_s: Option<u64>, cpus: f64) -> usize {
+/// The lanes that each of a node's batches may have.
+pub fn for_each(batches: usize, link_bits_per_s: Option<u64>, cpus: f64) -> usize {
     // A lane is six kernel threads, which a node with a sliver of a CPU has no use for.
     let most = MAX_LANES.min((cpus * MAX_LANES as f64).ceil() as usize);
-    to_fill(link_bits_per_s).min(most).div_ceil(convoys.max(1))
+    to_fill(link_bits_per_s).min(most).div_ceil(batches.max(1))
 }
 
 pub fn bulk(bytes: u64, warm: bool) -> u64 {
     bytes / if warm { WARM_DISCOUNT } else { 1 }
 }
 
-/// The lane for a convoy's next thread, given each window's threads and bulk. It is one past the
+/// The lane for a batch's next thread, given each window's threads and bulk. It is one past the
 /// last if a new lane should be opened, and `None` if the thread must wait.
 pub fn next(windows: impl ExactSizeIterator<Item = (usize, u64)>, most: usize) -> Option<usize> {
     let open = windows.len();

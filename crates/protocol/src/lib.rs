@@ -23,6 +23,7 @@ pub mod chain;
 pub mod custody;
 pub mod deal;
 pub mod directory;
+pub mod dispatch;
 pub mod durability;
 pub mod entry;
 pub mod holders;

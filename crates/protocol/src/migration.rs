@@ -147,6 +147,21 @@ impl Source {
         step
     }
 
+    /// What the destination lacked at the last scan, for as long as the thread has not been stopped.
+    pub fn uncopied_bytes(&self) -> u64 {
+        match self.phase {
+            Phase::Scanned | Phase::Precopied | Phase::IntentRecorded => self.left_bytes(),
+            _ => 0,
+        }
+    }
+
+    /// Another thread waits for this one's memory. It is stopped and released at once, and all that the
+    /// destination lacks follows.
+    pub fn cut_short(&mut self) {
+        (self.limits.in_pause_bytes, self.has_had_turn) = (0, true);
+        self.precopy.stop();
+    }
+
     pub fn on_scan(&mut self, present: PageSet, written: PageSet) {
         (self.present, self.written) = (present, written);
     }
@@ -168,8 +183,8 @@ impl Source {
         self.precopy.largest_bytes()
     }
 
-    fn left_bytes(&mut self) -> u64 {
-        self.precopy.missing(&self.present, &PageSet::default()).bytes()
+    fn left_bytes(&self) -> u64 {
+        self.precopy.lacking_bytes(&self.present)
     }
 
     /// A thread waits at most once, and not if it could undo much that has been copied meanwhile.
@@ -228,6 +243,7 @@ mod tests {
         #[test]
         fn every_page_arrives_as_it_was_last_written_however_the_thread_behaves(
             held: u16,
+            cut_short_at in 0..60,
             scans in prop::collection::vec((any::<u16>(), any::<u16>(), any::<u16>()), 64),
             enough_bytes in prop::sample::select(vec![0, PIECE, u64::MAX]),
             in_pause_bytes in prop::sample::select(vec![0, LONG_PAUSE_BYTES, u64::MAX]),
@@ -237,7 +253,10 @@ mod tests {
             // The pages whose copy on the disk, and whose copy from the link, are up to date.
             let (mut on_disk, mut in_memory) = (set(held), PageSet::default());
             let (mut last_present, mut landed, mut has_intent) = (u16::MAX, None, false);
-            loop {
+            for nth in 0.. {
+                if nth == cut_short_at {
+                    source.cut_short();
+                }
                 match source.step() {
                     Step::Scan => {
                         let (a, b, c) = scans.next().unwrap();

@@ -88,6 +88,15 @@ impl Precopy {
         Some(slice)
     }
 
+    pub fn lacking_bytes(&self, present: &PageSet) -> u64 {
+        present.difference(&self.delivered).bytes()
+    }
+
+    /// No more will be copied while the thread runs.
+    pub fn stop(&mut self) {
+        self.enough_bytes = u64::MAX;
+    }
+
     fn slice_bytes(&self, size_bytes: u64) -> Option<u64> {
         let usual = (size_bytes / 8).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
         let usual = usual.max(size_bytes / MOST_SLICES);

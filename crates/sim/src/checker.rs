@@ -22,6 +22,8 @@ pub struct Coverage {
     pub moves: u64,
     /// Moves that left pages to the destination's disk.
     pub warm_moves: u64,
+    /// Moves that were called off for a quicker destination.
+    pub stolen: u64,
     /// Moves that the directory had to settle.
     pub settled: u64,
     pub checkpoints: u64,
@@ -41,6 +43,7 @@ impl std::ops::Add for Coverage {
             faults: self.faults + other.faults,
             moves: self.moves + other.moves,
             warm_moves: self.warm_moves + other.warm_moves,
+            stolen: self.stolen + other.stolen,
             settled: self.settled + other.settled,
             checkpoints: self.checkpoints + other.checkpoints,
             restores: self.restores + other.restores,

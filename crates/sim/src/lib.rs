@@ -10,6 +10,7 @@ mod chains;
 mod checker;
 mod controller;
 mod coupled;
+mod dispatch;
 mod faults;
 mod guest;
 mod moves;
@@ -59,6 +60,13 @@ pub fn run(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
 pub fn run_in_cells(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
     let mut world = world::World::new(seed, bug);
     (0..2).for_each(|_| world.add_steward());
+    world.run()
+}
+
+/// As [`run`], with whole nodes ordered to empty, and threads stolen from slow destinations.
+pub fn run_with_orders(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
+    let mut world = world::World::new(seed, bug);
+    world.has_orders = true;
     world.run()
 }
 

@@ -30,7 +30,13 @@ impl World {
         else {
             return;
         };
-        let (to, resident) = (Seat { node, session }, self.session(at).admit(thread));
+        self.begin_move(at, thread, Seat { node, session }, ticket);
+    }
+
+    /// Does nothing unless the thread is free to go.
+    pub fn begin_move(&mut self, at: usize, thread: ThreadId, to: Seat, ticket: u64) {
+        let (there, now) = (to.node.0 as usize, self.now);
+        let resident = self.session(at).admit(thread);
         let Some(copy) = resident.copy.as_mut().filter(|_| resident.custody.is_settled()) else {
             return;
         };

@@ -3,6 +3,7 @@
 use crate::Bug;
 use crate::chains::{Disk, Writes};
 use crate::checker::Violation;
+use crate::dispatch::Outgoing;
 use crate::guest::Guest;
 use crate::stewards::Advice;
 use crate::world::{LEASE, NODES, RANKS, TIMEOUT, World, key, ms};
@@ -39,6 +40,7 @@ pub struct Session {
     pub roster: Roster,
     recoveries: u64,
     pub threads: BTreeMap<ThreadId, Resident>,
+    pub outgoing: Outgoing,
     ops: Vec<(ThreadKey, Epoch, Op)>,
     /// The request in flight: its sequence, when it was sent, and how many ops it has.
     syncing: Option<(u64, Duration, usize)>,
@@ -159,7 +161,12 @@ impl World {
         for thread in self.threads_at(at) {
             self.run_thread(at, thread);
             self.serve_wishes(at, thread);
-            self.consider_moving(at, thread);
+            if !self.has_orders {
+                self.consider_moving(at, thread);
+            }
+        }
+        if self.has_orders {
+            self.dispatch(at);
         }
         self.poll(at);
         self.sync(at);
@@ -191,6 +198,7 @@ impl World {
                         roster,
                         recoveries: 0,
                         threads,
+                        outgoing: Outgoing::default(),
                         ops,
                         syncing,
                         missed_reply: true,

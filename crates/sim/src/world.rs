@@ -48,6 +48,8 @@ pub struct World {
     pub unlucky: usize,
     /// The tickets of the offers that have been delivered.
     pub offers: BTreeSet<u64>,
+    /// Threads move on orders, by way of the dispatcher, and not one by one.
+    pub has_orders: bool,
     loss: f64,
     events: BTreeMap<(Duration, u64), Event>,
     serial: u64,
@@ -65,6 +67,7 @@ impl World {
             checker: Checker::default(),
             cut: BTreeSet::new(),
             offers: BTreeSet::new(),
+            has_orders: false,
             unlucky: rng.random_range(0..NODES),
             loss: [0.0, 0.01, 0.05][rng.random_range(0..3)],
             events: BTreeMap::new(),

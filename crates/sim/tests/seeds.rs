@@ -1,7 +1,7 @@
 //! The promises hold for thousands of seeds, and the checker notices when they do not.
 
 use rayon::prelude::*;
-use tidewater_sim::{Bug, Coverage, Violation, run, run_coupled, run_in_cells};
+use tidewater_sim::{Bug, Coverage, Violation, run, run_coupled, run_in_cells, run_with_orders};
 
 const SEEDS: u64 = 4_000;
 
@@ -27,6 +27,16 @@ fn every_promise_holds_while_stewards_renew_the_leases_and_fail_too() {
     let run = |seed| run_in_cells(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why:?}"));
     let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
     assert!(all.stewarded > 100 * SEEDS && all.restores > SEEDS, "too little happens: {all:?}");
+}
+
+#[test]
+fn every_promise_holds_while_orders_are_withdrawn_and_threads_are_stolen() {
+    let run =
+        |seed| run_with_orders(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why:?}"));
+    let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
+    let counts = [all.faults, all.moves, all.stolen, all.settled, all.restores];
+    println!("{all:?}");
+    assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
 }
 
 #[test]

@@ -27,6 +27,7 @@ mod merge;
 mod saving;
 mod scatter;
 mod sectors;
+mod spill;
 mod store;
 mod table;
 mod turnstile;
@@ -37,6 +38,7 @@ pub use checkpoint::Checkpoint;
 pub use heap::Block;
 pub use saving::{Finished, Saving};
 pub use sectors::VERSION as DISK_VERSION;
+pub use spill::Spill;
 
 use tidewater_protocol::chain::Refusal;
 

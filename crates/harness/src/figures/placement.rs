@@ -47,12 +47,33 @@ fn shrunk_at(
         for (node, now) in trace.sample_at(view.at).memory.iter().enumerate() {
             let load = view.nodes[node].loads.get(&borrower.tenant);
             let stays = load.is_some_and(|load| load.threads > 0);
-            clear[node] = !stays && (clear[node] || is_gone(&before[node], now, borrower.tenant));
+            let has_left = || {
+                is_gone(&before[node], now, borrower.tenant)
+                    && !still_sends(trace, borrower.tenant, node, view.at)
+            };
+            clear[node] = !stays && (clear[node] || has_left());
             all_gone &= stays || clear[node] || !trace.usable(view, node);
         }
         all_gone && view.at >= narrow_from && trace.is_whole(view, borrower.tenant)
     });
     packed.map(|view| view.at)
+}
+
+/// Whether a node that has none of the tenant's threads has yet to send some thread's pages, as it
+/// does from its disk for one that it has parked.
+fn still_sends(trace: &Trace, tenant: usize, node: usize, at: f64) -> bool {
+    let later = trace.moves.iter().filter(|it| it.tenant == tenant && it.landed_at > at);
+    let next = later
+        .filter(|it| it.from == node || it.to == node)
+        .min_by(|a, b| a.landed_at.total_cmp(&b.landed_at));
+    // A thread that is born there later, and then leaves, was not there at the time.
+    let is_back = |until| {
+        trace
+            .views_during(Span { from: at, until })
+            .iter()
+            .any(|view| view.nodes[node].loads.get(&tenant).is_some_and(|load| load.threads > 0))
+    };
+    next.is_some_and(|next| next.from == node && !is_back(next.landed_at))
 }
 
 /// The first moment after the spike at which a borrower is evenly on enough machines.

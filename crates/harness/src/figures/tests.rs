@@ -114,6 +114,23 @@ fn the_handover_waits_for_threads_that_are_nowhere() {
 }
 
 #[test]
+fn the_handover_waits_for_pages_that_are_parked_on_a_source() {
+    let (mut trace, size_bytes, sent_bytes) = (run(), 50 * MB, 50 * MB);
+    let landed = |landed_at| Move {
+        landed_at,
+        tenant: BORROWER,
+        from: 7,
+        to: 0,
+        size_bytes,
+        sent_bytes,
+        pause_ms: 3.0,
+    };
+    // The second leaves after the borrower has grown back.
+    trace.moves = vec![landed(44.0), landed(100.0)];
+    assert_near(Figures::of(&trace).spike.handover_s, 14.0);
+}
+
+#[test]
 fn the_handover_waits_for_memory_wherever_it_lingers() {
     let lingerings: [fn(&mut Memory); 4] = [
         |memory| memory.workers_bytes = [(BORROWER, 100 * MB)].into(),

@@ -60,7 +60,7 @@ impl Session {
 
     /// Point of no return. The thread is frozen, and its pages have been sent or will be lent.
     pub(super) fn release(&mut self, key: ThreadKey, lending: bool) -> Effects {
-        let is_planned = self.is_moving_by_plan(key);
+        let is_planned = self.dispatcher().route(key).is_some_and(|route| route.order.is_some());
         if is_planned {
             self.count_planned_move(key.job);
         }
@@ -102,10 +102,8 @@ impl Session {
     }
 
     pub(super) fn on_refused(&mut self, key: ThreadKey, why: Option<String>) {
-        if let Some(id) = self.thread(key).copy.convoy
-            && why.is_some()
-        {
-            self.moves.convoys.get_mut(&id).expect("a convoy outlasts its threads").refusal = why;
+        if let Some(why) = why {
+            self.dispatcher().on_refused(key, why);
         }
         self.abort_departure(key);
     }
@@ -119,8 +117,9 @@ impl Session {
     }
 
     pub fn call_off_departure(&mut self, key: ThreadKey) {
+        self.thread(key).copy.is_parking = false;
         self.stop_lending(key);
-        self.leave_convoy(key);
+        self.leave_batch(key);
         self.end_errand(key);
     }
 }

@@ -1,18 +1,19 @@
 //! Moving threads. Follow one move:
 //!
-//! 1. An order becomes a [`convoy`]: the threads that are to go to one node.
+//! 1. [`dispatch`] makes an order into a *batch*: the threads that are to go to one node.
 //! 2. [`departure`] records the intent, and [`send`] offers each thread down a *lane*, or stream.
 //! 3. At the other end [`mod@receive`] has [`arrival`] reserve room, and says which pages
 //!    the disk there holds. Those are not sent, and are loaded [lazily](crate::lazy).
 //! 4. [`ship`] copies the rest and releases the thread, and [`arrival`] lands it.
 //!
-//! Who may run the thread at each step is decided by `tidewater_protocol::custody`, and which pages go
-//! when by `tidewater_protocol::migration`.
+//! The decisions are state machines in `tidewater_protocol`: `dispatch` says which thread goes down which
+//! lane, `migration` which pages go when, and `custody` who may run the thread at each step.
 
 mod arrival;
-mod convoy;
 mod departure;
+mod dispatch;
 mod method;
+mod parking;
 mod receive;
 mod send;
 mod ship;
@@ -23,7 +24,7 @@ pub use method::Method;
 pub use receive::receive;
 pub use turns::Turns;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use tidewater_protocol::wire::peer::Arrival;
 
@@ -37,11 +38,7 @@ const RIGHT_OF_WAY: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct State {
-    convoys: BTreeMap<u64, convoy::Convoy>,
-    /// Convoys that may be able to take on another thread, or may have finished.
-    restless: BTreeSet<u64>,
-    /// Each order in the last advice, and whether it is done.
-    orders: BTreeMap<u64, bool>,
+    outgoing: dispatch::Outgoing,
     arrivals: VecDeque<Arrival>,
     /// How many have ever been listed.
     listed: u64,
@@ -64,7 +61,7 @@ impl State {
     }
 
     pub fn orders_done(&self) -> Vec<u64> {
-        self.orders.iter().filter(|(_, done)| **done).map(|(id, _)| *id).collect()
+        self.outgoing.dispatcher.orders_done()
     }
 
     pub fn forget_old_arrivals(&mut self, now: Duration) {

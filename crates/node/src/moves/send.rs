@@ -2,13 +2,16 @@
 //!
 //! A warm thread is [shipped](super::ship) once the destination has said which pages its disk holds.
 
+use super::parking::{Parked, should_park};
 use crate::Node;
+use crate::cpu::Prompt;
 use crate::errand::{CalledOff, Errand};
 use crate::session::Session;
 use crate::streams::{Offer, Opening, Receipt, Shipment, chunk_buffer};
 use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use tidewater_model::{NodeId, PageSet, Recovery, TenantId, ThreadId};
@@ -64,6 +67,8 @@ pub(super) struct Berth {
     pub post_copy: bool,
     /// It has been told of unchanged pages, and has yet to say which of them it holds.
     is_looking: bool,
+    /// About what must be sent.
+    bytes: u64,
     /// The pages on its disk, as they were at the offer's scan.
     pub held: PageSet,
 }
@@ -76,11 +81,15 @@ pub(super) struct Lane<'a> {
     pub writer: BulkWriter,
     pub urge: Urge,
     pub buffer: Block,
+    /// Counts what is sent, from which the destination's speed is known.
+    pub sent_bytes: &'a AtomicU64,
     inbox: mpsc::Receiver<Signal>,
     /// Threads that have been offered, and neither sent in full nor withdrawn.
     pub offered: HashMap<ThreadId, Errand>,
     /// In the order of the offers.
     berths: VecDeque<Berth>,
+    /// In the order in which their pages are sent.
+    pub parked: VecDeque<Parked>,
     ended: bool,
     pub shared: &'a Shared,
 }
@@ -90,17 +99,19 @@ pub(super) struct Lane<'a> {
 pub(super) struct Shared {
     pub released: Mutex<HashMap<ThreadId, Errand>>,
     /// A thread waits for one page at a time.
-    pub fault: Mutex<Option<(ThreadId, u64)>>,
+    pub faults: Mutex<HashMap<ThreadId, u64>>,
 }
 
 pub fn run(
     stream: BulkStream,
     node: &Node,
     opening: &Opening,
+    sent_bytes: &AtomicU64,
     signals: mpsc::Sender<Signal>,
     inbox: mpsc::Receiver<Signal>,
 ) -> io::Result<()> {
     let Opening::Move { job, to, .. } = opening else { unreachable!("a lane opens with a move") };
+    let _prompt = Prompt::begin();
     let abort = stream.abort_handle();
     let (mut writer, reader) = stream.split();
     writer.send(opening)?;
@@ -112,9 +123,11 @@ pub fn run(
         writer,
         urge: Urge::default(),
         buffer: chunk_buffer(),
+        sent_bytes,
         inbox,
         offered,
         berths,
+        parked: VecDeque::new(),
         ended: false,
         shared: &shared,
     };
@@ -137,7 +150,7 @@ fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Se
                 continue;
             }
             Ok(Receipt::Fault(thread, address)) => {
-                *shared.fault.lock() = Some((thread, address));
+                shared.faults.lock().insert(thread, address);
                 continue;
             }
             Ok(Receipt::Accepted { thread, post_copy }) => Signal::Accepted(thread, post_copy),
@@ -154,17 +167,27 @@ impl Lane<'_> {
     fn serve(&mut self) -> io::Result<()> {
         loop {
             self.catch_up()?;
-            if self.ended {
+            if self.ended && self.parked.is_empty() {
                 return self.writer.send(&Shipment::End).and_then(|()| self.writer.flush());
             }
-            let ready = self.berths.iter().position(|it| it.accepted && !it.is_looking);
+            let ready = self
+                .berths
+                .iter()
+                .position(|it| it.accepted && !it.is_looking && self.may_begin(it));
             match ready.and_then(|at| self.berths.remove(at)) {
                 Some(berth) => {
                     self.attempt(berth.thread, |lane, errand| lane.ship(errand, berth))?
                 }
-                None => self.rest()?,
+                None if self.parked.is_empty() => self.rest()?,
+                None => self.send_parked()?,
             }
         }
+    }
+
+    /// A parked thread is stalled, so only one that is to be parked too goes ahead of its pages.
+    fn may_begin(&self, berth: &Berth) -> bool {
+        self.parked.is_empty()
+            || berth.post_copy && should_park(&self.offered[&berth.thread], berth.bytes)
     }
 
     fn rest(&mut self) -> io::Result<()> {
@@ -257,6 +280,9 @@ impl Lane<'_> {
 
     fn offer(&mut self, Cargo { errand, mut offer, warm }: Cargo) -> io::Result<()> {
         let thread = offer.thread;
+        // It is back here, so an earlier move of it has failed.
+        self.parked.retain(|parked| parked.thread != thread);
+        self.shared.faults.lock().remove(&thread);
         self.offered.insert(thread, errand);
         self.attempt(thread, |lane, errand| {
             // From this scan on, a page that is written counts as hot. The next is the first that
@@ -265,9 +291,10 @@ impl Lane<'_> {
             if warm {
                 offer.unchanged = scan.present.difference(&errand.unsaved()?);
             }
+            let bytes = scan.present.bytes() - offer.unchanged.bytes();
             let is_looking = !offer.unchanged.is_empty();
             let (accepted, post_copy, held) = Default::default();
-            lane.berths.push_back(Berth { thread, accepted, post_copy, is_looking, held });
+            lane.berths.push_back(Berth { thread, accepted, post_copy, is_looking, bytes, held });
             lane.writer.send(&Shipment::Offer(offer))?;
             lane.writer.flush()?;
             reach(Step::Offered);

@@ -1,27 +1,36 @@
 //! Carries out, on a lane, the steps that [`Source`] chooses for one accepted thread. All of it blocks.
 
+use super::parking::{Parked, should_park};
 use super::send::{Berth, Halt, Lane};
 use super::turns::{Turn, Way};
 use crate::errand::{CHUNK_BYTES, Errand};
 use crate::session::Session;
 use crate::streams::{Release, Shipment};
 use bytes::Bytes;
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use tidewater_model::PageSet;
+use tidewater_model::{PageSet, ThreadId};
 use tidewater_protocol::migration::{Source, Step};
 use tidewater_protocol::wire::worker::{Capture, Purpose};
 use tidewater_sabotage::{Step as CrashPoint, reach};
+use tidewater_storage::Spill;
 
 /// A paced socket still holds this much when its last byte has been written.
 const DRAINING: Duration = Duration::from_millis(12);
-const ASK_EVERY: Duration = Duration::from_millis(10);
+pub const ASK_EVERY: Duration = Duration::from_millis(10);
 /// Turns are not given in order, so a thread that has had none for this long goes without.
-const TURN_PATIENCE: Duration = Duration::from_secs(60);
+pub const TURN_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One move, and what the driver holds for it.
 struct Transfer<'a> {
     errand: &'a Errand,
     source: Source,
+    is_warm: bool,
+    /// Whether the destination can take pages after the release.
+    can_post_copy: bool,
+    is_parking: bool,
+    spill: Option<Spill>,
     luggage_bytes: u64,
     turn: Option<Turn>,
     /// The end of the thread's record, and when it was frozen by the time of day and by this machine's clock.
@@ -30,13 +39,38 @@ struct Transfer<'a> {
     is_lending: bool,
 }
 
+impl Transfer<'_> {
+    /// Says whether the thread is to be parked.
+    fn consider_parking(&mut self) -> bool {
+        if self.can_post_copy
+            && !self.is_parking
+            && should_park(self.errand, self.source.uncopied_bytes())
+        {
+            self.source.cut_short();
+            self.is_parking = true;
+        }
+        self.is_parking
+    }
+}
+
 impl Lane<'_> {
     pub(super) fn ship(&mut self, errand: &Errand, berth: Berth) -> Result<(), Halt> {
+        let is_warm = !berth.held.is_empty();
         let source =
             Source::new(berth.held, self.node.method.limits(berth.post_copy, self.is_coupled));
         let luggage_bytes = self.send_luggage(errand)?;
-        let mut transfer =
-            Transfer { errand, source, luggage_bytes, turn: None, frozen: None, is_lending: false };
+        let mut transfer = Transfer {
+            errand,
+            source,
+            is_warm,
+            can_post_copy: berth.post_copy,
+            is_parking: false,
+            spill: None,
+            luggage_bytes,
+            turn: None,
+            frozen: None,
+            is_lending: false,
+        };
         let outcome = self.take_steps(&mut transfer);
         if transfer.is_lending {
             errand.post(Session::stop_lending);
@@ -45,17 +79,21 @@ impl Lane<'_> {
             std::thread::sleep(DRAINING);
         }
         self.writer.set_urge(self.urge);
+        if let Some(spill) = transfer.spill.filter(|_| outcome.is_ok()) {
+            let Transfer { source, turn, .. } = transfer;
+            let (thread, since) = (errand.key.thread, Instant::now());
+            self.parked.push_back(Parked { thread, source, spill, since, turn });
+        }
         outcome.map(|()| drop(self.offered.remove(&errand.key.thread)))
     }
 
     /// The lane hears no signals after the freeze: a released thread can no longer be withdrawn.
     fn take_steps(&mut self, transfer: &mut Transfer) -> Result<(), Halt> {
         let errand = transfer.errand;
-        loop {
-            let fault = self.shared.fault.lock().take();
-            if let Some((_, address)) = fault.filter(|(thread, _)| *thread == errand.key.thread) {
-                transfer.source.on_fault(address);
-            }
+        while transfer.spill.is_none() {
+            let fault = self.shared.faults.lock().remove(&errand.key.thread);
+            fault.into_iter().for_each(|address| transfer.source.on_fault(address));
+            transfer.consider_parking();
             match transfer.source.step() {
                 Step::Scan => {
                     let scan = errand.scan()?;
@@ -65,7 +103,7 @@ impl Lane<'_> {
                     self.copy(errand, &pages)?;
                     self.catch_up()?;
                 }
-                Step::AwaitTurn(bytes) => transfer.turn = self.await_turn(errand, bytes)?,
+                Step::AwaitTurn(bytes) => transfer.turn = self.await_turn(transfer, bytes)?,
                 Step::AwaitIntent => {
                     self.writer.flush()?;
                     errand.await_intent()?;
@@ -88,16 +126,17 @@ impl Lane<'_> {
                     self.copy(errand, &pages)?;
                     self.writer.flush()?;
                 }
-                Step::Done => return Ok(()),
+                Step::Done => break,
             }
         }
+        Ok(())
     }
 
     /// Waits, while the thread runs on, for a turn on this link and then on the destination's. It
     /// never holds one while it waits for the other, so no link stands idle for another's sake.
-    fn await_turn(&mut self, errand: &Errand, bytes: u64) -> Result<Option<Turn>, Halt> {
-        let (thread, began) = (errand.key.thread, Instant::now());
-        while began.elapsed() < TURN_PATIENCE {
+    fn await_turn(&mut self, transfer: &mut Transfer, bytes: u64) -> Result<Option<Turn>, Halt> {
+        let (thread, began) = (transfer.errand.key.thread, Instant::now());
+        while began.elapsed() < TURN_PATIENCE && !transfer.consider_parking() {
             let (kind, link) = ((self.tenant, Way::Out), self.node.link_bits_per_s());
             if let Some(turn) = self.node.turns.take(kind, bytes, link, Instant::now()) {
                 self.writer.send(&Shipment::AskTurn(thread, bytes))?;
@@ -124,8 +163,17 @@ impl Lane<'_> {
         let (record, frozen_at, since) = transfer.frozen.take().expect("a freeze comes first");
         let sent_bytes =
             transfer.source.sent_bytes() + transfer.luggage_bytes + record.len() as u64;
-        let (errand, is_lending) = (transfer.errand, !missing.is_empty());
+        let errand = transfer.errand;
+        if transfer.is_parking {
+            transfer.spill = self.spill(errand, &missing);
+        }
+        let is_lending = !missing.is_empty() && transfer.spill.is_none();
+        let is_warm = transfer.is_warm;
         let effects = errand.query(move |session, key| {
+            if is_warm {
+                let bytes = session.thread(key).copy.charge_bytes;
+                session.dispatcher().on_warm_move(key.job, bytes, sent_bytes);
+            }
             session.counters.bytes_moved += sent_bytes;
             session.release(key, is_lending)
         })?;
@@ -173,12 +221,20 @@ impl Lane<'_> {
 
     fn copy(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
         for pages in pages.chunks(CHUNK_BYTES) {
-            let bytes = errand.read(&pages, &mut self.buffer)?;
-            self.urge.backlog_bytes = self.urge.backlog_bytes.saturating_sub(pages.bytes());
-            self.writer.set_urge(self.urge);
-            self.writer.send(&Shipment::Pages(errand.key.thread, pages))?;
-            self.writer.write_all(bytes)?;
+            errand.read(&pages, &mut self.buffer)?;
+            self.send_buffer(errand.key.thread, pages)?;
         }
+        Ok(())
+    }
+
+    /// The front of the buffer holds these pages.
+    pub(super) fn send_buffer(&mut self, thread: ThreadId, pages: PageSet) -> io::Result<()> {
+        let bytes = pages.bytes();
+        self.urge.backlog_bytes = self.urge.backlog_bytes.saturating_sub(bytes);
+        self.writer.set_urge(self.urge);
+        self.writer.send(&Shipment::Pages(thread, pages))?;
+        self.writer.write_all(&self.buffer[..bytes as usize])?;
+        self.sent_bytes.fetch_add(bytes, Relaxed);
         Ok(())
     }
 }
