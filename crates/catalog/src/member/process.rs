@@ -4,7 +4,9 @@
 use super::{Args, disk::Disk};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{self, Signal};
-use std::{env, os::unix::process::CommandExt, path::PathBuf, process::Stdio};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Output, Stdio};
+use std::{env, path::PathBuf};
 use tidewater_model::api::CONTROLLER_NAME;
 use tidewater_transport::Credentials;
 use tokio::process::{Child, Command};
@@ -34,7 +36,10 @@ const TESTED_VERSIONS: [&str; 1] = ["3.4.23"];
 pub fn find_etcd() -> Result<PathBuf> {
     let program = locate_etcd()?;
     let shown = program.display();
-    let said = std::process::Command::new(&program).arg("--version").output();
+    let ask = || std::process::Command::new(&program).arg("--version").output();
+    // One that is killed has said nothing about its version.
+    let was_killed = |it: &Output| it.status.signal() == Some(Signal::KILL.as_raw());
+    let said = ask().and_then(|said| if was_killed(&said) { ask() } else { Ok(said) });
     let said = said.with_context(|| format!("cannot run {shown}"))?.stdout;
     let said = String::from_utf8_lossy(&said);
     let version = said.lines().find_map(|line| line.strip_prefix("etcd Version: "));
