@@ -56,7 +56,7 @@ impl Ledger {
             Step {
                 capacity_cpus: capacity_cpus(trace, span.from.midpoint(span.until)),
                 runtime_cpus: 0.0,
-                wanted_cpus: wanted_cpus(trace, span),
+                wanted: vec![(1.0, wanted_cpus(trace, span))],
                 served_cpus: used.map(|(from, until)| (until - from) / span.seconds()).collect(),
             }
         })
@@ -76,19 +76,23 @@ impl Ledger {
             let counts = !left_out.iter().any(|span| span.contains(middle));
             let seconds = f64::from(counts) * (pair[1].at - pair[0].at);
             let step = step(&pair[0], &pair[1]);
-            let (entitled, witness_cpus) = divide(trace, step.capacity_cpus, &step.wanted_cpus);
-            let next = totals[totals.len() - 1].iter().enumerate().map(|(tenant, total)| {
-                let wants = step.wanted_cpus[tenant] > 0.0;
-                let each_second = Account {
-                    entitled_cpu_s: entitled[tenant],
-                    used_cpu_s: step.served_cpus[tenant],
-                    wanted_cpu_s: step.wanted_cpus[tenant],
-                    idle_s: f64::from(!wants),
-                    wanting_s: f64::from(wants),
-                };
-                total.plus(seconds, each_second)
-            });
-            totals.push(next.collect());
+            let (mut next, mut witness_cpus) = (totals[totals.len() - 1].clone(), 0.0);
+            for (part, wanted_cpus) in &step.wanted {
+                let (entitled, left_cpus) = divide(trace, step.capacity_cpus, wanted_cpus);
+                witness_cpus += part * left_cpus;
+                for (tenant, total) in next.iter_mut().enumerate() {
+                    let wants = wanted_cpus[tenant] > 0.0;
+                    let each_second = Account {
+                        entitled_cpu_s: entitled[tenant],
+                        used_cpu_s: step.served_cpus[tenant],
+                        wanted_cpu_s: wanted_cpus[tenant],
+                        idle_s: f64::from(!wants),
+                        wanting_s: f64::from(wants),
+                    };
+                    *total = total.plus(part * seconds, each_second);
+                }
+            }
+            totals.push(next);
             let so_far = supplies[supplies.len() - 1];
             supplies.push(Supply {
                 capacity_cpu_s: so_far.capacity_cpu_s + seconds * step.capacity_cpus,

@@ -11,7 +11,9 @@ pub struct Step {
     pub capacity_cpus: f64,
     /// What the runtime used of that.
     pub runtime_cpus: f64,
-    pub wanted_cpus: Vec<f64>,
+    /// For each part of the step in which no demand began or ended: its length over the step's, and
+    /// what each tenant wanted. A job that lives through half a step is due its share for only half.
+    pub wanted: Vec<(f64, Vec<f64>)>,
     /// By tenant, without the time that the runtime spun for its threads.
     pub served_cpus: Vec<f64>,
 }
@@ -46,16 +48,25 @@ impl Step {
             runtime_cpus = (capacity_cpus - free).max(rate(|it| it.throttled_cpu_s).unwrap_or(0.0));
         }
 
-        let mut wanted_cpus = wanted_cpus(trace, span, nodes);
-        for (tenant, wanted) in wanted_cpus.iter_mut().enumerate().filter(|it| *it.1 > 0.0) {
-            // A tenant wanted at least what it used, whatever its jobs used alone.
-            *wanted = wanted.max(served_cpus[tenant].min(served(tenant, around[0], around[1])));
-        }
-        Self { capacity_cpus, runtime_cpus, wanted_cpus, served_cpus }
+        let edges = trace.demands.iter().flat_map(|it| [it.during.from, it.during.until]);
+        let mut edges = Vec::from_iter(edges.filter(|&at| span.from < at && at < span.until));
+        edges.extend([span.from, span.until]);
+        edges.sort_by(f64::total_cmp);
+        edges.dedup();
+        let wanted = edges.windows(2).map(|pair| {
+            let part = Span { from: pair[0], until: pair[1] };
+            let mut wanted_cpus = wanted_cpus(trace, part, &nodes);
+            for (tenant, wanted) in wanted_cpus.iter_mut().enumerate().filter(|it| *it.1 > 0.0) {
+                // A tenant wanted at least what it used, whatever its jobs used alone.
+                *wanted = wanted.max(served_cpus[tenant].min(served(tenant, around[0], around[1])));
+            }
+            (part.seconds() / span.seconds(), wanted_cpus)
+        });
+        Self { capacity_cpus, runtime_cpus, wanted: wanted.collect(), served_cpus }
     }
 }
 
-fn wanted_cpus(trace: &Trace, span: Span, nodes: Vec<f64>) -> Vec<f64> {
+fn wanted_cpus(trace: &Trace, span: Span, nodes: &[f64]) -> Vec<f64> {
     // For each tenant: the threads that run free, and the CPUs that its other jobs want.
     let mut wants = vec![(0.0, 0.0); trace.tenants.len()];
     for demand in trace.demands.iter().filter(|it| it.during.overlap_s(span) > 0.0) {

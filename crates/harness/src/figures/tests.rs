@@ -363,3 +363,12 @@ fn the_handover_waits_for_the_borrowers_work_and_residence_for_its_pages() {
     trace.views.iter_mut().for_each(|view| view.nodes[1].unloaded_bytes = Some(MB));
     assert_eq!(Figures::of(&trace).spike.resident_s, None);
 }
+
+#[test]
+fn a_job_that_lives_between_two_samples_is_due_its_share_only_while_it_lives() {
+    let (mut trace, during) = (run(), Span { from: 10.01, until: 10.03 });
+    trace.demands.push(Demand { tenant: OWNER, during, cpus: 20.0, ..Demand::default() });
+    let account =
+        ledger::Ledger::measured(&trace, &[]).account(OWNER, Span { from: 5.0, until: 15.0 });
+    assert!((account.entitled_cpu_s - 0.02 * 6.0).abs() < 1e-6, "{account:?}");
+}
