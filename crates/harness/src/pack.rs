@@ -1,12 +1,13 @@
-//! `cargo xtask pack`: a folder in which scenarios run with no compiler and no repository.
+//! `cargo xtask pack`: a folder in which scenarios and the fault campaign run with no compiler
+//! and no repository.
 //!
 //! ```text
 //! tidewater-harness, tidewater, etcd
 //! scenarios/     the files, with `hardware/`
-//! programs/      all that they build
+//! programs/      all that they build, and the campaign's
 //! ```
 
-use crate::{places, run::workshop, scenario::Scenario};
+use crate::{faults, places, run::workshop, scenario::Scenario};
 use anyhow::{Context, Result};
 use std::{
     collections::BTreeSet,
@@ -37,6 +38,9 @@ pub fn main(Args { folder }: Args) -> Result<()> {
         for program in workshop::build(&places::scenarios().join(source))? {
             copy(&program, &folder.join(places::PACKED_PROGRAMS))?;
         }
+    }
+    for program in faults::programs()? {
+        copy(&program, &folder.join(places::PACKED_PROGRAMS))?;
     }
     for binary in [env::current_exe()?, places::tidewater()?] {
         // Without `strip` the folder is only larger.

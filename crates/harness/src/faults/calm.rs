@@ -155,6 +155,6 @@ pub fn note_panics(audit: &Audit, processes: impl IntoIterator<Item = String>) {
     }
 }
 
-fn log(cluster: &Cluster, process: &str) -> Vec<u8> {
+pub fn log(cluster: &Cluster, process: &str) -> Vec<u8> {
     fs::read(cluster.log_of(process)).unwrap_or_default()
 }

@@ -79,6 +79,10 @@ pub enum Event {
     Healed {
         victims: Vec<String>,
     },
+    /// A controller has begun to lead. The last one answered until `unled_from_s`.
+    Elected {
+        unled_from_s: f64,
+    },
     /// From `from_s` until now, the node could neither renew its lease nor be sent a page.
     Silenced {
         node: String,

@@ -15,6 +15,7 @@ mod audit;
 mod calm;
 mod check;
 mod clients;
+mod elections;
 mod history;
 mod kinds;
 mod nemesis;
@@ -96,9 +97,12 @@ pub(crate) fn judge(path: &Path, planted: Option<Bug>) -> Result<()> {
     Ok(())
 }
 
-/// Builds `witness` and `greedy`.
+/// Builds `witness` and `greedy`, unless they are packed with this program.
 pub(crate) fn programs() -> Result<[PathBuf; 2]> {
-    let build = |name| build::binary(&places::repository().join("tests/programs"), name);
+    let build = |name| match places::packed() {
+        Some(folder) => Ok(folder.join(places::PACKED_PROGRAMS).join(name)),
+        None => build::binary(&places::repository().join("tests/programs"), name),
+    };
     Ok([build("witness")?, build("greedy")?])
 }
 
@@ -126,6 +130,7 @@ fn run(args: &Args) -> Result<PathBuf> {
 
     thread::scope(|scope| {
         scope.spawn(|| watch::watch(audit));
+        scope.spawn(|| elections::watch(audit));
         let mut tenants =
             Vec::from(SPINNERS.map(|(it, weight)| scope.spawn(move || clients.spin(it, weight))));
         tenants.extend(

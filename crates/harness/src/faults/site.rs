@@ -68,7 +68,8 @@ impl Site {
             ..NodeOptions::new(index, NODE_CPUS, NODE_MEMORY_BYTES)
         }));
         let library = dir.join("clock_jump.so").display().to_string();
-        let source = places::repository().join("tests/programs/native/clock_jump.c");
+        let source = dir.join("clock_jump.c");
+        fs::write(&source, include_str!("../../../../tests/programs/native/clock_jump.c"))?;
         run("gcc", &["-shared", "-fPIC", "-o", &library, &source.to_string_lossy()])?;
         let mut marks = String::new();
         for (index, name) in processes().into_iter().enumerate() {

@@ -18,7 +18,8 @@ const WINDOW_S: f64 = 60.0;
 const SHORTEST_S: f64 = 20.0;
 /// A worker that queues for a core for this part of the time may not reach the rate that it is given.
 const CROWDED: f64 = 0.5;
-/// A fault excuses its node's threads for this many leases after it is healed, at most.
+/// A fault excuses its node's threads for this many leases after it is healed, at most. Only a leader
+/// can restore them, so if it is lost meanwhile, the next has as long.
 const LEASES_TO_RESTORE: f64 = 2.0;
 pub const ALLOWED_ERROR: f64 = 0.10;
 
@@ -99,6 +100,10 @@ fn excuses(history: &[Entry], lease_s: f64) -> Vec<(&String, f64, f64)> {
                         .into_iter()
                         .for_each(|it| it.2 = until_s);
                 }
+            }
+            &Event::Elected { unled_from_s } => {
+                let interrupted = excuses.iter_mut().filter(|it| it.2 > unled_from_s);
+                interrupted.for_each(|it| it.2 = until_s);
             }
             _ => {}
         }

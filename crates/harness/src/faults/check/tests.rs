@@ -142,27 +142,52 @@ fn one_unfair_minute_among_ten_is_noticed_unless_threads_were_lost() {
 #[test]
 fn a_starved_thread_is_judged_unless_its_own_node_was_struck() {
     let starved_beside_a_fault_on = |victim: &str| {
-        let contends = |(tenant, weight): (&str, f64)| {
-            (0.0, Event::Contends { tenant: tenant.into(), weight })
-        };
-        let mut events = Vec::from([("light", 1.0), ("heavy", 3.0)].map(contends));
+        let mut events = contenders();
         for second in 1..200 {
-            let (at_s, whole) = (f64::from(second), !(100..120).contains(&second));
-            let cpu_s = [("light".into(), f64::from(whole)), ("heavy".into(), 3.0)].into();
-            let missing_from = (!whole).then(|| "node-0".into()).into_iter().collect();
-            let victims = vec![victim.into()];
+            let (at_s, victims) = (f64::from(second), vec![victim.into()]);
             match second {
                 100 => events.push((at_s, Event::Struck { fault: "pause".into(), victims })),
                 115 => events.push((at_s, Event::Healed { victims })),
                 _ => {}
             }
-            events.push((
-                at_s,
-                Event::Delivered { seconds: 1.0, whole, missing_from, queued_s: 0.0, cpu_s },
-            ));
+            events.push(delivered(second, !(100..120).contains(&second)));
         }
         broken(events)
     };
     assert_eq!(starved_beside_a_fault_on("node-0"), []);
     assert_eq!(starved_beside_a_fault_on("node-1"), [FairShare]);
+}
+
+#[test]
+fn a_change_of_leader_prolongs_only_a_recovery_that_it_interrupts() {
+    let starved_until = |until: u32, unled_from_s: f64| {
+        let mut events = contenders();
+        let victims = || vec!["node-0".to_owned()];
+        for second in 1..200 {
+            events.extend(match second {
+                100 => Some((100.0, Event::Struck { fault: "kill".into(), victims: victims() })),
+                101 => Some((101.0, Event::Healed { victims: victims() })),
+                120 => Some((120.0, Event::Elected { unled_from_s })),
+                _ => None,
+            });
+            events.push(delivered(second, !(100..until).contains(&second)));
+        }
+        broken(events)
+    };
+    assert_eq!(starved_until(125, 102.0), []);
+    assert_eq!(starved_until(140, 102.0), [FairShare]);
+    assert_eq!(starved_until(125, 115.0), [FairShare]);
+}
+
+fn contenders() -> Vec<(f64, Event)> {
+    let contends =
+        |(tenant, weight): (&str, f64)| (0.0, Event::Contends { tenant: tenant.into(), weight });
+    Vec::from([("light", 1.0), ("heavy", 3.0)].map(contends))
+}
+
+/// One second, in which the light tenant has its share or is missing from `node-0`.
+fn delivered(second: u32, whole: bool) -> (f64, Event) {
+    let cpu_s = [("light".into(), f64::from(whole)), ("heavy".into(), 3.0)].into();
+    let missing_from = (!whole).then(|| "node-0".into()).into_iter().collect();
+    (second.into(), Event::Delivered { seconds: 1.0, whole, missing_from, queued_s: 0.0, cpu_s })
 }
