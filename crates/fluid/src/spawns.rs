@@ -29,7 +29,7 @@ impl World {
             for ended in
                 worker.threads.extract_if(.., |it| it.parent.is_some() && it.cpu_s >= cpu_s)
             {
-                self.planner.locate(ThreadKey { job, thread: ended.id }, None);
+                self.planner.end(ThreadKey { job, thread: ended.id });
                 worker.waits += 1.0;
             }
             for thread in &worker.threads {

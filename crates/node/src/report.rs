@@ -76,6 +76,7 @@ impl Session {
                 continue;
             }
             load.threads += 1;
+            load.restoring_threads += u64::from(state_of(thread) == Some(ThreadState::Restoring));
             // Otherwise a job that is slow to start would seem to have come and gone.
             let unborn = !thread.copy.started
                 && thread.entry.as_ref().is_some_and(|it| it.holders.is_empty());

@@ -23,6 +23,9 @@ pub const REPORTS_DUE_S: f64 = 0.6;
 
 /// The price of a node that a tenant holds outside its home, as a part of that node's CPUs.
 pub const HOLD_PRICE: f64 = 0.3;
+/// The price of a small tenant's having a whole node to itself, as a part of that node's CPUs. Weights
+/// cannot hold it back there, nor make up for the node's loss.
+pub const HUDDLE_PRICE: f64 = 0.05;
 /// The price of each further node that a coupled job's messages must reach, as a part of its CPUs there.
 pub const SPLIT_PRICE: f64 = 0.08;
 /// What a second for which moves pause a coupled job costs, in seconds of the job's CPUs.
@@ -37,6 +40,8 @@ pub const MAJOR_PART: f64 = 0.15;
 pub const USABLE_MEMORY: f64 = 0.9;
 /// What any order costs, in seconds of a link. It keeps noise from moving threads.
 pub const ORDER_S: f64 = 0.25;
+/// The CPU time that two workers need to send and to take one thread, however small.
+pub const MOVE_CPU_S: f64 = 0.002;
 /// The part of a thread that is expected to travel when its destination has a checkpoint of it.
 pub const WARM_PART: f64 = 0.15;
 

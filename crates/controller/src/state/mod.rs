@@ -43,7 +43,6 @@ use tidewater_model::api::Decision;
 use tidewater_model::{JobId, NodeId, SessionId, TenantId};
 use tidewater_protocol::cells::Cells;
 use tidewater_protocol::directory::Directory;
-use tidewater_protocol::entry::Entry;
 use tidewater_protocol::leases::Leases;
 use tidewater_protocol::ledger::Ledger;
 use tidewater_protocol::time::Majority;
@@ -172,7 +171,10 @@ impl State {
     fn absorb_directory(&mut self) {
         let changes = self.directory.take_changes();
         for (key, entry) in changes.entries {
-            self.planner.locate(key, entry.as_ref().and_then(Entry::living_on));
+            match entry.as_ref().filter(|entry| !entry.exited) {
+                Some(entry) => self.planner.locate(key, entry.living_on()),
+                None => self.planner.end(key),
+            }
             match entry {
                 Some(entry) => self.writes.put(Key::Thread(key), &entry),
                 None => self.writes.delete(Key::Thread(key)),

@@ -126,6 +126,8 @@ pub struct JobLoad {
     pub job: JobId,
     /// Living threads whose memory is here.
     pub threads: u64,
+    /// How many of them were lost, and are being restored here.
+    pub restoring_threads: u64,
     /// How many of them wanted a CPU, on average, lately.
     pub runnable: f64,
     /// How long ago they last woke, or began to go to sleep, which dates a change in `runnable`.

@@ -7,7 +7,7 @@
 //! are all due. A report that never comes therefore means that nothing changed.
 
 use crate::parameters::{
-    HORIZON_S, LAG_BOUND_S, MEMORY_S, PAYBACK_S, REPORTS_DUE_S, ratio, smooth,
+    HORIZON_S, LAG_BOUND_S, MEMORY_S, PAYBACK_S, READING_S, REPORTS_DUE_S, ratio, smooth,
 };
 use crate::{Claim, MaxMin};
 use std::collections::{BTreeMap, VecDeque};
@@ -22,12 +22,10 @@ pub struct Accounts {
 #[derive(Debug, Default)]
 struct Account {
     lag_cpu_s: f64,
+    /// The part of that which all contenders have alike, and which is therefore not owed to it.
+    common_cpu_s: f64,
     /// Its entitlement lately, while it wanted CPU.
     share_cpus: f64,
-    /// The most that it has wanted in the last moment.
-    peak_demand: f64,
-    /// Until when a low demand may be one that is beginning or ending.
-    turning_until_s: f64,
     /// For each of the last seconds: its number, and the CPU seconds that were due and served.
     seconds: VecDeque<(u64, f64, f64)>,
 }
@@ -80,13 +78,13 @@ impl Rate {
 impl Accounts {
     /// The tenant's lag, in seconds of a share of so many CPUs. It is positive if the tenant is owed.
     pub fn lag_s(&self, tenant: TenantId, share_cpus: f64) -> f64 {
-        let lag_cpu_s = self.accounts.get(&tenant).map_or(0.0, |account| account.lag_cpu_s);
+        let lag_cpu_s = self.accounts.get(&tenant).map_or(0.0, Account::own_cpu_s);
         ratio(lag_cpu_s, share_cpus).clamp(-LAG_BOUND_S, LAG_BOUND_S)
     }
 
     /// Every lag, in CPU seconds.
     pub fn lags(&self) -> Vec<(TenantId, f64)> {
-        self.accounts.iter().map(|(&tenant, account)| (tenant, account.lag_cpu_s)).collect()
+        self.accounts.iter().map(|(&tenant, account)| (tenant, account.own_cpu_s())).collect()
     }
 
     pub fn set_lag(&mut self, tenant: TenantId, lag_cpu_s: f64) {
@@ -131,65 +129,60 @@ impl Accounts {
         }
     }
 
-    /// Tenants that want more than their shares (*contenders*) are measured against one another, by
-    /// dividing up what they were served in all. CPU that nobody got puts nobody in debt.
+    /// Tenants that want more than their shares (*contenders*) are measured against one another: what
+    /// they lack between them is nobody's debt. It is written off slowly, since a report spreads use over
+    /// its whole time, and what seems to be lacking in one slice often turns up in the next.
     fn close(&mut self, slice: Slice, until_s: f64) {
         let elapsed_s = until_s - slice.from_s;
-        let mean = |(&tenant, it): (&TenantId, &Entry)| {
-            // Threads that are due to sleep must each run once more to find that out, and the last of
-            // them could claim a whole share meanwhile. So demand begins and ends when half of it has.
-            let (account, demand) =
-                (self.accounts.entry(tenant).or_default(), it.demand.mean(elapsed_s));
-            smooth(&mut account.peak_demand, 0.0, elapsed_s, REPORTS_DUE_S / 2.0);
-            account.peak_demand = account.peak_demand.max(demand);
-            let soon = self.open.iter().filter_map(|slice| slice.tenants.get(&tenant));
-            let soon = soon.map(|entry| entry.demand.last_cpus);
-            let peak = soon.clone().fold(account.peak_demand, f64::max);
-            // Demand that only flickers above the tenant's share is neither beginning nor ending.
-            let least = soon.fold(demand, f64::min);
-            if least <= account.share_cpus {
-                let turning_s = if least <= 1e-9 { PAYBACK_S } else { REPORTS_DUE_S / 2.0 };
-                account.turning_until_s = account.turning_until_s.max(until_s + turning_s);
-            }
-            let is_turning = demand < peak / 2.0 && until_s < account.turning_until_s;
-            let claim = Claim { weight: it.weight, demand: if is_turning { 0.0 } else { demand } };
-            (tenant, (claim, it.served.mean(elapsed_s)))
-        };
-        let tenants = BTreeMap::from_iter(slice.tenants.iter().map(mean));
-        let all = MaxMin::new(slice.capacity_cpus, tenants.values().map(|it| it.0));
-        let contends = |claim: Claim| all.share(claim) < claim.demand;
-        let contenders = || tenants.iter().filter(|(_, (claim, _))| contends(*claim));
-        let served: f64 = contenders().map(|(_, (_, served))| served).sum();
-        let among = MaxMin::new(served, contenders().map(|(_, (claim, _))| *claim));
-        // Bounding the lags can leave them all on one side, where they would say nothing.
-        let common_cpu_s: f64 =
-            contenders().filter_map(|(id, _)| Some(self.accounts.get(id)?.lag_cpu_s)).sum();
-
-        for (&tenant, &(claim, served_cpus)) in &tenants {
+        let claim = |it: &Entry| Claim { weight: it.weight, demand: it.demand.mean(elapsed_s) };
+        let all = MaxMin::new(slice.capacity_cpus, slice.tenants.values().map(claim));
+        let (mut common_cpu_s, mut contended_cpus) = (0.0, 0.0);
+        for (&tenant, entry) in &slice.tenants {
             let account = self.accounts.entry(tenant).or_default();
-            let entitled = all.share(claim);
-            let due = match contends(claim) {
-                true => among.share(claim) * (1.0 - ratio(common_cpu_s, served) / MEMORY_S),
-                // What a tenant lacks of less than its share cannot be made up, so it is forgotten.
-                false => entitled - account.lag_cpu_s / (MEMORY_S / 2.0),
-            };
-            account.note(until_s as u64, entitled * elapsed_s, served_cpus * elapsed_s);
+            let (entitled, served) = (all.share(claim(entry)), entry.served.mean(elapsed_s));
+            account.note(until_s as u64, entitled * elapsed_s, served * elapsed_s);
+            let (was_cpu_s, lack_cpu_s) = (account.lag_cpu_s, (entitled - served) * elapsed_s);
+            account.lag_cpu_s += lack_cpu_s;
             if slice.is_left_out {
-                // The loss began some time before it was noticed, so recent debts are likely its too.
-                smooth(&mut account.lag_cpu_s, 0.0, elapsed_s, REPORTS_DUE_S / 2.0);
+                // Debts can still be paid, but none are run up.
+                account.lag_cpu_s = account.lag_cpu_s.clamp(was_cpu_s.min(0.0), was_cpu_s.max(0.0));
+                account.common_cpu_s = 0.0;
                 continue;
             }
-            account.lag_cpu_s += (due - served_cpus) * elapsed_s;
             let awake_s = elapsed_s * ratio(entitled, account.share_cpus.max(entitled)).max(0.1);
             smooth(&mut account.share_cpus, entitled, awake_s, PAYBACK_S);
-            let bound_cpu_s = LAG_BOUND_S
-                * if contends(claim) { entitled } else { entitled.max(account.share_cpus) };
-            account.lag_cpu_s = account.lag_cpu_s.clamp(-bound_cpu_s, bound_cpu_s);
+            if entitled < claim(entry).demand {
+                common_cpu_s += account.lag_cpu_s;
+                contended_cpus += entitled;
+            }
+        }
+        for (tenant, entry) in slice.tenants.iter().filter(|_| !slice.is_left_out) {
+            let account = self.accounts.get_mut(tenant).expect("it was just entered");
+            let entitled = all.share(claim(entry));
+            let (mut own_cpu_s, mut share_cpus) = (account.lag_cpu_s, entitled);
+            if entitled < claim(entry).demand {
+                account.common_cpu_s = common_cpu_s * ratio(entitled, contended_cpus);
+                own_cpu_s -= account.common_cpu_s;
+            } else {
+                // What a tenant lacks of less than its share cannot be made up, so it is forgotten.
+                // A sleeper keeps its lag for a window, or no error in short bursts would ever be mended.
+                let memory_s = if entitled > 0.0 { MEMORY_S / 2.0 } else { HORIZON_S };
+                account.common_cpu_s = 0.0;
+                smooth(&mut own_cpu_s, 0.0, elapsed_s, memory_s);
+                share_cpus = entitled.max(account.share_cpus);
+            }
+            smooth(&mut account.common_cpu_s, 0.0, elapsed_s, READING_S);
+            let bound_cpu_s = LAG_BOUND_S * share_cpus;
+            account.lag_cpu_s = account.common_cpu_s + own_cpu_s.clamp(-bound_cpu_s, bound_cpu_s);
         }
     }
 }
 
 impl Account {
+    fn own_cpu_s(&self) -> f64 {
+        self.lag_cpu_s - self.common_cpu_s
+    }
+
     fn note(&mut self, second: u64, due_s: f64, served_s: f64) {
         while self.seconds.pop_front_if(|it| it.0 + HORIZON_S as u64 <= second).is_some() {}
         let last = self.seconds.pop_back_if(|it| it.0 == second).unwrap_or((second, 0.0, 0.0));

@@ -8,7 +8,7 @@
 use super::forecast::Forecast;
 use super::home::Home;
 use super::retreat::Retreat;
-use crate::parameters::{CONFIRM_S, MEMORY_S, REPORTS_DUE_S, TOLERANCE, ratio};
+use crate::parameters::{MEMORY_S, REPORTS_DUE_S, ratio};
 use std::collections::BTreeMap;
 use tidewater_model::{CpuNeed, JobId, Member, NodeId, NodeSpec, SessionId, TenantId, ThreadId};
 use tidewater_protocol::wire::control::{JobLoad, ThreadLoad};
@@ -52,6 +52,7 @@ pub struct Node {
     pub is_cramped: bool,
     /// When it was last given a lost thread to restore.
     pub restored_at_s: Option<f64>,
+    pub is_restoring: bool,
 }
 
 #[derive(Debug, Default)]
@@ -92,6 +93,8 @@ pub struct Job {
     pub thread_bytes: f64,
     /// The mean of `thread_demand` over a longer time, and the mean of its square.
     pub usual_demand: (f64, f64),
+    /// If it is fleeting, about the most of its threads that have lately wanted a CPU at once.
+    pub peak_demand: f64,
     /// The threads that have ended since the last plan, and the part of them that ends in a second.
     pub ended: u64,
     pub turnover: f64,
@@ -119,6 +122,8 @@ pub struct Cell {
     pub load: JobLoad,
     /// The demand of each of the threads that are not notable.
     pub thread_demand: f64,
+    /// The same over a longer time, as a multiple of the mean of the job's threads.
+    pub usual_part: f64,
     /// The part of its threads that was runnable by the last report.
     reported_demand: f64,
 }
@@ -131,27 +136,14 @@ pub struct Notable {
 }
 
 impl Cluster {
-    /// Whether many nodes are silent or new to the planner, or have lately been given lost threads.
-    pub fn is_recovering(&self, now_s: f64) -> bool {
-        let is_unsettled = |node: &&Node| {
-            let is_restored = node.restored_at_s.is_some_and(|at_s| now_s < at_s + MEMORY_S / 2.0);
-            is_restored || node.is_silent(now_s) || node.reported_at_s.is_none()
-        };
-        self.nodes.values().filter(is_unsettled).count() as f64
-            > TOLERANCE * self.nodes.len() as f64
-    }
-
-    /// The CPUs of the nodes that are silent, or have yet to run the lost threads that they were given.
+    /// The CPUs of the nodes that are not serving, or have yet to run the lost threads that they were given.
     pub fn lost_cpus(&self, now_s: f64) -> f64 {
-        let is_behind = |id: &NodeId| {
-            let mut cells = self.jobs.values().filter_map(|job| job.cells.get(id));
-            cells.any(|cell| cell.threads > cell.load.threads)
-        };
-        let is_lost = |(id, node): &(&NodeId, &Node)| {
+        let is_lost = |node: &&Node| {
             let since_s = node.restored_at_s.map_or(f64::INFINITY, |at_s| now_s - at_s);
-            node.is_silent(now_s) || since_s < CONFIRM_S || (since_s < MEMORY_S && is_behind(id))
+            !node.is_serving(now_s)
+                || since_s < if node.is_restoring { MEMORY_S } else { REPORTS_DUE_S }
         };
-        self.nodes.iter().filter(is_lost).map(|(_, node)| node.cpus).sum()
+        self.nodes.values().filter(is_lost).map(|node| node.cpus).sum()
     }
 
     /// Returns whether the node's session ended, and with it all that was known of its load.
@@ -185,6 +177,7 @@ impl Cluster {
                 measured_link_bits_per_s: None,
                 is_cramped: false,
                 restored_at_s: None,
+                is_restoring: false,
             });
             node.draining = member.draining;
         }
@@ -198,6 +191,11 @@ impl Cluster {
 }
 
 impl Node {
+    /// Whether it is known to be running its threads. A new leader knows that of none.
+    pub fn is_serving(&self, now_s: f64) -> bool {
+        self.reported_at_s.is_some() && !self.is_silent(now_s)
+    }
+
     /// Whether it has threads and has stopped reporting, so that it may well be gone.
     pub fn is_silent(&self, now_s: f64) -> bool {
         !self.jobs.is_empty()
@@ -222,6 +220,7 @@ impl Job {
             thread_demand,
             thread_bytes: job.birth_bytes as f64,
             usual_demand: (0.0, 0.0),
+            peak_demand: 0.0,
             ended: 0,
             turnover: 0.0,
             paused_s: 0.0,
@@ -266,7 +265,6 @@ impl Job {
         if let Some(cell) = before.and_then(|node| self.cells.get_mut(&node)) {
             cell.threads -= 1;
         }
-        self.ended += u64::from(before.is_some() && node.is_none());
         if before.is_some() && node.is_some() && before != node {
             self.moves += 1.0 / self.threads() as f64;
         }
@@ -278,7 +276,10 @@ impl Job {
 
     /// Takes in one node's report of the job, and returns how much its demand has risen by that.
     pub fn report(&mut self, now_s: f64, node: NodeId, load: &JobLoad) -> f64 {
-        let is_free = self.age_s >= REPORTS_DUE_S && !self.is_coupled() && load.wanted_bytes == 0;
+        let is_free = self.age_s >= REPORTS_DUE_S
+            && !self.is_coupled()
+            && !self.is_fleeting()
+            && load.wanted_bytes == 0;
         let thread_cpus = self.thread_cpus;
         let cell = self.cell(node);
         let was = cell.reported_demand.min(thread_cpus);
@@ -300,6 +301,7 @@ impl Job {
         let thread_demand = self.thread_demand;
         self.cells.entry(node).or_insert_with(|| Cell {
             thread_demand,
+            usual_part: 1.0,
             reported_demand: thread_demand,
             ..Cell::default()
         })

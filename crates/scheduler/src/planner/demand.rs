@@ -8,7 +8,9 @@
 
 use super::cluster::{Cell, Job};
 use super::retreat::FAN_OUT;
-use crate::parameters::{HORIZON_S, MEMORY_S, READING_S, REPORTS_DUE_S, TOLERANCE, ratio, smooth};
+use crate::parameters::{
+    CONFIRM_S, HORIZON_S, MEMORY_S, READING_S, REPORTS_DUE_S, TOLERANCE, ratio, smooth,
+};
 
 /// No thread can use more than `thread_cpus`.
 pub fn estimate(job: &mut Job, now_s: f64, elapsed_s: f64, thread_cpus: f64) {
@@ -46,6 +48,9 @@ pub fn estimate(job: &mut Job, now_s: f64, elapsed_s: f64, thread_cpus: f64) {
         }
     }
 
+    if job.is_fleeting() {
+        raise_to_recent_peak(job, elapsed_s);
+    }
     job.cells.values_mut().for_each(|it| it.thread_demand = it.thread_demand.min(thread_cpus));
     job.demand = job.cells.values().map(|cell| cell.thread_demand * cell.threads as f64).sum();
     for (&thread, notable) in &job.notables {
@@ -53,6 +58,12 @@ pub fn estimate(job: &mut Job, now_s: f64, elapsed_s: f64, thread_cpus: f64) {
         job.demand += notable.demand - cell.map_or(0.0, |cell| cell.thread_demand);
     }
     job.demand = job.demand.max(0.0);
+    let mean = ratio(job.demand, job.threads() as f64);
+    for cell in job.cells.values_mut().filter(|_| mean > 0.0) {
+        // One thread that comes or goes changes the mean of a few at once, and that of many hardly at all.
+        let memory_s = (cell.threads as f64 * TOLERANCE).clamp(1e-9, MEMORY_S / 4.0);
+        smooth(&mut cell.usual_part, cell.thread_demand / mean, elapsed_s, memory_s);
+    }
     let seen = total(job, |cell| cell.load.threads as f64);
     if seen > 0.0 && job.threads() > 0 {
         job.thread_demand = job.demand / job.threads() as f64;
@@ -101,6 +112,16 @@ fn measure_free(job: &mut Job, may_fall: bool) {
         let demand = job.cells[&node].thread_demand;
         job.notables.entry(thread).and_modify(|notable| notable.demand = demand);
     }
+}
+
+/// Reports are too old to say where short threads run, and a parent that waits for its slowest child
+/// starts no others. So a fleeting job wants as many CPUs as it has lately had threads to run at once.
+fn raise_to_recent_peak(job: &mut Job, elapsed_s: f64) {
+    let seen = total(job, |cell| cell.thread_demand * cell.threads as f64);
+    let memory_s = if seen > job.peak_demand { CONFIRM_S } else { MEMORY_S / 4.0 };
+    smooth(&mut job.peak_demand, seen, elapsed_s, memory_s);
+    let unseen = ratio((job.peak_demand - seen).max(0.0), job.threads() as f64);
+    job.cells.values_mut().for_each(|cell| cell.thread_demand += unseen);
 }
 
 fn measure_coupled(job: &mut Job, elapsed_s: f64, memory_s: f64) {

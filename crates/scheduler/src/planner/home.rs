@@ -111,7 +111,7 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], newcomer: Option<usize>, elap
                 bytes,
             };
             if stage == Stage::Adopt {
-                let swell = if standing.contends() {
+                let swell = if standing.contends() && standing.peak.is_none() {
                     ratio(standing.entitled, standing.lasting).min(4.0)
                 } else {
                     1.0
@@ -119,11 +119,8 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], newcomer: Option<usize>, elap
                 let memory_s = if swell > home.swell { 2.0 * READING_S } else { MEMORY_S };
                 smooth(&mut home.swell, swell, elapsed_s, memory_s);
                 // A small tenant gains little by packing, and needs room to trade CPU by weights.
-                let memory_s = if standing.lasting > home.usual_cpus {
-                    MEMORY_S / 4.0
-                } else {
-                    5.0 * HORIZON_S
-                };
+                let memory_s =
+                    if standing.lasting > home.usual_cpus { READING_S } else { 5.0 * HORIZON_S };
                 smooth(&mut home.usual_cpus, standing.lasting, elapsed_s, memory_s);
                 home.is_pushed_back = home.usual_cpus - standing.lasting
                     > (1.5 * TOLERANCE * home.usual_cpus).min(2.5 * machine_cpus);

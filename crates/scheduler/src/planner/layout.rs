@@ -4,8 +4,8 @@ use super::home::Home;
 use super::objective::{Climate, Cost, Load, link_price};
 use super::survey::{Lot, Site, Standing, Survey};
 use crate::parameters::{
-    HORIZON_S, LAG_BOUND_S, MOST_IMPORTANCE, ORDER_S, PAUSE_PRICE, SPLIT_PRICE, TOLERANCE,
-    WARM_PART, ratio,
+    HORIZON_S, LAG_BOUND_S, MOST_IMPORTANCE, MOVE_CPU_S, ORDER_S, PAUSE_PRICE, SPLIT_PRICE,
+    TOLERANCE, WARM_PART, ratio,
 };
 use std::collections::BTreeMap;
 
@@ -299,7 +299,11 @@ impl Layout {
             let comes_and_goes = self.survey.tenants[job.tenant].peak.is_some();
             let cpus = if comes_and_goes { each.firm } else { each.tickets };
             let had = company.of_tenant as f64;
-            load.huddled += cpus * cpus * ((had + threads).powi(2) - had * had);
+            let pairs = (had + threads).powi(2) - had * had;
+            load.huddled += cpus * cpus * pairs;
+            if self.homes[job.tenant].is_empty() {
+                load.small_huddled += each.tickets * each.tickets * pairs;
+            }
         }
         if job.coupled {
             // A whole job runs at the pace of its slowest node.
@@ -411,6 +415,9 @@ impl Layout {
                 new.fees += fee;
             }
         }
+        // On a small node, the work of moving many threads outweighs their time on the link.
+        let journeys = f64::from(to != lot.from) - f64::from(lot.at != lot.from);
+        new.fees += journeys * count * MOVE_CPU_S;
         let mut loads = [Some((lot.at, at)), Some((to, new)), None];
         match loads.iter_mut().flatten().find(|(site, _)| *site == lot.from) {
             Some((_, load)) => *load = load.plus(1.0, &source),
@@ -437,11 +444,12 @@ impl Layout {
         // A thread that takes seconds to move could not come back in time if the load changed again.
         let is_nimble = self.survey.crossing_s(lot) <= LAG_BOUND_S;
         let part = if is_nimble { life * self.climate.calm.powi(2) } else { 0.0 };
-        if cost.uneven + cost.split < 0.0 {
+        if cost.uneven + cost.split + cost.huddle < 0.0 {
             cost = Cost {
                 uneven: part * cost.uneven,
                 less_even: part * cost.less_even,
                 split: part * cost.split,
+                huddle: part * cost.huddle,
                 ..cost
             };
         }

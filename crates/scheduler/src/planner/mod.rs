@@ -173,6 +173,14 @@ impl Planner {
         }
     }
 
+    /// Says that a thread has ended. One that has only lost its node is [located](Self::locate) nowhere.
+    pub fn end(&mut self, key: ThreadKey) {
+        if let Some(job) = self.cluster.jobs.get_mut(&key.job) {
+            job.ended += u64::from(job.owner(key.thread).is_some());
+        }
+        self.locate(key, None);
+    }
+
     /// Leaves a job where it is for some minutes, unless its node drains or runs out of memory, or
     /// its tenant must make way for another.
     pub fn pin(&mut self, now: Duration, id: JobId) {
@@ -200,6 +208,7 @@ impl Planner {
         survey.divide(&self.accounts);
         let served = self.keep_accounts(&survey, now_s);
         let mut poke = self.weigh(&mut survey, elapsed_s);
+        survey.steady_demands();
         self.foresee(&mut survey, &served, now_s, elapsed_s);
         survey
             .lots

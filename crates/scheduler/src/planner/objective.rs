@@ -4,7 +4,7 @@
 //! over its threads. So trying a move takes the same short time in a cluster of any size.
 
 use super::survey::Site;
-use crate::parameters::{HOLD_PRICE, HORIZON_S, MEMORY_S, TOLERANCE, USABLE_MEMORY};
+use crate::parameters::{HOLD_PRICE, HORIZON_S, HUDDLE_PRICE, MEMORY_S, TOLERANCE, USABLE_MEMORY};
 use std::ops::{Add, Sub};
 
 /// The price of what must not be, in CPUs for each CPU of the node: a thread on a node that is
@@ -25,6 +25,8 @@ pub struct Load {
     pub exposed: f64,
     /// The sum of the squares of the tickets of each contender that need not be packed.
     pub huddled: f64,
+    /// The same for those that are too small ever to be packed.
+    pub small_huddled: f64,
     /// The part of the CPUs that they are due now which could not be made up on another node.
     pub firm: f64,
     /// The CPUs that slow down when the firm ones do not fit, more if their tenants are owed.
@@ -58,6 +60,8 @@ pub struct Cost {
     /// In a change of cost, the part of `uneven` from nodes where it rises.
     pub less_even: f64,
     pub split: f64,
+    /// A tenant's threads are heaped on the node.
+    pub huddle: f64,
     /// Firm tickets do not fit, now.
     pub overload: f64,
     /// CPU stands idle while some tenant wants more, now.
@@ -89,6 +93,7 @@ impl Load {
             exposed: self.exposed + times * other.exposed,
             bulk: self.bulk + times * other.bulk,
             huddled: self.huddled + times * other.huddled,
+            small_huddled: self.small_huddled + times * other.small_huddled,
             firm: self.firm + times * other.firm,
             stake: self.stake + times * other.stake,
             appetite: self.appetite + times * other.appetite,
@@ -147,6 +152,7 @@ impl Load {
             stray: self.stray + HOLD_PRICE * site.cpus * self.stray_tenants,
             uneven: site.cpus * uneven,
             less_even: 0.0,
+            huddle: HUDDLE_PRICE * self.small_huddled / site.cpus,
             // Later arrivals can even nodes out for nothing, but only moves can gather a job.
             split: self.split * if climate.is_placing { 4.0 } else { 1.0 },
             overload: self.stake.max(0.0) * over * over / (TOLERANCE / 2.0 + over)
@@ -176,7 +182,7 @@ impl Climate {
 impl Cost {
     /// The terms that follow the forecast.
     pub fn lasting(&self) -> f64 {
-        self.drain + self.memory + self.stray + self.uneven + self.split
+        self.drain + self.memory + self.stray + self.uneven + self.split + self.huddle
     }
 
     /// The terms that may be over in a moment.
@@ -207,8 +213,10 @@ impl Cost {
             (self.stray, "its tenant's share fits on fewer machines"),
             (self.uneven, "the node's threads are due more of its CPUs than the other's are"),
             (self.split, "its threads wait for one another, and can be on fewer nodes"),
+            (self.huddle, "its tenant depends on too few nodes for weights to keep its share"),
             (self.overload, "the node cannot give its threads their shares"),
             (self.idle, "CPU stands idle on the other node"),
+            (self.travel / HORIZON_S, "its threads are leaving anyway, and get there sooner"),
         ];
         terms.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are terms").1
     }
@@ -221,6 +229,7 @@ impl Cost {
             uneven: self.uneven + times * other.uneven,
             less_even: self.less_even + times * other.less_even,
             split: self.split + times * other.split,
+            huddle: self.huddle + times * other.huddle,
             overload: self.overload + times * other.overload,
             idle: self.idle + times * other.idle,
             travel: self.travel + times * other.travel,

@@ -30,6 +30,7 @@ impl Planner {
             node.metered_at_s = Some(now_s);
         }
         node.reported_at_s = Some(now_s);
+        node.is_restoring = report.jobs.iter().any(|load| load.restoring_threads > 0);
 
         let listed =
             Vec::from_iter(report.jobs.iter().filter(|it| it.threads > 0).map(|it| it.job));

@@ -252,6 +252,15 @@ impl<'a> Search<'a> {
                     Some(lists[nth % 4]).filter(|it| !it.is_empty()).unwrap_or(&self.emptiest);
                 sites.push(pick(&mut self.luck, list, 2));
             }
+            // Few of those are in the same rack, where a move is cheapest.
+            let list =
+                Some(&self.homes[tenant]).filter(|it| !it.is_empty()).unwrap_or(&self.emptiest);
+            let picks = (0..2 * DESTINATIONS).map(|_| pick(&mut self.luck, list, 1));
+            let rack = survey.sites[lot.from].rack;
+            let is_far = |site: &usize| survey.sites[*site].rack != rack;
+            if sites.iter().any(is_far) {
+                sites.extend(picks.filter(|site| !is_far(site)).take(FAN_OUT));
+            }
             sites.sort_unstable();
             sites.dedup();
         }

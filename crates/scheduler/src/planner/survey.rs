@@ -22,8 +22,6 @@ pub struct Survey {
     pub lots: Vec<Lot>,
     /// The CPUs of the nodes that are not draining.
     pub cpus: f64,
-    /// Whether much of the cluster has lately been lost or restored.
-    pub is_recovering: bool,
 }
 
 /// A node.
@@ -42,6 +40,7 @@ pub struct Site {
     pub link_bytes_per_s: f64,
     pub draining: bool,
     pub silent: bool,
+    pub is_serving: bool,
     pub is_cramped: bool,
     pub trouble_s: f64,
     pub uneven_s: f64,
@@ -119,6 +118,8 @@ pub struct Lot {
     pub is_passing: bool,
     /// For each thread: its demand, its memory, and the memory that it waits for.
     pub demand: f64,
+    /// See [`Cell::usual_part`](super::cluster::Cell::usual_part).
+    pub usual_part: f64,
     pub bytes: f64,
     pub wanted_bytes: f64,
     /// How many of the threads at `from` have a checkpoint on each other site.
@@ -152,7 +153,9 @@ impl Standing {
         let share = match self.peak {
             Some(peak) => peak,
             None if self.will_contend() => {
-                self.lasting * ratio(self.target, self.entitled).min(1.0)
+                // One that is falling behind needs room for its present share, whatever is forecast.
+                let share = self.lasting + self.stress * (self.entitled - self.lasting).max(0.0);
+                share * ratio(self.target, self.entitled).min(1.0)
             }
             None => self.potential.max(self.demand),
         };
@@ -188,6 +191,7 @@ impl Survey {
                 link_bytes_per_s: link,
                 draining: node.draining,
                 silent: node.is_silent(now_s),
+                is_serving: node.is_serving(now_s),
                 is_cramped: node.is_cramped,
                 trouble_s: node.trouble_s,
                 uneven_s: node.uneven_s,
@@ -211,7 +215,6 @@ impl Survey {
         let sites = Vec::from_iter(cluster.nodes.iter().map(site));
         let mut survey = Self {
             cpus: sites.iter().filter(|site| !site.draining).map(|site| site.cpus).sum(),
-            is_recovering: cluster.is_recovering(now_s),
             sites,
             tenants: cluster.tenants.iter().map(standing).collect(),
             ..Self::default()
@@ -282,6 +285,7 @@ impl Survey {
                 at: open.and_then(|open| self.site(open.order.to)).unwrap_or(from),
                 order: open.map(|open| open.order.id),
                 demand: notable.demand,
+                usual_part: job.cells[&node].usual_part,
                 bytes: notable.load.bytes as f64,
                 wanted_bytes: notable.load.wanted_bytes as f64,
                 warm: warm.collect(),
@@ -296,6 +300,7 @@ impl Survey {
                 threads: cell.threads - notable_counts.get(&node).unwrap_or(&0),
                 is_fixed: self.sites[from].silent,
                 demand: cell.thread_demand,
+                usual_part: cell.usual_part,
                 bytes,
                 wanted_bytes,
                 warm: warm.collect(),
@@ -353,6 +358,16 @@ impl Survey {
             job.rigid = job.coupled && job.is_major;
             // One that is due all that it wants cannot catch up later, so it cannot wait to be mended.
             job.is_resting &= tenant.contends();
+        }
+    }
+
+    /// Spreads each free job's demand over its threads as it usually is. Weights follow a moment's
+    /// readings, but moves that did would disturb the next readings, and so never end.
+    pub fn steady_demands(&mut self) {
+        let mut parts = vec![0.0; self.jobs.len()];
+        self.lots.iter().for_each(|lot| parts[lot.job] += lot.usual_part * lot.threads as f64);
+        for lot in self.lots.iter_mut().filter(|lot| !self.jobs[lot.job].coupled) {
+            lot.demand = self.jobs[lot.job].demand * ratio(lot.usual_part, parts[lot.job]);
         }
     }
 

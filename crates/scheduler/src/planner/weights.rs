@@ -74,7 +74,7 @@ pub fn fit(survey: &Survey, boosts: &mut [f64]) -> Fit {
         let first: f64 = parts.iter().map(|part| part.first).sum();
         for part in parts {
             part.first *= ratio(site.cpus, first).min(1.0);
-            owed[part.tenant] -= part.first;
+            owed[part.tenant] -= f64::from(site.is_serving) * part.first;
         }
         left.push((site.cpus - first).max(0.0));
     }
@@ -84,14 +84,19 @@ pub fn fit(survey: &Survey, boosts: &mut [f64]) -> Fit {
         let mut given = vec![0.0; owed.len()];
         let multiplier = |(it, boost): (&Standing, &f64)| it.pace().max(1e-9) * boost.exp();
         let multipliers = Vec::from_iter(survey.tenants.iter().zip(&*boosts).map(multiplier));
-        for (parts, &cpus) in sites.iter_mut().zip(&left) {
+        for ((parts, &cpus), site) in sites.iter_mut().zip(&left).zip(&survey.sites) {
             fill(parts, cpus, &multipliers);
-            parts.iter().for_each(|part| given[part.tenant] += part.given);
+            let parts = parts.iter().filter(|_| site.is_serving);
+            parts.for_each(|part| given[part.tenant] += part.given);
         }
+        // CPU that is idle or lost is missed by all alike, and no multiplier brings it back.
+        let wanted = owed.iter().zip(&given).filter(|it| *it.1 > 0.0).map(|it| it.0.max(0.0));
+        let supply = ratio(given.iter().sum(), wanted.sum()).clamp(TOLERANCE, 1.0);
         for (at, boost) in boosts.iter_mut().enumerate() {
             // Multipliers are drawn towards the even pace, or a target that cannot be met would send
             // one off to infinity.
-            let lack = if given[at] > 0.0 { (owed[at] / given[at]).clamp(0.2, 5.0) } else { 1.0 };
+            let lack =
+                if given[at] > 0.0 { (supply * owed[at] / given[at]).clamp(0.2, 5.0) } else { 1.0 };
             *boost = (0.995 * (*boost + lack.ln())).clamp(-7.0, 7.0);
         }
     }
@@ -183,29 +188,13 @@ fn divide(survey: &Survey, cpus: f64, parts: &[Part], served: &[f64], threads: &
 
         // Weights cannot stop a tenant that is alone on a node, or whose neighbours are slow to start.
         // For a light one that is a large error, and holding it back leaves little idle.
-        // After a loss, its neighbours' threads are missing or heaped up for a while.
-        let is_recovering = survey.is_recovering;
         let is_ahead = tenant.lag_s < -LAG_BOUND_S / 3.0;
-        let light = if is_ahead || is_recovering { 2.5 * TOLERANCE } else { TOLERANCE };
-        if tenant.contends() && tenant.entitled < light * survey.cpus && !part.is_bursty {
-            let most = match (is_recovering, is_ahead) {
-                (true, _) => tenant.target * others_part(survey, served, part.tenant),
-                (false, true) => tenant.target,
-                (false, false) => 2.0 * tenant.target,
-            };
+        if tenant.contends() && tenant.entitled < TOLERANCE * survey.cpus && !part.is_bursty {
+            let most = if is_ahead { tenant.target } else { 2.0 * tenant.target };
             let here = ratio(expected, served[part.tenant])
                 .max(ratio(part.threads, threads[part.tenant]) / 2.0);
             division.ceilings.push((tenant.id, (most * here).max(least)));
         }
     }
     division
-}
-
-/// The part of their targets that the other contenders can get where their threads are now.
-fn others_part(survey: &Survey, served: &[f64], tenant: usize) -> f64 {
-    let others = survey.tenants.iter().zip(served).enumerate();
-    let others = others.filter(|&(at, (it, _))| at != tenant && it.contends());
-    let (got, due) =
-        others.fold((0.0, 0.0), |sum, (_, (it, got))| (sum.0 + got, sum.1 + it.target));
-    if due > 0.0 { (got / due).clamp(TOLERANCE, 1.0) } else { 1.0 }
 }

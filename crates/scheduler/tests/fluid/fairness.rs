@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 use tidewater_fluid::{Habit, MB, Node, World};
+use tidewater_model::{NodeId, ThreadId, ThreadKey};
 
 /// Stories that turn on chance are told this many times.
 const DRAWS: u64 = 4;
@@ -146,6 +147,40 @@ fn shares_hold_when_a_node_is_lost_and_the_planner_is_replaced() {
     world.fail_over();
     assert_at_rest(&mut world, 40.0);
     assert_fair("a node lost", &world);
+}
+
+#[test]
+fn shares_hold_on_the_other_nodes_while_some_are_silent() {
+    let mut world = World::uniform(5, 0.25, &[1.0, 2.0, 3.0]);
+    (0..3).for_each(|tenant| _ = world.submit(tenant, 6, MB, Habit::Busy));
+    world.run(30.0);
+    for silent in 0..5 {
+        world.nodes[silent].is_struck = true;
+        world.run(5.0);
+        let used = [0, 1, 2].map(|tenant| world.ledger.used(tenant, 5.0));
+        let per_weight = used.iter().sum::<f64>() / 6.0;
+        let is_fair =
+            |tenant: usize| (used[tenant] / per_weight / (tenant + 1) as f64 - 1.0).abs() < 0.1;
+        assert!((0..3).all(is_fair), "{used:.2?}\n{}", world.picture());
+        world.nodes[silent].is_struck = false;
+        world.run(10.0);
+    }
+}
+
+#[test]
+fn threads_that_were_lost_and_restored_are_not_taken_for_short_ones() {
+    let mut world = World::uniform(2, 1.0, &[1.0]);
+    world.set_draining(1, true);
+    let job = world.submit(0, 8, MB, Habit::Busy);
+    for _ in 0..3 {
+        world.run(1.0);
+        for key in (0..8).map(|rank| ThreadKey { job, thread: ThreadId(rank) }) {
+            world.planner.locate(key, None);
+            world.planner.locate(key, Some(NodeId(0)));
+        }
+    }
+    world.set_draining(1, false);
+    world.run_until(5.0, |world| world.nodes_of(job).len() == 2);
 }
 
 #[test]

@@ -363,7 +363,8 @@ fn a_large_cluster_shrinks_by_whole_machines_and_mostly_within_racks() {
     let across: u64 = across.map(|issued| issued.order.threads).sum();
     // It may keep one spare machine, of two nodes.
     assert!(world.nodes_of(borrower).len() <= 102, "\n{}", world.picture());
-    assert!(world.threads_moved[0] <= 4400 && across <= 440);
+    let moved = world.threads_moved[0];
+    assert!(moved <= 4400 && across <= 440, "{moved} threads moved, {across} between racks");
     assert!(world.nodes_of(borrower).chunks(2).all(|pair| pair[0].0 / 2 == pair[1].0 / 2));
     world.run(10.0);
     world.cancel(spike);
