@@ -54,7 +54,7 @@ pub struct Args {
     #[arg(long, default_value = "60s", value_name = "DURATION|never", value_parser = parse_every)]
     checkpoint_every: Every,
     /// What a crash rolls back: the lost threads, or the whole job, whose messages are then cheaper
-    /// [default: job for an MPI program of 2 to 128 ranks, and otherwise thread]
+    /// [default: job while 2 to 128 ranks keep waiting for each other, and otherwise thread]
     #[arg(long, value_name = "thread|job", value_parser = parse_recovery)]
     recovery: Option<Recovery>,
     /// Keep to identical processors, as a program built with -Ofast or -ffast-math should

@@ -22,7 +22,8 @@ pub struct JobSpec {
     pub memory_cap_bytes: Option<u64>,
     /// `None` still allows the checkpoints that trim logs.
     pub checkpoint_every: Option<Duration>,
-    pub recovery: Recovery,
+    /// With `None` the job begins by recovering thread by thread, and changes as its ranks behave.
+    pub recovery: Option<Recovery>,
 }
 
 /// What rolls back when one of a job's threads is lost.
@@ -32,7 +33,7 @@ pub enum Recovery {
     /// That thread alone. Its peers keep their messages for it, and wait for their logs to send.
     #[default]
     Thread,
-    /// Every rank. Messages cost no more than their transfer, and the job cannot spawn.
+    /// Every rank. Messages cost no more than their transfer, but no rank can spawn meanwhile.
     Job,
 }
 

@@ -7,6 +7,7 @@
 
 use crate::lazy::Unloaded;
 use crate::record::Import;
+use crate::resident::Resident;
 use crate::session::{Handle, Session};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -104,6 +105,8 @@ impl Duty {
 #[derive(Clone)]
 pub struct Errand {
     pub key: ThreadKey,
+    /// The thread's job recovered as a whole when this began, so its ranks wait for one another.
+    pub is_coupled: bool,
     ticket: u64,
     session: Handle,
     tracker: Arc<Mutex<Tracker>>,
@@ -275,11 +278,12 @@ impl Errand {
 impl Session {
     pub fn begin_errand(&mut self, key: ThreadKey, kind: Kind) -> Errand {
         let (ticket, session) = (self.serial(), self.handle.clone());
-        let copy = &mut self.thread(key).copy;
+        let Resident { entry, copy, .. } = self.thread(key);
+        let is_coupled = entry.as_ref().is_some_and(|entry| entry.committed().is_some());
         assert!(copy.duty.is_none(), "a thread has one errand at a time");
         copy.duty = Some(Duty { ticket, kind, waiting: None, import: Import::Idle });
         copy.tracker.lock().ticket = ticket;
-        Errand { key, ticket, session, tracker: copy.tracker.clone() }
+        Errand { key, is_coupled, ticket, session, tracker: copy.tracker.clone() }
     }
 
     /// Ends or calls off the thread's errand, and lets the thread run if the errand had stopped it.

@@ -59,6 +59,7 @@ impl Session {
             Event::Output(chunk) => output::weight(chunk) as u64,
             _ => 0,
         };
+        let may_change_recovery = hosted.job.spec.recovery.is_none();
         let thread = self.thread(key);
         let live = thread.custody.is_live();
         let copy = &mut thread.copy;
@@ -93,6 +94,9 @@ impl Session {
             }
             Event::Reached { round, log_end } => copy.wishes.agent.on_reached(round, log_end),
             Event::WantRound { after } => copy.wishes.agent.on_want_round(after),
+            Event::Vote if may_change_recovery => copy.wishes.agent.on_vote(),
+            Event::Vote => {}
+            Event::Veto(veto) => copy.wishes.agent.on_veto(veto),
             Event::Stopped => copy.wishes.stopped = true,
             Event::Mail { bytes } => copy.mail_bytes = bytes,
             Event::Shrunk { charge_bytes } => self.shrink_charge(key, charge_bytes),

@@ -6,11 +6,13 @@ use tidewater_protocol::entry::Op;
 use tidewater_protocol::wire::worker::Command;
 
 impl Session {
-    /// Returns whether the copy lives on. It does nothing to a job that recovers thread by thread.
+    /// Returns whether the copy lives on.
     pub fn serve_job_recovery(&mut self, key: ThreadKey) -> bool {
         let thread = self.thread(key);
         let member = thread.entry.as_ref().and_then(|entry| entry.member.as_deref());
-        let Some(member) = member.filter(|_| thread.custody.is_settled()) else { return true };
+        if !thread.custody.is_settled() {
+            return true;
+        }
         let copy = &mut thread.copy;
         let duties = copy.wishes.agent.duties(member, &copy.keeper, copy.saving.wanted());
         if duties.discard {

@@ -175,7 +175,7 @@ impl Session {
         else {
             return;
         };
-        if need == Need::Child && self.hosted(key.job).job.spec.recovery == Recovery::Job {
+        if need == Need::Child && self.hosted(key.job).job.spec.recovery == Some(Recovery::Job) {
             let why =
                 "a job that recovers as a whole cannot spawn; run it with `--recovery thread`";
             return self.refuse(key, why.into());

@@ -164,7 +164,10 @@ impl Session {
         let entry = thread.entry.as_ref().expect("custody is settled");
         // The committed checkpoint may name extents that a newer one has given up.
         let cut = thread.copy.keeper.history().cut;
-        let may_shrink = entry.member.as_ref().is_none_or(|it| it.job.committed_cut == cut);
+        let may_shrink = entry
+            .committed()
+            .and(entry.member.as_ref())
+            .is_none_or(|it| it.job.committed_cut == cut);
         let (version, wishes) = (entry.extents_version, &mut thread.copy.wishes);
         let state = &mut wishes.extents;
         let has_grown = match state.asked {
@@ -199,8 +202,8 @@ impl Session {
 
     fn record_end(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        let Entry { exited: recorded, must_stop, ref member, .. } = *thread.entry();
-        let is_coupled = member.is_some();
+        let Entry { exited: recorded, must_stop, .. } = *thread.entry();
+        let is_coupled = thread.entry().committed().is_some();
         let wishes = &mut thread.copy.wishes;
         let mut ops = Vec::new();
         if let Some(reason) = wishes.broken.clone().filter(|_| wishes.end_sent < End::Final) {

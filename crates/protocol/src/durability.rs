@@ -201,6 +201,9 @@ impl Keeper {
     /// Makes the save that has just begun this rank's part of its job's newest cut.
     pub fn join_cut(&mut self, save: &mut Save, member: &Member) {
         self.saving_cut = member.job.cut;
+        if !member.job.mode.rolls_back() {
+            return;
+        }
         // A round may yet commit a log that starts at this copy's birth.
         let birth = Stamp { lineage: self.history.lineage, number: 0 };
         save.keep = Some(if member.committed.is_blank() { birth } else { member.committed.stamp });

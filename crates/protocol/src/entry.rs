@@ -6,7 +6,7 @@
 //! Every [`Op`] is idempotent and has no result: the node is shown the entry as it stands
 //! afterwards, and acts on that. An op whose conditions fail changes nothing.
 
-use crate::job_recovery::{Member, Report};
+use crate::job_recovery::{Member, Point, Report};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, Exit, Extent, NodeId, SessionId, ThreadId};
 
@@ -43,7 +43,7 @@ pub struct Entry {
     pub files: Files,
     /// Its job has failed or been cancelled, and lasts only until its files are delivered.
     pub must_stop: bool,
-    /// Set if its job recovers as a whole.
+    /// Set if its job recovers as a whole, or one of its ranks has ever voted for that.
     pub member: Option<Box<Member>>,
 }
 
@@ -52,12 +52,23 @@ impl Entry {
     /// A copy can vanish while a move is called off, and then the directory has not heard of the loss,
     /// nor rolled the thread's job back.
     pub fn hides_a_loss(&self) -> bool {
-        self.member.is_some() && self.unbroken_since.is_some()
+        self.member_in_cuts().is_some() && self.unbroken_since.is_some()
+    }
+
+    /// Set while the thread is saved only for its job's cuts.
+    pub fn member_in_cuts(&self) -> Option<&Member> {
+        self.member.as_deref().filter(|member| member.job.mode.takes_cuts())
+    }
+
+    /// What the thread would be restored to, if its job recovers as a whole.
+    pub fn committed(&self) -> Option<&Point> {
+        let member = self.member.as_deref().filter(|member| member.job.mode.rolls_back());
+        member.map(|member| &member.committed)
     }
 
     /// The holders that the thread would be restored from. With none, it would be born again.
     pub fn restored_from(&self) -> &[Holder] {
-        match self.member.as_ref().map(|member| &member.committed) {
+        match self.committed() {
             None => &self.holders,
             Some(point) if point.is_blank() => &[],
             Some(point) => &point.holders,

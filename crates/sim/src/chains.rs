@@ -14,7 +14,7 @@ use tidewater_model::{Epoch, NodeId, ThreadId};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::durability::{History, Next, Safe};
-use tidewater_protocol::entry::{Holder, Op};
+use tidewater_protocol::entry::{Entry, Holder, Op};
 use tidewater_protocol::recovery::{self, Recovery, Testimony};
 use tidewater_protocol::wire::worker::{Command, Purpose};
 
@@ -196,7 +196,7 @@ impl World {
         );
         let (now, clock, ticket, bug) = (self.now, self.clock(at), self.serial(), self.bug);
         let resident = self.session(at).admit(thread);
-        if let Some(member) = resident.entry.as_ref().and_then(|entry| entry.member.as_ref()) {
+        if let Some(member) = resident.entry.as_ref().and_then(Entry::member_in_cuts) {
             let cut = member.job.cut;
             self.command(at, thread, Command::Cut(cut));
         }
@@ -216,7 +216,7 @@ impl World {
         let choose = |current: &[Holder]| {
             session.roster.choose(key(thread), session.seat.node, current, None, &retreat, |_| true)
         };
-        let member = entry.as_ref().and_then(|entry| entry.member.as_deref());
+        let member = entry.as_ref().and_then(Entry::member_in_cuts);
         let is_due = match member {
             Some(member) => keeper.history().owes_cut(member),
             None => copy.writes.wanted || keeper.must_save(),
@@ -318,7 +318,7 @@ impl World {
         if entry.hides_a_loss() {
             return self.session(at).lose(thread);
         }
-        let point = entry.member.as_ref().map(|member| member.committed.clone());
+        let point = entry.committed().cloned();
         if entry.restored_from().is_empty() {
             return self.start(at, thread, History::newborn(epoch), None, None);
         }

@@ -4,6 +4,7 @@ use crate::guest::Program;
 use std::collections::BTreeMap;
 use tidewater_model::ThreadId;
 use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::job_recovery::{Mode, Progress};
 use tidewater_protocol::wire::control::Mark;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +34,9 @@ pub struct Coverage {
     pub stewarded: u64,
     /// Healthy ranks that went back with their job.
     pub rollbacks: u64,
+    /// Runs in which a job came to recover as a whole, and in which it went back.
+    pub joined: u64,
+    pub left: u64,
 }
 
 impl std::ops::Add for Coverage {
@@ -49,6 +53,8 @@ impl std::ops::Add for Coverage {
             restores: self.restores + other.restores,
             messages: self.messages + other.messages,
             rollbacks: self.rollbacks + other.rollbacks,
+            joined: self.joined + other.joined,
+            left: self.left + other.left,
             stewarded: self.stewarded + other.stewarded,
         }
     }
@@ -59,6 +65,8 @@ pub struct Checker {
     pub coverage: Coverage,
     /// The job recovers as a whole, so a rollback may take back messages that were received.
     pub is_coupled: bool,
+    /// The job changes its kind of recovery as its ranks vote and spawn.
+    pub may_change_recovery: bool,
     /// Of the thread that is running.
     incarnation: u64,
     violation: Option<Violation>,
@@ -106,6 +114,11 @@ impl Checker {
         self.require(agrees, || {
             Violation::P3(format!("{to} expected message {expected} from {from}, and got another"))
         });
+    }
+
+    pub fn on_progress(&mut self, job: Progress) {
+        self.coverage.joined |= u64::from(job.mode == Mode::Job);
+        self.coverage.left |= u64::from(job.mode == Mode::Thread && job.is_final);
     }
 
     pub fn on_checkpoint_returned(&mut self, thread: ThreadId, step: u64) {

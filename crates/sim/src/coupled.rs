@@ -3,8 +3,10 @@
 use crate::Bug;
 use crate::node::Resident;
 use crate::world::{JOB, World};
+use rand::Rng;
 use tidewater_model::ThreadId;
 use tidewater_protocol::entry::Op;
+use tidewater_protocol::job_recovery::Mode;
 use tidewater_protocol::wire::worker::Command;
 
 impl World {
@@ -14,22 +16,32 @@ impl World {
         self.checker.is_coupled = true;
     }
 
+    /// The runs are too short for ranks to vote by themselves, so each does at a random moment.
+    pub fn let_recovery_change(&mut self) {
+        self.checker.may_change_recovery = true;
+    }
+
     pub fn serve_job_recovery(&mut self, at: usize, thread: ThreadId) {
-        let bug = self.bug;
+        let (bug, votes) =
+            (self.bug, self.checker.may_change_recovery && self.rng.random_bool(0.05));
         let Some(Resident { custody, entry: Some(entry), copy: Some(copy), errand }) =
             self.resident(at, thread)
         else {
             return;
         };
-        let Some(mut member) = entry.member.clone().filter(|_| custody.is_settled()) else {
+        if !custody.is_settled() {
             return;
-        };
+        }
+        if votes && !copy.guest.io.has_exited() {
+            copy.wishes.agent.on_vote();
+        }
+        let mut member = entry.member.as_deref().cloned();
         if bug == Some(Bug::MoveEscapesRollback) && entry.moves > 0 {
-            member.job.incarnation = copy.keeper.history().incarnation;
+            member.iter_mut().for_each(|it| it.job.incarnation = copy.keeper.history().incarnation);
         }
         let wants_save = copy.writes.wanted.then_some(true);
         let (epoch, duties) =
-            (custody.epoch(), copy.wishes.agent.duties(&member, &copy.keeper, wants_save));
+            (custody.epoch(), copy.wishes.agent.duties(member.as_ref(), &copy.keeper, wants_save));
         if duties.discard {
             let petition = custody.roll_back();
             *errand = None;
@@ -44,6 +56,12 @@ impl World {
             if bug == Some(Bug::ShowUnstableOutput) {
                 progress.stable_round = progress.round;
             }
+            progress.mode = match (bug, progress.mode) {
+                (Some(Bug::RelaxWhileJoining), Mode::Joining) => Mode::Job,
+                (Some(Bug::RelaxWhileLeaving), Mode::Leaving) => Mode::Job,
+                (_, mode) => mode,
+            };
+            self.checker.on_progress(progress);
             self.command(at, thread, Command::Progress(progress));
         }
     }

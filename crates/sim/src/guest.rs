@@ -100,8 +100,11 @@ impl Guest {
             .filter(|peer| behind(&program.sent, peer))
             .max_by_key(|peer| mix(program.mind, peer.0));
         let awaited = peers().find(|peer| behind(&program.got, peer));
+        // A job with a child never comes to recover as a whole, so there the spawns come late.
+        let is_late = program.step >= 16 && program.mind.is_multiple_of(4);
+        let may_spawn = !checker.is_coupled && (is_late || !checker.may_change_recovery);
         match ((program.mind >> 40) % 12, owed, awaited, program.child) {
-            (0, _, _, None) if !checker.is_coupled => {
+            (0, _, _, None) if may_spawn => {
                 program.child = ready!(self.io.try_spawn(fx));
                 Poll::Ready(program.child.map_or(0, |child| child.0))
             }

@@ -50,6 +50,10 @@ pub enum Bug {
     ShowUnstableOutput,
     /// Acks do not say that their sender is a cut ahead, so messages in flight are not kept.
     DropMailInFlight,
+    /// Ranks stop keeping their mail before the job's first cut is committed.
+    RelaxWhileJoining,
+    /// Ranks are not told to keep their mail for the job's last cut.
+    RelaxWhileLeaving,
 }
 
 pub fn run(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
@@ -67,6 +71,13 @@ pub fn run_in_cells(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> 
 pub fn run_with_orders(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
     let mut world = world::World::new(seed, bug);
     world.has_orders = true;
+    world.run()
+}
+
+/// As [`run`], for a job that changes its kind of recovery.
+pub fn run_changing(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
+    let mut world = world::World::new(seed, bug);
+    world.let_recovery_change();
     world.run()
 }
 

@@ -14,11 +14,22 @@ struct Args {
     /// Has stewards renew most leases.
     #[arg(long)]
     cells: bool,
+    /// Has the job recover as a whole.
+    #[arg(long, conflicts_with = "cells")]
+    coupled: bool,
+    /// Has the job change its kind of recovery as it runs.
+    #[arg(long, conflicts_with_all = ["cells", "coupled"])]
+    changing: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { first, seeds, cells } = Args::parse();
-    let simulate = if cells { tidewater_sim::run_in_cells } else { tidewater_sim::run };
+    let Args { first, seeds, cells, coupled, changing } = Args::parse();
+    let simulate = match (cells, coupled, changing) {
+        (true, ..) => tidewater_sim::run_in_cells,
+        (_, true, _) => tidewater_sim::run_coupled,
+        (.., true) => tidewater_sim::run_changing,
+        _ => tidewater_sim::run,
+    };
     let run = |seed| {
         simulate(seed, None).inspect_err(|violation| println!("seed {seed}: {violation:?}")).ok()
     };

@@ -384,7 +384,7 @@ impl World {
 
     fn carry_out(&mut self, at: usize, thread: ThreadId, fx: Effects) {
         fx.packets.into_iter().for_each(|packet| self.route(at, packet));
-        let mut needs_child = false;
+        let (mut needs_child, may_change_recovery) = (false, self.checker.may_change_recovery);
         for event in fx.events {
             let copy = self.copy(at, thread).expect("it has just acted");
             match event {
@@ -400,6 +400,9 @@ impl World {
                 }
                 Event::Reached { round, log_end } => copy.wishes.agent.on_reached(round, log_end),
                 Event::WantRound { after } => copy.wishes.agent.on_want_round(after),
+                Event::Vote if may_change_recovery => copy.wishes.agent.on_vote(),
+                Event::Vote => {}
+                Event::Veto(veto) => copy.wishes.agent.on_veto(veto),
                 Event::Drained => copy.wishes.drained = true,
                 other => self
                     .checker
@@ -452,7 +455,7 @@ impl World {
                 .clone()
                 .filter(|_| {
                     !entry.exited
-                        && entry.member.is_none()
+                        && entry.committed().is_none()
                         && (wishes.drained || copy.writes.exit_saved)
                 })
                 .map(Op::Exit),

@@ -1,7 +1,9 @@
 //! The promises hold for thousands of seeds, and the checker notices when they do not.
 
 use rayon::prelude::*;
-use tidewater_sim::{Bug, Coverage, Violation, run, run_coupled, run_in_cells, run_with_orders};
+use tidewater_sim::{
+    Bug, Coverage, Violation, run, run_changing, run_coupled, run_in_cells, run_with_orders,
+};
 
 const SEEDS: u64 = 4_000;
 
@@ -104,6 +106,22 @@ fn every_promise_holds_for_a_job_that_recovers_as_a_whole() {
     let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
     let counts = [all.faults, all.moves, all.checkpoints, all.restores, all.rollbacks];
     assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
+}
+
+#[test]
+fn every_promise_holds_while_a_job_changes_its_kind_of_recovery() {
+    let run = |seed| run_changing(seed, None).unwrap_or_else(|why| panic!("seed {seed}: {why:?}"));
+    let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
+    let counts = [all.joined, all.left, all.rollbacks];
+    assert!(counts.iter().all(|count| *count > SEEDS / 4), "too little happens: {all:?}");
+}
+
+#[test]
+fn ranks_that_relax_while_their_job_changes_its_kind_of_recovery_are_noticed() {
+    for bug in [Bug::RelaxWhileJoining, Bug::RelaxWhileLeaving] {
+        let is_caught = |seed| run_changing(seed, Some(bug)).is_err();
+        assert!((0..SEEDS).into_par_iter().any(is_caught), "{bug:?} goes unnoticed");
+    }
 }
 
 #[test]

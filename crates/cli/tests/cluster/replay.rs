@@ -6,7 +6,7 @@ use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_client::Launch;
-use tidewater_model::{JobId, api::JobState};
+use tidewater_model::{JobId, Recovery, api::JobState};
 
 /// Runs the job again and again, until nodes have crashed under it this often. `check` is given
 /// each run's output.
@@ -159,4 +159,32 @@ fn fails_loudly(args: &[&str]) {
     let info = cluster.ended(job);
     assert_eq!(info.state, JobState::Failed);
     assert!(info.reason.as_ref().is_some_and(|reason| reason.contains("rdtsc")), "{info:?}");
+}
+
+/// The steps that a witness's rank has printed, which must form one unbroken chain of states.
+fn unbroken_steps(cluster: &TestCluster, job: JobId, rank: u64) -> usize {
+    let stdout = String::from_utf8(cluster.stdout_of(job, rank)).unwrap();
+    let steps = stdout.lines().filter_map(|line| line.strip_prefix("step "));
+    let steps = Vec::from_iter(steps.map(|line| Vec::from_iter(line.split(' '))));
+    assert!(steps.windows(2).all(|pair| pair[0][2] == pair[1][1]), "{stdout}");
+    steps.len()
+}
+
+#[test]
+fn a_job_whose_ranks_keep_in_step_comes_to_recover_as_a_whole_and_can_still_spawn() {
+    let cluster = TestCluster::start(3);
+    let endless = launch(&rust("witness"), 3, &["talk-in-step", "1000000"]);
+    let told = cluster.submit(&Launch { recovery: Some(Recovery::Thread), ..endless.clone() });
+    let untold = cluster.submit(&endless);
+    let spawning = cluster.submit(&launch(&rust("witness"), 3, &["talk-in-step", "120"]));
+    until("it recovers as a whole", || cluster.alive(untold).recovery == Recovery::Job);
+    assert_eq!(cluster.alive(told).recovery, Recovery::Thread);
+
+    assert!(crash_hosts(&cluster, untold, 1));
+    let steps = || (0..3).map(|rank| unbroken_steps(&cluster, untold, rank)).min().unwrap();
+    let before = steps();
+    until("every rank has gone on", || steps() > before + 20);
+
+    assert!(cluster.succeeded(spawning).contains("homes "));
+    assert!((0..3).all(|rank| unbroken_steps(&cluster, spawning, rank) == 120));
 }

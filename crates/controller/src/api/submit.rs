@@ -161,15 +161,20 @@ fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<Jo
 }
 
 /// An MPI program's ranks all stand still while one of them replays, so they may as well roll back.
-fn choose_recovery(asked: Option<Recovery>, ranks: u64, program: Footprint) -> Result<Recovery> {
+/// Any other small job is watched while it runs.
+fn choose_recovery(
+    asked: Option<Recovery>,
+    ranks: u64,
+    program: Footprint,
+) -> Result<Option<Recovery>> {
     match asked {
         Some(Recovery::Job) if ranks > MOST_RANKS => Err(Error::Invalid(format!(
             "at most {MOST_RANKS} ranks can recover as a whole; use `--recovery thread`"
         ))),
-        Some(asked) => Ok(asked),
-        None if program.uses_mpi_alone && (2..=MOST_RANKS / 2).contains(&ranks) => {
-            Ok(Recovery::Job)
+        Some(_) => Ok(asked),
+        None if (2..=MOST_RANKS / 2).contains(&ranks) => {
+            Ok(program.uses_mpi_alone.then_some(Recovery::Job))
         }
-        None => Ok(Recovery::Thread),
+        None => Ok(Some(Recovery::Thread)),
     }
 }

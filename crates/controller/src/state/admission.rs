@@ -55,7 +55,7 @@ impl State {
             self.ledger.remove_job(id);
             return Err(Error::Refused(too_many.to_string()));
         }
-        if spec.recovery == tidewater_model::Recovery::Job {
+        if spec.recovery == Some(tidewater_model::Recovery::Job) {
             self.directory.couple_job(id);
         }
         let job = Job { id, tenant, spec: spec.clone(), seed, cpu, birth_bytes, home_bytes };

@@ -169,7 +169,10 @@ impl State {
             name: submission.job.spec.name.clone(),
             state,
             ranks: submission.job.spec.ranks,
-            recovery: submission.job.spec.recovery,
+            recovery: match self.directory.entries(id).next().and_then(|(_, it)| it.committed()) {
+                Some(_) => tidewater_model::Recovery::Job,
+                None => submission.job.spec.recovery.unwrap_or_default(),
+            },
             threads: tally.map_or(0, |tally| tally.living),
             nodes: load.nodes,
             memory_bytes: load.memory_bytes,

@@ -45,7 +45,7 @@ pub struct Clients<'a> {
     witness: Submit,
     greedy: Submit,
     /// How the talkers' jobs recover.
-    pub recovery: Recovery,
+    pub recovery: Option<Recovery>,
 }
 
 impl<'a> Clients<'a> {
@@ -65,7 +65,7 @@ impl<'a> Clients<'a> {
         client.add_tenant(GREEDY, &quota)?;
         let [witness, greedy] =
             programs.each_ref().map(|program| client.prepare(&Launch::new(program), &mut |_| ()));
-        Ok(Self { audit, witness: witness?, greedy: greedy?, recovery: Recovery::Thread })
+        Ok(Self { audit, witness: witness?, greedy: greedy?, recovery: Some(Recovery::Thread) })
     }
 
     pub fn spin(&self, tenant: &str, weight: f64) {
@@ -86,10 +86,14 @@ impl<'a> Clients<'a> {
     pub fn talk(&self, tenant: &str, first: u64, steps: &[u64], mut rng: SmallRng) {
         for nth in (first..).take_while(|_| !self.audit.is_ending()) {
             let steps = steps.choose(&mut rng).expect("there are some");
-            let mode = if self.recovery == Recovery::Job { "talk-childless" } else { "talk" };
+            let mode = match self.recovery {
+                Some(Recovery::Thread) => "talk",
+                Some(Recovery::Job) => "talk-childless",
+                None => "talk-in-step",
+            };
             let submit = Submit {
                 args: vec![mode.into(), steps.to_string()],
-                recovery: Some(self.recovery),
+                recovery: self.recovery,
                 ranks: rng.random_range(2..=5),
                 checkpoint_every_s: Some(rng.random_range(0.5..8.0)),
                 ..named(&self.witness, tenant, nth)

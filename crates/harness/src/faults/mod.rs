@@ -62,6 +62,9 @@ pub struct Args {
     /// Has the jobs that talk recover as a whole, and not thread by thread.
     #[arg(long)]
     coupled: bool,
+    /// Has the jobs that talk keep in step and spawn late, so that their recovery changes twice.
+    #[arg(long, conflicts_with = "coupled")]
+    changing: bool,
     /// Runs nothing, and judges the history of an earlier campaign.
     #[arg(long, value_name = "FILE")]
     check: Option<PathBuf>,
@@ -123,7 +126,8 @@ fn run(args: &Args) -> Result<PathBuf> {
     }
     let weights = SPINNERS.into_iter().chain(TALKERS.map(|it| (it, TALKER_WEIGHT)));
     let mut clients = Clients::enrol(audit, &programs, weights, 1.0)?;
-    clients.recovery = if args.coupled { Recovery::Job } else { Recovery::Thread };
+    clients.recovery = Some(if args.coupled { Recovery::Job } else { Recovery::Thread })
+        .filter(|_| !args.changing);
     let clients = &clients;
     let mut seeds = SmallRng::seed_from_u64(seed);
     let mut rng = || SmallRng::from_rng(&mut seeds);

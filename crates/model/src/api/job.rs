@@ -30,7 +30,8 @@ pub struct Submit {
     /// Keeps the job to identical processors, even where others could pass for them.
     #[serde(default)]
     pub one_cpu_kind: bool,
-    /// By default a small MPI job recovers as a whole, and any other thread by thread.
+    /// By default a small job recovers as a whole if it uses MPI, or once its ranks keep waiting for
+    /// each other. Any other recovers thread by thread.
     #[serde(default)]
     pub recovery: Option<crate::Recovery>,
 }
@@ -53,6 +54,7 @@ pub struct JobInfo {
     pub name: String,
     pub state: JobState,
     pub ranks: u64,
+    /// How it would recover now. For a job that has ended, how it did at first.
     #[serde(default)]
     pub recovery: crate::Recovery,
     /// Living threads, spawned ones too.

@@ -14,7 +14,7 @@ use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
-use tidewater_model::{NodeId, PageSet, Recovery, TenantId, ThreadId};
+use tidewater_model::{NodeId, PageSet, TenantId, ThreadId};
 use tidewater_sabotage::{Step, reach};
 use tidewater_storage::Block;
 use tidewater_transport::{BulkReader, BulkStream, BulkWriter, Urge};
@@ -76,8 +76,6 @@ pub(super) struct Berth {
 pub(super) struct Lane<'a> {
     pub node: &'a Node,
     pub tenant: TenantId,
-    /// The job recovers as a whole, so its ranks are taken to wait for one another.
-    pub is_coupled: bool,
     pub writer: BulkWriter,
     pub urge: Urge,
     pub buffer: Block,
@@ -119,7 +117,6 @@ pub fn run(
     let mut lane = Lane {
         node,
         tenant: job.tenant,
-        is_coupled: job.spec.recovery == Recovery::Job,
         writer,
         urge: Urge::default(),
         buffer: chunk_buffer(),

@@ -57,7 +57,7 @@ impl Lane<'_> {
     pub(super) fn ship(&mut self, errand: &Errand, berth: Berth) -> Result<(), Halt> {
         let is_warm = !berth.held.is_empty();
         let source =
-            Source::new(berth.held, self.node.method.limits(berth.post_copy, self.is_coupled));
+            Source::new(berth.held, self.node.method.limits(berth.post_copy, errand.is_coupled));
         let luggage_bytes = self.send_luggage(errand)?;
         let mut transfer = Transfer {
             errand,

@@ -95,8 +95,8 @@ impl Session {
             flow,
             epoch: entry.epoch,
             holders: entry.restored_from().to_vec(),
+            point: entry.committed().cloned(),
             extents: entry.extents,
-            point: entry.member.map(|member| member.committed),
         });
     }
 

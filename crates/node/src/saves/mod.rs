@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::{NodeId, TenantId, ThreadKey};
 use tidewater_protocol::chain::{Append, Stamp};
 use tidewater_protocol::durability::{Next, Safe};
-use tidewater_protocol::entry::Holder;
+use tidewater_protocol::entry::{Entry, Holder};
 use tidewater_protocol::wire::peer::Notice;
 use tidewater_protocol::wire::worker::{Capture, Command};
 use tidewater_sabotage::{Step, reach};
@@ -108,7 +108,7 @@ impl Schedule {
 impl Resident {
     /// A rank whose job recovers as a whole is saved once for each cut, and at no other time.
     fn is_free_to_save(&self) -> bool {
-        let member = self.entry.as_ref().and_then(|entry| entry.member.as_deref());
+        let member = self.entry.as_ref().and_then(Entry::member_in_cuts);
         self.custody.is_settled()
             && self.copy.duty.is_none()
             && member.is_none_or(|member| self.copy.keeper.history().owes_cut(member))
@@ -164,7 +164,7 @@ impl Session {
             let restored = copy.keeper.history().base.lineage != copy.keeper.history().lineage;
             copy.saving.want(restored || copy.keeper.unconfirmed_bytes() > 0);
         }
-        if let Some(member) = thread.entry.as_ref().and_then(|entry| entry.member.as_deref())
+        if let Some(member) = thread.entry.as_ref().and_then(Entry::member_in_cuts)
             && copy.keeper.history().owes_cut(member)
         {
             copy.saving.want(member.job.is_urgent);
@@ -280,8 +280,10 @@ impl Session {
             save.base.take_if(|_| thread.copy.saving.in_full);
             thread.copy.saving.hurry = hurry.clone();
             bytes += thread.copy.charge_bytes;
-            if let Some(member) = thread.entry().member.clone() {
+            if let Some(member) = thread.entry().member_in_cuts().cloned() {
                 thread.copy.keeper.join_cut(&mut save, &member);
+                // The rank must know the cut's mode by the time that it is captured.
+                self.command(key, Command::Progress(member.job));
                 self.command(key, Command::Cut(member.job.cut));
             }
             batch.push((errand, save));
@@ -361,7 +363,7 @@ impl Session {
         reach(Step::HoldersRecorded);
         // A coupled rank's old holders have the committed checkpoint. Tending dismisses them later.
         if let Safe::Checkpoint(stamp, _) = safe
-            && self.thread(key).entry().member.is_none()
+            && self.thread(key).entry().committed().is_none()
         {
             let new = self.thread(key).copy.keeper.holders();
             old.retain(|old| new.iter().all(|new| new.node != old.node));

@@ -8,15 +8,29 @@ use tidewater_model::{JobId, ThreadId, ThreadKey};
 impl Directory {
     /// Makes a job that has just been added one that recovers as a whole.
     pub fn couple_job(&mut self, job: JobId) {
+        self.enrol(job, &Member::founding());
+    }
+
+    fn enrol(&mut self, job: JobId, member: &Member) {
         for (thread, entry) in self.threads(job).entries.clone() {
-            self.put(
-                ThreadKey { job, thread },
-                Some(Entry { member: Some(Box::default()), ..entry }),
-            );
+            let member = entry.member.clone().or_else(|| Some(Box::new(member.clone())));
+            self.put(ThreadKey { job, thread }, Some(Entry { member, ..entry }));
         }
     }
 
     pub(super) fn hear(&mut self, from: ThreadKey, report: &Report) {
+        if matches!(report, Report::Vote { .. }) {
+            // A rollback could take back neither a birth nor a recorded exit.
+            let may_join = |(thread, entry): (ThreadId, &Entry)| {
+                thread.rank().is_some() && entry.spawned == 0 && !entry.exited
+            };
+            if !self.entries(from.job).all(may_join) {
+                return;
+            }
+            if self.entry(from).is_some_and(|entry| entry.member.is_none()) {
+                self.enrol(from.job, &Member::default());
+            }
+        }
         self.change_members(from.job, |threads, members| {
             if let Ok(from) = threads.binary_search(&from.thread) {
                 coordinator::hear(members, from, report);
@@ -24,7 +38,12 @@ impl Directory {
         });
     }
 
-    /// Does nothing to a job that recovers thread by thread.
+    /// Does nothing unless the job is joining.
+    pub(super) fn call_off_joining(&mut self, job: JobId) {
+        self.change_members(job, |_, members| coordinator::call_off(members));
+    }
+
+    /// Does nothing to a job that recovers thread by thread, but to call off its joining.
     pub(super) fn roll_back(&mut self, job: JobId) {
         self.change_members(job, |_, members| coordinator::roll_back(members));
     }

@@ -77,15 +77,19 @@ impl Directory {
                 entry.extents_version += 1;
             }
             Op::Spawn { ordinal, child }
-                if *ordinal == entry.spawned && !entry.exited && entry.member.is_none() =>
+                if *ordinal == entry.spawned && !entry.exited && entry.committed().is_none() =>
             {
-                return self.spawn(key, entry, *child);
+                self.spawn(key, entry, *child);
+                return self.call_off_joining(key.job);
             }
             Op::Finish if !entry.exited && key.thread.rank().is_some() => {
                 self.threads(key.job).finished.insert(key.thread);
                 return self.end_if_finished(key.job);
             }
-            Op::Exit(exit) if !entry.exited => return self.exit(key, entry, exit),
+            Op::Exit(exit) if !entry.exited => {
+                self.exit(key, entry, exit);
+                return self.call_off_joining(key.job);
+            }
             Op::Lost => return self.lose(key, asker),
             Op::Unhoused { bytes } => {
                 self.sizes.insert(key, *bytes);
@@ -159,7 +163,7 @@ impl Directory {
         self.give_up(key, owner);
         self.roll_back(key.job);
         // Its node lives, and anywhere else it would slow a rank that all the others wait for.
-        if losses == 1 && self.entry(key).is_some_and(|entry| entry.member.is_some()) {
+        if losses == 1 && self.entry(key).is_some_and(|entry| entry.committed().is_some()) {
             self.place(key, owner);
         }
         if losses < MOST_LOSSES {

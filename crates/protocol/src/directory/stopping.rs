@@ -10,6 +10,7 @@ use tidewater_model::{JobId, ThreadKey};
 impl Directory {
     /// Ends a running job as soon as its files are delivered. Its first outcome is its only one.
     pub fn stop_job(&mut self, job: JobId, outcome: Outcome) {
+        self.call_off_joining(job);
         let Some(threads) = self.jobs.get_mut(&job).filter(|it| it.stopping.is_none()) else {
             return;
         };

@@ -3,14 +3,16 @@
 //! It works from states and not from changes, so it can be asked at any time, and begins afresh
 //! wherever the rank lands.
 
-use super::{Member, Point, Progress, Report};
+use super::{Member, Mode, Point, Progress, Report, Veto};
 use crate::durability::Keeper;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Agent {
     /// What the rank last said: the round that its log is safe for, with the log's length then.
     reached: Option<(u64, u64)>,
     wants_round_after: Option<u64>,
+    votes: bool,
+    veto: Option<Veto>,
     told: Option<Progress>,
     reported: Vec<Report>,
 }
@@ -34,6 +36,15 @@ impl Agent {
         self.wants_round_after = Some(after);
     }
 
+    /// Call it only if the job's kind of recovery is the runtime's to choose.
+    pub fn on_vote(&mut self) {
+        self.votes = true;
+    }
+
+    pub fn on_veto(&mut self, veto: Veto) {
+        (self.votes, self.veto) = (false, Some(veto));
+    }
+
     /// The directory may have ignored what was reported, or the rank what it was told.
     pub fn repeat(&mut self) {
         (self.told, self.reported) = (None, Vec::new());
@@ -41,12 +52,37 @@ impl Agent {
 
     /// Call it only while custody is settled. `wants_save` is whether the rank needs a checkpoint
     /// beyond any that is under way, and if so whether urgently.
-    pub fn duties(&mut self, member: &Member, keeper: &Keeper, wants_save: Option<bool>) -> Duties {
-        let (job, history) = (member.job, keeper.history());
-        if history.incarnation < job.incarnation {
+    pub fn duties(
+        &mut self,
+        member: Option<&Member>,
+        keeper: &Keeper,
+        wants_save: Option<bool>,
+    ) -> Duties {
+        let job = member.map(|member| member.job);
+        if job.is_some_and(|job| keeper.history().incarnation < job.incarnation) {
             return Duties { discard: true, ..Duties::default() };
         }
+        let mut reports = match member {
+            Some(member) if member.job.mode.takes_cuts() => {
+                self.reports(member, keeper, wants_save)
+            }
+            Some(member) if member.has_voted || member.job.is_final => Vec::new(),
+            _ => Vec::from_iter(
+                self.votes.then_some(Report::Vote { after: job.map_or(0, |job| job.cut) }),
+            ),
+        };
+        let earlier = std::mem::replace(&mut self.reported, reports.clone());
+        reports.retain(|report| !earlier.contains(report));
+        let tell = job.filter(|job| self.told.replace(*job) != Some(*job));
+        Duties { discard: false, tell, reports }
+    }
+
+    fn reports(&self, member: &Member, keeper: &Keeper, wants_save: Option<bool>) -> Vec<Report> {
+        let (job, history) = (member.job, keeper.history());
         let mut reports = Vec::new();
+        if job.mode != Mode::Leaving {
+            reports.extend(self.veto.map(|veto| Report::Veto { cut: job.cut, veto }));
+        }
         if history.cut == job.cut {
             let (after, is_broken) = (job.cut, keeper.must_save());
             if member.saved_cut != Some(job.cut) {
@@ -70,9 +106,6 @@ impl Agent {
             let point = Point { stamp: history.base, log_end, holders: keeper.holders().to_vec() };
             reports.push(Report::Reached { round, point });
         }
-        let earlier = std::mem::replace(&mut self.reported, reports.clone());
-        reports.retain(|report| !earlier.contains(report));
-        let tell = Some(job).filter(|job| self.told.replace(*job) != Some(*job));
-        Duties { discard: false, tell, reports }
+        reports
     }
 }

@@ -3,12 +3,27 @@
 //! Invariant: the committed cut does not change between a cut's announcement and its commit. So the
 //! checkpoint that a save tells its holders to keep is the committed one for as long as that matters.
 
-use super::{Member, Progress, Report};
+use super::{Member, Mode, Progress, Report, Veto};
 
 /// Takes a report from `members[from]`, and does all that follows from it.
 pub fn hear(members: &mut [Member], from: usize, report: &Report) {
     let mut job = members[from].job;
     match *report {
+        Report::Vote { after } if after == job.cut && job.mode == Mode::Thread && !job.is_final => {
+            members[from].has_voted = true;
+            if members.iter().all(|member| member.has_voted) {
+                job.mode = Mode::Joining;
+                announce_cut(&mut job, false);
+            }
+        }
+        _ if job.mode == Mode::Thread => {}
+        Report::Veto { cut, .. } if cut == job.cut && job.mode == Mode::Joining => {
+            return call_off(members);
+        }
+        Report::Veto { veto: Veto::Spawns, .. } if job.mode == Mode::Job && !job.is_final => {
+            (job.mode, job.is_final) = (Mode::Leaving, true);
+            announce_cut(&mut job, true);
+        }
         Report::WantCut { after, is_broken: true, .. } if after == job.cut => {
             announce_cut(&mut job, true);
         }
@@ -28,9 +43,21 @@ pub fn hear(members: &mut [Member], from: usize, report: &Report) {
     advance(members, job);
 }
 
+/// A job that is joining goes on recovering thread by thread, until its ranks have voted again.
+pub fn call_off(members: &mut [Member]) {
+    let mut job = members[0].job;
+    if job.mode == Mode::Joining {
+        (job.mode, job.round_cut, job.wants_round) = (Mode::Thread, None, false);
+        members.fill(Member { job, ..Member::default() });
+    }
+}
+
 /// A rank is lost. All that was not committed is void, and no round can end before a new cut has.
 pub fn roll_back(members: &mut [Member]) {
     let mut job = members[0].job;
+    if !job.mode.rolls_back() {
+        return call_off(members);
+    }
     announce_cut(&mut job, true);
     (job.incarnation, job.round, job.round_cut) = (job.incarnation + 1, job.round + 1, None);
     for member in members {
@@ -47,6 +74,14 @@ fn advance(members: &mut [Member], mut job: Progress) {
         }
         (job.committed_cut, job.stable_round, job.round_cut) = (cut, job.round, None);
         job.is_urgent &= cut < job.cut;
+        job.mode = match job.mode {
+            Mode::Joining => Mode::Job,
+            Mode::Leaving if cut == job.cut => Mode::Thread,
+            mode => mode,
+        };
+    }
+    if job.mode == Mode::Thread {
+        return members.iter_mut().for_each(|member| member.job = job);
     }
     if let Some(is_urgent) = job.wants_cut.filter(|_| job.committed_cut == job.cut) {
         announce_cut(&mut job, is_urgent);

@@ -16,13 +16,17 @@
 //!
 //! Invariant: every [`Member::committed`] of a job belongs to one cut and one stable round.
 //!
+//! A job may change between this kind of recovery and the other while it runs: see [`Mode`].
+//!
 //! The directory's decisions are in [`coordinator`], a node's in [`Agent`], and a rank's in
 //! `thread_io::coupling`.
 
 mod agent;
 pub mod coordinator;
+mod mode;
 
 pub use agent::{Agent, Duties};
+pub use mode::Mode;
 
 use crate::chain::Stamp;
 use crate::entry::Holder;
@@ -34,6 +38,9 @@ pub const MOST_RANKS: u64 = 256;
 /// How far the whole job has got. Each of its entries has the same value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Progress {
+    pub mode: Mode,
+    /// The job keeps the kind of recovery that it has, or that it is changing to.
+    pub is_final: bool,
     pub incarnation: u64,
     /// The newest cut that was announced, and the newest that was committed. Cut 0 is the birth.
     pub cut: u64,
@@ -50,9 +57,10 @@ pub struct Progress {
 }
 
 /// One rank's part, in its entry.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub job: Progress,
+    has_voted: bool,
     /// The newest cut that it has saved in this incarnation.
     saved_cut: Option<u64>,
     /// Its answer to the open round.
@@ -60,10 +68,11 @@ pub struct Member {
     pub committed: Point,
 }
 
-impl Default for Member {
-    fn default() -> Self {
-        let (job, reached, committed) = Default::default();
-        Self { job, saved_cut: Some(0), reached, committed }
+impl Member {
+    /// Of a job that recovers as a whole from its birth to its end.
+    pub fn founding() -> Self {
+        let job = Progress { mode: Mode::Job, is_final: true, ..Progress::default() };
+        Self { job, saved_cut: Some(0), ..Self::default() }
     }
 }
 
@@ -103,4 +112,21 @@ pub enum Report {
         round: u64,
         point: Point,
     },
+    /// The rank keeps waiting for other ranks, so the job should recover as a whole.
+    Vote {
+        after: u64,
+    },
+    Veto {
+        cut: u64,
+        veto: Veto,
+    },
+}
+
+/// Why a rank cannot take part in the recovery of a whole job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Veto {
+    /// It has exited, and the directory may be told so. That matters only while the job is joining.
+    Exited,
+    /// It has a child, or waits to spawn one.
+    Spawns,
 }

@@ -57,7 +57,7 @@ impl ThreadIo {
     /// A child's id, without waiting for its birth. `None`: see [`Self::refusal`].
     pub fn try_spawn(&mut self, fx: &mut Effects) -> Poll<Option<ThreadId>> {
         self.call(fx, |io, fx| {
-            if io.children.is_full() {
+            if io.children.is_full() || io.must_wait_to_spawn() {
                 return Poll::Pending;
             }
             match ready!(io.ask_node(Need::Child, fx)) {

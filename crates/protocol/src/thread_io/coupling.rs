@@ -4,6 +4,8 @@
 //! - The rank hears of a round before it takes a packet from any rank that has heard of it.
 //! - A sender lets go of a message only if the receiver's checkpoint of the sender's next cut will
 //!   have it. That is so of all that is acknowledged, unless the receiver is a cut ahead.
+//! - Mail takes its short cuts only in [`Mode::Job`]. Output waits for rounds in any mode that rolls
+//!   back, and in `Joining` from the moment that the rank hears of one.
 //!
 //! The rank's *history* is a number that grows with each thing that it learns: the length of its
 //! log, plus its receives. What it does between two such things follows from them alone, so output
@@ -11,9 +13,9 @@
 
 use super::limits::{ROUND_GAP, kept_bytes};
 use super::{Effects, ThreadIo};
-use crate::job_recovery::Progress;
+use crate::job_recovery::{Mode, Progress, Veto};
 use crate::wire::mail::{Head, Position};
-use crate::wire::worker::Event;
+use crate::wire::worker::{Event, Need};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +23,10 @@ use tidewater_sabotage::{Bug, planted};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Coupling {
+    mode: Mode,
+    is_final: bool,
+    waits_for_rounds: bool,
+    wants_to_spawn: bool,
     /// `None` from a restore until the node has said.
     incarnation: Option<u64>,
     round: u64,
@@ -45,6 +51,8 @@ pub struct Coupling {
     told_reached: bool,
     #[serde(skip)]
     told_want: bool,
+    #[serde(skip)]
+    told_veto: Option<Veto>,
     /// Rounds are not asked for before this, unless the rank is held up.
     #[serde(skip)]
     quiet_until: Duration,
@@ -52,8 +60,8 @@ pub struct Coupling {
 
 impl Coupling {
     pub fn position(&self) -> Option<Position> {
-        let (round, captured_cut) = (self.round, self.captured_cut);
-        self.incarnation.map(|incarnation| Position { incarnation, round, captured_cut })
+        let Self { mode, round, captured_cut, .. } = *self;
+        self.incarnation.map(|incarnation| Position { mode, incarnation, round, captured_cut })
     }
 
     pub fn count_receive(&mut self) {
@@ -86,12 +94,12 @@ impl Coupling {
     }
 
     pub fn awaits_commit(&self) -> bool {
-        self.committed_cut < self.awaited_cut
+        self.mode.takes_cuts() && self.committed_cut < self.awaited_cut
     }
 
     /// Whether other ranks' checkpoints oblige it to keep mail until it is captured itself.
     pub fn is_behind(&self) -> bool {
-        self.captured_cut < self.seen_cut
+        self.mode == Mode::Job && self.captured_cut < self.seen_cut
     }
 
     /// It has been deserialised from a checkpoint, which is the committed one.
@@ -101,7 +109,7 @@ impl Coupling {
     }
 
     pub fn repeat(&mut self) {
-        (self.told_reached, self.told_want) = (false, false);
+        (self.told_reached, self.told_want, self.told_veto) = (false, false, None);
     }
 
     /// When to ask for the round that output waits for.
@@ -111,13 +119,10 @@ impl Coupling {
 
     fn lacks_round(&self) -> bool {
         let covered = self.unstable.back().map_or(0, |(_, history)| *history).max(self.stable);
-        self.needed > covered && !self.told_want && self.incarnation.is_some()
-    }
-
-    fn hear_of_round(&mut self, round: u64, log_end: u64, now: Duration) {
-        (self.round, self.log_at_round, self.quiet_until) = (round, Some(log_end), now + ROUND_GAP);
-        self.unstable.push_back((round, log_end + self.receives));
-        self.repeat();
+        self.waits_for_rounds
+            && self.needed > covered
+            && !self.told_want
+            && self.incarnation.is_some()
     }
 }
 
@@ -125,12 +130,19 @@ impl ThreadIo {
     pub(super) fn on_progress(&mut self, job: Progress, fx: &mut Effects) {
         let coupling = self.coupling.get_or_insert_default();
         let is_first = coupling.incarnation.replace(job.incarnation).is_none();
-        if is_first {
+        let was = std::mem::replace(&mut coupling.mode, job.mode);
+        coupling.is_final = job.is_final;
+        if is_first || !was.takes_cuts() {
             coupling.round = job.round;
         }
-        if job.round > coupling.round || (is_first && job.round_cut.is_some()) {
-            coupling.hear_of_round(job.round, self.log.need(), fx.now);
+        let is_new_round = job.round > coupling.round || (is_first && job.round_cut.is_some());
+        if was != job.mode {
+            self.change_mode(job.mode, fx);
         }
+        if is_new_round && job.mode.takes_cuts() {
+            self.hear_of_round(job.round, fx);
+        }
+        let coupling = self.coupling.as_mut().expect("it was just made");
         while let Some((_, history)) = coupling.unstable.pop_front_if(|it| it.0 <= job.stable_round)
         {
             coupling.stable = coupling.stable.max(history);
@@ -144,15 +156,73 @@ impl ThreadIo {
         }
     }
 
+    fn change_mode(&mut self, mode: Mode, fx: &mut Effects) {
+        self.wait_for_rounds(mode.rolls_back());
+        fx.wake = true;
+        match mode {
+            Mode::Job => self.outbox.probe_unsaved(&mut fx.post(self.identity)),
+            Mode::Thread => {
+                self.life.repeat();
+                let coupling = self.coupling.as_mut().expect("it has been told a mode");
+                (coupling.log_at_round, coupling.wants_to_spawn) = (None, false);
+                coupling.unstable.clear();
+            }
+            Mode::Joining | Mode::Leaving => {}
+        }
+    }
+
+    fn hear_of_round(&mut self, round: u64, fx: &Effects) {
+        self.wait_for_rounds(true);
+        let (log_end, Some(coupling)) = (self.log.need(), &mut self.coupling) else { return };
+        (coupling.round, coupling.log_at_round) = (round, Some(log_end));
+        coupling.quiet_until = fx.now + ROUND_GAP;
+        coupling.unstable.push_back((round, log_end + coupling.receives));
+        coupling.repeat();
+    }
+
+    fn wait_for_rounds(&mut self, waits: bool) {
+        let Some(coupling) = &mut self.coupling else { return };
+        let has_changed = std::mem::replace(&mut coupling.waits_for_rounds, waits) != waits;
+        if has_changed && self.output.first_held().is_some() {
+            let point = self.need_certainty();
+            self.output.hold_for(point);
+        }
+    }
+
+    pub(super) fn mode(&self) -> Mode {
+        self.coupling.as_ref().map_or(Mode::Thread, |coupling| coupling.mode)
+    }
+
+    pub(super) fn waits_for_rounds(&self) -> bool {
+        self.coupling.as_ref().is_some_and(|coupling| coupling.waits_for_rounds)
+    }
+
+    /// Whether a spawn must wait until the job recovers thread by thread, which it then asks for. A
+    /// job that never will is refused by its node.
+    pub(super) fn must_wait_to_spawn(&mut self) -> bool {
+        let Some(coupling) = &mut self.coupling else { return false };
+        coupling.wants_to_spawn = match coupling.mode {
+            Mode::Thread => false,
+            Mode::Job => !coupling.is_final,
+            Mode::Joining | Mode::Leaving => true,
+        };
+        coupling.wants_to_spawn
+    }
+
     /// Takes in where a packet's sender stood. Returns whether the packet is of this incarnation.
     pub(super) fn admit_head(&mut self, head: &mut Head, fx: &mut Effects) -> bool {
-        let Some(coupling) = &mut self.coupling else { return head.position.is_none() };
-        let Some(theirs) = head.position.filter(|it| Some(it.incarnation) == coupling.incarnation)
-        else {
+        // A thread with no position waits for its log, so no rollback takes back what it sends.
+        let Some(theirs) = head.position else { return self.mode() != Mode::Job };
+        let Some(ours) = &self.coupling else { return !theirs.mode.rolls_back() };
+        if Some(theirs.incarnation) != ours.incarnation {
             return false;
-        };
-        if theirs.round > coupling.round {
-            coupling.hear_of_round(theirs.round, self.log.need(), fx.now);
+        }
+        if theirs.round > ours.round && ours.mode.takes_cuts() {
+            self.hear_of_round(theirs.round, fx);
+        }
+        let coupling = self.coupling.as_mut().expect("it was just seen");
+        if (coupling.mode, theirs.mode) != (Mode::Job, Mode::Job) {
+            return true;
         }
         coupling.seen_cut = coupling.seen_cut.max(theirs.captured_cut);
         let is_ahead = theirs.captured_cut > coupling.saved_cut && !planted(Bug::DropMailInFlight);
@@ -168,29 +238,49 @@ impl ThreadIo {
     /// Something that is about to leave the job waits for all that the thread has learnt so far.
     /// Returns what to ask [`Self::is_certain`] about.
     pub(super) fn need_certainty(&mut self) -> u64 {
-        let Some(coupling) = &mut self.coupling else { return self.log.need() };
+        let Some(coupling) = self.coupling.as_mut().filter(|it| it.waits_for_rounds) else {
+            return self.log.need();
+        };
         coupling.needed = self.log.end() + coupling.receives;
         coupling.needed
     }
 
     /// Whether any recovery would take the thread this far again.
     pub(super) fn is_certain(&self, point: u64) -> bool {
-        self.coupling.as_ref().map_or(self.log.is_safe(point), |it| it.is_stable(point))
+        let coupling = self.coupling.as_ref().filter(|it| it.waits_for_rounds);
+        coupling.map_or(self.log.is_safe(point), |it| it.is_stable(point))
     }
 
     /// Whether a message that depends on this much log may leave.
     pub(super) fn may_send(&self, log_offset: u64) -> bool {
-        self.coupling.is_some() || self.log.is_safe(log_offset)
+        self.mode() == Mode::Job || self.log.is_safe(log_offset)
     }
 
     /// Whether all that leaves the job must wait for a first checkpoint since a restore.
     pub(super) fn awaits_fresh_checkpoint(&self) -> bool {
-        self.coupling.is_none() && self.log.is_restored()
+        !self.waits_for_rounds() && self.log.is_restored()
+    }
+
+    /// Why the job must not come to recover as a whole, or go on doing so.
+    fn veto(&self) -> Option<Veto> {
+        let coupling = self.coupling.as_ref()?;
+        let is_joining = coupling.mode == Mode::Joining;
+        let has_child = || self.need == Some(Need::Child) || self.promised_children() > 0;
+        if coupling.wants_to_spawn || (is_joining && has_child()) {
+            return Some(Veto::Spawns);
+        }
+        (is_joining && self.has_exited()).then_some(Veto::Exited)
     }
 
     pub(super) fn report_to_job(&mut self, fx: &mut Effects) {
-        let is_held_up = self.has_exited() || self.output.is_full();
+        let (is_held_up, veto) = (self.has_exited() || self.output.is_full(), self.veto());
         let Some(coupling) = &mut self.coupling else { return };
+        if std::mem::replace(&mut coupling.told_veto, veto) != veto {
+            fx.events.extend(veto.map(Event::Veto));
+        }
+        if coupling.mode == Mode::Joining && veto.is_some() {
+            return;
+        }
         if let Some(log_end) = coupling.log_at_round.filter(|_| !coupling.told_reached)
             && self.log.is_safe(log_end)
         {

@@ -71,7 +71,7 @@ impl ThreadIo {
         if !self.has_exited() || self.awaits_fresh_checkpoint() {
             return;
         }
-        let must_be_certain = self.parent.is_some() || self.coupling.is_some();
+        let must_be_certain = self.parent.is_some() || self.waits_for_rounds();
         let is_certain = !must_be_certain || {
             let point = self.need_certainty();
             self.is_certain(point)
@@ -109,13 +109,14 @@ impl ThreadIo {
         {
             self.say_farewell(fx);
         }
+        let may_be_revived = self.mode().rolls_back();
         let Life::Ended(exit, told) = &mut self.life else { return };
         // A rollback may revive a coupled rank, so it stays for as long as its job does.
-        let holds_mail = self.outbox.bytes() > 0 || self.coupling.is_some();
+        let holds_mail = self.outbox.bytes() > 0 || may_be_revived;
         if *told == Told::Nothing {
             *told = Told::Exited;
             fx.events.push(Event::Exited { exit: exit.clone(), holds_mail });
-            if holds_mail && !self.identity.departed && self.coupling.is_none() {
+            if holds_mail && !self.identity.departed && !may_be_revived {
                 self.saves.ask(false, &mut fx.events);
             }
         }

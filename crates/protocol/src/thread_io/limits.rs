@@ -66,6 +66,11 @@ pub const LINE_DELAY: Duration = Duration::from_millis(250);
 /// In a job that recovers as a whole, output waits this long for the next round, to share it.
 pub const ROUND_GAP: Duration = Duration::from_millis(200);
 
+/// A rank depends on others once it has had a message a second from ranks that it named, for this
+/// long and for this many. Shorter jobs would gain too little to pay for a checkpoint.
+pub const DEPENDENCE_WINDOW: Duration = Duration::from_secs(2);
+pub const DEPENDENCE_RECEIVES: u64 = 8;
+
 /// A spawn blocks while the directory lacks this many of the thread's children.
 pub const UNRECORDED_CHILDREN: usize = 1024;
 

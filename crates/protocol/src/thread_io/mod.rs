@@ -16,6 +16,7 @@
 mod calls;
 mod children;
 mod coupling;
+mod dependence;
 mod exit;
 mod id_set;
 mod inbox;
@@ -38,11 +39,13 @@ pub(crate) use log::highest_charge;
 pub use luggage::{LostLuggage, Luggage};
 pub use receive::Envelope;
 
+use crate::job_recovery::Mode;
 use crate::wire::mail::Haste;
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
 use children::Children;
 use coupling::Coupling;
+use dependence::Dependence;
 use exit::Life;
 use inbox::Inbox;
 use log::{Entry, Log};
@@ -77,8 +80,10 @@ pub struct ThreadIo {
     files_recorded: bool,
     children: Children,
     saves: Saves,
-    /// Set if the thread's job recovers as a whole.
+    /// Set if the thread's job recovers as a whole, or one of its ranks has ever voted for that.
     coupling: Option<Coupling>,
+    #[serde(skip)]
+    dependence: Dependence,
     /// The receive that the thread is blocked in.
     wait: Option<Wait>,
     /// The thread is blocked in a send.
@@ -176,6 +181,7 @@ impl ThreadIo {
             children: Children::default(),
             saves: Saves::default(),
             coupling: None,
+            dependence: Dependence::default(),
             wait: None,
             sending: false,
             need: None,
@@ -232,8 +238,8 @@ impl ThreadIo {
         if purpose == Purpose::Checkpoint {
             self.saves.capture(Captured { log_end: self.log.end(), exited: self.has_exited() });
             self.inbox.capture();
-            if let Some(coupling) = &mut self.coupling {
-                coupling.capture();
+            self.coupling.iter_mut().for_each(Coupling::capture);
+            if self.mode() == Mode::Job {
                 // If this capture is never saved, a later one for the same cut will have no less.
                 self.inbox.assume_saved();
             }
@@ -258,7 +264,7 @@ impl ThreadIo {
 
     /// Carries on after a capture for a move, and repeats all that the node may have forgotten.
     pub fn thaw(&mut self, fx: &mut Effects) {
-        self.need = None;
+        (self.need, self.dependence) = (None, Dependence::default());
         self.log.repeat();
         self.output.repeat(fx.now);
         self.children.repeat();
@@ -335,7 +341,7 @@ impl ThreadIo {
             if let Some(offer) = head.offer {
                 match io.inbox.offer(packet, offer, &mut post) {
                     Ok(None) => {}
-                    Ok(Some(_)) if io.coupling.is_some() => {}
+                    Ok(Some(_)) if io.mode() == Mode::Job => {}
                     Ok(Some(Haste::Eventually)) => {
                         io.saves.ask_by(fx.now + limits::linger(io.size_bytes));
                     }
@@ -410,11 +416,11 @@ impl ThreadIo {
         let Some(captured) = self.saves.confirm() else { return };
         self.log.checkpointed(captured.log_end);
         fx.wake = true;
-        if let Some(coupling) = &mut self.coupling {
-            coupling.saved(is_awaited);
+        self.coupling.iter_mut().for_each(|coupling| coupling.saved(is_awaited));
+        if self.mode() == Mode::Job {
             return self.outbox.probe_unsaved(&mut fx.post(self.identity));
         }
-        self.identity.departed |= captured.exited;
+        self.identity.departed |= captured.exited && self.mode() == Mode::Thread;
         self.inbox.confirm_capture(&mut fx.post(self.identity));
         if captured.exited && self.outbox.is_finished() {
             self.say_farewell(fx);
@@ -452,6 +458,10 @@ impl ThreadIo {
             fx.packets.extract_if(first_packet.., unborn).for_each(drop);
         }
         let position = self.coupling.as_ref().and_then(Coupling::position);
+        if self.coupling.is_some() && position.is_none() {
+            // It has been restored, and does not know in which incarnation.
+            fx.packets.truncate(first_packet);
+        }
         for packet in &mut fx.packets[first_packet..] {
             packet.head.position = position;
             packet.head.ack = packet.head.ack.or_else(|| self.inbox.owed_ack(packet.to));
@@ -470,7 +480,7 @@ impl ThreadIo {
 
     /// Keeps a message, to leave once all that it may depend on is safe.
     fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
-        let log_offset = if self.coupling.is_some() { 0 } else { self.log.need() };
+        let log_offset = if self.mode() == Mode::Job { 0 } else { self.log.need() };
         let children = self.children.spawned();
         let free = self.held.is_empty()
             && self.may_send(log_offset)

@@ -92,6 +92,11 @@ impl Output {
         self.stored(self.stored);
     }
 
+    /// Points are counted in another way from now on, so all that is held waits for this one.
+    pub fn hold_for(&mut self, point: u64) {
+        self.held = self.held.back().map(|&(_, end)| (point, end)).into_iter().collect();
+    }
+
     /// Lets an unfinished line leave as it is.
     pub fn finish_line(&mut self) {
         (self.whole, self.give_up_on_line_at) = (self.written, None);

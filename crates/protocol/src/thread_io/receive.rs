@@ -8,6 +8,7 @@ use super::limits::Backoff;
 use super::log::Entry;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
+use crate::wire::worker::Event;
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -76,6 +77,10 @@ impl ThreadIo {
                 io.commit(outcome)
             };
             io.coupling.iter_mut().for_each(|coupling| coupling.count_receive());
+            let is_named_rank = from.is_some_and(|from| from.rank().is_some() && from != io.me());
+            if is_named_rank && matches!(outcome, Entry::Sender(_)) && io.dependence.count(fx.now) {
+                fx.events.push(Event::Vote);
+            }
             Poll::Ready(match outcome {
                 Entry::Sender(from) => {
                     let len = io.inbox.next_len(Key { peer: from, port });

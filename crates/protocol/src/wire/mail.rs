@@ -13,13 +13,14 @@ pub struct Head {
     pub ack: Option<Ack>,
     /// A confirmed checkpoint shows that the packet's sender has exited, so it never runs again.
     pub departed: bool,
-    /// Set in a job that recovers as a whole.
+    /// Set once the sender has been told of its job's [`Progress`](crate::job_recovery::Progress).
     pub position: Option<Position>,
 }
 
 /// Where a packet's sender stood in [its job's recovery](crate::job_recovery).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
+    pub mode: crate::job_recovery::Mode,
     pub incarnation: u64,
     pub round: u64,
     /// The newest cut for which it has been captured.

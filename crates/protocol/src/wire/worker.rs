@@ -7,7 +7,7 @@
 
 use super::control::{Mark, OutputChunk};
 use super::mail::Head;
-use crate::job_recovery::Progress;
+use crate::job_recovery::{Progress, Veto};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -121,7 +121,7 @@ pub enum Command {
     Stop {
         deliver: bool,
     },
-    /// The thread's job recovers as a whole, and has got this far. The first follows `Birth` or `Land`.
+    /// The recovery of the thread's whole job has got this far. The first follows `Birth` or `Land`.
     Progress(Progress),
     /// The next capture for a checkpoint is for this cut.
     Cut(u64),
@@ -234,6 +234,9 @@ pub enum Event {
     WantRound {
         after: u64,
     },
+    /// The rank keeps waiting for other ranks.
+    Vote,
+    Veto(Veto),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

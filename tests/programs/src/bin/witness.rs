@@ -1,5 +1,6 @@
 //! `witness talk STEPS` or `witness spin`: the load of `cargo xtask faults`, which judges it.
 //! `witness talk-childless STEPS` never spawns, as a job that recovers as a whole cannot.
+//! `witness talk-in-step STEPS` also waits for its neighbour in each step, and spawns only in the last quarter.
 //!
 //! Every rank keeps a [`Beacon`] for the harness to read from outside, and first prints
 //! `beacon ADDRESS`. One that spins does no more. One that talks folds the clock, randomness, arrival
@@ -14,8 +15,10 @@ use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 use test_programs::{arg, mix, pattern};
+use tidewater::port::{FIRST_FREE, Port};
 use tidewater::{JoinHandle, ThreadId, peer, rank, size};
 
+const IN_STEP: Port = Port(FIRST_FREE);
 const PAGE_WORDS: usize = 512;
 /// The beacon's unit of time is 2^14 cycles. A stint lasts under 2^15 of those, about 0.2 s.
 const UNIT_BITS: u32 = 14;
@@ -105,11 +108,14 @@ impl Talker {
         while let Some((from, bytes)) = tidewater::recv_timeout(Duration::from_millis(10)) {
             self.take(from, &bytes);
         }
-        if (dice >> 8).is_multiple_of(24) && may_spawn() {
+        if (dice >> 8).is_multiple_of(24) && may_spawn(step) {
             self.join();
             let child = tidewater::spawn(child, dice).unwrap();
             println!("spawned {} {dice}", child.id().as_u64());
             self.child = Some(child);
+        }
+        if mode() == "talk-in-step" {
+            self.keep_in_step();
         }
         self.stir(step);
         // One rank in three leaves its checkpoints to the runtime.
@@ -121,6 +127,12 @@ impl Talker {
         println!("step {step} {before} {}", self.state);
         tidewater::progress(1);
         std::thread::sleep(Duration::from_millis(30));
+    }
+
+    fn keep_in_step(&mut self) {
+        IN_STEP.send(peer((rank() + 1) % size()), &self.state.to_le_bytes()).unwrap();
+        let (_, bytes) = IN_STEP.recv(Some(peer((rank() + size() - 1) % size())), None).unwrap();
+        self.stir(u64::from_le_bytes(bytes.try_into().unwrap()));
     }
 
     fn rewrite_heap(&mut self) {
@@ -171,7 +183,7 @@ impl Talker {
             self.take(from, &bytes);
         }
         if rank() == 0 {
-            if may_spawn() {
+            if may_spawn(arg(2)) {
                 survey_homes(&self.homes);
             }
             (1..size()).for_each(|to| tidewater::send(peer(to), &[]));
@@ -182,8 +194,12 @@ impl Talker {
     }
 }
 
-fn may_spawn() -> bool {
-    std::env::args().nth(1).unwrap() == "talk"
+fn mode() -> String {
+    std::env::args().nth(1).unwrap()
+}
+
+fn may_spawn(step: u64) -> bool {
+    mode() == "talk" || (mode() == "talk-in-step" && 4 * step > 3 * arg(2))
 }
 
 /// One message in 64 takes several packets.
@@ -233,7 +249,7 @@ fn survey_homes(ranks: &[u64]) {
 fn main() {
     tidewater::main(|| {
         BEACON.light();
-        while std::env::args().nth(1).unwrap() == "spin" {
+        while mode() == "spin" {
             (0..1 << 20).for_each(|_| BEACON.beat());
         }
         let pages = 32 << (rank() % 4 * 2);

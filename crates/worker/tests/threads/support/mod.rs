@@ -260,7 +260,10 @@ impl Rig {
             // The thread asks again wherever it lands.
             _ if seen.moving || seen.place != place => return,
             Event::Drained | Event::Mail { .. } => return,
-            Event::Reached { .. } | Event::WantRound { .. } => panic!("no job is coupled here"),
+            Event::Vote => Vec::new(),
+            Event::Reached { .. } | Event::WantRound { .. } | Event::Veto(_) => {
+                panic!("no job is coupled here")
+            }
             Event::Stopped => panic!("no thread is stopped here"),
             Event::Need(Need::Files) => vec![Command::FilesRecorded],
             Event::Spawn { .. } | Event::Need(Need::Child) => panic!("these programs do not spawn"),
