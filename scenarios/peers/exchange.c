@@ -3,7 +3,9 @@
  *
  *   halo, halo-timed   Jacobi sweeps of SIZE x SIZE cells a rank, with a residual every tenth;
  *                      the second reads MPI_Wtime in every step, as a profiled code does
- *   named, wildcard    round trips of SIZE bytes between two ranks */
+ *   named, wildcard    round trips of SIZE bytes between two ranks
+ *   named-timed        the same, reading MPI_Wtime in every trip
+ *   allreduce, allgather, bcast    collectives on SIZE bytes a rank; the root takes turns */
 
 #include <math.h>
 #include <mpi.h>
@@ -43,9 +45,10 @@ static double solve(int n, int steps, int timed) {
     return residual;
 }
 
-static double bounce(int len, int trips, int source) {
+static double bounce(int len, int trips, int source, int timed) {
     unsigned char *ball = calloc(len, 1);
     for (int trip = 0; trip < trips; trip++) {
+        if (timed) MPI_Wtime();
         if (rank == 0) MPI_Send(ball, len, MPI_BYTE, 1, 0, WORLD);
         MPI_Recv(ball, len, MPI_BYTE, source, 0, WORLD, MPI_STATUS_IGNORE);
         ball[len - 1]++;
@@ -54,9 +57,23 @@ static double bounce(int len, int trips, int source) {
     return ball[len - 1];
 }
 
+static double collect(const char *kind, int len, int steps) {
+    int words = len / 8;
+    long *mine = calloc(words, 8), *all = calloc((long)words * ranks, 8);
+    for (int step = 0; step < steps; step++) {
+        mine[words - 1] = (mine[words - 1] + all[words - 1] + rank + step) % 1009;
+        if (!strcmp(kind, "allreduce")) MPI_Allreduce(mine, all, words, MPI_LONG, MPI_SUM, WORLD);
+        if (!strcmp(kind, "allgather")) MPI_Allgather(mine, words, MPI_LONG, all, words, MPI_LONG, WORLD);
+        if (!strcmp(kind, "bcast")) MPI_Bcast(mine, words, MPI_LONG, step % ranks, WORLD);
+    }
+    return mine[words - 1] + all[(long)words * ranks - 1];
+}
+
 static double run(const char *kind, int size, int count) {
     if (!strncmp(kind, "halo", 4)) return solve(size, count, !strcmp(kind, "halo-timed"));
-    return bounce(size, count, strcmp(kind, "named") ? MPI_ANY_SOURCE : 1 - rank);
+    if (!strcmp(kind, "wildcard")) return bounce(size, count, MPI_ANY_SOURCE, 0);
+    if (!strncmp(kind, "named", 5)) return bounce(size, count, 1 - rank, !strcmp(kind, "named-timed"));
+    return collect(kind, size, count);
 }
 
 int main(int argc, char **argv) {

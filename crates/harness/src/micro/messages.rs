@@ -1,5 +1,6 @@
 //! An eight-byte round trip from a named sender.
 
+use super::peers::{compile, on_cluster};
 use super::{Bench, Results, median, plain, rig::Rig};
 use crate::{observe::unix_now, run::native::field};
 use anyhow::{Context, Result, ensure};
@@ -32,4 +33,25 @@ fn round_trip_us(bench: &Bench, rig: &Rig, second_node: usize, trips: u32) -> Re
     let moves = rig.client().job(job)?.moves;
     ensure!(rig.finish(job)?.moves <= moves, "the planner moved the pair while it was being timed");
     field(&rig.stdout(job)?, "round_trip_us").context("the job printed no time")
+}
+
+/// Sixteen ranks on four nodes of 1 Gbit/s: four in a row on each, or dealt out in turn.
+pub fn collectives(bench: &Bench, results: &mut Results) -> Result<()> {
+    let program = compile(bench.mpicc()?, "exchange.c", "exchange")?;
+    let rig = bench.shaped(4, 2.0, 1000, &[])?;
+    for (order, stride) in [("in_rows", 4), ("dealt", 1)] {
+        let nodes = Vec::from_iter((0..16).map(|rank| rank / stride % 4));
+        for (name, args) in [
+            ("allreduce_8b", "allreduce 8 10000"),
+            ("allgather_8b", "allgather 8 10000"),
+            ("bcast_8kib", "bcast 8192 3000"),
+            ("allreduce_1mib", "allreduce 1048576 50"),
+            ("allgather_64kib", "allgather 65536 100"),
+            ("bcast_1mib", "bcast 1048576 100"),
+        ] {
+            let step_us = field(&on_cluster(&rig, &program, &nodes, args)?, "step_us");
+            results.add(&format!("{name}_{order}_us"), step_us.context("it printed no time")?);
+        }
+    }
+    Ok(())
 }

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 16] = [
+const PARTS: [(&str, Measure); 19] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
     ("messages", messages::round_trips),
@@ -34,6 +34,9 @@ const PARTS: [(&str, Measure); 16] = [
     ("neighbour", neighbour::beside_bulk),
     ("coupled-move", coupled::moves),
     ("coupled-stall", coupled::stalls),
+    ("coupled-output", coupled::output_delay),
+    ("coupled-neighbour", coupled::beside_a_handover),
+    ("collectives", messages::collectives),
     ("coupled-crash", coupled::crashes),
     ("recovery", durability::recovery),
     ("checkpoints", durability::checkpoint_cost),

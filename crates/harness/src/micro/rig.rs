@@ -18,24 +18,33 @@ use tidewater_model::{
     api::{JobInfo, JobState},
 };
 
-const PATIENCE: Duration = Duration::from_secs(180);
+pub const PATIENCE: Duration = Duration::from_secs(180);
 
 pub struct Rig {
     pub testbed: Testbed,
 }
 
+fn nodes(count: usize, cpus: f64) -> NodeGroup {
+    NodeGroup {
+        count,
+        cpus,
+        memory_mib: 8192,
+        link_mbit: None,
+        delivers: 1.0,
+        per_machine: 1,
+        rack: None,
+        per_rack: None,
+    }
+}
+
 impl Bench<'_> {
     pub fn rig(&self, count: usize, cpus: f64) -> Result<Rig> {
-        let nodes = NodeGroup {
-            count,
-            cpus,
-            memory_mib: 8192,
-            link_mbit: None,
-            delivers: 1.0,
-            per_machine: 1,
-            rack: None,
-            per_rack: None,
-        };
+        Ok(Rig { testbed: Testbed::start(&[nodes(count, cpus)], 1, self.subject)? })
+    }
+
+    /// Nodes of one CPU. The first two declare the same machine, and a third holds their checkpoints.
+    pub fn pair_on_one_machine(&self) -> Result<Rig> {
+        let nodes = NodeGroup { per_machine: 2, ..nodes(3, 1.0) };
         Ok(Rig { testbed: Testbed::start(&[nodes], 1, self.subject)? })
     }
 
@@ -45,16 +54,7 @@ impl Bench<'_> {
     }
 
     pub fn shaped(&self, count: usize, cpus: f64, link_mbit: u64, flags: &[String]) -> Result<Rig> {
-        let nodes = NodeGroup {
-            count,
-            cpus,
-            memory_mib: 8192,
-            link_mbit: Some(link_mbit),
-            delivers: 1.0,
-            per_machine: 1,
-            rack: None,
-            per_rack: None,
-        };
+        let nodes = NodeGroup { link_mbit: Some(link_mbit), ..nodes(count, cpus) };
         let subject = Subject {
             binary: self.subject.binary.clone(),
             node_arg: [&self.subject.node_arg, flags].concat(),

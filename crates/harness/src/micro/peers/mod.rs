@@ -7,15 +7,22 @@ mod open_mpi;
 mod preemption;
 mod ray;
 
+pub(super) use open_mpi::on_cluster;
+
 use super::{Bench, Measure};
 use crate::places;
 use anyhow::{Context, Result, ensure};
 use std::{path::PathBuf, process::Command};
 
-pub const PARTS: [(&str, Measure); 5] = [
+pub const PARTS: [(&str, Measure); 10] = [
     ("halo", open_mpi::halo),
     ("ping-pong", open_mpi::ping_pong),
-    ("solver", open_mpi::solver),
+    ("one-machine", open_mpi::ping_pong_on_one_machine),
+    ("solver-4", open_mpi::solver::<4>),
+    ("solver-16", open_mpi::solver::<16>),
+    ("seismic-4", open_mpi::seismic::<4>),
+    ("seismic-16", open_mpi::seismic::<16>),
+    ("uneven", open_mpi::uneven),
     ("ray", ray::moves),
     ("slurm", preemption::compare),
 ];
