@@ -23,6 +23,8 @@ pub struct Keeper {
     saving: Option<Stamp>,
     /// The cut that the newest save is for.
     saving_cut: u64,
+    /// That save has its holders keep the base, and they can add to the base's log.
+    keeps_base: bool,
     change: Option<Change>,
 }
 
@@ -39,6 +41,10 @@ pub struct History {
     /// If its job recovers as a whole: the incarnation of this copy, and the cut that `base` is of.
     pub incarnation: u64,
     pub cut: u64,
+    /// The checkpoint before `base`, and its cut, if the holders keep it with all the log since.
+    kept: Option<(Stamp, u64)>,
+    /// How much of the log is safe.
+    safe_log_end: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -73,6 +79,8 @@ impl History {
             broken: false,
             incarnation: 0,
             cut: 0,
+            kept: None,
+            safe_log_end: 0,
         }
     }
 
@@ -86,6 +94,12 @@ impl History {
     pub fn starting_under(self, entry: &Entry) -> Self {
         let job = entry.member.as_ref().map(|member| member.job).unwrap_or_default();
         Self { incarnation: job.incarnation, cut: job.committed_cut, ..self }
+    }
+
+    /// The checkpoint of that cut, if the holders have it and all the safe log after it.
+    pub fn checkpoint_of(&self, cut: u64) -> Option<Stamp> {
+        let held = [(self.base, self.cut)].into_iter().chain(self.kept);
+        held.filter(|_| !self.broken).find(|(_, of)| *of == cut).map(|(stamp, _)| stamp)
     }
 
     /// Whether the thread's job has announced a cut that this copy has yet to save.
@@ -106,6 +120,7 @@ impl Keeper {
             appending: None,
             saving: None,
             saving_cut: 0,
+            keeps_base: false,
             change: None,
         }
     }
@@ -193,7 +208,7 @@ impl Keeper {
         self.change_to(to);
         self.history.attempts += 1;
         let stamp = Stamp { lineage: self.history.lineage, number: self.history.attempts };
-        self.saving = Some(stamp);
+        (self.saving, self.keeps_base) = (Some(stamp), false);
         let base = Some(self.history.base).filter(|base| !base.is_birth());
         Save { epoch, stamp, base, log_from: 0, keep: None }
     }
@@ -207,6 +222,7 @@ impl Keeper {
         // A round may yet commit a log that starts at this copy's birth.
         let birth = Stamp { lineage: self.history.lineage, number: 0 };
         save.keep = Some(if member.committed.is_blank() { birth } else { member.committed.stamp });
+        self.keeps_base = save.keep == Some(self.history.base) && self.change.is_none();
     }
 
     /// Every holder has synced the checkpoint.
@@ -258,11 +274,15 @@ impl Keeper {
         let covered = end.saturating_sub(self.tail_from).min(self.tail.len() as u64);
         self.tail.drain(..covered as usize);
         self.tail_from += covered;
+        let history = &mut self.history;
         if let Safe::Checkpoint(stamp, _) = safe {
+            // Or this checkpoint stands in for some log, which the kept one will never get.
+            let has_all_log = history.safe_log_end >= end && !history.broken;
+            history.kept = (self.keeps_base && has_all_log).then_some((history.base, history.cut));
             self.saving = None;
-            (self.history.base, self.history.broken) = (stamp, false);
-            self.history.cut = self.saving_cut;
+            (history.base, history.cut, history.broken) = (stamp, self.saving_cut, false);
         }
+        history.safe_log_end = history.safe_log_end.max(end);
         safe
     }
 }

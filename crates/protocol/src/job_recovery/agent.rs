@@ -98,12 +98,10 @@ impl Agent {
         if self.wants_round_after == Some(job.round) {
             reports.push(Report::WantRound { after: job.round });
         }
-        // A newer checkpoint stands in for the log before it, which the holders may then lack.
-        if let Some((round, log_end)) = self.reached
-            && (round, Some(history.cut)) == (job.round, job.round_cut)
-            && !keeper.must_save()
+        if let Some((round, log_end)) = self.reached.filter(|(round, _)| *round == job.round)
+            && let Some(stamp) = job.round_cut.and_then(|cut| history.checkpoint_of(cut))
         {
-            let point = Point { stamp: history.base, log_end, holders: keeper.holders().to_vec() };
+            let point = Point { stamp, log_end, holders: keeper.holders().to_vec() };
             reports.push(Report::Reached { round, point });
         }
         reports

@@ -92,12 +92,16 @@ fn advance(members: &mut [Member], mut job: Progress) {
             let cut = job.cut;
             open_round(members, &mut job, cut);
         }
-    } else if !all_saved(job.committed_cut) {
-        // The ranks' checkpoints are of different cuts, so output waits for the last of them.
-        job.is_urgent |= job.wants_round || job.round_cut.is_some();
-    } else if job.wants_round && job.round_cut.is_none() {
-        let cut = job.committed_cut;
-        open_round(members, &mut job, cut);
+    } else {
+        // A rank that has saved the new cut may be unable to build on the old, and then output waits
+        // for the last rank to save.
+        let is_mixed = !all_saved(job.committed_cut);
+        job.is_urgent |= is_mixed && (job.wants_round || job.round_cut.is_some());
+        let may_mix = job.mode == Mode::Job && members.iter().all(|it| it.saved_cut.is_some());
+        if job.wants_round && job.round_cut.is_none() && (!is_mixed || may_mix) {
+            let cut = job.committed_cut;
+            open_round(members, &mut job, cut);
+        }
     }
     members.iter_mut().for_each(|member| member.job = job);
 }

@@ -242,6 +242,8 @@ impl ThreadIo {
             if self.mode() == Mode::Job {
                 // If this capture is never saved, a later one for the same cut will have no less.
                 self.inbox.assume_saved();
+                // The committed checkpoint needs this log, for the rounds until the new one's commit.
+                self.log.need();
             }
         }
         self.log.end()
