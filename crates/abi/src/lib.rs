@@ -16,7 +16,7 @@ pub type Gate = unsafe extern "sysv64" fn(call: u64, a: u64, b: u64, c: u64, d: 
 pub const PROBE_SYSCALL: i64 = 0x7469;
 
 /// Rises when calls are added.
-pub const VERSION: i64 = 1;
+pub const VERSION: i64 = 2;
 
 /// The largest message.
 pub const MAX_MESSAGE_BYTES: u64 = 1 << 30;
@@ -42,6 +42,8 @@ pub mod call {
     pub const PROGRESS: u64 = 8;
     /// `(address, capacity)`: copies why the last `SPAWN` was refused, and returns the bytes copied.
     pub const REFUSAL: u64 = 9;
+    /// `()`: a number that the job's threads share while they are on one machine. It is logged.
+    pub const MACHINE: u64 = 10;
 }
 
 /// Why a call failed.

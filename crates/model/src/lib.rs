@@ -16,5 +16,5 @@ pub use ids::{
 };
 pub use job::{Exit, Input, Job, JobSpec, Recovery, STDIN_VARIABLE};
 pub use memory::{EXTENT_SPACE, Extent, INPUT_SPACE, MIN_EXTENT_BYTES, PAGE_BYTES};
-pub use node::{Cpu, CpuNeed, Member, NodeSpec};
+pub use node::{Cpu, CpuNeed, LinkMemoryName, Member, NodeSpec};
 pub use page_set::PageSet;

@@ -42,6 +42,14 @@ pub struct Member {
     pub forgotten: bool,
 }
 
+/// Where a node finds the memory that another on its machine has made for a link between two workers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LinkMemoryName {
+    pub pid: u32,
+    pub descriptor: i32,
+    pub tag: u64,
+}
+
 /// A node's processor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cpu {

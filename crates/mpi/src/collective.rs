@@ -90,15 +90,25 @@ impl Communicator {
 
     /// `into` has a buffer for each rank at the root, and none elsewhere.
     pub fn gather(&self, root: usize, mine: &[u8], into: &[Buffer]) {
+        if let Some(bundle) = self.gather_bundle(root, mine) {
+            blocks(&bundle).zip(0..).for_each(|(block, at)| into[self.ahead(at)].unpack(block));
+        }
+    }
+
+    /// Gives the root every rank's block, from its own on.
+    pub fn gather_bundle(&self, root: usize, mine: &[u8]) -> Option<Vec<u8>> {
         let (parent, children) = self.tree(root);
         let mut bundle = bundled([mine]);
         children.iter().for_each(|&distance| bundle.extend(self.take(self.ahead(distance))));
-        match parent {
-            Some(parent) => self.put(parent, &bundle),
-            None => {
-                blocks(&bundle).zip(0..).for_each(|(block, at)| into[self.ahead(at)].unpack(block))
-            }
-        }
+        parent.inspect(|&parent| self.put(parent, &bundle)).is_none().then_some(bundle)
+    }
+
+    /// Broadcasts bytes that rank 0 alone has, and whose length the others do not know.
+    pub fn pass_down(&self, bytes: Option<Vec<u8>>) -> Vec<u8> {
+        let (parent, children) = self.tree(0);
+        let bytes = parent.map(|parent| self.take(parent)).or(bytes).expect("rank 0 has them");
+        children.iter().rev().for_each(|&distance| self.put(self.ahead(distance), &bytes));
+        bytes
     }
 
     /// `from` has a buffer for each rank at the root, and none elsewhere. Returns this rank's block.
@@ -178,7 +188,7 @@ impl Communicator {
 
 const MISMATCH: &str = "the ranks are not all in the same collective call";
 
-fn bundled(blocks: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
+pub fn bundled(blocks: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
     let mut bundle = Vec::new();
     for block in blocks {
         bundle.extend(block.as_ref().len().to_le_bytes());
@@ -187,7 +197,7 @@ fn bundled(blocks: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
     bundle
 }
 
-fn blocks(mut bundle: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn blocks(mut bundle: &[u8]) -> impl Iterator<Item = &[u8]> {
     core::iter::from_fn(move || {
         let (len, rest) = bundle.split_first_chunk()?;
         let block;

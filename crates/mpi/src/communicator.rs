@@ -9,6 +9,7 @@ use crate::constants::{
 };
 use crate::engine::{ENGINE, Mode, Peer, Transfer};
 use crate::grid::Grid;
+use crate::placement::Surveys;
 use crate::process::fatal;
 use crate::table::{Global, Table};
 use crate::wire::{self, Envelope};
@@ -76,14 +77,26 @@ pub struct Communicator {
     pub group: Group,
     pub rank: usize,
     pub grid: Option<Grid>,
+    pub surveys: Surveys,
 }
 
 impl Communicator {
     /// Makes `MPI_COMM_WORLD` and `MPI_COMM_SELF`.
     pub fn start() {
         let (me, everyone) = (wire::me(), Group::First(wire::size() as usize));
-        Self { context: 0, group: everyone, rank: me as usize, grid: None }.register();
-        Self { context: 2, group: Group::Listed([me].into()), rank: 0, grid: None }.register();
+        Self::new(0, everyone, me as usize).register();
+        Self::new(2, Group::Listed([me].into()), 0).register();
+    }
+
+    fn new(context: u64, group: Group, rank: usize) -> Self {
+        Self { context, group, rank, grid: None, surveys: Surveys::default() }
+    }
+
+    /// Some of its ranks, if this is one of them, for steps of its own collectives.
+    pub fn among(&self, ranks: &[usize]) -> Option<Self> {
+        let rank = ranks.iter().position(|&rank| rank == self.rank)?;
+        let members = ranks.iter().map(|&rank| self.group.member(rank));
+        Some(Self::new(self.context, Group::Listed(members.collect()), rank))
     }
 
     pub fn get(handle: i32) -> Rc<Self> {
@@ -99,7 +112,7 @@ impl Communicator {
         let context = self.highest(NEXT_CONTEXT.with(|next| *next));
         NEXT_CONTEXT.with(|next| *next = context + 2);
         let rank = usize::try_from(group.rank_of(wire::me()));
-        rank.map_or(0, |rank| Self { context, group, rank, grid }.register())
+        rank.map_or(0, |rank| Self { grid, ..Self::new(context, group, rank) }.register())
     }
 
     /// Collective.
@@ -150,7 +163,8 @@ impl Communicator {
     }
 
     fn step_from(&self, rank: usize) -> Envelope {
-        Envelope { context: self.context + 1, source: rank as i32, tag: 0 }
+        // The world's number, on which the parts that `among` makes all agree.
+        Envelope { context: self.context + 1, source: self.group.member(rank) as i32, tag: 0 }
     }
 
     fn register(self) -> i32 {

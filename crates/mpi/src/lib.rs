@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! calls         the standard's functions, each defined once for C, Fortran and `mpi.h`
+//! placement     collectives for ranks that share machines
 //! collective    trees and butterflies of point-to-point messages
 //! engine        requests, matching and progress
 //! wire          one stream of framed messages for each pair of ranks
@@ -28,6 +29,7 @@ mod datatype;
 mod engine;
 mod grid;
 mod operation;
+mod placement;
 mod process;
 mod reduction;
 mod table;

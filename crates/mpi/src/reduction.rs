@@ -112,6 +112,25 @@ impl Communicator {
     }
 }
 
+/// Combines every rank's packed operand in one place, with the brackets of [`Communicator::all_reduce`].
+pub fn combine_all(operands: &[Vec<u8>], total: &Buffer, operation: &Operation) {
+    let unpacked = |bytes: &Vec<u8>| {
+        let operand = Buffer::scratch(total.count, total.datatype.clone());
+        operand.unpack(bytes);
+        operand
+    };
+    let mut level = Vec::from_iter(operands.iter().map(unpacked));
+    while level.len() > 1 {
+        let (paired, single) = level.split_at(2 * level.len() - level.len().next_power_of_two());
+        let combined = paired.chunks(2).map(|pair| {
+            operation.apply(&pair[0], &pair[1]);
+            &pair[1]
+        });
+        level = combined.chain(single).cloned().collect();
+    }
+    total.unpack(&level[0].packed());
+}
+
 /// A copy of the operand, and room for another.
 fn working_pair(mine: &Buffer) -> (Buffer, Buffer) {
     (mine.duplicate(), Buffer::scratch(mine.count, mine.datatype.clone()))

@@ -116,6 +116,12 @@ pub fn size() -> u32 {
     unsafe { gate(call::SIZE, [0; 4]) }.unwrap_or(1) as u32
 }
 
+/// A number that ranks on one machine share. It is logged, and a move may outdate it at once.
+pub fn machine() -> i64 {
+    // SAFETY: the call takes no address.
+    unsafe { gate(call::MACHINE, [0; 4]) }.unwrap_or(0)
+}
+
 fn receive(from: Option<u32>, wait: bool, into: &mut [u8]) -> Option<u32> {
     let mut request = Receive {
         from: from.map_or(Receive::ANYONE, u64::from),

@@ -1,7 +1,8 @@
 //! Connects a job's worker straight to its workers on the nodes that it exchanges much mail with.
 //!
 //! Of two nodes, the one with the lower id dials. A link lasts no longer than either worker or the
-//! other node's session, since dropping it here ends it for both workers.
+//! other node's session, since dropping it here ends it for both workers. Nodes that declare the same
+//! machine give the link memory as well.
 
 use crate::session::Session;
 use std::collections::BTreeMap;
@@ -10,11 +11,14 @@ use tidewater_model::{Epoch, JobId, NodeId, SessionId, TenantId, ThreadId};
 use tidewater_protocol::link_shares::{Limits, Usage};
 use tidewater_protocol::wire::worker::{LinkId, MOST_LINKS, ToWorker};
 use tidewater_transport::{DirectLink, Invitation};
+use tidewater_worker::host::LinkMemory;
 
 /// A link costs about as much as routing this many packets.
 const PACKETS_BEFORE_DIALLING: usize = 32;
 const REDIAL_AFTER: Duration = Duration::from_secs(1);
 const CLOSE_IF_IDLE_FOR: Duration = Duration::from_secs(30);
+/// An honest worker has let go of a link's memory long before this.
+const REVOKE_AFTER: Duration = Duration::from_secs(5);
 /// Bounds the memory that the kernel keeps for them.
 const MOST_LINKS_OF_A_TENANT: usize = 256;
 /// How often links are measured: if the node's own link must be shared out, and otherwise.
@@ -40,6 +44,28 @@ struct Open {
     session: SessionId,
     used_at: Instant,
     limit: f64,
+    memory: Option<Loan>,
+}
+
+/// Memory that is taken back soon after this is dropped, or a worker could hoard it.
+struct Loan(Option<LinkMemory>);
+
+impl Loan {
+    fn memory(&mut self) -> &mut LinkMemory {
+        self.0.as_mut().expect("it has not been dropped")
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        let (memory, runtime) = (self.0.take(), tokio::runtime::Handle::try_current());
+        // With no runtime the node is ending, and its workers with it.
+        let (Some(memory), Ok(runtime)) = (memory, runtime) else { return };
+        runtime.spawn(async move {
+            tokio::time::sleep(REVOKE_AFTER).await;
+            memory.revoke().inspect_err(|error| tracing::warn!("cannot free a link: {error}"))
+        });
+    }
 }
 
 impl Session {
@@ -81,36 +107,50 @@ impl Session {
 
     fn dial(&self, job: JobId, to: NodeId) {
         let Some(member) = self.roster.live(to).filter(|_| self.may_add_link(job)) else { return };
-        let invitation = Invitation { job, from: self.seat.node, secret: rand::random() };
+        let is_near = member.spec.machine == self.node.spec.machine;
+        let memory = is_near.then(|| LinkMemory::create(rand::random()).ok()).flatten();
+        let (from, name) = (self.seat.node, memory.as_ref().map(LinkMemory::name));
+        let invitation = Invitation { job, from, secret: rand::random(), memory: name };
         let (address, node, handle) =
             (member.spec.contact(), self.node.clone(), self.handle.clone());
         tokio::spawn(async move {
             match node.endpoint.invite(&address, invitation).await {
-                Ok(link) => handle.post(move |session| session.add_link(to, invitation, link)),
+                Ok(link) => handle.post(move |session| {
+                    session.add_link(to, invitation, link, memory.map(|it| Loan(Some(it))))
+                }),
                 Err(error) => tracing::debug!("cannot link job {job} to {address}: {error}"),
             }
         });
     }
 
+    /// Without the memory that it was offered, the link is an ordinary one.
+    pub fn accept_link(&mut self, invitation: Invitation, link: DirectLink) {
+        let memory = invitation.memory.and_then(|name| LinkMemory::open(name).ok());
+        self.add_link(invitation.from, invitation, link, memory.map(|it| Loan(Some(it))));
+    }
+
     /// Hands a link with `peer` to the job's worker, in place of any that it had.
-    pub fn add_link(
+    fn add_link(
         &mut self,
         peer: NodeId,
-        Invitation { job, from, secret }: Invitation,
+        Invitation { job, from, secret, .. }: Invitation,
         link: DirectLink,
+        mut memory: Option<Loan>,
     ) {
         let id = LinkId(self.serial());
         self.links_of(job).map(|links| links.open.remove(&peer));
         let Some(session) = self.roster.live(peer).and_then(|member| member.session) else {
             return;
         };
+        let lent = memory.as_mut().map(|it| &*it.memory());
         if !self.may_add_link(job)
-            || self.worker(job).is_none_or(|it| it.process.pass_link(&link).is_err())
+            || self.worker(job).is_none_or(|it| it.process.pass_link(&link, lent).is_err())
         {
             return;
         }
         self.tell_worker(job, ToWorker::Link { id, secret, is_dialler: from != peer });
-        let open = Open { id, link, session, used_at: Instant::now(), limit: f64::INFINITY };
+        let open =
+            Open { id, link, session, used_at: Instant::now(), limit: f64::INFINITY, memory };
         self.links_of(job).expect("it has a worker").open.insert(peer, open);
     }
 
@@ -135,7 +175,9 @@ impl Session {
                 let usage = usages.entry(hosted.job.tenant).or_default();
                 usage.sent_bytes_per_s += sent as f64 / elapsed.as_secs_f64();
                 (usage.weight, usage.sockets) = (hosted.weight, usage.sockets + 1);
-                if sent + received > 0 {
+                if sent + received > 0
+                    || open.memory.as_mut().is_some_and(|it| it.memory().was_used())
+                {
                     open.used_at = now;
                 }
                 let session = self.roster.live(*node).and_then(|member| member.session);

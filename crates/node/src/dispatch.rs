@@ -24,7 +24,7 @@ pub async fn serve(node: Arc<Node>, mut incoming: Incoming) {
             }),
             Inbound::Direct { role, invitation, link } => {
                 if may_say(role, false) {
-                    post(&node, move |session| session.add_link(invitation.from, invitation, link));
+                    post(&node, move |session| session.accept_link(invitation, link));
                 }
                 Ok(())
             }

@@ -52,7 +52,7 @@ impl Session {
         let (serial, handle, deadline) = (self.serial(), self.handle.clone(), self.deadline);
         let runners = self.node.spec.cpus.ceil() as usize;
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
-        let clock_origin = self.node.clock.origin();
+        let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().expect("threads wait for their files");
         let (process, sender, receiver) = Worker::spawn(Setup {
@@ -64,6 +64,7 @@ impl Session {
             short_slices,
         })?;
         process.set_clock_origin(clock_origin);
+        process.set_machine(&machine);
         process.set_lease(deadline);
         process.set_mail_room(mail_room::FREE_BYTES);
         sender.send(ToWorker::Recoveries(hosted.recoveries.count));

@@ -6,7 +6,7 @@ use crate::Error;
 use std::ffi::c_long;
 use std::mem::MaybeUninit;
 use std::sync::LazyLock;
-use tidewater_abi::{GATE_ADDRESS, Gate, PROBE_SYSCALL, Receive, VERSION, call};
+use tidewater_abi::{GATE_ADDRESS, Gate, PROBE_SYSCALL, Receive, call};
 
 unsafe extern "C" {
     fn syscall(number: c_long, ...) -> c_long;
@@ -18,7 +18,7 @@ pub struct Worker(());
 
 pub fn worker() -> Result<Worker, Error> {
     // SAFETY: the call takes no arguments, and Linux itself answers it with ENOSYS.
-    static PRESENT: LazyLock<bool> = LazyLock::new(|| unsafe { syscall(PROBE_SYSCALL) } >= VERSION);
+    static PRESENT: LazyLock<bool> = LazyLock::new(|| unsafe { syscall(PROBE_SYSCALL) } > 0);
     if *PRESENT { Ok(Worker(())) } else { Err(Error::NotOnTidewater) }
 }
 

@@ -10,7 +10,7 @@ use socket2::SockRef;
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::{io, sync::Arc, time::Duration};
-use tidewater_model::{JobId, NodeId};
+use tidewater_model::{JobId, LinkMemoryName, NodeId};
 
 /// As with notices, a peer that takes nothing for this long is given up on.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -21,6 +21,8 @@ pub struct Invitation {
     pub job: JobId,
     pub from: NodeId,
     pub secret: [u8; 32],
+    /// Set if the two nodes declare the same machine.
+    pub memory: Option<LinkMemoryName>,
 }
 
 /// Dropping it resets the connection, for the worker too.

@@ -18,6 +18,8 @@ pub struct Fields {
     lease_ns: AtomicU64,
     /// The Unix time at which the lease clock read zero.
     clock_origin_ns: AtomicU64,
+    /// A hash of the name of the machine that the node declares.
+    pub machine: AtomicU64,
     rate_bits: AtomicU64,
     mail_room_bytes: AtomicU64,
     /// Counts changes of the limits. Runners that are held back sleep on it.

@@ -22,6 +22,7 @@
 
 #define PAGE 4096l
 #define CHANNEL 0
+#define RINGS_BYTES (512l << 10)
 #define RAW(...) RAW6(__VA_ARGS__, 0, 0, 0, 0, 0, 0, 0)
 #define RAW6(n, a, b, c, d, e, f, ...) raw(n, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
 
@@ -207,12 +208,46 @@ static void link_(void) {
     for (;;) exchange(50), usleep(10000);
 }
 
+/* A second mapping of a link's rings. They are shared, and begin with two counts and a mark of presence. */
+static long *copy_of_rings(void) {
+    for (long near = (long)gadget & -PAGE, at = near - (1L << 30); at < near + (64 << 20); at += PAGE) {
+        long *copy = (long *)RAW(SYS_mremap, at, 0, RINGS_BYTES, MREMAP_MAYMOVE);
+        if ((long)copy <= 0) continue;
+        if (copy[0] > 0 && copy[2] == 0 && labs(copy[0] - copy[16]) < 1000 && copy[18] == 1) return copy;
+        RAW(SYS_munmap, copy, RINGS_BYTES);
+    }
+    return NULL;
+}
+
+/* rings: two ranks talk until their workers share memory. Then one tries to get more of it, keeps a
+ * mapping of its own, and fills that with noise. They talk on. */
+static void rings(void) {
+    long *kept = NULL, found = 0;
+    /* A move or a restore must not come between taking the worker over and using that. */
+    for (int pause = 0; pause < 50; pause++) exchange(50), usleep(100000);
+    while (!found) {
+        exchange(500), usleep(100000);
+        if (!tw_me()) take_over(), found = !!(kept = copy_of_rings()), tw_port_send(16, 1, &found, sizeof found);
+        else tw_port_recv(16, 0, TW_FOREVER, &found, sizeof found, NULL);
+    }
+    for (int fd = 2; kept && fd < 32; fd++) {
+        attempt("resizing", RAW(SYS_ftruncate, fd, 1L << 30));
+        attempt("allocating", RAW(SYS_fallocate, fd, 0, 0, 1L << 30));
+        attempt("locking", RAW(SYS_mmap, 0, PAGE, PROT_READ, MAP_SHARED | MAP_LOCKED, fd));
+    }
+    for (long at = 0; kept && at < RINGS_BYTES / 8; at++) kept[at] = (at + 1) * 0x9e3779b97f4a7c15UL;
+    exchange(1000);
+    say("done");
+    for (;;) exchange(50), usleep(10000);
+}
+
 int main(int argc, char **argv) {
     const char *what = argc > 1 ? argv[1] : "";
     args = argv + 2;
     take_over();
     if (!strcmp(what, "reach")) reach();
     if (!strcmp(what, "link")) link_();
+    if (!strcmp(what, "rings")) rings();
     if (!strcmp(what, "scribble")) scribble();
     if (!strcmp(what, "hoard")) hoard();
     if (!strcmp(what, "speak")) speak();

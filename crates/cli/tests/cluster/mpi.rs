@@ -106,6 +106,20 @@ fn collectives_on_long_data_agree_with_openmpi() {
 }
 
 #[test]
+fn collectives_give_the_same_bits_wherever_the_ranks_are() {
+    let alone = TestCluster::start(1);
+    // Two of the nodes declare one machine, so their workers talk through memory.
+    let cluster = TestCluster::with(4, |it| it.nodes[1].machine = it.nodes[0].machine.clone());
+    let job = Case { source: "placed.c", ranks: 7, argument: "400" }.job(&cluster, &[]);
+    for ranks in [4, 7, 12] {
+        let printed = |on: &TestCluster| on.succeeded(on.submit(&Launch { ranks, ..job.clone() }));
+        assert_eq!(printed(&cluster), printed(&alone));
+    }
+    let printed = alone.succeeded(alone.submit(&job));
+    assert_eq!(cluster.repeats_through_moves_and_crashes(&job), printed);
+}
+
+#[test]
 fn a_cpp_task_farm_agrees_with_openmpi() {
     FARM.agrees_with_open_mpi();
 }

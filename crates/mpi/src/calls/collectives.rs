@@ -59,11 +59,20 @@ unsafe fn scatter(from: Blocks, mine: Option<Buffer>, root: int, comm: MPI_Comm)
 unsafe fn all_gather(mine: Option<Buffer>, into: Blocks, comm: MPI_Comm) {
     let comm = Communicator::get(comm);
     let into = into.of(&comm);
-    if into.iter().map(Buffer::len).sum::<usize>() >= comm.size() * LONG_BLOCK_BYTES {
+    let bytes = into.iter().map(Buffer::len).sum::<usize>();
+    let placement = comm.placement(bytes);
+    if bytes >= comm.size() * LONG_BLOCK_BYTES {
         mine.inspect(|mine| into[comm.rank].unpack(&mine.packed()));
-        return comm.all_gather_in_place(&into);
+        return match placement {
+            Some(placement) => placement.all_gather_in_place(&into),
+            None => comm.all_gather_in_place(&into),
+        };
     }
-    let all = comm.all_gather(mine.as_ref().unwrap_or(&into[comm.rank]).packed().into());
+    let mine = mine.as_ref().unwrap_or(&into[comm.rank]).packed();
+    let all = match placement {
+        Some(placement) => placement.all_gather(&mine),
+        None => comm.all_gather(mine.into()),
+    };
     into.iter().zip(all).for_each(|(into, block)| into.unpack(&block));
 }
 
@@ -86,14 +95,22 @@ unsafe fn operands(
 
 calls! {
     fn MPI_Barrier as mpi_barrier_(comm: MPI_Comm) {
-        Communicator::get(comm).highest(0);
+        let comm = Communicator::get(comm);
+        match comm.placement(0) {
+            Some(placement) => placement.barrier(),
+            None => _ = comm.highest(0),
+        }
     }
 
     fn MPI_Bcast as mpi_bcast_(
         buf: *mut void, count: int, datatype: MPI_Datatype, root: int, comm: MPI_Comm,
     ) {
         let comm = Communicator::get(comm);
-        comm.broadcast(comm.group.index(root), &Buffer::new(buf, count, datatype));
+        let (root, buffer) = (comm.group.index(root), Buffer::new(buf, count, datatype));
+        match comm.placement(buffer.len()) {
+            Some(placement) => placement.broadcast(&comm, root, &buffer),
+            None => comm.broadcast(root, &buffer),
+        }
     }
 
     fn MPI_Gather as mpi_gather_(
@@ -177,7 +194,12 @@ calls! {
         if mine.address != into.address {
             into.unpack(&mine.packed());
         }
-        Communicator::get(comm).all_reduce(&into, &Operation::new(op, datatype));
+        let (comm, operation) = (Communicator::get(comm), Operation::new(op, datatype));
+        let is_short = into.len() * comm.size() <= LONG_BLOCK_BYTES;
+        match is_short.then(|| comm.placement(0)).flatten() {
+            Some(placement) => placement.all_reduce(&into, &operation),
+            None => comm.all_reduce(&into, &operation),
+        }
     }
 
     fn MPI_Scan as mpi_scan_(

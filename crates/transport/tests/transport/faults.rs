@@ -113,7 +113,8 @@ async fn nothing_reaches_a_peer_that_only_has_the_address_of_the_one_that_was_me
     for wrong in [format!("c@{b}"), b, format!("b@{nameless}")] {
         let refusal = a.endpoint.call::<u64>(&wrong, &1_u64, DEADLINE).await.unwrap_err();
         assert!(refusal.to_string().contains("now belongs to"), "{refusal}");
-        let invitation = Invitation { job: JobId(1), from: NodeId(1), secret: Default::default() };
+        let invitation =
+            Invitation { job: JobId(1), from: NodeId(1), secret: Default::default(), memory: None };
         assert!(a.endpoint.invite(&wrong, invitation).await.is_err());
         let (endpoint, class) = (a.endpoint.clone(), Class::Move);
         let flow = Flow { tenant: TenantId::default(), weight: 1.0, class };

@@ -5,9 +5,11 @@
 //! any of a tenant's code.
 
 mod channel;
+mod link_memory;
 mod memory;
 
 pub use channel::{Receiver, Sender};
+pub use link_memory::LinkMemory;
 pub use memory::{Memory, Scan};
 
 use crate::frame::Greeting;
@@ -139,9 +141,16 @@ impl Worker {
         self.page.set_clock_origin(origin);
     }
 
-    /// Passes the worker a socket. `ToWorker::Link` must follow, if this succeeds.
-    pub fn pass_link(&self, socket: impl AsFd) -> io::Result<()> {
-        descriptors::send(&self.link_hatch, &[socket.as_fd()])
+    /// Passes the worker a link. `ToWorker::Link` must follow, if this succeeds.
+    pub fn pass_link(&self, socket: impl AsFd, memory: Option<&LinkMemory>) -> io::Result<()> {
+        let parts = [socket.as_fd()].into_iter().chain(memory.map(AsFd::as_fd));
+        descriptors::send(&self.link_hatch, &Vec::from_iter(parts))
+    }
+
+    /// Says which machine this is, for threads that ask where they are.
+    pub fn set_machine(&self, name: &str) {
+        let hash = blake3::hash(name.as_bytes());
+        self.page.machine.store(u64::from_le_bytes(hash.as_bytes().as_chunks().0[0]), Relaxed);
     }
 
     /// Has the worker pace itself to this many CPUs.

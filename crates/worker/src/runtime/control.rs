@@ -75,7 +75,8 @@ impl Control {
         if !watched[1].revents().is_empty() {
             uplink.answer_bell();
         }
-        if !watched[2].revents().is_empty() && self.courier.poll_links() {
+        let may_have_mail = watched[1..].iter().any(|it| !it.revents().is_empty());
+        if !of_links.is_empty() && may_have_mail && self.courier.poll_links() {
             self.courier.serve_links();
         }
         !watched[0].revents().difference(PollFlags::OUT).is_empty()

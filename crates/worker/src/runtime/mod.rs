@@ -24,6 +24,8 @@ mod uplink;
 
 pub use startup::main;
 
+pub use direct::SHARED_BYTES;
+
 use crate::kernel::tracker::Tracker;
 use crate::shared_page::SharedPage;
 use crate::thread::Program;

@@ -66,8 +66,11 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
     let one_of = |arg, mask, values: &[i32]| -> Result<Vec<_>, _> {
         values.iter().map(|&value| SeccompRule::new(vec![masked(arg, mask, value)?])).collect()
     };
-    // Shared and huge-page memory would not show as the worker's own.
+    // Shared and huge-page memory would not show as the worker's own. A file may be mapped shared,
+    // since the only writable ones that a worker gets are its links', which cannot grow.
     let hiding = libc::MAP_SHARED | libc::MAP_HUGETLB | libc::MAP_LOCKED;
+    let mut mappings = one_of(3, hiding, &[0])?;
+    mappings.extend(one_of(3, -1, &[libc::MAP_SHARED])?);
     let futexes = [libc::FUTEX_WAIT, libc::FUTEX_WAKE, libc::FUTEX_WAIT_BITSET];
     let requests = WORKER_REQUESTS.into_iter().chain([PAGEMAP_SCAN]);
     let requests: Vec<_> = requests.map(|request| request as i32).collect();
@@ -84,7 +87,7 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
             libc::SYS_sendto,
             vec![SeccompRule::new(vec![SeccompCondition::new(4, Qword, SeccompCmpOp::Eq, 0)?])?],
         ),
-        (libc::SYS_mmap, one_of(3, hiding, &[0])?),
+        (libc::SYS_mmap, mappings),
         (libc::SYS_madvise, one_of(2, -1, &[libc::MADV_DONTNEED, libc::MADV_FREE])?),
         (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),
         (libc::SYS_ioctl, one_of(1, -1, &requests)?),

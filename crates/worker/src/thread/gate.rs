@@ -3,6 +3,7 @@
 use super::{Outcome, Stop, Thread, ready};
 use crate::cpu::Reg;
 use std::mem::offset_of;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewater_abi::{Receive, call, error};
 use tidewater_model::ThreadId;
@@ -40,6 +41,13 @@ impl Thread {
                 let text = &text[..text.len().min(b as usize)];
                 self.space.put(a, text)?;
                 text.len() as i64
+            }
+            call::MACHINE => {
+                // Keyed by the job, so that two jobs cannot tell whether they are neighbours.
+                let machine = self.program.page.machine.load(Relaxed).to_le_bytes();
+                let hash = blake3::keyed_hash(&self.program.job.seed, &machine);
+                let number = u32::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
+                ready(self.io.try_observe(number.into(), fx))? as i64
             }
             _ => error::INVALID,
         })

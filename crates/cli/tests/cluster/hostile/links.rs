@@ -52,3 +52,47 @@ fn a_link_leads_to_its_own_job_alone_and_ends_when_the_node_says() {
     until("the other node has ended the link", || links().iter().all(Vec::is_empty));
     signal(Signal::CONT);
 }
+
+/// The process's mappings of links' memory: each one's inode, and whether any of it is resident.
+fn rings(pid: u32) -> Vec<(String, bool)> {
+    let maps = fs::read_to_string(format!("/proc/{pid}/smaps")).unwrap_or_default();
+    let lines = Vec::from_iter(maps.lines());
+    let word = |line: &str, nth| line.split_whitespace().nth(nth).unwrap().to_owned();
+    let describe = |at: usize| {
+        let resident = lines[at..].iter().find(|line| line.starts_with("Rss:"))?;
+        Some((word(lines[at], 4), word(resident, 1) != "0"))
+    };
+    (0..lines.len())
+        .filter(|&at| lines[at].contains("tidewater-link"))
+        .filter_map(describe)
+        .collect()
+}
+
+#[test]
+fn memory_that_two_workers_share_is_theirs_alone_and_cannot_be_hoarded() {
+    let scene = Scene::with(3, "--max-threads 8", |layout| {
+        layout.nodes[1].machine = layout.nodes[0].machine.clone();
+    });
+    let cluster = &scene.cluster;
+    let job = cluster.submit(&Launch { ranks: 2, ..hostile(&["rings"]) });
+    cluster.running(job);
+    for (rank, node) in [(0, "node-0"), (1, "node-1")] {
+        cluster.client().move_threads(job, node, Some(vec![rank])).unwrap();
+    }
+    until("they have talked on after the noise", || {
+        cluster.alive(job);
+        cluster.stdout(job).matches("done\n").count() == 2
+    });
+    let report = String::from_utf8(cluster.stdout_of(job, 0)).unwrap();
+    assert!(report.lines().all(|line| line == "done" || line.starts_with("refused")), "{report}");
+
+    until("they share new memory, and the mapping that one kept is empty", || {
+        let mut held = Vec::from_iter(scene.workers(job).into_iter().flat_map(rings));
+        held.sort_by_key(|(_, is_resident)| *is_resident);
+        matches!(&held[..], [(_, false), one, other] if one == other && one.1)
+    });
+    let nodes = ["node-0", "node-1", "node-2"].map(|node| cluster.pid(node).unwrap());
+    let others = scene.workers(scene.bystander).into_iter().chain(nodes);
+    assert_eq!(Vec::from_iter(others.flat_map(rings)), []);
+    scene.assert_unharmed();
+}

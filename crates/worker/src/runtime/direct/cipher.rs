@@ -6,6 +6,7 @@
 //!
 //! Each direction has its own AES-128-GCM key, and a frame's nonce is its number. So a frame that is
 //! changed, repeated, left out or reflected fails to open, and that ends the link.
+//! Frames that go through shared memory are not encrypted, and have no tag.
 
 use crate::frame::{self, HEADER_BYTES};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -28,6 +29,42 @@ pub enum Frame {
     Mail(Packet),
     /// Mail came for a thread that the sender of this frame does not have.
     NotHere(ThreadId),
+    /// Something has changed in the link's rings.
+    Bell,
+}
+
+pub trait Sealer {
+    /// Appends a frame to `wire`.
+    fn seal(&mut self, message: &Frame, wire: &mut Vec<u8>) -> io::Result<()>;
+
+    /// The first frame in `wire` and its length, if it is all there.
+    fn open(&mut self, wire: &mut [u8]) -> io::Result<Option<(Frame, usize)>>;
+}
+
+pub struct Plain;
+
+impl Sealer for Plain {
+    fn seal(&mut self, message: &Frame, wire: &mut Vec<u8>) -> io::Result<()> {
+        frame::append(wire, message);
+        Ok(())
+    }
+
+    fn open(&mut self, wire: &mut [u8]) -> io::Result<Option<(Frame, usize)>> {
+        let Some(body) = first_body(wire, 0)? else { return Ok(None) };
+        Ok(Some((postcard::from_bytes(body).map_err(|_| garbled())?, HEADER_BYTES + body.len())))
+    }
+}
+
+fn first_body(wire: &mut [u8], least_bytes: usize) -> io::Result<Option<&mut [u8]>> {
+    let Some(len) = frame::body_len(wire) else { return Ok(None) };
+    if !(least_bytes..=LARGEST_FRAME_BYTES - HEADER_BYTES).contains(&len) {
+        return Err(garbled());
+    }
+    Ok(wire[HEADER_BYTES..].get_mut(..len))
+}
+
+fn garbled() -> io::Error {
+    io::ErrorKind::InvalidData.into()
 }
 
 /// One direction of a link.
@@ -44,8 +81,18 @@ impl Cipher {
         Self { key: LessSafeKey::new(key), frames: 0, bytes: 0 }
     }
 
-    /// Appends a frame to `wire`. It fails once the key is worn out.
-    pub fn seal(&mut self, message: &Frame, wire: &mut Vec<u8>) -> io::Result<()> {
+    /// It fails once the key is worn out.
+    fn next_nonce(&mut self, bytes: usize) -> io::Result<Nonce> {
+        (self.frames, self.bytes) = (self.frames + 1, self.bytes + bytes as u64);
+        let mut nonce = [0; 12];
+        nonce[..8].copy_from_slice(&self.frames.to_le_bytes());
+        let nonce = (self.bytes < BYTES_PER_KEY).then(|| Nonce::assume_unique_for_key(nonce));
+        nonce.ok_or_else(|| io::ErrorKind::QuotaExceeded.into())
+    }
+}
+
+impl Sealer for Cipher {
+    fn seal(&mut self, message: &Frame, wire: &mut Vec<u8>) -> io::Result<()> {
         let start = wire.len();
         frame::append(wire, message);
         let (header, body) = wire[start..].split_at_mut(HEADER_BYTES);
@@ -56,25 +103,12 @@ impl Cipher {
         Ok(())
     }
 
-    /// The first frame in `wire` and its length, if it is all there.
-    pub fn open(&mut self, wire: &mut [u8]) -> io::Result<Option<(Frame, usize)>> {
-        let garbled = || io::Error::from(io::ErrorKind::InvalidData);
-        let Some(len) = frame::body_len(wire) else { return Ok(None) };
-        if !(TAG_BYTES..=LARGEST_FRAME_BYTES - HEADER_BYTES).contains(&len) {
-            return Err(garbled());
-        }
-        let Some(body) = wire[HEADER_BYTES..].get_mut(..len) else { return Ok(None) };
+    fn open(&mut self, wire: &mut [u8]) -> io::Result<Option<(Frame, usize)>> {
+        let Some(body) = first_body(wire, TAG_BYTES)? else { return Ok(None) };
+        let len = body.len();
         let nonce = self.next_nonce(len - TAG_BYTES)?;
         let plain = self.key.open_in_place(nonce, Aad::empty(), body).map_err(|_| garbled())?;
         Ok(Some((postcard::from_bytes(plain).map_err(|_| garbled())?, HEADER_BYTES + len)))
-    }
-
-    fn next_nonce(&mut self, bytes: usize) -> io::Result<Nonce> {
-        (self.frames, self.bytes) = (self.frames + 1, self.bytes + bytes as u64);
-        let mut nonce = [0; 12];
-        nonce[..8].copy_from_slice(&self.frames.to_le_bytes());
-        let nonce = (self.bytes < BYTES_PER_KEY).then(|| Nonce::assume_unique_for_key(nonce));
-        nonce.ok_or_else(|| io::ErrorKind::QuotaExceeded.into())
     }
 }
 

@@ -1,6 +1,10 @@
 //! One connection to another worker. Nothing here blocks, and any error means that it is over.
+//!
+//! If both workers have mapped the link's [`Rings`], frames go that way, unencrypted. The socket then
+//! carries only greetings and bells, and its end is still the link's.
 
-use super::cipher::{Cipher, Frame, LARGEST_FRAME_BYTES};
+use super::cipher::{Cipher, Frame, LARGEST_FRAME_BYTES, Plain, Sealer};
+use super::ring::Rings;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::net::SendFlags;
@@ -20,71 +24,113 @@ const MOST_QUEUED_FRAMES: usize = 1 << 15;
 pub struct Link {
     pub id: LinkId,
     pub socket: OwnedFd,
+    pub rings: Option<Rings>,
     pub is_dialler: bool,
     /// The other worker has been heard from, so it has its end.
     pub is_ready: AtomicBool,
     /// How many small writes have followed each other closely, with nothing heard in between.
     pub burst: AtomicU32,
     pub outgoing: Mutex<Outgoing>,
-    incoming: Mutex<Incoming>,
+    incoming: Mutex<(Reader<Cipher>, Reader<Plain>)>,
 }
 
 pub struct Outgoing {
-    cipher: Cipher,
-    /// Their bodies are shared with the senders' mailboxes, where they are accounted for.
-    queue: VecDeque<Frame>,
-    batch: Vec<u8>,
-    written: usize,
-    /// The socket is being watched for room.
-    pub is_blocked: bool,
+    to_socket: Writer<Cipher>,
+    to_ring: Writer<Plain>,
+    pub blocked: Option<Full>,
 }
 
-struct Incoming {
-    cipher: Cipher,
-    /// The start of a frame.
-    unread: Vec<u8>,
+/// What a link is being watched for room in.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Full {
+    Socket,
+    /// A bell will come.
+    Ring,
 }
 
 impl Link {
-    pub fn new(id: LinkId, socket: OwnedFd, secret: &[u8; 32], is_dialler: bool) -> Self {
-        let (queue, batch, unread, is_ready, burst) = Default::default();
-        let cipher = Cipher::new(secret, is_dialler);
-        let outgoing = Mutex::new(Outgoing { cipher, queue, batch, written: 0, is_blocked: false });
-        let incoming = Mutex::new(Incoming { cipher: Cipher::new(secret, !is_dialler), unread });
-        Self { id, socket, is_dialler, is_ready, burst, outgoing, incoming }
+    pub fn new(
+        id: LinkId,
+        (socket, rings): (OwnedFd, Option<Rings>),
+        secret: &[u8; 32],
+        is_dialler: bool,
+    ) -> Self {
+        let (is_ready, burst) = Default::default();
+        let to_socket = Writer::new(Cipher::new(secret, is_dialler));
+        let outgoing = Outgoing { to_socket, to_ring: Writer::new(Plain), blocked: None }.into();
+        let incoming = (Reader::new(Cipher::new(secret, !is_dialler)), Reader::new(Plain)).into();
+        Self { id, socket, rings, is_dialler, is_ready, burst, outgoing, incoming }
     }
 
     pub fn queue(&self, frame: Frame) {
-        let queue = &mut self.outgoing.lock().queue;
+        let mut outgoing = self.outgoing.lock();
+        let queue = match frame != Frame::Hello && self.rings.as_ref().is_some_and(Rings::has_peer)
+        {
+            true => &mut outgoing.to_ring.queue,
+            false => &mut outgoing.to_socket.queue,
+        };
         if queue.len() < MOST_QUEUED_FRAMES {
             queue.push_back(frame);
         }
     }
 
     /// Reads once, and gives each frame to `take`. Callers that overlap leave it to the first.
-    pub fn read(&self, mut take: impl FnMut(Frame)) -> io::Result<()> {
+    pub fn read(&self, is_socket_readable: bool, mut take: impl FnMut(Frame)) -> io::Result<()> {
         let Some(mut incoming) = self.incoming.try_lock() else { return Ok(()) };
-        let Incoming { cipher, unread } = &mut *incoming;
-        unread.reserve_exact(READ_BYTES.saturating_sub(unread.len()));
-        match rustix::io::read(&self.socket, rustix::buffer::spare_capacity(unread)) {
-            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
+        let (from_socket, from_ring) = &mut *incoming;
+        if is_socket_readable {
+            match rustix::io::read(&self.socket, rustix::buffer::spare_capacity(from_socket.room()))
+            {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok(_) | Err(Errno::AGAIN | Errno::INTR) => self.burst.store(0, Relaxed),
+                Err(error) => return Err(error.into()),
+            }
+            from_socket.open_frames(&mut take)?;
         }
+        let Some(rings) = self.rings.as_ref().filter(|it| it.has_bytes()) else { return Ok(()) };
+        rings.read(from_ring.room());
         self.burst.store(0, Relaxed);
-        let mut used = 0;
-        while let Some((frame, len)) = cipher.open(&mut unread[used..])? {
-            used += len;
-            take(frame);
-        }
-        unread.drain(..used);
-        Ok(())
+        from_ring.open_frames(take)
     }
 }
 
 impl Outgoing {
-    /// Writes what the socket will take, and returns whether that was everything.
-    pub fn flush(&mut self, socket: &OwnedFd) -> io::Result<bool> {
+    /// Writes what the link will take, and says what held up the rest.
+    pub fn flush(&mut self, link: &Link) -> io::Result<Option<Full>> {
+        let mut full = None;
+        if let Some(rings) = &link.rings {
+            full = (!self.to_ring.flush(|bytes| Ok(rings.write(bytes)))?).then_some(Full::Ring);
+            if rings.take_owed_bell() && self.to_socket.queue.is_empty() {
+                self.to_socket.queue.push_back(Frame::Bell);
+            }
+        }
+        let is_done = self.to_socket.flush(|bytes| {
+            match rustix::io::retry_on_intr(|| {
+                rustix::net::send(&link.socket, bytes, SendFlags::NOSIGNAL)
+            }) {
+                Err(Errno::AGAIN) => Ok(0),
+                other => Ok(other?),
+            }
+        })?;
+        Ok(if is_done { full } else { Some(Full::Socket) })
+    }
+}
+
+struct Writer<S> {
+    sealer: S,
+    /// Their bodies are shared with the senders' mailboxes, where they are accounted for.
+    queue: VecDeque<Frame>,
+    batch: Vec<u8>,
+    written: usize,
+}
+
+impl<S: Sealer> Writer<S> {
+    fn new(sealer: S) -> Self {
+        Self { sealer, queue: VecDeque::new(), batch: Vec::new(), written: 0 }
+    }
+
+    /// Goes on until `write` takes nothing, and returns whether everything has gone.
+    fn flush(&mut self, write: impl Fn(&[u8]) -> io::Result<usize>) -> io::Result<bool> {
         loop {
             if self.written == self.batch.len() {
                 self.batch.clear();
@@ -92,19 +138,44 @@ impl Outgoing {
                 while self.batch.len() < BATCH_BYTES
                     && let Some(frame) = self.queue.pop_front()
                 {
-                    self.cipher.seal(&frame, &mut self.batch)?;
+                    self.sealer.seal(&frame, &mut self.batch)?;
                 }
             }
             if self.batch.is_empty() {
                 self.queue.shrink_to(64);
                 return Ok(true);
             }
-            match rustix::net::send(socket, &self.batch[self.written..], SendFlags::NOSIGNAL) {
-                Ok(written) => self.written += written,
-                Err(Errno::AGAIN) => return Ok(false),
-                Err(Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
+            match write(&self.batch[self.written..])? {
+                0 => return Ok(false),
+                written => self.written += written,
             }
         }
+    }
+}
+
+struct Reader<S> {
+    sealer: S,
+    /// The start of a frame.
+    unread: Vec<u8>,
+}
+
+impl<S: Sealer> Reader<S> {
+    fn new(sealer: S) -> Self {
+        Self { sealer, unread: Vec::new() }
+    }
+
+    fn room(&mut self) -> &mut Vec<u8> {
+        self.unread.reserve_exact(READ_BYTES.saturating_sub(self.unread.len()));
+        &mut self.unread
+    }
+
+    fn open_frames(&mut self, mut take: impl FnMut(Frame)) -> io::Result<()> {
+        let mut used = 0;
+        while let Some((frame, len)) = self.sealer.open(&mut self.unread[used..])? {
+            used += len;
+            take(frame);
+        }
+        self.unread.drain(..used);
+        Ok(())
     }
 }

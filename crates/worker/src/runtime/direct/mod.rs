@@ -3,19 +3,23 @@
 //! It is only a short cut. Mailboxes number, fence and repeat their packets whichever way those go,
 //! so a link may fail, and a route may be wrong, at no cost but time. Mail with no route goes to the node.
 //!
-//! The first runner polls the links whenever it minds the chute. At other times, and while a socket
+//! The first runner polls the links whenever it minds the chute. At other times, and while a link
 //! is full, the control thread watches them.
 
 mod cipher;
 mod link;
+mod ring;
 
 pub use link::Link;
+pub use ring::SHARED_BYTES;
 
 use super::World;
 use super::uplink::Uplink;
 use crate::kernel::descriptors;
-use cipher::Frame;
+use cipher::{Frame, Sealer};
+use link::Full;
 use parking_lot::{Mutex, RwLock};
+use ring::Rings;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use std::collections::BTreeMap;
@@ -46,7 +50,7 @@ pub struct Links {
     is_watched: AtomicBool,
 }
 
-/// A link that needs attention, and whether it has anything to read.
+/// A link that needs attention, and whether its socket has anything to read.
 pub type Ready = (Arc<Link>, bool);
 
 impl Links {
@@ -62,15 +66,17 @@ impl Links {
         self.count.load(SeqCst) == 0
     }
 
-    /// Takes the descriptor that the node has just passed.
+    /// Takes the descriptors that the node has just passed: a socket, and perhaps memory.
     pub fn add(&self, id: LinkId, secret: &[u8; 32], is_dialler: bool, uplink: &Uplink) {
-        let socket = descriptors::receive(&self.hatch).ok().and_then(|mut passed| passed.pop());
+        let mut passed = descriptors::receive(&self.hatch).unwrap_or_default().into_iter();
+        let socket = passed.next();
         let watch =
             |it: &OwnedFd| epoll::add(&self.epoll, it, EventData::new_u64(id.0), EventFlags::IN);
         let Some(socket) = socket.filter(|socket| watch(socket).is_ok()) else {
             return uplink.push(&FromWorker::LinkClosed(id));
         };
-        let link = Arc::new(Link::new(id, socket, secret, is_dialler));
+        let rings = passed.next().and_then(|memory| Rings::map(memory, is_dialler).ok());
+        let link = Arc::new(Link::new(id, (socket, rings), secret, is_dialler));
         self.open.write().insert(id, link.clone());
         self.count.fetch_add(1, SeqCst);
         if is_dialler {
@@ -118,12 +124,15 @@ impl Links {
 
     pub fn flush(&self, link: &Link, uplink: &Uplink) {
         let mut outgoing = link.outgoing.lock();
-        let flushed = outgoing.flush(&link.socket).and_then(|is_done| {
-            if outgoing.is_blocked == is_done {
-                let flags = if is_done { EventFlags::IN } else { EventFlags::IN | EventFlags::OUT };
+        let flushed = outgoing.flush(link).and_then(|full| {
+            let was = std::mem::replace(&mut outgoing.blocked, full);
+            if was.is_some() != full.is_some() {
+                self.blocked.fetch_add(if full.is_some() { 1 } else { usize::MAX }, SeqCst);
+            }
+            if (was == Some(Full::Socket)) != (full == Some(Full::Socket)) {
+                let mut flags = EventFlags::IN;
+                flags.set(EventFlags::OUT, full == Some(Full::Socket));
                 epoll::modify(&self.epoll, &link.socket, EventData::new_u64(link.id.0), flags)?;
-                outgoing.is_blocked = !is_done;
-                self.blocked.fetch_add(if is_done { usize::MAX } else { 1 }, SeqCst);
             }
             Ok(())
         });
@@ -158,9 +167,19 @@ impl Links {
         else {
             return;
         };
+        let open = self.open.read();
+        let filled = open.values().filter(|link| link.rings.as_ref().is_some_and(Rings::has_bytes));
+        ready.extend(filled.map(|link| (link.clone(), false)));
         for epoll::Event { flags, data, .. } in events.iter().copied() {
-            let link = self.open.read().get(&LinkId(data.u64())).cloned();
+            let link = open.get(&LinkId(data.u64())).cloned();
             ready.extend(link.map(|link| (link, flags != EventFlags::OUT)));
+        }
+    }
+
+    /// While the control thread watches the sockets, bytes in a ring must wake it too.
+    fn watch_ring(&self, link: &Link, uplink: &Uplink) {
+        if self.is_watched.load(SeqCst) && link.rings.as_ref().is_some_and(Rings::watch) {
+            uplink.ring_control();
         }
     }
 
@@ -179,6 +198,7 @@ impl Links {
                 }
                 link.is_ready.store(true, Relaxed);
             }
+            Frame::Bell => {}
             Frame::Mail(packet) => {
                 self.set_route(packet.from, packet.epoch, link.id);
                 strays.extend(deliver(packet));
@@ -190,8 +210,12 @@ impl Links {
                 }
             }
         };
-        if *is_readable && link.read(take).is_err() {
+        if link.read(*is_readable, take).is_err() {
             return self.close(link, uplink);
+        }
+        if *is_readable {
+            // A runner may just have taken the bell that was meant for the control thread.
+            self.watch_ring(link, uplink);
         }
         if !strays.is_empty() {
             strays.iter().for_each(|packet| link.queue(Frame::NotHere(packet.to)));
@@ -209,7 +233,7 @@ impl Links {
         // The node has the socket open too, so closing it here would not stop its events.
         let _ = epoll::delete(&self.epoll, &link.socket);
         self.count.fetch_sub(1, SeqCst);
-        let was_blocked = std::mem::take(&mut link.outgoing.lock().is_blocked);
+        let was_blocked = link.outgoing.lock().blocked.take().is_some();
         self.blocked.fetch_sub(was_blocked.into(), SeqCst);
         uplink.push(&FromWorker::LinkClosed(link.id));
         uplink.ring_control();
@@ -228,6 +252,7 @@ impl World {
         self.links.is_watched.store(false, SeqCst);
         let watches = self.links_need_watching();
         self.links.is_watched.store(watches, SeqCst);
+        self.links.open.read().values().for_each(|link| self.links.watch_ring(link, &self.uplink));
         watches
     }
 
