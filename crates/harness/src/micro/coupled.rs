@@ -111,8 +111,12 @@ pub fn beside_a_handover(bench: &Bench, results: &mut Results) -> Result<()> {
     };
     let launch = Launch { tenant: Some("solver".into()), ..large_solver(bench)? };
     let start_solver = || -> Result<JobId> {
-        let job = start(&rig, &launch)?;
-        (0..RANKS).try_for_each(|rank| rig.place(job, [rank], rank as usize)).map(|()| job)
+        // It waits to be placed, so that its own moves are no part of its stalls.
+        let mut launch = launch.clone();
+        launch.args[0] = (unix_now() + 1.0).to_string();
+        let job = rig.client().start(&launch)?.id;
+        (0..RANKS).try_for_each(|rank| rig.place(job, [rank], rank as usize))?;
+        rig.until("the solver to start", || Ok(rig.stdout(job)?.contains("started"))).map(|()| job)
     };
     let alone = start_solver()?;
     let alone_us = figure(&rig, alone, "step_us")?;

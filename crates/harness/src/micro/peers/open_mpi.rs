@@ -64,12 +64,11 @@ pub fn seismic<const RANKS: usize>(bench: &Bench, results: &mut Results) -> Resu
     let launch = bench.launch(RANKS as u64, &format!("seismic {args}"))?;
     let launch = Launch { checkpoint_every: Some(CHECKPOINT_EVERY), ..launch };
     let rig = bench.rig(RANKS, 1.0)?;
-    let submit = rig.client().prepare(&launch, &mut |_| ())?;
     let per_step = |(seconds, text): (f64, String)| format!("{text}step_us {}", seconds / 0.012);
     in_turn(
         results,
         &format!("seismic_{RANKS}"),
-        || timed(|| rig.stdout(rig.finish(rig.client().submit(&submit)?.id)?.id)).map(per_step),
+        || timed(|| rig.stdout(rig.finish(rig.client().start(&launch)?.id)?.id)).map(per_step),
         || {
             let program = target.join("release/seismic");
             timed(|| stdout(mpirun(RANKS).arg(program).args(args.split(' ')))).map(per_step)
