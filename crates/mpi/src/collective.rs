@@ -36,7 +36,7 @@ impl Communicator {
     }
 
     pub fn broadcast(&self, root: usize, buffer: &Buffer) {
-        if self.size() > FEW_RANKS && buffer.len() >= self.size() * 4 * LONG_BLOCK_BYTES {
+        if self.size() > FEW_RANKS && self.is_long_broadcast(buffer) {
             return self.broadcast_in_blocks(root, buffer);
         }
         let (parent, children) = self.tree(root);
@@ -49,9 +49,13 @@ impl Communicator {
         }
     }
 
+    pub fn is_long_broadcast(&self, buffer: &Buffer) -> bool {
+        self.size() > 2 && buffer.len() >= self.size() * 4 * LONG_BLOCK_BYTES
+    }
+
     /// The root gives each rank one block, and those go round the ring. So no rank sends the data
     /// more than twice, where a tree's root sends it once for each level.
-    fn broadcast_in_blocks(&self, root: usize, buffer: &Buffer) {
+    pub fn broadcast_in_blocks(&self, root: usize, buffer: &Buffer) {
         let scratch = buffer
             .as_bytes()
             .is_none()

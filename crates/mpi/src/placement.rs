@@ -75,12 +75,16 @@ impl Placement {
     /// The root stands in for its machine's leader.
     pub fn broadcast(&self, all: &Communicator, root: usize, buffer: &Buffer) {
         let head = |ranks: &Vec<usize>| if ranks.contains(&root) { root } else { ranks[0] };
-        let root = all.group.member(root);
-        for part in
-            [all.among(&Vec::from_iter(self.machines.iter().map(head))).as_ref(), Some(&self.here)]
-        {
-            part.inspect(|part| part.broadcast(part.group.rank_of(root).max(0) as usize, buffer));
+        let root_of =
+            |part: &Communicator| part.group.rank_of(all.group.member(root)).max(0) as usize;
+        match all.among(&Vec::from_iter(self.machines.iter().map(head))) {
+            Some(heads) if heads.is_long_broadcast(buffer) => {
+                heads.broadcast_in_blocks(root_of(&heads), buffer)
+            }
+            Some(heads) => heads.broadcast(root_of(&heads), buffer),
+            None => {}
         }
+        self.here.broadcast(root_of(&self.here), buffer);
     }
 
     /// Each block enters each machine once.
