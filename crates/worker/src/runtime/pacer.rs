@@ -25,6 +25,8 @@ const SPELL_S: f64 = 0.012;
 const LEAST_DEPTH_S: f64 = 0.002;
 /// More than a tick on many runners, and less than would stall a worker for long.
 const DEEPEST_DEBT_S: f64 = 0.2;
+/// A busy worker alone on a node of one CPU is given a little less, to pay for its control thread.
+const NEARLY_A_CPU: f64 = 0.85;
 const HIGHEST_RATE: f64 = 1e4;
 
 pub struct Pacer {
@@ -63,10 +65,10 @@ impl Pacer {
         Some(Hold { changes, time })
     }
 
-    /// Whether the worker is due a whole CPU, and has lately used less than it is due.
+    /// Whether the worker is due about a whole CPU, and has lately used less than it is due.
     pub fn has_a_cpu_to_spare(&self) -> bool {
         let bucket = self.bucket.lock();
-        bucket.rate >= 1.0 && bucket.tokens_s > depth_s(bucket.rate) / 2.0
+        bucket.rate >= NEARLY_A_CPU && bucket.tokens_s > depth_s(bucket.rate) / 2.0
     }
 
     /// Sleeps until the hold may have lifted.
