@@ -121,7 +121,7 @@ fn as_holder(member: &Member) -> Holder {
 
 fn mix(key: ThreadKey, node: NodeId) -> u64 {
     let words = [key.job.0, key.thread.0, node.0.into()].map(u64::to_le_bytes);
-    xxhash_rust::xxh3::xxh3_64(words.as_flattened())
+    twox_hash::XxHash3_64::oneshot(words.as_flattened())
 }
 
 /// Weighted rendezvous hashing: a node wins its `part` of the threads, and a small change in the

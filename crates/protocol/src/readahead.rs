@@ -232,7 +232,7 @@ mod tests {
 
     #[test]
     fn a_thread_with_no_pattern_soon_loads_large_pieces_but_an_idle_one_does_not() {
-        let scattered = |n: u64| xxhash_rust::xxh3::xxh3_64(&n.to_le_bytes()) % (64 << 20);
+        let scattered = |n: u64| twox_hash::XxHash3_64::oneshot(&n.to_le_bytes()) % (64 << 20);
         assert!(walk((0..100_000).map(scattered)).0 < 100);
         assert!(walk((0..10).map(scattered)).1 < 0.001);
     }

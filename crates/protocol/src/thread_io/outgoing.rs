@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tidewater_model::Epoch;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outgoing {
@@ -95,7 +95,7 @@ impl Outgoing {
             let head = FragmentHead {
                 rest: rest.len() as u32,
                 hash_before: self.hash,
-                hash_after: xxh3_64_with_seed(bytes, seed) as u32,
+                hash_after: XxHash3_64::oneshot_with_seed(seed, bytes) as u32,
             };
             if self.end >= self.saved {
                 let bytes = self.copy(bytes).into();

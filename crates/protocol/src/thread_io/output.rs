@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Output {
@@ -67,7 +67,7 @@ impl Output {
     pub fn write(&mut self, stream: &Stream, bytes: &[u8], point: u64, now: Duration) {
         let start = self.written;
         self.written += bytes.len() as u64;
-        self.hash = xxh3_64_with_seed(bytes, self.hash.into()) as u32;
+        self.hash = XxHash3_64::oneshot_with_seed(self.hash.into(), bytes) as u32;
         self.unstored.extend_from_slice(bytes);
         match self.stretches.back_mut() {
             Some((end, last)) if last == stream => *end = self.written,

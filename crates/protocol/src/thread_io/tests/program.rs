@@ -10,7 +10,7 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 use tidewater_abi::port;
 use tidewater_model::{Exit, ThreadId};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 /// In place of a token's count of hops: it has made its last.
 const RETIRED: u64 = u64::MAX;
@@ -101,7 +101,7 @@ impl Program {
                 let bytes = words.iter().flatten().copied().cycle();
                 let message = Vec::from_iter(bytes.take(if len == 0 { 0 } else { 24 + len }));
                 ready!(io.try_send(to, port, &message, fx)).unwrap();
-                self.sent.insert((to, port), xxh3_64_with_seed(&message, before));
+                self.sent.insert((to, port), XxHash3_64::oneshot_with_seed(before, &message));
             }
             Call::Receive { from, port } => {
                 ready!(self.receive(from, port, None, io, fx)).unwrap();
@@ -162,8 +162,8 @@ impl Program {
         let word = |at: usize| message[8 * at..][..8].try_into().map(u64::from_le_bytes).unwrap();
         let hash = self.received.entry((envelope.from, port)).or_default();
         assert!(message.is_empty() || word(0) == *hash, "the two ends disagree on what was sent");
-        *hash = xxh3_64_with_seed(&message, *hash);
-        self.state = xxh3_64_with_seed(&message, self.state);
+        *hash = XxHash3_64::oneshot_with_seed(*hash, &message);
+        self.state = XxHash3_64::oneshot_with_seed(self.state, &message);
         Poll::Ready(Ok(if message.is_empty() { 0 } else { word(1) }))
     }
 
@@ -185,6 +185,6 @@ impl Program {
     }
 
     fn learn(&mut self, answer: u64) {
-        self.state = xxh3_64_with_seed(&answer.to_le_bytes(), self.state);
+        self.state = XxHash3_64::oneshot_with_seed(self.state, &answer.to_le_bytes());
     }
 }
