@@ -11,6 +11,7 @@ unsafe extern "C" {
     fn fflush(stream: *mut c_void) -> c_int;
     fn write(descriptor: c_int, bytes: *const u8, len: usize) -> isize;
     fn clock_gettime(clock: c_int, time: *mut [i64; 2]) -> c_int;
+    safe fn mallopt(parameter: c_int, value: c_int) -> c_int;
     pub safe fn malloc(len: usize) -> *mut c_void;
     pub fn free(block: *mut c_void);
 }
@@ -33,6 +34,15 @@ pub fn abort(status: c_int, message: Arguments) -> ! {
         write(2, line.as_ptr(), line.len());
     }
     _exit(if status as u8 == 0 { 1 } else { status })
+}
+
+/// A solver that frees its work arrays in every step would fault them in again in the next. So
+/// malloc starts with the highest thresholds that it could come to by itself.
+pub fn keep_freed_memory() {
+    const M_TRIM_THRESHOLD: c_int = -1;
+    const M_MMAP_THRESHOLD: c_int = -3;
+    mallopt(M_MMAP_THRESHOLD, 32 << 20);
+    mallopt(M_TRIM_THRESHOLD, 64 << 20);
 }
 
 /// Lets the node's other threads run.

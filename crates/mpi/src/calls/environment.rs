@@ -36,6 +36,7 @@ calls! {
         if STAGE.with(|stage| core::mem::replace(stage, Stage::Running)) != Stage::Before {
             fatal!("it may be called only once");
         }
+        crate::process::keep_freed_memory();
         Communicator::start();
     }
 
