@@ -5,7 +5,7 @@
 //! borrower when an owner returns. The order hardly changes, so checkpoints can be put in advance on
 //! the machines that will be kept. A tenant that has all it wants is at home wherever it is.
 
-use super::survey::Survey;
+use super::survey::{Survey, Work};
 use crate::parameters::{
     HORIZON_S, LAG_BOUND_S, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY, ratio, smooth,
 };
@@ -27,6 +27,8 @@ pub struct Home {
     pub is_pushed_back: bool,
     /// The share that the tenant has been used to.
     usual_cpus: f64,
+    /// The share that it had when it last started a large job.
+    spread_cpus: f64,
     /// How far its share rises above the forecast while neighbours that come and go are away.
     swell: f64,
     /// For how long there has been a far better machine outside.
@@ -122,8 +124,15 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], newcomer: Option<usize>, elap
                 let memory_s =
                     if standing.lasting > home.usual_cpus { READING_S } else { 5.0 * HORIZON_S };
                 smooth(&mut home.usual_cpus, standing.lasting, elapsed_s, memory_s);
-                home.is_pushed_back = home.usual_cpus - standing.lasting
-                    > (1.5 * TOLERANCE * home.usual_cpus).min(2.5 * machine_cpus);
+                // New threads are spread for the share of that instant, however briefly it lasts.
+                smooth(&mut home.spread_cpus, standing.lasting, elapsed_s, 5.0 * HORIZON_S);
+                let is_new = |job: &Work| job.tenant == tenant && job.young && job.is_major;
+                if standing.contends() && survey.jobs.iter().any(is_new) {
+                    home.spread_cpus = home.spread_cpus.max(standing.entitled);
+                }
+                let had_cpus = home.usual_cpus.max(home.spread_cpus);
+                home.is_pushed_back = had_cpus - standing.lasting
+                    > (1.5 * TOLERANCE * had_cpus).min(2.5 * machine_cpus);
                 let is_large = standing.lasting.max(home.usual_cpus) >= 2.5 * machine_cpus;
                 // Nor is one packed whose threads are so large that it would miss its share on the way back.
                 let (demand, crossing_s) = crossings[tenant];

@@ -298,6 +298,16 @@ fn bursts_too_short_to_pay_for_a_move_soon_cause_few() {
 }
 
 #[test]
+fn a_borrower_that_had_every_node_for_only_a_moment_is_packed_too() {
+    let mut world = World::uniform(6, 1.0, &[1.0, 1.0]);
+    let borrower = world.submit(0, 48, MB, Habit::Busy);
+    world.run(0.3);
+    world.submit(1, 48, MB, Habit::Busy);
+    world.run_until(5.0, |world| world.nodes_of(borrower).len() <= 4);
+    assert!(world.issued.iter().any(|it| it.reason.contains("fewer machines")));
+}
+
+#[test]
 fn a_job_of_sleepers_displaces_nobody() {
     let mut world = World::uniform(8, 1.0, &[1.0, 1.0]);
     world.submit(0, 200, MB, Habit::Busy);
