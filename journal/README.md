@@ -51,6 +51,9 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Its workload](spike-workload.md) | How a job of 1,900 threads has its answer checked without being run twice. |
 | [The baseline](baseline.md) | The first version that ran it, which is commit `dee073c`, and what it measured. |
 | [One planner](one-planner.md) | One account for each tenant, one objective and one search replace the rules of the next four entries. It still misses P4 on some loads. |
+| [Lending the gaps](lending-gaps.md) | What a bursty tenant leaves goes to borrowers in the kernel's idle class, and nobody spins beside them. |
+| [Short children](short-children.md) | A parent hears of a short child's exit at once, and the exit is recorded later. |
+| [Charging](charging.md) | On a full machine, a tenant pays for the node's work on its behalf. |
 | [Fair share](fair-share.md) | CPU is handed over by weights, and threads move only to make possible what weights cannot do. |
 | [Shrinking](shrinking.md) | Each tenant gives up machines in a fixed order, so its checkpoints can lie where it will go. |
 | [Keeping the share](keeping-the-share.md) | Why an owner fell short now and then all through a spike, cause by cause. |

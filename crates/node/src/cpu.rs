@@ -1,12 +1,13 @@
 //! Applies the governor's division of this node's CPUs to its workers.
 
 use crate::session::Session;
+use crate::spending::Spending;
 use crate::workers::Running;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::{Job, JobId, TenantId};
 use tidewater_scheduler::{Governor, Sample};
-use tidewater_worker::{Slice, host::Worker, lease_clock, set_slice};
+use tidewater_worker::{Slice, can_leave_idle_class, host::Worker, lease_clock, set_slice};
 
 /// An honest worker has held its threads back before the lease ends, and needs no signal. This
 /// spares it one if the renewal is only a little late.
@@ -37,6 +38,7 @@ impl Drop for Prompt {
 
 pub struct State {
     pub governor: Governor,
+    pub spending: Spending,
     pub next_step: Instant,
     began: Instant,
     weights: Vec<(TenantId, f64)>,
@@ -48,6 +50,8 @@ pub struct State {
     stopped: BTreeSet<u64>,
     /// Of those whose runners never wait, and so give way to any that wake.
     hungry: BTreeSet<u64>,
+    /// Of those that are in the kernel's idle class.
+    borrowing: BTreeSet<u64>,
     /// The lease has lapsed, so all of them are.
     pub fenced: bool,
 }
@@ -55,9 +59,14 @@ pub struct State {
 impl State {
     pub fn new(cpus: f64) -> Self {
         let now = Instant::now();
-        let (weights, spent, spun, stopped, hungry, fenced) = Default::default();
+        let (weights, spent, spun, stopped, hungry, borrowing, fenced) = Default::default();
+        let mut governor = Governor::new(cpus);
+        if wants_short_slices(cpus) && can_leave_idle_class() {
+            governor.allow_lending();
+        }
         Self {
-            governor: Governor::new(cpus),
+            governor,
+            spending: Spending::new(now),
             next_step: now,
             began: now,
             weights,
@@ -65,6 +74,7 @@ impl State {
             spun,
             stopped,
             hungry,
+            borrowing,
             fenced,
         }
     }
@@ -110,6 +120,10 @@ impl Session {
             return;
         }
         self.trim_mail_rooms(now);
+        self.cpu.spending.report_to(&mut self.cpu.governor, now);
+        if self.moves.has_right_of_way() {
+            self.cpu.governor.note_moves(now - self.cpu.began);
+        }
         let workers: Vec<_> = self
             .jobs
             .values()
@@ -124,9 +138,17 @@ impl Session {
         }
         let was_stopped = std::mem::take(&mut self.cpu.stopped);
         let was_hungry = std::mem::take(&mut self.cpu.hungry);
+        let was_borrowing = std::mem::take(&mut self.cpu.borrowing);
+        let hungry = decision.rates.iter().filter(|rate| rate.hungry || rate.borrows).count();
         for ((_, worker), rate) in workers.iter().zip(decision.rates) {
+            worker.process.set_contended(hungry > usize::from(rate.hungry || rate.borrows));
             self.cpu.hungry.extend(rate.hungry.then_some(worker.serial));
-            if rate.hungry != was_hungry.contains(&worker.serial)
+            self.cpu.borrowing.extend(rate.borrows.then_some(worker.serial));
+            let changes_class = rate.borrows != was_borrowing.contains(&worker.serial);
+            if changes_class {
+                worker.process.set_idle_class(rate.borrows);
+            }
+            if (changes_class || rate.hungry != was_hungry.contains(&worker.serial))
                 && wants_short_slices(self.node.spec.cpus)
             {
                 worker.process.set_slice(if rate.hungry { Slice::Usual } else { Slice::Short });

@@ -1,6 +1,7 @@
 //! Hands what arrives from other nodes and controllers to the holder or to the session.
 
 use crate::session::Session;
+use crate::spending::Work;
 use crate::streams::Opening;
 use crate::{Node, holder, link, moves};
 use std::io;
@@ -115,7 +116,11 @@ fn on_stream(node: &Node, stream: BulkStream) -> io::Result<()> {
     let (writer, mut reader) = stream.split();
     match reader.recv()? {
         Opening::Move { job, from, to } => moves::receive(node, *job, from, to, writer, reader),
-        Opening::Save { holder, keys } => holder::take_saves(node, holder, &keys, writer, reader),
+        Opening::Save { holder, tenant, keys } => {
+            let bytes = holder::take_saves(node, holder, &keys, writer, reader)?;
+            post(node, move |session| session.cpu.spending.count(tenant, Work::Checkpoint, bytes));
+            Ok(())
+        }
         Opening::Probe => link::absorb(node, writer, reader),
         Opening::Fetch(wanted) => holder::give_checkpoints(node, wanted, writer),
     }

@@ -94,23 +94,26 @@ impl Intake {
     }
 }
 
+/// Returns the bytes of pages that it took.
 pub fn take_saves(
     node: &Node,
     holder: Holder,
     keys: &[ThreadKey],
     mut writer: BulkWriter,
     mut reader: BulkReader,
-) -> io::Result<()> {
+) -> io::Result<u64> {
     let stamps = stamps(node, holder, keys);
     writer.send(&stamps)?;
     writer.flush()?;
     stamps.map_err(io::Error::other)?;
     let (mut intake, mut buffer) = (Intake::new(node.chains.clone()), chunk_buffer());
+    let mut bytes = 0;
     loop {
         let deposit = reader.recv()?;
         match &deposit {
             Deposit::Commit => break,
             Deposit::Pages(pages) => {
+                bytes += pages.bytes();
                 intake.take(&deposit, read_pages(&mut reader, pages, &mut buffer)?)
             }
             _ => intake.take(&deposit, &[]),
@@ -120,7 +123,7 @@ pub fn take_saves(
     let committed = intake.commit();
     reach(Step::HolderSynced);
     writer.send(&committed)?;
-    writer.finish()
+    writer.finish().map(|()| bytes)
 }
 
 /// The thread's checkpoint on this disk, if it is whole as far as is known and `is_it` agrees.

@@ -52,6 +52,7 @@ mod resident;
 mod restore;
 mod saves;
 mod session;
+mod spending;
 mod streams;
 mod sync;
 mod tending;

@@ -7,6 +7,7 @@
 use crate::controllers::RETRY;
 use crate::resident::Resident;
 use crate::session::Session;
+use crate::spending::Work;
 use crate::vigil::Vigil;
 use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
@@ -58,6 +59,7 @@ impl Session {
     pub fn route(&mut self, job: JobId, packets: Vec<Packet>, via: Option<Via>) {
         if !packets.is_empty() {
             self.mail.vigil.note_mail(Instant::now());
+            self.count_work(job, Work::Mail, packets.iter().map(weight).sum::<usize>() as u64);
         }
         let mut local = Vec::new();
         let mut remote: BTreeMap<(NodeId, u8), Vec<Packet>> = BTreeMap::new();

@@ -16,6 +16,10 @@ use tidewater_protocol::wire::worker::{Command, Need};
 /// Leased ahead of need, so that most requests cost no round trip.
 const AHEAD_BYTES: u64 = 64 << 20;
 const AHEAD_THREADS: u64 = 64;
+/// Beyond this many exits that are yet to be recorded, parents wait for the directory.
+const MOST_JOINED: usize = 256;
+/// Nobody waits for such exits, so they are saved and recorded in batches, this far apart.
+const JOINED_BATCH: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
 /// If no room has been made by then, none can be.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -30,6 +34,10 @@ pub struct State {
     cramped: BTreeMap<ThreadKey, u64>,
     pub charged_bytes: u64,
     children: u64,
+    /// Threads whose parents have heard of exits that the directory does not have yet.
+    joined: BTreeSet<ThreadKey>,
+    /// When the latest of them are to be saved.
+    save_joined_at: Option<Instant>,
 }
 
 impl State {
@@ -144,6 +152,32 @@ impl Session {
     pub fn hand_over_quota(&mut self, key: ThreadKey) {
         let amount = std::mem::take(&mut self.thread(key).quota);
         self.purse(key).hand_over(amount);
+    }
+
+    /// Whether a child's parent may hear of its exit before the directory does, and notes it if so.
+    ///
+    /// Only a tenant that is far from its quota has threads to spare here. Should it come near, a
+    /// refusal waits for a recall of those, and the recall for this exit to be recorded.
+    pub fn allow_early_join(&mut self, key: ThreadKey) -> bool {
+        let is_allowed =
+            self.purse(key).spare().threads > 0 && self.quota.joined.len() < MOST_JOINED;
+        if is_allowed && self.quota.joined.insert(key) {
+            let now = Instant::now();
+            self.quota.save_joined_at.take_if(|at| *at <= now);
+            let at = *self.quota.save_joined_at.get_or_insert(now + JOINED_BATCH);
+            self.thread(key).copy.not_before = Some(at);
+            self.stir_at(key, at);
+        }
+        is_allowed
+    }
+
+    pub fn tenants_freeing_quota(&mut self) -> Vec<TenantId> {
+        self.quota.joined.retain(|key| {
+            let entry = self.threads.get(key).and_then(|thread| thread.entry.as_ref());
+            entry.is_some_and(|entry| !entry.exited)
+        });
+        let tenants = self.quota.joined.iter().map(|key| self.jobs[&key.job].job.tenant);
+        Vec::from_iter(BTreeSet::from_iter(tenants))
     }
 
     /// Gives back what the tenant's threads are not using.

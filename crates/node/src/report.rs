@@ -30,6 +30,7 @@ impl Session {
             jobs: loads.into_iter().chain(left).collect(),
             cpu_used: self.cpu_used(),
             cpu_spun: self.cpu_spun(),
+            cpu_charged: self.cpu.governor.charged(),
             memory_bytes: self.used_bytes(),
             undelivered: self.cpu.governor.undelivered(),
             memory_wanted_bytes: self
@@ -69,6 +70,7 @@ impl Session {
         };
         let (mut warm, mut exposed) = (BTreeMap::new(), 0);
         let thread_cpus = hosted.thread_cpus();
+        let is_charged = self.cpu.governor.is_charged(hosted.job.tenant);
         for key in hosted.threads.iter().map(|&thread| ThreadKey { job, thread }) {
             let thread = &self.threads[&key];
             exposed += u64::from(thread.is_exposed());
@@ -80,7 +82,9 @@ impl Session {
             // Otherwise a job that is slow to start would seem to have come and gone.
             let unborn = !thread.copy.started
                 && thread.entry.as_ref().is_some_and(|it| it.holders.is_empty());
-            load.runnable += f64::from(unborn);
+            // A thread that waits for work which its tenant pays for wants CPU, if not in its worker.
+            let is_served = is_charged && thread.copy.saving.is_awaited();
+            load.runnable += f64::from(unborn || is_served);
             load.unsaved_for = load.unsaved_for.max(thread.copy.saving.age().unwrap_or_default());
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
             load.memory_bytes += thread.copy.charge_bytes;

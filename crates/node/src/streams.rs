@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::time::Duration;
-use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, ThreadId, ThreadKey};
+use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Save, Stamp};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Seat};
@@ -18,7 +18,7 @@ pub enum Opening {
     /// [`Shipment`]s follow, and [`Receipt`]s come back.
     Move { job: Box<Job>, from: NodeId, to: Seat },
     /// Answered by each chain's stamp, as `Result<Vec<Option<Stamp>>, Refusal>`. [`Deposit`]s follow.
-    Save { holder: Holder, keys: Vec<ThreadKey> },
+    Save { holder: Holder, tenant: TenantId, keys: Vec<ThreadKey> },
     /// Each is answered by an `Option<Head>`. A large record's parts follow as `Option<Bytes>`, and an
     /// empty one ends them. Then comes `true` and the bytes for each chunk of its pages. A `None` or a
     /// `false` means that the checkpoint is corrupt, and ends it.

@@ -57,6 +57,7 @@ impl Session {
             ops: std::mem::take(&mut self.sync.ops),
             leased: self.quota.leased(),
             wants,
+            freeing: self.tenants_freeing_quota(),
         });
         let (node, handle) = (self.node.clone(), self.handle.clone());
         tokio::spawn(async move {

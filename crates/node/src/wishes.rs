@@ -5,13 +5,17 @@
 //! is settled, and they go out again after each new epoch.
 
 use crate::output::Backlog;
+use crate::resident::Resident;
 use crate::session::Session;
 use std::mem::replace;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
 use tidewater_protocol::entry::{Entry, Files, Op};
 use tidewater_protocol::job_recovery::Agent;
 use tidewater_protocol::wire::worker::{Command, Need};
+
+/// For a child that has run longer than this, the wait for the directory is a small part of its life.
+const SHORT_REPLAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Wishes {
@@ -28,7 +32,7 @@ pub struct Wishes {
     pub exit: Option<Exit>,
     /// A confirmed checkpoint holds the thread as it was after its exit.
     pub exit_saved: bool,
-    /// The worker has been told that the exit is recorded, since it last spoke of the exit.
+    /// The worker has been told to let the parent know, since it last spoke of the exit.
     pub exit_told: bool,
     pub drained: bool,
     /// The worker has been told to stop the thread, and has delivered its files.
@@ -88,6 +92,15 @@ impl Wishes {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
         self.agent.repeat();
         (self.restored_sent, self.files_sent, self.stopped_sent) = (false, false, false);
+    }
+}
+
+impl Resident {
+    /// Whether it is a child that a crash could bring back, after its exit, at next to no cost.
+    fn is_cheap_to_repeat(&self) -> bool {
+        self.entry().parent.is_some()
+            && self.entry().files == Files::None
+            && self.copy.saving.age().is_some_and(|age| age < SHORT_REPLAY)
     }
 }
 
@@ -235,8 +248,12 @@ impl Session {
                 ops.push(Op::Retire);
             }
         }
-        if recorded && wishes.exit.is_some() && !replace(&mut wishes.exit_told, true) {
-            self.command(key, Command::ExitRecorded);
+        let is_untold = wishes.exit.is_some() && !wishes.exit_told;
+        if is_untold
+            && (recorded || self.thread(key).is_cheap_to_repeat() && self.allow_early_join(key))
+        {
+            self.thread(key).copy.wishes.exit_told = true;
+            self.command(key, Command::TellParent);
         }
         ops.into_iter().for_each(|op| self.petition_now(key, op));
     }

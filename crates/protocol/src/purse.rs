@@ -20,6 +20,10 @@ impl Purse {
         self.used
     }
 
+    pub fn spare(&self) -> Amount {
+        self.spare
+    }
+
     pub fn deposit(&mut self, granted: Amount) {
         self.spare += granted;
     }

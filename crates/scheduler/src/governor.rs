@@ -7,12 +7,16 @@
 //! before the next step is paid back in the following ones, so the node keeps to its CPUs.
 
 mod capacity;
+mod charges;
+mod lending;
 mod turning;
 
-use crate::parameters::{TOLERANCE, smooth};
+use crate::parameters::{self, READING_S, TOLERANCE, ratio, smooth};
 use crate::{Claim, MaxMin};
 use capacity::Capacity;
 pub use capacity::Headroom;
+use charges::Charges;
+use lending::Loan;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -98,12 +102,18 @@ pub struct Rate {
     pub stop: bool,
     /// It has long had more threads to run than CPUs to run them on.
     pub hungry: bool,
+    /// Part of its rate is borrowed, so it must run in the kernel's idle class.
+    pub borrows: bool,
 }
 
 #[derive(Debug)]
 pub struct Governor {
     cpus: f64,
     capacity: Capacity,
+    charges: Charges,
+    undelivered: f64,
+    /// Until when the capacity may be low only because threads have been moving.
+    moving_until: Duration,
     weights: BTreeMap<TenantId, f64>,
     ceilings: BTreeMap<TenantId, f64>,
     ceilings_until: Duration,
@@ -112,6 +122,9 @@ pub struct Governor {
     /// CPU seconds that the node has left unused while workers waited. Negative when overdrawn.
     balance_s: f64,
     anyone_waiting: bool,
+    may_lend: bool,
+    /// The CPUs that have lately been set aside for workers and not used by them.
+    gaps: f64,
 }
 
 #[derive(Debug)]
@@ -130,6 +143,9 @@ struct Worker {
     mean_used: f64,
     mean_rate: f64,
     turning: Turning,
+    loan: Loan,
+    /// How often its threads have lately stopped to wait for one another.
+    waits_per_s: f64,
     idle_s: f64,
     /// For how long it has had more threads to run than CPUs to run them on.
     saturated_s: f64,
@@ -144,6 +160,9 @@ impl Governor {
         Self {
             cpus,
             capacity: Capacity::new(cpus),
+            charges: Charges::default(),
+            undelivered: 0.0,
+            moving_until: Duration::ZERO,
             weights: BTreeMap::new(),
             ceilings: BTreeMap::new(),
             ceilings_until: Duration::ZERO,
@@ -151,7 +170,14 @@ impl Governor {
             stepped_at: Duration::ZERO,
             balance_s: 0.0,
             anyone_waiting: false,
+            may_lend: false,
+            gaps: 0.0,
         }
+    }
+
+    /// Says that the node can put workers into the kernel's idle class, and take them out again.
+    pub fn allow_lending(&mut self) {
+        self.may_lend = true;
     }
 
     /// Replaces the weights. A tenant that is not listed counts as much as the heaviest that is.
@@ -175,9 +201,35 @@ impl Governor {
         now.saturating_sub(self.workers.get(&job).map_or(now, |worker| worker.turning.turned_at))
     }
 
-    /// The part of the CPUs that the node offers which its machine does not deliver.
+    /// The part of the CPUs that the node offers which its machine does not deliver, and which
+    /// no tenant is charged for.
     pub fn undelivered(&self) -> f64 {
-        self.capacity.undelivered()
+        self.undelivered
+    }
+
+    /// Says that threads are moving. The CPU that this takes is hardly reported, since it will soon
+    /// be back. The planner would take the node for a slow one, and answer with more moves.
+    pub fn note_moves(&mut self, now: Duration) {
+        self.moving_until = now + Duration::from_secs_f64(2.0 * READING_S);
+    }
+
+    /// Says how many CPU seconds the node itself has spent for each tenant, in the time since it last said.
+    pub fn note_spending(&mut self, elapsed: Duration, spent_s: &BTreeMap<TenantId, f64>) {
+        self.charges.note_spending(elapsed.as_secs_f64(), spent_s);
+    }
+
+    /// How much of the node's own CPU time has been taken out of each tenant's share.
+    pub fn charged(&self) -> Vec<(TenantId, Duration)> {
+        self.charges.totals()
+    }
+
+    pub fn is_charged(&self, tenant: TenantId) -> bool {
+        self.charges.cpus(tenant) > 0.0
+    }
+
+    /// Whether the node's work for the tenant takes nearly all of its share.
+    pub fn is_overspent(&self, tenant: TenantId) -> bool {
+        self.charges.is_exhausted(tenant)
     }
 
     /// Says that workers may not run now, so what they leave unused is no sign of a slow machine.
@@ -198,6 +250,14 @@ impl Governor {
         let due: f64 = self.workers.values().map(|worker| worker.demand().min(worker.rate)).sum();
         self.capacity.observe(now, (due.min(self.cpus) * elapsed_s, used_s), read_headroom);
         self.cpus = self.capacity.cpus();
+        let is_here = |tenant| samples.iter().any(|sample| sample.tenant == tenant);
+        self.charges.assess(elapsed_s, &self.capacity, is_here);
+        let undelivered = self.capacity.undelivered(self.charges.all_cpus());
+        if now < self.moving_until && undelivered > self.undelivered {
+            smooth(&mut self.undelivered, undelivered, elapsed_s, parameters::MEMORY_S);
+        } else {
+            self.undelivered = undelivered;
+        }
         if now >= self.ceilings_until {
             self.ceilings.clear();
         }
@@ -209,6 +269,7 @@ impl Governor {
         let budget = (self.cpus + self.balance_s / SETTLE_S)
             .clamp(LEAST_BUDGET * self.cpus, most * self.cpus);
         let changed = self.divide(budget);
+        self.lend(now, elapsed_s, (self.cpus / budget).min(1.0));
 
         let workers = || self.workers.values();
         let is_held = |worker: &Worker| self.ceilings.contains_key(&worker.last.tenant);
@@ -225,7 +286,13 @@ impl Governor {
         let rate = |sample: &Sample| {
             let worker = &self.workers[&sample.job];
             let (stop, hungry) = (worker.stopped_at.is_some(), worker.saturated_s > SATURATED_S);
-            Rate { job: sample.job, cpus: worker.rate, stop, hungry }
+            Rate {
+                job: sample.job,
+                cpus: worker.rate,
+                stop,
+                hungry,
+                borrows: worker.loan.is_borrowing,
+            }
         };
         Decision { rates: samples.iter().map(rate).collect(), next_step }
     }
@@ -263,29 +330,65 @@ impl Governor {
         let mut tenants: BTreeMap<TenantId, (Claim, Vec<&mut Worker>)> = BTreeMap::new();
         for worker in self.workers.values_mut() {
             let weight = self.weights.get(&worker.last.tenant).copied().unwrap_or(unlisted);
-            let (claim, workers) = tenants
-                .entry(worker.last.tenant)
-                .or_insert((Claim { weight, demand: 0.0 }, Vec::new()));
+            let (claim, workers) = tenants.entry(worker.last.tenant).or_insert((
+                Claim { weight, demand: self.charges.cpus(worker.last.tenant) },
+                Vec::new(),
+            ));
             claim.demand = (claim.demand + worker.demand()).min(ceiling(worker.last.tenant));
             workers.push(worker);
         }
-        let node = MaxMin::new(budget, tenants.values().map(|(claim, _)| *claim));
+        let charged: f64 = tenants.keys().map(|&tenant| self.charges.cpus(tenant)).sum();
+        let node = MaxMin::new(budget + charged, tenants.values().map(|(claim, _)| *claim));
         let job_claim = |nth: usize, worker: &Worker| {
             let threads = worker.runnable.clamp(1.0, MOST_JOB_WEIGHT);
             Claim { weight: threads * STAGGER[nth % STAGGER.len()], demand: worker.demand() }
         };
         let mut changed = false;
         for (tenant, (claim, workers)) in tenants {
-            let cpus = node.potential(claim).min(ceiling(tenant));
+            let cpus = self.charges.deduct(tenant, node.potential(claim).min(ceiling(tenant)));
             let jobs =
                 MaxMin::new(cpus, workers.iter().enumerate().map(|(nth, it)| job_claim(nth, it)));
             for (nth, worker) in workers.into_iter().enumerate() {
                 let rate = jobs.potential(job_claim(nth, worker)).min(budget);
-                changed |= (rate - worker.rate).abs() > 0.1 * self.cpus;
+                changed |= (rate - worker.loan.own_cpus).abs() > 0.1 * self.cpus;
                 worker.rate = rate;
             }
         }
         changed
+    }
+
+    /// Adds the gaps that bursty workers leave to the rates of those that only compute.
+    /// `firm_part` is the part of the rates that is not credit.
+    fn lend(&mut self, now: Duration, elapsed_s: f64, firm_part: f64) {
+        let gap = |worker: &Worker| (worker.demand().min(worker.rate) - worker.mean_used).max(0.0);
+        let gaps: f64 = self.workers.values().filter(|it| !it.only_computes()).map(gap).sum();
+        smooth(&mut self.gaps, gaps, elapsed_s, READING_S / 2.0);
+        // A move waits for the runner of its thread, which must not be kept from a core then.
+        let is_lending =
+            self.may_lend && self.gaps > TOLERANCE / 4.0 * self.cpus && now >= self.moving_until;
+        let wants = |worker: &Worker| {
+            let tenant = worker.last.tenant;
+            let is_held = self.ceilings.contains_key(&tenant) || self.charges.cpus(tenant) > 0.0;
+            is_lending && worker.only_computes() && worker.runnable > worker.rate && !is_held
+        };
+        let all: f64 = self.workers.values().filter(|it| wants(it)).map(|it| it.rate).sum();
+        let mut tenants = BTreeMap::<TenantId, f64>::new();
+        self.workers.values().for_each(|it| *tenants.entry(it.last.tenant).or_default() += it.rate);
+        let weight = |tenant| self.weights.get(&tenant).copied().unwrap_or(f64::MAX / 1e9);
+        let weights: f64 = tenants.keys().map(|&tenant| weight(tenant)).sum();
+        let bursty = self.workers.values().filter(|it| !it.only_computes());
+        let bursts: f64 = bursty.map(|worker| worker.mean_used).sum();
+        for worker in self.workers.values_mut() {
+            let (tenant, part) = (worker.last.tenant, ratio(worker.rate, all));
+            // What it has beyond its weight's worth is borrowed too, and the bursts may take as much
+            // of that as they use themselves.
+            let by_weight =
+                self.cpus * weight(tenant) / weights * ratio(worker.rate, tenants[&tenant]);
+            let firm = firm_part * worker.rate;
+            let due = by_weight.max(firm - part * bursts).min(firm);
+            let gaps = wants(worker).then_some(part * gaps);
+            worker.rate = worker.loan.rate(worker.rate, due, gaps);
+        }
     }
 }
 
@@ -303,6 +406,8 @@ impl Worker {
             mean_used: 0.0,
             mean_rate: 0.0,
             turning: Turning::new(now),
+            loan: Loan::default(),
+            waits_per_s: 0.0,
             idle_s: 0.0,
             saturated_s: SATURATED_S,
             overrun_s: 0.0,
@@ -322,7 +427,12 @@ impl Worker {
         }
     }
 
-    /// The same over a longer time, for the planner. Threads that queue only for moments, and leave
+    /// Whether it always has threads to run, and nobody waits for them.
+    fn only_computes(&self) -> bool {
+        self.backlog_s > SATURATED_S && self.waits_per_s < 10.0 * self.mean_used
+    }
+
+    /// Its demand over a longer time, for the planner. Threads that queue only for moments, and leave
     /// most of their rate unused, would do nothing with more.
     fn lasting_demand(&self) -> f64 {
         if self.idle_s >= ASLEEP_S {
@@ -357,6 +467,9 @@ impl Worker {
         self.backlog_s = if self.backlogged { self.backlog_s + elapsed_s } else { 0.0 };
         self.mean_used += blend * (used - self.mean_used);
         self.mean_rate += blend * (self.rate - self.mean_rate);
+        self.loan.observe(elapsed_s, used_s);
+        let waits_per_s = sample.waits.saturating_sub(self.last.waits) as f64 / elapsed_s;
+        smooth(&mut self.waits_per_s, waits_per_s, elapsed_s, SATURATED_S);
         self.turning.observe(now, elapsed_s, sample.runnable_now);
         // A lasting backlog is believed at once, so that an owner who returns is not kept waiting.
         self.runnable = self.runnable.max((throughout as f64).min(runnable_s / elapsed_s));

@@ -462,13 +462,16 @@ impl World {
         );
         ops.extend(wishes.exit.as_ref().filter(|exit| exit.status == 0).map(|_| Op::Finish));
         ops.extend(wishes.drained.then_some(Op::Retire));
-        let (chunks, serial, exited) = (wishes.output.clone(), copy.writes.serial, entry.exited);
+        // Real nodes let the parents of some children know before the directory does.
+        let is_early = wishes.exit.is_some() && entry.parent.is_some() && thread.0 % 2 == 1;
+        let (chunks, serial) = (wishes.output.clone(), copy.writes.serial);
+        let exited = entry.exited || is_early;
         ops.into_iter().for_each(|op| self.session(at).petition(thread, (epoch, op)));
         if recorded > 0 {
             self.command(at, thread, Command::Spawned(spawned));
         }
         if exited {
-            self.command(at, thread, Command::ExitRecorded);
+            self.command(at, thread, Command::TellParent);
         }
         if chunks.is_empty() {
             return;

@@ -9,7 +9,7 @@ use crate::thread_times::ThreadTimes;
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{MapFlags, ProtFlags};
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*, fence};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::{io, ops::Deref, ptr, time::Duration};
 
 #[repr(C)]
@@ -22,6 +22,8 @@ pub struct Fields {
     pub machine: AtomicU64,
     rate_bits: AtomicU64,
     mail_room_bytes: AtomicU64,
+    /// Another worker would use any CPU that this one leaves.
+    pub is_contended: AtomicBool,
     /// Counts changes of the limits. Runners that are held back sleep on it.
     pub changes: AtomicU32,
     /// Odd while the next three fields are being changed.

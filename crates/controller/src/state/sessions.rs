@@ -107,6 +107,7 @@ impl State {
         for job in BTreeSet::from_iter(spawns.map(|(key, ..)| key.job)) {
             self.check_births(job);
         }
+        self.ledger.set_freeing(seat.session, &sync.freeing);
         let grants = self.ledger.sync(seat.session, &sync.leased, &sync.wants, self.now);
         // A child that is placed on its parent's node is then in this very reply.
         self.place_and_plan();

@@ -189,7 +189,7 @@ impl Rig {
         wants: Vec<Want>,
     ) -> Synced {
         let sequence = self.sequence.fetch_add(1, Relaxed);
-        let sync = Sync { seat, sequence, everything: false, ops, leased, wants };
+        let sync = Sync { seat, sequence, everything: false, ops, leased, wants, freeing: vec![] };
         match self.call(Request::Ask(Question::Sync(sync))) {
             Reply::Sync(synced) => synced,
             other => panic!("{other:?}"),

@@ -4,6 +4,7 @@ use super::ARRIVALS_KEPT;
 use super::receive::Receipts;
 use crate::errand::{Errand, Kind, Waiting};
 use crate::session::Session;
+use crate::spending::Work;
 use crate::streams::{Offer, Receipt, Release};
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -148,6 +149,8 @@ impl Session {
         } = release;
         if effects.is_planned {
             self.count_planned_move(key.job);
+        } else {
+            self.count_work(key.job, Work::Move, sent_bytes);
         }
         self.bring_charge(key, effects.charge_bytes, effects.tickets);
         let (here, may_retreat) = (self.seat.node, !self.hosted(key.job).retreat.is_empty());

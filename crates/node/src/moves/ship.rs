@@ -5,6 +5,7 @@ use super::send::{Berth, Halt, Lane};
 use super::turns::{Turn, Way};
 use crate::errand::{CHUNK_BYTES, Errand};
 use crate::session::Session;
+use crate::spending::Work;
 use crate::streams::{Release, Shipment};
 use bytes::Bytes;
 use std::io;
@@ -175,7 +176,11 @@ impl Lane<'_> {
                 session.dispatcher().on_warm_move(key.job, bytes, sent_bytes);
             }
             session.counters.bytes_moved += sent_bytes;
-            session.release(key, is_lending)
+            let effects = session.release(key, is_lending);
+            if !effects.is_planned {
+                session.count_work(key.job, Work::Move, sent_bytes);
+            }
+            effects
         })?;
         transfer.is_lending = is_lending;
         reach(CrashPoint::Released);

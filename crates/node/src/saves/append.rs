@@ -3,6 +3,7 @@
 
 use crate::errand::Tracker;
 use crate::session::Session;
+use crate::spending::Work;
 use crate::{Node, holder};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -33,6 +34,8 @@ impl Session {
             _ => None,
         };
         let Some(holders) = holders else { return };
+        let bytes = self.thread(key).copy.keeper.unconfirmed_bytes();
+        self.count_work(key.job, Work::Append, bytes as u64);
         let thread = self.thread(key);
         let append = thread.copy.keeper.begin_append(thread.custody.epoch(), &holders);
         let ticket = Ticket(Arc::downgrade(&thread.copy.tracker));

@@ -15,6 +15,7 @@ pub use billets::Billets;
 use crate::errand::Kind;
 use crate::resident::{LocalCopy, Resident};
 use crate::session::Session;
+use crate::spending::Work;
 use line::Line;
 use rest::Rest;
 use std::collections::BTreeMap;
@@ -92,6 +93,11 @@ impl Schedule {
 
     pub fn wanted(&self) -> Option<bool> {
         self.wanted
+    }
+
+    /// Whether the thread is blocked until there is a checkpoint.
+    pub fn is_awaited(&self) -> bool {
+        self.wanted.max(self.captured.and_then(|captured| captured.wanted)) == Some(true)
     }
 
     pub fn want(&mut self, urgent: bool) {
@@ -180,11 +186,15 @@ impl Session {
     }
 
     pub fn schedule_writes(&mut self, key: ThreadKey, now: Instant) {
+        let is_overspent = self.is_overspent(key.job);
         let thread = self.threads.get_mut(&key).expect("the thread is resident");
         if !thread.copy.may_write() {
             return;
         }
-        if thread.is_free_to_save()
+        // A copy that has been lost is replaced whatever it costs.
+        if is_overspent && thread.copy.saving.wanted.is_some() && !thread.copy.keeper.must_save() {
+            self.stir_at(key, now + RETRY);
+        } else if thread.is_free_to_save()
             && let Some(urgency) = thread.copy.saving.wanted.map(usize::from)
             && !std::mem::replace(&mut thread.copy.saving.queued[urgency], true)
         {
@@ -300,6 +310,7 @@ impl Session {
             handle.post(move |session| {
                 session.saves.lines[urgency].end(tenant, Instant::now());
                 session.counters.bytes_replicated += outcome.sent_bytes;
+                session.count_work(job, Work::Checkpoint, outcome.written_bytes);
                 session.saves.rest.note(Instant::now(), !outcome.at_fault.is_empty());
                 outcome.at_fault.into_iter().for_each(|node| session.shun(node));
             });

@@ -36,6 +36,8 @@ pub struct Outcome {
     /// Holders that could not be reached, or whose disks failed.
     pub at_fault: Vec<NodeId>,
     pub sent_bytes: u64,
+    /// Counted once for each holder, this node too.
+    pub written_bytes: u64,
 }
 
 enum Sink {
@@ -58,6 +60,7 @@ struct Crew {
     sinks: Vec<(NodeId, Sink)>,
     hurry: Hurry,
     sent_bytes: u64,
+    written_bytes: u64,
 }
 
 pub fn write(
@@ -67,9 +70,13 @@ pub fn write(
     holders: &[(Holder, Option<String>)],
     batch: &[(Errand, Save)],
 ) -> Outcome {
-    let mut crew = Crew { sinks: Vec::new(), hurry, sent_bytes: 0 };
-    let mut outcome =
-        Outcome { fates: vec![Fate::Failed; batch.len()], at_fault: Vec::new(), sent_bytes: 0 };
+    let mut crew = Crew { sinks: Vec::new(), hurry, sent_bytes: 0, written_bytes: 0 };
+    let mut outcome = Outcome {
+        fates: vec![Fate::Failed; batch.len()],
+        at_fault: Vec::new(),
+        sent_bytes: 0,
+        written_bytes: 0,
+    };
     match crew.run(node, flow, holders, batch) {
         Ok(answers) => {
             reach(Step::Synced);
@@ -99,7 +106,7 @@ pub fn write(
             outcome.at_fault.push(holder);
         }
     }
-    outcome.sent_bytes = crew.sent_bytes;
+    (outcome.sent_bytes, outcome.written_bytes) = (crew.sent_bytes, crew.written_bytes);
     outcome
 }
 
@@ -214,6 +221,7 @@ impl Crew {
     }
 
     fn deposit(&mut self, deposit: &Deposit, bytes: &[u8]) -> Result<(), Halt> {
+        self.written_bytes += (bytes.len() * self.sinks.len()) as u64;
         for (holder, sink) in &mut self.sinks {
             match sink {
                 Sink::Here(intake) => intake.take(deposit, bytes),
@@ -246,7 +254,7 @@ fn open(
         None => (Sink::Here(Intake::new(node.chains.clone())), holder::stamps(node, holder, keys)),
         Some(address) => {
             let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
-            writer.send(&Opening::Save { holder, keys: keys.to_vec() })?;
+            writer.send(&Opening::Save { holder, tenant: flow.tenant, keys: keys.to_vec() })?;
             writer.flush()?;
             let stamps = reader.recv()?;
             (Sink::There(writer, reader), stamps)

@@ -134,6 +134,11 @@ impl Ledger {
         self.start_recall();
     }
 
+    /// Notes whose quota the session is about to free. No recall of theirs is complete until it has.
+    pub fn set_freeing(&mut self, session: SessionId, tenants: &[TenantId]) {
+        self.recall.set_freeing(session, tenants);
+    }
+
     /// Takes a session's word for what it holds, then answers its wants. Call
     /// [`Ledger::set_job`] first for the jobs that the same request changed.
     pub fn sync(

@@ -23,6 +23,8 @@ enum Step {
     Untold,
     Told,
     Heard,
+    /// It has heard, and is about to free more. It reports again when it does.
+    Freeing,
 }
 
 impl Recall {
@@ -49,11 +51,18 @@ impl Recall {
     /// The tenants to name in the reply to this heartbeat.
     pub fn heartbeat(&mut self, session: SessionId) -> Vec<TenantId> {
         let Some(step) = self.awaited.get_mut(&session) else { return Vec::new() };
-        if *step != Step::Heard {
+        if matches!(step, Step::Untold | Step::Told) {
             self.pokes.insert(session);
         }
         *step = if *step == Step::Untold { Step::Told } else { Step::Heard };
         self.tenants.iter().copied().collect()
+    }
+
+    pub fn set_freeing(&mut self, session: SessionId, tenants: &[TenantId]) {
+        if let Some(step @ (Step::Heard | Step::Freeing)) = self.awaited.get_mut(&session) {
+            let is_freeing = tenants.iter().any(|tenant| self.tenants.contains(tenant));
+            *step = if is_freeing { Step::Freeing } else { Step::Heard };
+        }
     }
 
     pub fn reported(&mut self, session: SessionId) {

@@ -52,6 +52,25 @@ fn a_job_past_quota_is_refused_with_the_numbers_and_fits_once_another_has_ended(
 }
 
 #[test]
+fn nobody_is_refused_the_quota_of_a_child_that_has_been_joined() {
+    let mut ledger = ledger();
+    ledger.admit(JobId(1), TENANT, 2, 300, NOW);
+    ask(&mut ledger, A, 0, 100);
+    assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
+    for _ in 0..5 {
+        ledger.heartbeat(A);
+        ledger.set_freeing(A, &[TENANT]);
+        ledger.sync(A, &[], &[], NOW);
+        assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
+    }
+    ledger.set_job(JobId(1), TENANT, Amount { threads: 1, bytes: 300 }, 0);
+    ledger.set_freeing(A, &[OTHER]);
+    ledger.sync(A, &[], &[], NOW);
+    assert!(refusal(ask(&mut ledger, B, 0, 800)).contains("--max-memory"));
+    assert!(matches!(ask(&mut ledger, B, 0, 500), Grant::Granted(_)));
+}
+
+#[test]
 fn unused_quota_is_recalled_before_anyone_is_refused() {
     for (kept, fits) in [(100, true), (700, false)] {
         let mut ledger = ledger();

@@ -5,8 +5,9 @@
 //! ```
 //!
 //! A parent hears of the exit only after the output is stored, so what it prints after a join
-//! comes after all that the child printed. It also hears only after the directory has recorded the
-//! exit, so the child's quota is free when a join returns, and no crash can bring the child back.
+//! comes after all that the child printed. It also hears only when the node says so, which sees to
+//! it that the child's quota can be used again. A crash may still bring the child back after that,
+//! and it then repeats what it did, like any restored thread.
 
 use super::post::Key;
 use super::{Effects, ThreadIo};

@@ -73,6 +73,8 @@ pub const DEPENDENCE_RECEIVES: u64 = 8;
 
 /// A spawn blocks while the directory lacks this many of the thread's children.
 pub const UNRECORDED_CHILDREN: usize = 1024;
+/// The longest that a child waits for its parent to spawn others, unless the parent blocks first.
+pub const GATHER_CHILDREN: Duration = Duration::from_micros(700);
 
 /// A delay that doubles with each try.
 #[derive(Clone, Copy)]

@@ -79,6 +79,9 @@ pub struct ThreadIo {
     /// The directory knows that the thread has files.
     files_recorded: bool,
     children: Children,
+    /// Until when its log waits for more children, so that one write and one commit cover them all.
+    #[serde(skip)]
+    gather_until: Option<Duration>,
     saves: Saves,
     /// Set if the thread's job recovers as a whole, or one of its ranks has ever voted for that.
     coupling: Option<Coupling>,
@@ -179,6 +182,7 @@ impl ThreadIo {
             output: Output::default(),
             files_recorded: false,
             children: Children::default(),
+            gather_until: None,
             saves: Saves::default(),
             coupling: None,
             dependence: Dependence::default(),
@@ -295,7 +299,7 @@ impl ThreadIo {
                 (Command::Cut(cut), _) => {
                     io.coupling.iter_mut().for_each(|it| it.set_next_cut(cut))
                 }
-                (Command::ExitRecorded, _) => io.tell_parent_of_exit(fx),
+                (Command::TellParent, _) => io.tell_parent_of_exit(fx),
                 (Command::FilesRecorded, Some(Need::Files)) => {
                     (io.need, io.files_recorded, fx.wake) = (None, true, true);
                 }
@@ -393,6 +397,7 @@ impl ThreadIo {
         [outbox, inbox, round, self.output.timer(), self.saves.timer(), wait, self.resend_at]
             .into_iter()
             .flatten()
+            .chain(self.gather_until)
             .min()
             .filter(|_| !self.life.is_silent())
     }
@@ -449,7 +454,11 @@ impl ThreadIo {
             self.flush_output(fx);
             self.advance_exit(fx);
             self.report_to_job(fx);
-            self.log.flush(&mut fx.events);
+            let is_spawning = self.wait.is_none() && !self.children.is_full();
+            self.gather_until.take_if(|until| !is_spawning || *until <= fx.now);
+            if self.gather_until.is_none() {
+                self.log.flush(&mut fx.events);
+            }
         }
         if self.life == Life::Broken {
             fx.packets.truncate(first_packet);

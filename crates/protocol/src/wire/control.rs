@@ -104,6 +104,8 @@ pub struct Report {
     pub cpu_used: Vec<(TenantId, Duration)>,
     /// The part of that which workers say they spent spinning while their threads waited for mail.
     pub cpu_spun: Vec<(TenantId, Duration)>,
+    /// The node's own CPU time that it has taken out of each tenant's share, beyond `cpu_used`.
+    pub cpu_charged: Vec<(TenantId, Duration)>,
     /// The part of the CPUs that it offers which its machine has been measured not to deliver.
     pub undelivered: f64,
     /// Charged to threads here, or reserved for ones on their way.
@@ -273,6 +275,9 @@ pub struct Sync {
     /// It may have grown without a grant, since a thread brings its charge along.
     pub leased: Vec<(TenantId, Amount)>,
     pub wants: Vec<Want>,
+    /// Some threads here have been joined, and the directory does not have their exits yet. Their
+    /// quota is about to be free, so this request does not answer a recall of these tenants' quota.
+    pub freeing: Vec<TenantId>,
 }
 
 /// Asks for more quota: at least `need`, and up to `extra` more if there is plenty.

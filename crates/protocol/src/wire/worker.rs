@@ -112,8 +112,8 @@ pub enum Command {
     NextPart,
     /// The rest of the latest capture is not wanted.
     DropCapture,
-    /// Answers `Exited`: the directory has the exit, so the thread no longer counts against quota.
-    ExitRecorded,
+    /// Answers `Exited`: no request will be refused for the quota that the thread held.
+    TellParent,
     /// Answers `Need::Files`.
     FilesRecorded,
     /// The job has failed or been cancelled, so the thread never runs again. With `deliver`, it sends

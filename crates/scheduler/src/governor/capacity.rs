@@ -43,13 +43,18 @@ impl Capacity {
         self.cpus
     }
 
-    /// The part of what the node offers that it does not deliver.
-    pub fn undelivered(&self) -> f64 {
-        1.0 - self.cpus / self.offered_cpus
+    /// The CPUs that the node offers and its workers cannot have.
+    pub fn lost_cpus(&self) -> f64 {
+        (self.offered_cpus - self.cpus).max(0.0)
+    }
+
+    /// The same, less those that are accounted for, as a part of what it offers.
+    pub fn undelivered(&self, accounted_cpus: f64) -> f64 {
+        (self.lost_cpus() - accounted_cpus).max(0.0) / self.offered_cpus
     }
 
     pub fn is_limited(&self) -> bool {
-        self.undelivered() > MARGIN
+        self.undelivered(0.0) > MARGIN
     }
 
     /// Forgets the time since the last reading, in which the node or its workers were stopped.
@@ -80,8 +85,9 @@ impl Capacity {
             let idle_s = after.idle_time.saturating_sub(before.idle_time).as_secs_f64();
             let idle_s = if after.throttlings > before.throttlings { 0.0 } else { idle_s };
             // A quota that was not reached may be only a little higher, so the capacity rises in small steps.
-            let available =
-                ((self.used_s + idle_s) / elapsed_s).min((1.0 + TOLERANCE / 2.0) * self.cpus);
+            let has_quota = after.throttlings > 0;
+            let most = if has_quota { (1.0 + TOLERANCE / 2.0) * self.cpus } else { f64::INFINITY };
+            let available = ((self.used_s + idle_s) / elapsed_s).min(most);
             // A full machine says little about a node that has had all that it asked for.
             if is_short || available > self.cpus {
                 let available = available.clamp(TOLERANCE * self.offered_cpus, self.offered_cpus);

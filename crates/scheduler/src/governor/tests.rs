@@ -17,6 +17,11 @@ struct Node {
     /// The CPUs that the machine has for the workers, and how long they have stood idle.
     machine_cpus: f64,
     headroom: Headroom,
+    /// The node spends so many CPU seconds for each one that the first worker uses.
+    flood: f64,
+    spent_s: f64,
+    /// Strangers keep every core busy, so the idle class gets nothing.
+    starves_borrowers: bool,
 }
 
 impl Node {
@@ -43,6 +48,9 @@ impl Node {
             slack: None,
             machine_cpus: 64.0,
             headroom: Headroom::default(),
+            flood: 0.0,
+            spent_s: 0.0,
+            starves_borrowers: false,
         }
     }
 
@@ -50,6 +58,10 @@ impl Node {
     fn run(&mut self, ms: u32) -> Vec<f64> {
         let mut used = vec![0.0; self.samples.len()];
         for _ in 0..ms {
+            if self.now.as_millis().is_multiple_of(100) {
+                let spent_s = [(TenantId(0), std::mem::take(&mut self.spent_s))].into();
+                self.governor.note_spending(100 * TICK, &spent_s);
+            }
             if self.now >= self.due {
                 let decision = self.governor.step(self.now, &self.samples, || Some(self.headroom));
                 (self.rates, self.due) = (decision.rates, self.now + decision.next_step);
@@ -60,16 +72,21 @@ impl Node {
                 assert!(greed.is_some() || !rate.stop, "an honest worker was stopped");
                 let limit = rate.cpus * greed.unwrap_or(1.0);
                 let part = self.slack.filter(|(which, _)| *which == at).map_or(1.0, |it| it.1);
-                if rate.stop { 0.0 } else { part * limit.min(sample.runnable_now as f64) }
+                if rate.stop || (rate.borrows && self.starves_borrowers) {
+                    0.0
+                } else {
+                    part * limit.min(sample.runnable_now as f64)
+                }
             };
             let asked = Vec::from_iter(self.samples.iter().zip(&self.rates).enumerate().map(asked));
             let all: f64 = asked.iter().sum();
-            self.headroom.idle_time += TICK.mul_f64((self.machine_cpus - all).max(0.0));
+            let flood_cpus = (self.flood * asked[0]).min(self.machine_cpus / 2.0);
+            let left_cpus = self.machine_cpus - flood_cpus;
+            self.spent_s += flood_cpus * TICK.as_secs_f64();
+            self.headroom.idle_time += TICK.mul_f64((left_cpus - all).max(0.0));
             // A full machine gives each worker as much as any other, whatever its rate.
-            let kernel = MaxMin::new(
-                self.machine_cpus,
-                asked.iter().map(|&demand| Claim { weight: 1.0, demand }),
-            );
+            let kernel =
+                MaxMin::new(left_cpus, asked.iter().map(|&demand| Claim { weight: 1.0, demand }));
             for (at, (sample, demand)) in self.samples.iter_mut().zip(asked).enumerate() {
                 let cpus = kernel.share(Claim { weight: 1.0, demand });
                 sample.cpu_time += TICK.mul_f64(cpus);
@@ -185,6 +202,87 @@ fn a_machine_that_delivers_less_than_its_node_offers_is_divided_by_weight() {
     node.machine_cpus = 64.0;
     node.run(20_000);
     assert_near(&node.run(5000), &[0.5, 1.5], 0.02);
+}
+
+#[test]
+fn a_machine_that_was_busy_for_a_moment_is_soon_used_in_full_again() {
+    let mut node = Node::new(4.0, &[1.0], &[(0, 9)]);
+    node.machine_cpus = 2.0;
+    node.run(5000);
+    node.machine_cpus = 4.0;
+    node.run(5000);
+    assert_near(&node.run(1000), &[4.0], 0.03);
+}
+
+#[test]
+fn what_moves_take_is_not_reported_as_a_slow_machine() {
+    let mut node = Node::new(4.0, &[1.0], &[(0, 9)]);
+    for second in 0..12 {
+        node.machine_cpus = if second < 3 { 2.0 } else { 4.0 };
+        if second <= 3 {
+            node.governor.note_moves(node.now);
+        }
+        node.run(1000);
+        assert!(node.governor.undelivered() < 0.07, "{}", node.governor.undelivered());
+    }
+}
+
+#[test]
+fn a_tenant_that_floods_a_full_machine_pays_for_it_and_its_neighbour_does_not() {
+    for flood in [0.5, 1.0, 4.0] {
+        let mut node = Node::new(4.0, &[1.0, 1.0], &[(0, 9), (1, 9)]);
+        (node.flood, node.machine_cpus) = (flood, 4.0);
+        node.run(15_000);
+        let cpus = node.run(10_000);
+        assert_near(&[cpus[0] * (1.0 + flood), cpus[1]], &[2.0, 2.0], 0.07);
+        assert!(node.governor.undelivered() < 0.07, "{}", node.governor.undelivered());
+        assert_eq!(Vec::from_iter(node.governor.charged().iter().map(|it| it.0)), [TenantId(0)]);
+    }
+}
+
+#[test]
+fn the_nodes_work_is_free_if_it_is_little_or_takes_from_nobody() {
+    for (flood, machine_cpus) in [(0.08, 4.0), (1.0, 64.0)] {
+        let mut node = Node::new(4.0, &[1.0, 1.0], &[(0, 9), (1, 9)]);
+        (node.flood, node.machine_cpus) = (flood, machine_cpus);
+        node.run(20_000);
+        assert_eq!(node.governor.charged(), []);
+    }
+}
+
+#[test]
+fn a_flood_that_costs_its_worker_next_to_nothing_must_wait() {
+    let mut node = Node::new(4.0, &[1.0, 3.0], &[(0, 9), (1, 9)]);
+    (node.flood, node.machine_cpus) = (100.0, 4.0);
+    node.run(10_000);
+    assert_eq!([0, 1].map(|tenant| node.governor.is_overspent(TenantId(tenant))), [true, false]);
+}
+
+/// The CPUs of a worker that only computes, beside one whose threads queue and wait for one another.
+fn beside_bursts(adjust: impl FnOnce(&mut Node)) -> f64 {
+    let mut node = Node::new(2.0, &[1.0, 4.0], &[(0, 9), (1, 3)]);
+    node.slack = Some((1, 0.25));
+    adjust(&mut node);
+    let tenth = |_| {
+        node.samples[1].waits += 100;
+        node.run(100)[0]
+    };
+    (0..600).map(tenth).skip(100).sum::<f64>() / 500.0
+}
+
+#[test]
+fn the_gaps_between_bursts_are_lent_only_where_the_kernel_can_take_them_back() {
+    assert!(beside_bursts(|_| {}) < 0.6);
+    assert_near(&[beside_bursts(|node| node.governor.allow_lending())], &[1.6], 0.03);
+}
+
+#[test]
+fn a_borrower_that_starves_in_the_idle_class_still_gets_its_share() {
+    let cpus = beside_bursts(|node| {
+        node.governor.allow_lending();
+        node.starves_borrowers = true;
+    });
+    assert!(cpus >= 0.39, "{cpus}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use super::Planner;
 use crate::parameters::REPORTS_DUE_S;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::NodeId;
 use tidewater_protocol::wire::control::{JobLoad, Report};
@@ -17,9 +18,12 @@ impl Planner {
         // A rate of use means little over a very short time, so such a report's is left for the next.
         let since_s = node.metered_at_s.unwrap_or(now_s);
         if node.metered_at_s.is_none() || now_s >= since_s + REPORTS_DUE_S / 12.0 {
-            for &(tenant, total) in &report.cpu_used {
+            let mut totals = BTreeMap::<_, f64>::new();
+            for (tenant, total) in report.cpu_used.iter().chain(&report.cpu_charged) {
+                *totals.entry(*tenant).or_default() += total.as_secs_f64();
+            }
+            for (tenant, total_s) in totals {
                 // The first report may hold hours of use from before this planner's time.
-                let total_s = total.as_secs_f64();
                 let start_s = if node.metered_at_s.is_some() { 0.0 } else { total_s };
                 let (was_s, was_cpus) =
                     node.service.get(&tenant).copied().unwrap_or((start_s, 0.0));

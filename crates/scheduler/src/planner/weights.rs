@@ -38,6 +38,8 @@ struct Part {
     threads: f64,
     /// Its threads here wake and sleep, or come and go, faster than a plan can follow.
     is_bursty: bool,
+    /// The CPUs that threads which have yet to be spawned are likely to want here.
+    unborn: f64,
     /// What is served first.
     first: f64,
     /// The demand of the other threads, and what they are given.
@@ -135,11 +137,13 @@ fn parts(survey: &Survey) -> Vec<Vec<Part>> {
     }
     // The next threads of a fleeting job may start anywhere, long before the next plan.
     for job in survey.jobs.iter().filter(|job| job.fleeting) {
-        for parts in &mut sites {
-            match parts.iter_mut().find(|part| part.tenant == job.tenant) {
-                Some(part) => part.is_bursty = true,
-                None => parts.push(Part { tenant: job.tenant, is_bursty: true, ..Part::default() }),
-            }
+        for (parts, site) in sites.iter_mut().zip(&survey.sites) {
+            let at = parts.iter().position(|part| part.tenant == job.tenant).unwrap_or_else(|| {
+                parts.push(Part { tenant: job.tenant, ..Part::default() });
+                parts.len() - 1
+            });
+            parts[at].is_bursty = true;
+            parts[at].unborn += job.demand * ratio(site.cpus, survey.cpus);
         }
     }
     sites
@@ -176,6 +180,7 @@ fn divide(survey: &Survey, cpus: f64, parts: &[Part], served: &[f64], threads: &
         let expected = part.first + part.given;
         let weight = if tenant.contends() {
             let newcomer = if part.threads == 0.0 { tenant.pace() * cpus.min(1.0) } else { 0.0 };
+            let newcomer = newcomer.max(tenant.pace() * part.unborn);
             expected.max(newcomer) * if part.is_bursty { tenant.urgency() } else { 1.0 }
         } else {
             // Within its share, a thread that wakes runs at once, and contenders fill the gaps.

@@ -13,7 +13,7 @@ pub use link_memory::LinkMemory;
 pub use memory::{Memory, Scan};
 
 use crate::frame::Greeting;
-use crate::kernel::slice::{Slice, set_slice};
+use crate::kernel::slice::{Slice, set_idle_class, set_slice};
 use crate::kernel::{self, descriptors, lease_clock};
 use crate::shared_page::SharedPage;
 use parking_lot::Mutex;
@@ -158,6 +158,11 @@ impl Worker {
         self.page.set_rate(cpus);
     }
 
+    /// Says whether another worker would use any CPU that this one leaves, so that it should not spin.
+    pub fn set_contended(&self, is_contended: bool) {
+        self.page.is_contended.store(is_contended, Relaxed);
+    }
+
     /// Has the worker keep its threads' mail to about this much. At first there is no limit.
     pub fn set_mail_room(&self, bytes: u64) {
         self.page.set_mail_room(bytes);
@@ -182,10 +187,19 @@ impl Worker {
 
     /// Sets the slice of every runner.
     pub fn set_slice(&self, slice: Slice) {
+        self.runners().for_each(|id| set_slice(id, slice));
+    }
+
+    /// Puts every runner into the kernel's idle class, or takes it out.
+    pub fn set_idle_class(&self, is_idle: bool) {
+        self.runners().for_each(|id| _ = set_idle_class(id, is_idle));
+    }
+
+    fn runners(&self) -> impl Iterator<Item = i32> {
         let pid = self.pid.as_raw_pid();
         let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
         let ids = tasks.filter_map(|task| task.file_name().to_str()?.parse().ok());
-        ids.filter(|&id| id != pid).for_each(|id| set_slice(id, slice));
+        ids.filter(move |&id| id != pid)
     }
 
     /// Stops the whole process. It answers nothing until [`Worker::resume`].

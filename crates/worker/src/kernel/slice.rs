@@ -30,3 +30,19 @@ pub fn set_slice(kernel_id: i32, slice: Slice) {
         }
     }
 }
+
+/// Puts the thread into the idle class, in which any other thread takes its core at once, or back
+/// into the usual one. Says whether the kernel allowed it.
+pub fn set_idle_class(kernel_id: i32, is_idle: bool) -> bool {
+    let policy = if is_idle { libc::SCHED_IDLE } else { libc::SCHED_OTHER };
+    // SAFETY: zeros are a valid `sched_param`, which the call only reads.
+    unsafe { libc::sched_setscheduler(kernel_id, policy, &std::mem::zeroed()) == 0 }
+}
+
+/// Leaving the idle class takes `CAP_SYS_NICE`, or an `RLIMIT_NICE` of 20.
+pub fn can_leave_idle_class() -> bool {
+    // SAFETY: takes no pointer.
+    let is_usual = || unsafe { libc::sched_getscheduler(0) == libc::SCHED_OTHER };
+    let trial = move || is_usual() && set_idle_class(0, true) && set_idle_class(0, false);
+    std::thread::Builder::new().spawn(trial).is_ok_and(|trial| trial.join().unwrap_or(false))
+}

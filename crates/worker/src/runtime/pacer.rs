@@ -65,10 +65,11 @@ impl Pacer {
         Some(Hold { changes, time })
     }
 
-    /// Whether the worker is due about a whole CPU, and has lately used less than it is due.
+    /// Whether the worker is due about a whole CPU, has lately used less, and no other wants the rest.
     pub fn has_a_cpu_to_spare(&self) -> bool {
         let bucket = self.bucket.lock();
-        bucket.rate >= NEARLY_A_CPU && bucket.tokens_s > depth_s(bucket.rate) / 2.0
+        let is_contended = self.page.is_contended.load(SeqCst);
+        !is_contended && bucket.rate >= NEARLY_A_CPU && bucket.tokens_s > depth_s(bucket.rate) / 2.0
     }
 
     /// Sleeps until the hold may have lifted.

@@ -13,7 +13,8 @@ fn main() -> Result<()> {
         Some("ping-pong") => ping_pong(args),
         Some("checkpoints") => checkpoints(args),
         Some("saves") => saves(args),
-        _ => bail!("say `hold`, `ping-pong`, `checkpoints` or `saves`"),
+        Some("flood") => flood(args),
+        _ => bail!("say `hold`, `ping-pong`, `checkpoints`, `saves` or `flood`"),
     }
 }
 
@@ -91,4 +92,15 @@ fn saves(mut args: Arguments) -> Result<()> {
     }
     println!("saves {}", took_us.join(","));
     Ok(())
+}
+
+/// Dirties every page of a heap and checkpoints it, which costs its node far more than itself, until
+/// it is cancelled.
+fn flood(mut args: Arguments) -> Result<()> {
+    let mut heap = heap(&mut args)?;
+    loop {
+        heap.iter_mut().step_by(512).for_each(|word| *word = noise::mix(*word));
+        black_box(&mut heap);
+        checkpoint();
+    }
 }

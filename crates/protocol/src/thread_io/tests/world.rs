@@ -284,7 +284,7 @@ impl World {
                 thread.wants_save = true;
                 return self.save_if_wanted(id);
             }
-            Event::Exited { .. } => Command::ExitRecorded,
+            Event::Exited { .. } => Command::TellParent,
             Event::Drained => {
                 (thread.io, thread.retired, thread.epoch) = (None, true, thread.epoch.settled());
                 return;

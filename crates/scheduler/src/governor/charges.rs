@@ -1,0 +1,88 @@
+//! Charges tenants for the CPU that the node spends on their mail, checkpoints and moves.
+//!
+//! That work is free while the machine has cores to spare, since it then takes nothing from anybody.
+//! On a full machine it comes out of the node's capacity, so everybody would pay for one tenant's
+//! flood. There, what passes an allowance comes out of that tenant's own share.
+
+use super::capacity::Capacity;
+use crate::parameters::{READING_S, TOLERANCE, ratio, smooth};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::TenantId;
+
+#[derive(Debug, Default)]
+pub struct Charges {
+    accounts: BTreeMap<TenantId, Account>,
+    totals: BTreeMap<TenantId, Duration>,
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    /// The CPUs that the node has lately spent for it, and the part of them that it pays for.
+    spent: f64,
+    charged: f64,
+    /// The CPUs that it could have here, its charge included.
+    share: f64,
+}
+
+impl Charges {
+    /// The node has spent so many CPU seconds for each tenant, in `elapsed_s`.
+    pub fn note_spending(&mut self, elapsed_s: f64, spent_s: &BTreeMap<TenantId, f64>) {
+        spent_s.keys().for_each(|&tenant| _ = self.accounts.entry(tenant).or_default());
+        for (tenant, account) in &mut self.accounts {
+            let cpus = ratio(spent_s.get(tenant).copied().unwrap_or(0.0), elapsed_s);
+            smooth(&mut account.spent, cpus, elapsed_s, READING_S);
+        }
+    }
+
+    /// Sets the charges, which together are at most the CPUs that the machine fails to deliver.
+    /// A tenant that has no worker here, only copies of its checkpoints, pays through its account.
+    pub fn assess(
+        &mut self,
+        elapsed_s: f64,
+        capacity: &Capacity,
+        is_here: impl Fn(TenantId) -> bool,
+    ) {
+        self.accounts.retain(|&tenant, account| {
+            account.share *= f64::from(is_here(tenant));
+            account.spent > 1e-6 || account.share > 0.0
+        });
+        let allowance = |it: &Account| TOLERANCE * it.share.max(capacity.cpus() / 2.0);
+        let excess = |it: &Account| (it.spent - allowance(it)).max(0.0);
+        let lost_cpus = capacity.lost_cpus();
+        let part = ratio(lost_cpus, self.accounts.values().map(excess).sum()).min(1.0);
+        for (&tenant, account) in &mut self.accounts {
+            if account.charged > 0.0 {
+                let charged_s = account.charged * elapsed_s;
+                *self.totals.entry(tenant).or_default() += Duration::from_secs_f64(charged_s);
+            }
+            account.charged = part * excess(account);
+        }
+    }
+
+    /// What is left of the tenant's share for its workers. They always keep a little, to answer with.
+    pub fn deduct(&mut self, tenant: TenantId, share: f64) -> f64 {
+        let account = self.accounts.entry(tenant).or_default();
+        account.share = share;
+        (share - account.charged).max(TOLERANCE * share)
+    }
+
+    /// The part of the tenant's charge that its share of this node covers.
+    pub fn cpus(&self, tenant: TenantId) -> f64 {
+        self.accounts.get(&tenant).map_or(0.0, |account| account.charged.min(account.share))
+    }
+
+    pub fn all_cpus(&self) -> f64 {
+        self.accounts.values().map(|account| account.charged).sum()
+    }
+
+    /// Whether its workers have nothing left to give up, so that the work itself must wait.
+    pub fn is_exhausted(&self, tenant: TenantId) -> bool {
+        self.accounts.get(&tenant).is_some_and(|it| it.charged > (1.0 - 2.0 * TOLERANCE) * it.share)
+    }
+
+    /// All that each tenant has been charged.
+    pub fn totals(&self) -> Vec<(TenantId, Duration)> {
+        self.totals.iter().map(|(&tenant, &total)| (tenant, total)).collect()
+    }
+}

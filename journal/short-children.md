@@ -1,0 +1,40 @@
+# Joining a short child
+
+Four ranks that each spawn and join two children of 5 ms use 5.06 CPUs natively. On three nodes of 2 CPUs, with the cluster
+to themselves, they used 2.6 to 2.9. A trace of the nodes showed a round of about 25 ms.
+
+| step | ms |
+|---|---|
+| The parent's log is synced and the directory records the child, for one child and then for the other | 4 to 5 |
+| The children run, and wait for runners | 6 to 9 |
+| Each exit is checkpointed, its holders are recorded, and then the exit is | 8 to 10 |
+
+## What changed
+
+**The parent hears of an exit at once.** The exit is a message like any other, and leaves only when the log before it is safe. If the
+child's node crashes before the exit is recorded, the child is restored, does the same again, and its messages are dropped as repeats.
+The wait for the directory was there for quota: a program at its quota may spawn again as soon as a join returns.
+
+That still holds. A node lets the parent hear early only while it has leased threads to spare, which a tenant near its quota
+never has. A refusal waits for a recall of every lease, and a node does not answer a recall until its joined children's exits are recorded.
+Children that hold files, or have run for over half a second since their last checkpoint, take the old way.
+One thing is weaker: a joined child that a crash brings back counts against the quota again, for the moment that it runs.
+
+**Those exits are saved in batches,** 50 ms apart, since nobody waits for them.
+
+**One log write covers a batch of spawns.** The log waits until the parent blocks, or for 0.7 ms.
+
+**The planner gives such a job a weight on every node.** It went by where the children were at the moment of the plan, and a node that
+had none then gave the next five a fortieth of its CPUs.
+
+On VMs of 8 cores, the job alone now uses 3.0 to 3.2 CPUs. With exits saved at once it was 3.2 to 3.7, and no better beside a spinner.
+The batches were kept for the commits that they save, which were not counted.
+
+## What is left
+
+A child still starts about 4.5 ms after its spawn: 1.5 for the log, 2.5 for the directory and 0.5 for its birth. Children are also
+heaped up, at times eight on one node and none on another, because the planner places them by a survey that still counts
+those that have exited. Keeping them beside their parents, or ignoring their parents, changed nothing that we could measure. A node that
+has no parent on it has no lease, so its children take the old way.
+
+To come near the native figure, a child must start on its parent's node before the directory has heard of it.
