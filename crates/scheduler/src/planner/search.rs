@@ -11,7 +11,9 @@ use crate::parameters::{HORIZON_S, ORDER_S};
 use std::collections::{BTreeMap, VecDeque};
 
 /// How many steps one plan may try.
-const BUDGET: usize = 60_000;
+const BUDGET: usize = 40_000;
+/// It ends sooner if so many in a row bring nothing, since the costliest nodes come first.
+const PATIENCE: usize = BUDGET / 5;
 /// In a larger cluster than this, only a sample of the nodes is tried as a destination.
 const DESTINATIONS: usize = 24;
 
@@ -82,12 +84,14 @@ impl<'a> Search<'a> {
         worst.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut queue = VecDeque::from_iter(worst.iter().map(|&(_, site)| site));
         let mut is_queued = vec![true; worst.len()];
-        while self.tries < BUDGET
+        let mut last_gain_at = 0;
+        while self.tries < BUDGET.min(last_gain_at + PATIENCE)
             && let Some(site) = queue.pop_front()
         {
             is_queued[site] = false;
             let Some(change) = self.best_batch(site) else { continue };
             self.commit(&change, change.cost);
+            last_gain_at = self.tries;
             for site in [site, change.step.to] {
                 if !std::mem::replace(&mut is_queued[site], true) {
                     // A few nodes take turns, so that they share the best destinations.
@@ -95,7 +99,7 @@ impl<'a> Search<'a> {
                 }
             }
         }
-        self.outcome.is_unfinished = !queue.is_empty() && !self.outcome.reasons.is_empty();
+        self.outcome.is_unfinished = !queue.is_empty() && self.tries >= BUDGET;
         for (_, site) in worst.into_iter().take(FAN_OUT) {
             self.try_pair(site);
         }
