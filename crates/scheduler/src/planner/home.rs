@@ -148,7 +148,8 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], newcomer: Option<usize>, elap
                     let is_envious = draft.grow(suits, home.envious_s >= MEMORY_S / 4.0);
                     home.envious_s = if is_envious { home.envious_s + elapsed_s } else { 0.0 };
                 }
-                draft.shrink(home.is_warm);
+                // It gives up nothing that it is still entitled to, whatever is forecast.
+                draft.shrink(home.is_warm, draft.share.max(standing.entitled));
                 draft.book(true, 1.0);
             }
             kept[tenant] = draft.kept;
@@ -226,10 +227,10 @@ impl Draft<'_> {
 
     /// Gives up the last machines for as long as the rest would do. With no checkpoints at stake
     /// the order means nothing, and those of least use go first.
-    fn shrink(&mut self, is_warm: bool) {
+    fn shrink(&mut self, is_warm: bool, share: f64) {
         let mut total = self.total();
         let can_go = |total: (f64, f64), last: &Machine, spare: f64| {
-            total.0 - last.open_cpus() >= self.share + spare * last.cpus
+            total.0 - last.open_cpus() >= share + spare * last.cpus
                 && (total.1 - last.memory_bytes) * (USABLE_MEMORY - TOLERANCE) >= self.bytes
         };
         // It takes a clear excess to begin, so that a share on the edge does not flap.

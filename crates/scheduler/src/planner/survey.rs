@@ -153,9 +153,9 @@ impl Standing {
         let share = match self.peak {
             Some(peak) => peak,
             None if self.will_contend() => {
-                // One that is falling behind needs room for its present share, whatever is forecast.
-                let share = self.lasting + self.stress * (self.entitled - self.lasting).max(0.0);
-                share * ratio(self.target, self.entitled).min(1.0)
+                // One that is falling behind needs room for its present target, whatever is forecast.
+                let share = self.lasting * ratio(self.target, self.entitled).min(1.0);
+                share + self.stress * (self.target - share).max(0.0)
             }
             None => self.potential.max(self.demand),
         };
