@@ -115,7 +115,6 @@ pub struct Governor {
     /// Until when the capacity may be low only because threads have been moving.
     moving_until: Duration,
     weights: BTreeMap<TenantId, f64>,
-    reservations: BTreeMap<TenantId, Claim>,
     ceilings: BTreeMap<TenantId, f64>,
     ceilings_until: Duration,
     workers: BTreeMap<JobId, Worker>,
@@ -165,7 +164,6 @@ impl Governor {
             undelivered: 0.0,
             moving_until: Duration::ZERO,
             weights: BTreeMap::new(),
-            reservations: BTreeMap::new(),
             ceilings: BTreeMap::new(),
             ceilings_until: Duration::ZERO,
             workers: BTreeMap::new(),
@@ -185,11 +183,6 @@ impl Governor {
     /// Replaces the weights. A tenant that is not listed counts as much as the heaviest that is.
     pub fn set_weights(&mut self, weights: &[(TenantId, f64)]) {
         self.weights = weights.iter().copied().filter(|(_, w)| w.is_normal() && *w > 0.0).collect();
-    }
-
-    /// Replaces the CPUs that tenants are served before any weight counts.
-    pub fn set_reservations(&mut self, reservations: &[(TenantId, Claim)]) {
-        self.reservations = reservations.iter().copied().collect();
     }
 
     /// Replaces the most CPUs that tenants may have for the next moment, even if the rest are idle.
@@ -345,38 +338,14 @@ impl Governor {
             workers.push(worker);
         }
         let charged: f64 = tenants.keys().map(|&tenant| self.charges.cpus(tenant)).sum();
-        let none = Claim { weight: 1.0, demand: 0.0 };
-        let reserved = |id: &TenantId| self.reservations.get(id).copied().unwrap_or(none);
-        let first_claim = |id: &TenantId, claim: &Claim| Claim {
-            demand: reserved(id).demand.min(claim.demand),
-            ..reserved(id)
-        };
-        let claims = Vec::from_iter(tenants.iter().map(|(&id, it)| (id, it.0)));
-        let first = MaxMin::new(
-            0.99 * (budget + charged),
-            claims.iter().map(|(id, claim)| first_claim(id, claim)),
-        );
-        let got = |id: &TenantId, claim: &Claim| first.share(first_claim(id, claim));
-        let left = budget + charged - claims.iter().map(|(id, claim)| got(id, claim)).sum::<f64>();
-        let rest = |id: &TenantId, claim: &Claim| Claim {
-            demand: claim.demand - got(id, claim),
-            ..*claim
-        };
-        let potentials = BTreeMap::from_iter(claims.iter().map(|(id, claim)| {
-            let cpus = first.potential(first_claim(id, claim)).min(reserved(id).demand);
-            let second = MaxMin::new(
-                (left + got(id, claim) - cpus).max(0.0),
-                claims.iter().map(|(id, claim)| rest(id, claim)),
-            );
-            (*id, cpus + second.potential(rest(id, claim)))
-        }));
+        let node = MaxMin::new(budget + charged, tenants.values().map(|(claim, _)| *claim));
         let job_claim = |nth: usize, worker: &Worker| {
             let threads = worker.runnable.clamp(1.0, MOST_JOB_WEIGHT);
             Claim { weight: threads * STAGGER[nth % STAGGER.len()], demand: worker.demand() }
         };
         let mut changed = false;
-        for (tenant, (_, workers)) in tenants {
-            let cpus = self.charges.deduct(tenant, potentials[&tenant].min(ceiling(tenant)));
+        for (tenant, (claim, workers)) in tenants {
+            let cpus = self.charges.deduct(tenant, node.potential(claim).min(ceiling(tenant)));
             let jobs =
                 MaxMin::new(cpus, workers.iter().enumerate().map(|(nth, it)| job_claim(nth, it)));
             for (nth, worker) in workers.into_iter().enumerate() {

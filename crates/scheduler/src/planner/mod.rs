@@ -383,10 +383,6 @@ impl Planner {
         self.divisions.get(&node).map(|division| division.weights.clone()).unwrap_or_default()
     }
 
-    pub fn reservations(&self, node: NodeId) -> Vec<(TenantId, Claim)> {
-        self.divisions.get(&node).map(|division| division.reservations.clone()).unwrap_or_default()
-    }
-
     /// The most CPUs that these tenants may have on the node for now, even if the rest stand idle.
     pub fn ceilings(&self, node: NodeId) -> Vec<(TenantId, f64)> {
         self.divisions.get(&node).map(|division| division.ceilings.clone()).unwrap_or_default()

@@ -8,7 +8,6 @@
 //! The weights that a node is sent are the CPUs that each tenant is expected to get there.
 
 use super::survey::{Site, Standing, Survey};
-use crate::Claim;
 use crate::parameters::{LAG_BOUND_S, TOLERANCE, ratio};
 use tidewater_model::TenantId;
 
@@ -21,8 +20,6 @@ const LEAST_PART: f64 = 0.002;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Division {
     pub weights: Vec<(TenantId, f64)>,
-    /// What these tenants are served first, and their weights if that does not all fit.
-    pub reservations: Vec<(TenantId, Claim)>,
     /// The most CPUs that these tenants may have there, even if the rest stand idle.
     pub ceilings: Vec<(TenantId, f64)>,
 }
@@ -41,8 +38,6 @@ struct Part {
     threads: f64,
     /// Its threads here wake and sleep, or come and go, faster than a plan can follow.
     is_bursty: bool,
-    /// A delay here holds up its threads on other nodes.
-    is_split: bool,
     /// The CPUs that threads which have yet to be spawned are likely to want here.
     unborn: f64,
     /// What is served first.
@@ -67,13 +62,7 @@ impl Division {
         let is_lower = |&(tenant, cpus): &(TenantId, f64)| {
             self.ceilings.iter().all(|old| old.0 != tenant || old.1 > 3.0 * cpus)
         };
-        let is_new = |(tenant, claim): &(TenantId, Claim)| {
-            self.reservations
-                .iter()
-                .all(|old| old.0 != *tenant || (old.1.demand / claim.demand).ln().abs() > 0.3)
-        };
-        new.reservations.iter().any(is_new)
-            || new.weights.len() > 1 && new.weights.iter().any(differs)
+        new.weights.len() > 1 && new.weights.iter().any(differs)
             || new.ceilings.iter().any(is_lower)
     }
 }
@@ -140,7 +129,6 @@ fn parts(survey: &Survey) -> Vec<Vec<Part>> {
             let part = &mut parts[at];
             part.threads += threads;
             part.is_bursty |= job.coupled;
-            part.is_split |= job.coupled && job.nodes > 1 && !job.young;
             match job.rigid || (job.coupled && job.nodes > 1) || !tenant.contends() {
                 true => part.first += threads * lot.demand * tenant.pace(),
                 false => part.flexible += threads * lot.demand,
@@ -184,26 +172,22 @@ fn fill(parts: &mut [Part], cpus: f64, multipliers: &[f64]) {
 }
 
 fn divide(survey: &Survey, cpus: f64, parts: &[Part], served: &[f64], threads: &[f64]) -> Division {
+    let contending = parts.iter().filter(|part| survey.tenants[part.tenant].contends());
+    let contended: f64 = contending.map(|part| part.first + part.given).sum();
     let mut division = Division::default();
     for part in parts {
         let tenant = &survey.tenants[part.tenant];
         let expected = part.first + part.given;
-        let (reserved, weight) = if tenant.contends() {
+        let weight = if tenant.contends() {
             let newcomer = if part.threads == 0.0 { tenant.pace() * cpus.min(1.0) } else { 0.0 };
             let newcomer = newcomer.max(tenant.pace() * part.unborn);
-            match part.is_bursty {
-                true => (expected.max(newcomer) * tenant.urgency().sqrt(), 0.0),
-                false => (part.first, part.given.max(newcomer)),
-            }
+            expected.max(newcomer) * if part.is_bursty { tenant.urgency() } else { 1.0 }
         } else {
+            // Within its share, a thread that wakes runs at once, and contenders fill the gaps.
             let here = if part.is_bursty { 1.0 } else { ratio(part.threads, threads[part.tenant]) };
-            ((1.2 * expected).max(tenant.potential * here), 0.0)
+            let burst = (tenant.potential * here).min((1.0 - LEAST_PART) * cpus);
+            (2.0 * expected).max(burst * contended.max(LEAST_PART * cpus) / (cpus - burst))
         };
-        if reserved > 0.0 {
-            let rank = if part.is_split { 10.0 } else { 1.0 } * tenant.urgency().powi(2);
-            let weight = expected.max(reserved.min(cpus) / 4.0) * rank;
-            division.reservations.push((tenant.id, Claim { weight, demand: reserved }));
-        }
         let least = (LEAST_PART * cpus).min(tenant.potential / survey.sites.len() as f64);
         division.weights.push((tenant.id, weight.max(least).max(1e-9)));
 
