@@ -75,6 +75,11 @@ Another test failed because a new supervisor found its folder locked. A lock bel
 its exec holds it too, and in the tests many supervisors share a process. A real one that is killed and restarted at once can meet the
 same. It now waits up to 10 s for its folder and its port.
 
+One campaign in sixteen (seed 602901) then lost its catalog for good. It flipped bits on the member with the best log, and killed everything at once. etcd started from that
+database without complaint, the cluster was rebuilt from it, and both sound copies were replaced by it. All three members then died at each read of the catalog. So the rebuilder
+now reads the whole catalog, as a new leader would, before it lets anyone join, and damage counts as a failure to start. Our first test of this passed on the old code, because a
+new member replays a short log and is never sent the database. With 2,100 commits before it, `the_best_log_is_passed_over_if_one_bit_of_its_database_has_flipped` fails there.
+
 ## Real power loss
 
 Everything above killed processes, which loses no write. So eight clusters of three controllers and three members ran
@@ -91,5 +96,5 @@ renames with any sync, so a missing sync of a *folder* could have gone unseen. O
 ## Limits
 
 - A rebuild needs all three machines, though one may have an empty disk.
-- Corruption that etcd starts from without complaint is [found by the reader](catalog.md#flipped-bits), not by the rebuild.
+- Only a rebuild checks the database that it hands on. A rotten member that leads a running cluster still gives its own to a learner, and [the reader](catalog.md#flipped-bits) then depends on the third.
 - If two members have no log, nothing is rebuilt, even when the third's would do.

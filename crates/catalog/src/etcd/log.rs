@@ -14,8 +14,9 @@
 //! Every value is [sealed](super::seal), chunks are numbered, and one key counts them, so damage to
 //! a member's database shows. The other members are then asked.
 
+use super::Client;
 use super::api::{Op, Range};
-use super::fence::Fence;
+use super::fence::{Fence, LEADER};
 use super::seal;
 use crate::{Change, Contents, Error};
 use bytes::Bytes;
@@ -194,6 +195,13 @@ impl<'a> Log<'a> {
         let contents = off_the_runtime(move || replay(snapshot.iter().chain(&log))).await??;
         Ok((contents, tail))
     }
+}
+
+/// Reads all that a new leader would, from a member on which nobody is writing.
+pub(crate) async fn verify(client: &Client) -> Result<(), Error> {
+    let leader = client.call(&Range::key(LEADER)).await.pairs.pop();
+    let fence = Fence { client, term: leader.map_or(0, |it| it.mod_revision) };
+    Log::new(fence).read_through(fence, u64::MAX).await.map(drop)
 }
 
 async fn read_last<T: Default + DeserializeOwned>(

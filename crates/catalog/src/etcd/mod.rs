@@ -20,3 +20,4 @@ mod seal;
 
 pub(crate) use client::Client;
 pub(crate) use election::Election;
+pub(crate) use log::verify;

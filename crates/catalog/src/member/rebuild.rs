@@ -9,7 +9,8 @@ use super::admission::{Holding, Report};
 use super::process::{self, Cluster};
 use super::supervisor::{POLL, Supervisor, members, write};
 use super::wal;
-use crate::etcd::Client;
+use crate::Error;
+use crate::etcd::{self, Client};
 use anyhow::{Context, Result, bail, ensure};
 use std::{io, net::TcpListener, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -19,10 +20,12 @@ const USUAL_PORT: u16 = 2382;
 const ANY_PORT: u16 = 0;
 const TRIES: usize = 3;
 const WRITE_DEADLINE: Duration = Duration::from_secs(10);
+/// A database that cannot be read in this time is not known to be damaged, and is used.
+const VERIFY_DEADLINE: Duration = Duration::from_secs(60);
 
 enum Attempt {
     Rebuilt,
-    /// etcd gave up by itself, which is the fault of the data or of the machine.
+    /// etcd gave up by itself or gave wrong bytes, which is the fault of the data or of the machine.
     Refused,
 }
 
@@ -54,10 +57,17 @@ impl Supervisor {
         let alone = Cluster::Alone { data_dir: self.disk.data_dir(), client_port };
         let mut child = process::start(&self.args, &self.disk, alone)?;
         let rebuild = async {
+            // The others will give up their databases for this one, which etcd itself never checks.
+            if let Ok(Err(Error::Damaged(why))) =
+                timeout(VERIFY_DEADLINE, etcd::verify(&etcd)).await
+            {
+                tracing::warn!("this member's database is damaged: {why}");
+                return Ok(Attempt::Refused);
+            }
             self.gather_a_majority(&etcd, client_port).await?;
             tokio::select! {
-                () = self.until_all_vote(&etcd) => Ok(()),
-                failure = self.watch_for_a_dead_end(&etcd) => failure,
+                () = self.until_all_vote(&etcd) => Ok(Attempt::Rebuilt),
+                failure = self.watch_for_a_dead_end(&etcd) => failure.map(|()| Attempt::Rebuilt),
             }
         };
         let outcome = tokio::select! {
@@ -70,7 +80,7 @@ impl Supervisor {
             }
         };
         child.kill().await?;
-        outcome.map(|()| Attempt::Rebuilt)
+        outcome
     }
 
     async fn gather_a_majority(&self, etcd: &Client, port: u16) -> Result<()> {

@@ -209,23 +209,34 @@ impl Cluster {
 
     /// Ruins a dead member's database, and leaves its log as it was.
     pub fn corrupt(&self, member: usize) {
-        fs::write(self.disk(member).join("data/member/snap/db"), [0x55; 1 << 16]).unwrap();
+        fs::write(self.database(member), [0x55; 1 << 16]).unwrap();
     }
 
     /// Flips a bit wherever a member's database has these bytes, once it has them, or has had.
     pub async fn rot(&self, member: usize, bytes: &[u8]) {
-        let path = self.disk(member).join("data/member/snap/db");
         let rotten = [&[bytes[0] ^ 1], &bytes[1..]].concat();
-        let places = |bytes: &[u8]| {
-            let database = fs::read(&path).unwrap();
-            let windows = (0..).zip(database.windows(bytes.len()));
-            Vec::from_iter(windows.filter(|(_, it)| *it == bytes).map(|(at, _)| at))
-        };
-        until(|| !places(bytes).is_empty() || !places(&rotten).is_empty()).await;
+        until(|| [bytes, &rotten].iter().any(|it| !self.places_of(member, it).is_empty())).await;
         self.signal(member, Signal::STOP);
-        let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
-        places(bytes).into_iter().for_each(|at| file.write_all_at(&rotten[..1], at).unwrap());
+        self.rot_while_dead(member, bytes);
         self.signal(member, Signal::CONT);
+    }
+
+    /// Returns how many bits it flipped.
+    pub fn rot_while_dead(&self, member: usize, bytes: &[u8]) -> usize {
+        let file = fs::OpenOptions::new().write(true).open(self.database(member)).unwrap();
+        let places = self.places_of(member, bytes);
+        places.iter().for_each(|&at| file.write_all_at(&[bytes[0] ^ 1], at).unwrap());
+        places.len()
+    }
+
+    fn places_of(&self, member: usize, bytes: &[u8]) -> Vec<u64> {
+        let database = fs::read(self.database(member)).unwrap();
+        let windows = (0..).zip(database.windows(bytes.len()));
+        windows.filter(|(_, it)| *it == bytes).map(|(at, _)| at).collect()
+    }
+
+    fn database(&self, member: usize) -> PathBuf {
+        self.disk(member).join("data/member/snap/db")
     }
 
     /// As if its etcd had once failed to start.

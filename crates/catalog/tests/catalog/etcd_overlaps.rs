@@ -95,7 +95,10 @@ async fn a_corrupt_disk_loses_no_commit() {
 
 /// Nothing is being written, so all three logs end alike, and member 0's is chosen.
 async fn all_dead_with_equal_logs(learner: usize) -> Cluster {
-    let mut cluster = Cluster::start(3).await;
+    kill_all_with_equal_logs(Cluster::start(3).await, learner).await
+}
+
+async fn kill_all_with_equal_logs(mut cluster: Cluster, learner: usize) -> Cluster {
     cluster.kill(learner).await;
     cluster.revive_as_learner(learner).await;
     save(&cluster.catalog().await, vec![set("key", "value")]).await;
@@ -119,6 +122,25 @@ async fn heals(cluster: &mut Cluster) {
 async fn the_best_log_is_passed_over_if_its_database_is_corrupt() {
     let mut cluster = all_dead_with_equal_logs(2).await;
     cluster.corrupt(0);
+    heals(&mut cluster).await;
+    assert!(!cluster.was_found_damaged(1) && !cluster.was_found_damaged(2));
+}
+
+/// etcd starts from such a database, and would hand it to both of the others.
+#[tokio::test]
+async fn the_best_log_is_passed_over_if_one_bit_of_its_database_has_flipped() {
+    let cluster = Cluster::start(3).await;
+    // With a log that is too short to have been cut, a new member replays it and needs no database.
+    let (catalog, mut commits) = (cluster.catalog().await, 0);
+    while commits < 2100 {
+        let term = lead(&catalog, "writer").await;
+        while commits < 2100 && term.commit(vec![set("key", "value")]).await.is_ok() {
+            commits += 1;
+        }
+    }
+    let mut cluster = kill_all_with_equal_logs(cluster, 2).await;
+    assert!(cluster.rot_while_dead(0, b"value") > 0);
+    cluster.forbid_resuming(0);
     heals(&mut cluster).await;
     assert!(!cluster.was_found_damaged(1) && !cluster.was_found_damaged(2));
 }
