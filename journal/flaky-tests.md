@@ -77,3 +77,18 @@ controller took the move for one that was merely early and asked again. Each try
 
 The worker reports a thread's mail whenever it has changed by 8 MiB. Mail beyond the offer is still reserved by the piece, and the source now listens between pieces.
 `a_node_with_no_room_for_a_threads_mail_says_so_before_any_is_packed` hangs on the old code.
+
+Later `5a8c8f8` hung in that way once in 11 runs on a crowded VM, and the mended code in none of 46. With [records passed on in parts](node-memory.md) it passed 26 of 26, and so did 60 harsher
+runs, with messages of up to 400 MiB, two jobs at once, and workers and nodes killed at random. Why a thread was restored in the one failure in CI, where nothing had been killed, is not known.
+The likeliest cause is that the copies of its mail had its worker killed for memory, and those copies are gone.
+
+## A coupled job that never ended
+
+In one campaign of eight with `--coupled`, every rank of a job printed its last line and the job ran on for ever. A rank of such a job is never recorded as exited, since a rollback may revive
+it. Its node says `Finish`, and the job ends when all have. The leader keeps that in memory only, and three ranks had finished under a leader that was then killed. A job that recovers
+thread by thread follows `Finish` with a saved exit, which hid the gap. A node now repeats `Finish` whenever the directory shows it everything, as a new leader does.
+`a_coupled_job_ends_although_its_ranks_finish_under_different_leaders` hangs on the old code.
+
+## Ports
+
+Four of the audit's cases failed on VMs whose kernel hands out ports from 16384, since an outgoing connection had taken the port of a member that was down. The audit now keeps out of that range.

@@ -87,6 +87,13 @@ impl Wishes {
         self.output = Backlog::default();
     }
 
+    /// The directory may be a new leader's, and `Op::Finish` is the one op that is not saved.
+    pub fn repeat_finish(&mut self) {
+        if self.end_sent == End::Finish {
+            self.end_sent = End::Nothing;
+        }
+    }
+
     /// Ops that were sent may have been ignored.
     pub fn forget_petitions(&mut self) {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);

@@ -145,7 +145,8 @@ pub enum Op {
     /// Gives birth to a child, if `ordinal` is `spawned`. Its quota was taken from the node's lease.
     Spawn { ordinal: u64, child: ThreadId },
     /// A rank has exited with status 0, but cannot be recorded so until its mail is safe. If every
-    /// other has got as far, nobody will want that mail, and the job ends. This is not kept durably.
+    /// other has got as far, nobody will want that mail, and the job ends. This is not kept durably, so
+    /// it is repeated to each new leader.
     Finish,
     /// Records the exit, once, and frees the extents. A rank's failure fails the job, and the
     /// last rank's exit ends it.

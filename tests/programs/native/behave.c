@@ -191,6 +191,12 @@ static void leave(void) {
     require(fclose(file) == 0, "fclose");
 }
 
+/* stagger SECONDS: each rank ends that much later than the one before. */
+static void stagger(void) {
+    sleep(rank() * number(0));
+    say("done");
+}
+
 static void segfault(void) {
     say("last words");
     *(volatile int *)(uintptr_t)(rank() + 8) = 1;
@@ -218,7 +224,7 @@ static const struct {
 } modes[] = {MODE(idle),  MODE(greet),    MODE(babble),   MODE(count),    MODE(fail), MODE(spin),
              MODE(nap),   MODE(hold),     MODE(breathe),  MODE(hog),      MODE(copy), MODE(map),
              MODE(leave), MODE(segfault), MODE(overflow), MODE(trespass), MODE(abort), MODE(sprawl),
-             MODE(reserve)};
+             MODE(reserve), MODE(stagger)};
 
 int main(int argc, char **argv) {
     args = argv + 2;

@@ -17,7 +17,7 @@ use std::{
 };
 use tidewater_client::{Client, Config, Launch};
 use tidewater_local::NodeOptions;
-use tidewater_model::JobId;
+use tidewater_model::{JobId, Recovery};
 
 const CONTROLLERS: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 const ETCD: [&str; 3] = ["etcd-0", "etcd-1", "etcd-2"];
@@ -87,6 +87,20 @@ fn threads_outlive_their_only_controller_without_being_restored() {
     cluster.resume("controller-0").unwrap();
     still_counting(&cluster, job);
     assert_eq!((sessions(&cluster), cluster.running(job)[0].epoch), (before, epoch));
+}
+
+/// That a rank of such a job has finished is not saved, so the next leader must be told again.
+#[test]
+fn a_coupled_job_ends_although_its_ranks_finish_under_different_leaders() {
+    let cluster = TestCluster::start(2);
+    let stagger = launch(&behave(), 2, &["stagger", "5"]);
+    let job = cluster.submit(&Launch { recovery: Some(Recovery::Job), ..stagger });
+    cluster.lines(job, 1);
+    thread::sleep(Duration::from_secs(1));
+    cluster.kill("controller-0").unwrap();
+    cluster.restart("controller-0").unwrap();
+    cluster.wait_until_up().unwrap();
+    assert_eq!(cluster.succeeded(job), "done\ndone\n");
 }
 
 #[test]
