@@ -47,6 +47,10 @@ because the one checksum covers all of it, and a rotten charge in its first byte
 A thread arrives with its mail whatever the room, so that mail counts as overhead at first. The worker then asks for room for it. We
 missed that this counted it twice, until the planner moved a thread away from a node on which it fitted. Room for mail that is already there is now free.
 
+The spare memory had also been hiding gaps in the heap. Without it the mail test failed in two of four runs of the suite on a crowded VM, at 408 and 414 MiB of 400.
+A worker with 99 MiB of heaps and 97 of mail held 311: glibc keeps what is freed in the arena that it came from, and the next mail came by another kernel thread.
+One arena for all would have put a lock on every message's path. So a worker trims its heap when a thread's mail has fallen by 8 MiB, and a node when it frees a larger buffer of pages.
+
 ## A step ahead is never waited for
 
 A thread asks for an eighth more than it needs, so that it asks rarely. A node without room for that eighth made the thread wait, and had

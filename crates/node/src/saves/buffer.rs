@@ -8,6 +8,8 @@ use crate::overhead::Lease;
 
 /// The node's reserve covers a buffer this small.
 const UNCOUNTED_BYTES: u64 = 1 << 20;
+/// And it covers the gaps that a buffer this small leaves in the heap.
+const UNTRIMMED_BYTES: u64 = 8 << 20;
 
 #[derive(Default)]
 pub struct Buffer {
@@ -15,6 +17,16 @@ pub struct Buffer {
     leases: Vec<Lease>,
     leased_bytes: u64,
     uncounted_bytes: u64,
+}
+
+impl Drop for Buffer {
+    /// Its leases end now, so the memory must really be free, and not a gap in one thread's arena.
+    fn drop(&mut self) {
+        if self.leased_bytes > UNTRIMMED_BYTES {
+            self.free.clear();
+            tidewater_worker::trim_heap();
+        }
+    }
 }
 
 impl Buffer {

@@ -7,7 +7,7 @@
 use super::World;
 use super::direct::{Link, Ready};
 use super::slot::{Input, Occupant, Seat, Slot};
-use crate::kernel::lease_clock;
+use crate::kernel::{lease_clock, trim_heap};
 use parking_lot::MutexGuard;
 use std::mem;
 use std::sync::Arc;
@@ -19,6 +19,9 @@ use tidewater_protocol::wire::worker::{
 };
 
 const LINK_BURST: u32 = 8;
+/// Once a thread's mail has fallen this far, the memory goes back to the kernel. Otherwise it would stay
+/// in one kernel thread's arena, while new mail took as much again in another's.
+const TRIM_BYTES: u64 = 8 << 20;
 
 pub struct Courier {
     world: &'static World,
@@ -247,6 +250,11 @@ impl Courier {
             self.has_news = true;
         }
         let mail_bytes = mail_bytes + seat.export.count_retained_bytes(mail_bytes);
+        seat.most_mail_bytes = seat.most_mail_bytes.max(mail_bytes);
+        if seat.most_mail_bytes - mail_bytes > TRIM_BYTES {
+            seat.most_mail_bytes = mail_bytes;
+            trim_heap();
+        }
         // Reported coarsely, or every message would contend for this line.
         const GRAIN_BYTES: u64 = 4096;
         let mail_bytes = mail_bytes / GRAIN_BYTES * GRAIN_BYTES;

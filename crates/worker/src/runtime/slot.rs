@@ -88,6 +88,8 @@ pub struct Seat {
     pub counted_mail_bytes: u64,
     /// What the node was last told of its mail.
     pub reported_mail_bytes: u64,
+    /// The most that it has had since the heap was last trimmed for it.
+    pub most_mail_bytes: u64,
     pub stopwatch: Stopwatch,
 }
 
