@@ -92,3 +92,10 @@ thread by thread follows `Finish` with a saved exit, which hid the gap. A node n
 ## Ports
 
 Four of the audit's cases failed on VMs whose kernel hands out ports from 16384, since an outgoing connection had taken the port of a member that was down. The audit now keeps out of that range.
+
+## Memory refused just after a move
+
+`a_thread_that_fits_does_not_wait_for_the_step_that_it_asks_for_ahead_of_need` failed once on a crowded VM: a thread of 860 MiB was refused one more, in a cluster of 1.9 GiB.
+It had just been moved. Its destination counts its quota from the landing, and its source until the last page has gone, so it counted twice. A refusal is final, so a right program failed.
+Giving the quota up at the release would let a tenant pass its limit until the landing. Instead the source says that it is about to free quota, as it does for a child that was
+joined early, and no refusal is given until it has. `a_thread_that_has_just_moved_is_refused_nothing_within_its_quota` fails on the old code.

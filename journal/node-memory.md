@@ -49,7 +49,7 @@ missed that this counted it twice, until the planner moved a thread away from a 
 
 The spare memory had also been hiding gaps in the heap. Without it the mail test failed in two of four runs of the suite on a crowded VM, at 408 and 414 MiB of 400.
 A worker with 99 MiB of heaps and 97 of mail held 311: glibc keeps what is freed in the arena that it came from, and the next mail came by another kernel thread.
-One arena for all would have put a lock on every message's path. So a worker trims its heap when a thread's mail has fallen by 8 MiB, and a node when it frees a larger buffer of pages.
+One arena for all would have put a lock on every message's path. So a worker trims its heap when a thread's mail has fallen by 8 MiB, and a node when it frees a larger buffer of pages. Eight at a time beside eight CPU hogs, the test had failed 4 times in 24, and now passed 24 times, at 306 MiB or less.
 
 ## A step ahead is never waited for
 

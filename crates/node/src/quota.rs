@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
 use tidewater_model::{Amount, JobId, Recovery, TenantId, ThreadId, ThreadKey};
+use tidewater_protocol::custody::Phase;
 use tidewater_protocol::purse::Purse;
 use tidewater_protocol::wire::control::{Grant, Want};
 use tidewater_protocol::wire::worker::{Command, Need};
@@ -38,6 +39,8 @@ pub struct State {
     joined: BTreeSet<ThreadKey>,
     /// When the latest of them are to be saved.
     save_joined_at: Option<Instant>,
+    /// Threads that have been released. Their destinations count their quota too, until they are gone from here.
+    pub released: BTreeSet<ThreadKey>,
 }
 
 impl State {
@@ -176,7 +179,14 @@ impl Session {
             let entry = self.threads.get(key).and_then(|thread| thread.entry.as_ref());
             entry.is_some_and(|entry| !entry.exited)
         });
-        let tenants = self.quota.joined.iter().map(|key| self.jobs[&key.job].job.tenant);
+        self.quota.released.retain(|key| {
+            self.threads.get(key).is_some_and(|thread| {
+                thread.quota != Amount::ZERO
+                    && matches!(thread.custody.phase(), Phase::Released | Phase::Awaiting)
+            })
+        });
+        let freeing = self.quota.joined.iter().chain(&self.quota.released);
+        let tenants = freeing.map(|key| self.jobs[&key.job].job.tenant);
         Vec::from_iter(BTreeSet::from_iter(tenants))
     }
 

@@ -191,6 +191,19 @@ static void leave(void) {
     require(fclose(file) == 0, "fclose");
 }
 
+/* gulp MIB: holds that much, and keeps taking half as much again for a moment. */
+static void gulp(void) {
+    uint64_t *held = malloc(number(0) * MIB);
+    require(held != NULL, "malloc");
+    fill(held, number(0) * MIB);
+    for (;; usleep(200000)) {
+        void *volatile more = malloc(number(0) * MIB / 2);
+        require(more != NULL, "malloc");
+        free(more);
+        say("gulped");
+    }
+}
+
 /* stagger SECONDS: each rank ends that much later than the one before. */
 static void stagger(void) {
     sleep(rank() * number(0));
@@ -224,7 +237,7 @@ static const struct {
 } modes[] = {MODE(idle),  MODE(greet),    MODE(babble),   MODE(count),    MODE(fail), MODE(spin),
              MODE(nap),   MODE(hold),     MODE(breathe),  MODE(hog),      MODE(copy), MODE(map),
              MODE(leave), MODE(segfault), MODE(overflow), MODE(trespass), MODE(abort), MODE(sprawl),
-             MODE(reserve), MODE(stagger)};
+             MODE(reserve), MODE(stagger), MODE(gulp)};
 
 int main(int argc, char **argv) {
     args = argv + 2;

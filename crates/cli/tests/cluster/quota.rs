@@ -23,6 +23,22 @@ fn total_taken(cluster: &TestCluster, job: JobId) -> u64 {
     lines.iter().map(|line| line.split(' ').nth(3).unwrap().parse::<u64>().unwrap()).sum()
 }
 
+/// Until its last page has gone, both of its nodes hold quota for it.
+#[test]
+fn a_thread_that_has_just_moved_is_refused_nothing_within_its_quota() {
+    let cluster = TestCluster::with(2, |layout| {
+        for node in &mut layout.nodes {
+            node.args.extend(["--move-method=post", "--link=400Mbit"].map(String::from));
+        }
+    });
+    cluster.tidewater("tenant set default --max-memory 280MiB").ok();
+    let gulp = launch(&behave(), 1, &["gulp", "150"]);
+    let job = cluster.submit(&Launch { checkpoint_every: None, ..gulp });
+    cluster.lines(job, 1);
+    cluster.move_on(job);
+    cluster.next_lines(job, 2);
+}
+
 #[test]
 fn of_many_jobs_that_race_for_a_quota_exactly_those_that_fit_are_admitted() {
     let cluster = TestCluster::start(3);

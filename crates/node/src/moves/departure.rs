@@ -64,6 +64,7 @@ impl Session {
         if is_planned {
             self.count_planned_move(key.job);
         }
+        self.quota.released.insert(key);
         let thread = self.thread(key);
         thread.custody.release();
         thread.copy.lending = lending;
