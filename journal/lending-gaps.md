@@ -31,7 +31,7 @@ pays. The kernel's idle class gives the core up at once. Only the kept design wa
 The best row was not kept because it has no floor. Under `SCHED_IDLE` a borrower gets nothing on a machine that strangers keep
 busy, and a move waits for its thread's runner. So a borrower that falls a tenth of a second behind its share returns to the
 usual class and makes that up, and nobody borrows for three seconds after a move. The planner moves threads all through
-`share-solver`, so that scenario gains little. Lending during moves was not tried in a spike, where it could slow the handover.
+`share-solver`, so that scenario gains little. Waiting for only half a second after a move did not help (4.76 and 4.85). Lending during moves was not tried in a spike, where it could slow the handover.
 
 Leaving the idle class takes root or an `RLIMIT_NICE` of 20. A node tries it at start, and without it lends nothing.
 `nice` cannot be undone without the same privilege, and [helped less](short-waits.md#telling-the-kernel-where-to-put-things).
@@ -39,7 +39,7 @@ Leaving the idle class takes root or an `RLIMIT_NICE` of 20. A node tries it at 
 ## What is still wrong
 
 `fair_error` in `share-spawners` is far from 0.10. The judge takes the spawner to want 4.3 CPUs, and it can use
-[about 3.1](short-children.md) even alone. What it leaves goes to the spinner, which the judge then counts as too much.
+[about 3](short-children.md) even alone. What it leaves goes to the spinner, which the judge then counts as too much.
 
 ## Capacity after a dip
 

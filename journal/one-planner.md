@@ -109,4 +109,4 @@ On random loads each thread moves 1.6 times, where it moved 0.85 times.
   The model shows none of these, and their causes have not been found.
 - **It is not as small as was meant.** The planner has 3,700 lines, where the first had 6,150. `parameters.rs` names 17 numbers,
   but some dozens of unnamed factors remain, and many were chosen by trial on seeds 0 to 149 and on `spike`.
-- Tenants do not yet pay for the node's work on their checkpoints and moves, and no order avoids a slow receiver.
+- Tenants [pay only in part](charging.md) for the node's work on their checkpoints and moves, and no order avoids a slow receiver.

@@ -27,7 +27,8 @@ One thing is weaker: a joined child that a crash brings back counts against the 
 **The planner gives such a job a weight on every node.** It went by where the children were at the moment of the plan, and a node that
 had none then gave the next five a fortieth of its CPUs.
 
-On VMs of 8 cores, the job alone now uses 3.0 to 3.2 CPUs. With exits saved at once it was 3.2 to 3.7, and no better beside a spinner.
+On VMs of 8 cores, the job alone now uses 2.7 to 3.2 CPUs, which is hardly more than before. With exits saved at once it was 3.2 to 3.7, and no better beside a spinner.
+Beside the spinner of `share-spawners` it gets 2.7 to 3.2 CPUs, where it got 2.0 to 2.4, but [other changes](lending-gaps.md) share in that.
 The batches were kept for the commits that they save, which were not counted.
 
 ## What is left
