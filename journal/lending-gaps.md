@@ -46,3 +46,8 @@ Leaving the idle class takes root or an `RLIMIT_NICE` of 20. A node tries it at 
 A node's measured capacity rose by only 3% a second, a caution that was meant for cgroup quotas. After a wave of moves the machine
 stood partly idle for a quarter of a minute, and the planner took it for a slow one. It now rises at once unless the node has been throttled,
 and a fall during moves is reported only slowly. Both were checked on the governor's simulated node, and not measured on a fleet.
+
+## Beside strangers
+
+Eight short fault campaigns kept every promise. With eight busy loops on the same eight cores, two of two broke P4, by 24 and 41%.
+Lending is not the cause: the same seeds were 24 and 26% out without it, and 40 and 48% out before any of these changes. The cause has not been found.
