@@ -11,8 +11,8 @@ use crate::resident::Resident;
 use crate::session::{Handle, Session};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tidewater_model::{Extent, PageSet, ThreadKey};
 use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
@@ -262,6 +262,36 @@ impl Errand {
         let bytes = &mut buffer[..pages.bytes() as usize];
         self.access(|_, memory| memory.read(pages, bytes))?;
         Ok(bytes)
+    }
+
+    /// Reads each set of pages into its buffer. The thread is stopped meanwhile, so many chunks are
+    /// shared out among kernel threads.
+    pub fn read_each(&self, chunks: &mut [(PageSet, Vec<u8>)]) -> Result<(), CalledOff> {
+        /// A small machine has no core to spare for a second.
+        static READERS: LazyLock<usize> = LazyLock::new(|| {
+            std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).clamp(1, 4))
+        });
+        const CHUNKS_OF_A_READER: usize = ((8 << 20) / CHUNK_BYTES) as usize;
+        let lazy = self.access(|tracker, _| Ok(tracker.unloaded.as_ref().map(Unloaded::target)))?;
+        if let Some(target) = lazy {
+            chunks.iter_mut().try_for_each(|(pages, buffer)| target.load(pages, buffer))?;
+        }
+        chunks.chunks_mut(*READERS * CHUNKS_OF_A_READER).try_for_each(|batch| {
+            self.access(|_, memory| {
+                let read = |part: &mut [(PageSet, Vec<u8>)]| {
+                    part.iter_mut().try_for_each(|(pages, buffer)| memory.read(pages, buffer))
+                };
+                let (own, rest) = batch.split_at_mut(CHUNKS_OF_A_READER.min(batch.len()));
+                std::thread::scope(|scope| {
+                    let start =
+                        |part| std::thread::Builder::new().spawn_scoped(scope, move || read(part));
+                    let others: Result<Vec<_>, _> =
+                        rest.chunks_mut(CHUNKS_OF_A_READER).map(start).collect();
+                    read(own)?;
+                    others?.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
+                })
+            })
+        })
     }
 
     pub fn fill(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {

@@ -193,14 +193,14 @@ impl Crew {
         buffer.grow_to(errand, rest.bytes())?;
         let mut buffered = Vec::new();
         for pages in rest.chunks(CHUNK_BYTES) {
-            if let Some(mut chunk) = buffer.take(pages.bytes()) {
-                errand.read(&pages, &mut chunk)?;
+            if let Some(chunk) = buffer.take(pages.bytes()) {
                 buffered.push((pages, chunk));
             } else {
                 self.hurry.raise();
                 self.stream(errand, &pages)?;
             }
         }
+        errand.read_each(&mut buffered)?;
         errand.post(Session::thaw);
         for (pages, chunk) in buffered {
             self.deposit(&Deposit::Pages(pages), &chunk)?;
