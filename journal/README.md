@@ -24,6 +24,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Mail](mail.md) | Reliability is end to end, between mailboxes that move and roll back with their threads. |
 | [Logging](logging.md) | Logging is synchronous and messages stay with their senders. Two faster designs were built, and lost. |
 | [Recovering a job as a whole](job-recovery.md) | A small MPI job keeps no messages and waits for no log, and all its ranks roll back together. |
+| [The targets for coupled jobs](coupled-targets.md) | What was tried for each target beside Open MPI, and what still holds some back. |
 | [The direct path](direct-path.md) | Workers of one job that talk much get a connection of their own. Long collectives, and a coupled job's moves and checkpoints, were changed with it. |
 | [Recovery](recovery.md) | A restored thread does not repeat a long sleep, and starts only where all that it will need fits. |
 | [Clocks and absent machines](clocks-and-absence.md) | No one wall clock sets the time, a thread names the machine that it waits for, and a leader that few nodes reach gives way. |

@@ -39,12 +39,12 @@ range of microseconds for a step. The solver is `scenarios/peers/solver.c` with 
 | the same by wildcard receives | 22.2 to 28.7 | 17.9 to 21.3 | **1.25** of our own named trip (0.95 and 1.05 in the others) | 1.2 |
 | round trip of 1 MiB | 1,338 to 1,425 | 383 to 679 | **3.6** (2.0 and 2.1 in the others) | 3 |
 
-Wide halos miss by about what it costs to encrypt, decrypt, hash and copy them. LULESH, CoMD, separate machines, the 64 uneven ranks and a solver beside another tenant's handover were not measured.
+Wide halos miss by about what it costs to encrypt, decrypt, hash and copy them. [RESULTS.md](../docs/RESULTS.md#coupled-jobs) has newer figures, and the other targets.
 
 **Sixteen ranks.** I guessed at the checkpoints, but seven ranks on eight cores were as slow with none. A profile showed the cores a third idle, and each runner spread over all of them. A runner spun only in
 proportion to the work since its *last* wait, so the later waits of a reduction got 300 µs, missed, and turned spinning off. Each sleep then cost two wake-ups, often onto a neighbour's core. A runner now spins in
 proportion to its whole step, and soon tries again after a miss. The idle time beyond the spare core fell from 28% to 7%, and a step from between 7.1 and 8.3 ms to between 5.7 and 7.5, against Open MPI's 3.9 to 5.5, on a busy
-machine. Sixteen ranks have not been measured since.
+machine. [Later measurements](coupled-targets.md) found that the spinning was still off most of the time.
 
 ## The design
 
@@ -59,12 +59,41 @@ own descriptor, which also frees the buffers that a hostile worker could otherwi
 **Who reads.** The first runner polls the links wherever it polled the node's ring, so a rank that spins for its neighbour wakes nobody. When that runner sleeps, the control thread watches instead, which costs a second
 wake-up. Letting the runner sleep on the links themselves would save it, and is not built.
 
-**Not built:** shared memory between nodes that declare the same machine, and collectives that know where the ranks are. Ranks in one worker never used the network.
+## Through memory
+
+Two nodes that declare the same machine add two rings of 256 KiB to a link. Frames in them are not encrypted, since only the two workers map them. The socket stays: it wakes a worker that is
+not polling, and resetting it still ends the link, so fencing did not change. Microseconds for a round trip, as medians of three runs on an idle VM (`cargo xtask bench peers-one-machine`):
+
+| | through memory | through the socket | Open MPI over TCP |
+|---|---|---|---|
+| 8 bytes | 6.0 | 16.4 | 9.7 to 13.1 |
+| 1 MiB | 391 | 763 | 252 to 314 |
+
+- **A socket cannot pass the memory,** since nodes may be in different network namespaces. The other node opens it through `/proc`, and checks its random name. If it cannot, the link is an ordinary one.
+- **A worker could hoard it.** Pages of a shared mapping can be hidden from the worker's own count. Asking it to unmap proves nothing, so the nodes truncate the file five seconds after the link ends, and a seal
+  stops it from growing again. An honest worker that was stopped for all that time may die of it, which costs a restore.
+- A pair of Unix sockets would have needed neither, but costs two system calls for each message. It was not built.
 
 ## Collectives
 
 A long all-reduce now halves its data at each step and gathers the results, with the same brackets as before, so sums did not change. A long all-gather goes round a ring, straight between the program's
 buffers. A long broadcast among more than four ranks is scattered and then goes round the ring.
+
+**Where the ranks are.** Ranks move, so they ask their machine's number once in 256 collectives and gather the answers. One leader on each machine then does the crossing. A leader that summed its own
+ranks first would make results depend on the placement. So for a short all-reduce the leaders gather every operand, and each applies the usual brackets. A long one has no such way, and is unchanged.
+
+Microseconds for 16 ranks on four nodes of 1 Gbit/s, on a VM of 8 cores (`cargo xtask bench micro-collectives`). There is one run from before, and two from after.
+
+| | four in a row, before | after | dealt out in turn, before | after |
+|---|---|---|---|---|
+| all-reduce, 8 bytes | 299 | 139, 142 | 338 | 111, 127 |
+| all-gather, 8 bytes | 393 | 168, 125 | 320 | 110, 136 |
+| broadcast, 8 KiB | 124 | 120, 82 | 212 | 81, 125 |
+| all-gather, 64 KiB | 8,297 | 8,658, 8,654 | 37,926 | 11,181, 9,396 |
+| broadcast, 1 MiB | 17,339 | 21,293, 15,172 | 38,957 | 23,283, 16,868 |
+| all-reduce, 1 MiB | 14,441 | 15,585, 13,639 | 64,628 | 63,898, 64,093 |
+
+In the first of the two, leaders broadcast by a tree, whose root sends everything twice. They now scatter it.
 
 ## Checkpoints of a large, hot heap
 
@@ -76,4 +105,5 @@ the node's memory if that is free, and is faulted in beforehand. The longest sta
 While one rank of a solver is stalled by its move, the others write nothing, so pre-copy takes them for cold and they may stall the job again in turn. Ranks of a job that recovers as a whole now skip pre-copy and go at once, by post-copy.
 Ranks that share a link still take turns on it, which costs the job the same. 
 With ranks of 50 MiB and links of 1 Gbit/s, the job lost 491 ms where a link's transfer takes 419, and 912 ms where it takes 839 (one run of `cargo xtask bench micro-coupled-move`). With two ranks to a link, pre-copy had done about as
-well, at 937 ms, so the gain is not shown. Nothing makes the planner order all of a job's moves at once.
+well, at 937 ms, so the gain is not shown. The planner prices a coupled job's further moves as free while one already pauses it, so it orders them in one plan.
+When four nodes were drained at once, the job lost 457 to 498 ms with four ranks and 492 to 505 ms with sixteen, where the busiest link takes 419 and 403.

@@ -39,8 +39,8 @@ restore, so any holder that has them is believed, even after a restart.
 **No barrier before a restore.** The plan was to restore no rank until all had stopped. P1 needs only that each rank's own old copy has, which its epoch ensures, and the
 incarnation in each packet keeps the two histories apart.
 
-**Ranks never retire, and cannot spawn.** An exited rank stays as a mailbox until its job ends, since a rollback may revive it. Spawning would need either children in the
-cut or a change to the other kind of recovery at a cut. Neither is built. A program that links `tw_spawn` has an ELF note, and gets the other kind from the start.
+**Ranks never retire, and cannot spawn.** An exited rank stays as a mailbox until its job ends, since a rollback may revive it. Children are no part of a cut, so a job
+that may spawn begins with the other kind of recovery, and [goes back to it](#choosing-while-the-job-runs) before it does. A program that links `tw_spawn` has an ELF note that says so.
 
 ## What the simulator found
 
@@ -56,28 +56,47 @@ It catches seven planted bugs, among them a holder that drops the committed chec
 
 ## Both kinds of recovery, on both kinds of job
 
-Seconds for four ranks on four nodes, with a checkpoint every 2 s and the direct path, and then with one worker killed after 3 s. One run each, on a busy machine,
-by `cargo xtask bench micro-coupled-crash`.
+Seconds for four ranks on four nodes, with a checkpoint every 2 s, and then with one worker killed after 3 s. One run each, on an idle VM of 8 cores,
+by `cargo xtask bench micro-coupled-crash`. The VM's speed wanders by a tenth or more.
 
 | | thread by thread | with a crash | as a whole | with a crash |
 |---|---|---|---|---|
-| solver, halos of 512 KiB | 11.9 | 12.2 | 6.9 | 14.6 |
-| `seismic` | 16.2 | 16.0 | 10.5 | 19.1 |
-| the aligner | 10.4 | 10.5 | 10.1 | 11.4 |
+| solver, halos of 512 KiB | 15.4 | 14.2 | 6.9 | 8.3 |
+| `seismic` | 11.4 | 10.3 | 10.2 | 12.9 |
+| the aligner, whose ranks hardly talk | 9.3 | 9.2 | 7.4 | 7.3 |
 
-The last column was a surprise. In a run that was watched, the rollback cost 1.7 s, lost work included. But the lost rank had been restored on its holder, which already had a rank, and the job
-then ran at half speed until the planner moved one. A rank whose node still lives is now restored there. That has not been measured again, and a rank whose node has died still doubles up.
+A crash costs a job that recovers as a whole 1.4 to 2.7 s, which is mostly lost work, and is lost in the noise for the other kind. The aligner's two pairs should be alike, and we do not
+know why they are not; an earlier run gave 10.4, 10.5, 10.1 and 11.4. That run also took 14.6 and 19.1 s for the solvers' crashes. The lost rank had been restored on its holder, which already had a rank, and the job
+then ran at half speed until the planner moved one. A rank whose node still lives is now restored there. One whose node has died still doubles up.
 
 ## What it costs
 
 - Healthy ranks lose up to one checkpoint period. A cut is written in the background unless something waits for it.
-- No round can end while the ranks' checkpoints are of different cuts. So output may wait from a cut's first checkpoint to its last, which is seconds for large heaps.
+- Output waits for a whole cut after a rollback, and when a rank's holders change. That is seconds for large heaps.
 - A holder keeps up to two copies of a hot heap.
 - A rank that has exited still counts as a thread until its job ends.
-- The choice is made from the program alone. An MPI farm of long tasks would do better with `--recovery thread`, and a coupled program on the Rust SDK must ask for `--recovery job`.
+- An MPI job's kind is chosen from the program alone. A farm of long tasks would do better with `--recovery thread`.
 
-## Not built: choosing while the job runs
+## Output during a cut
 
-That needs a change of kind in both directions, since a program on the SDK may spawn at any time. The likely design has a phase in which ranks obey both sets of rules: they keep mail and wait for the log, and
-they also take part in rounds and are saved only for cuts. Once a cut and a round have been taken wholly within that phase, the job's state is valid for either kind of recovery, and the directory can switch
-in one decision. A loss during the phase is recovered by the old kind. There is also no exhaustive model check of this protocol, only the seeded simulation.
+At first no round could end while the ranks' checkpoints were of different cuts, because a newer checkpoint stood in for log that the holders had never been sent.
+With hot heaps of 200 MiB on links of 1 Gbit/s, lines came up to **4.6 s** late (`cargo xtask bench micro-coupled-output`). Making the cut urgent could not help, since its bytes alone take 1.7 s.
+
+Now a capture sends its log too, and the holders add it to the checkpoint that they keep. If that log is safe before the new checkpoint is, and the holders are the same, the rank can
+still answer a round on the committed cut. Otherwise it stays silent, and the round gives way to the new cut's as before. The longest delay was then **0.27 s**, and the median 0.12 s.
+
+## Choosing while the job runs
+
+`seismic` uses the SDK, so nothing in its executable says that it is coupled. A rank now *votes* once it has received from ranks that it named for two seconds, at least once a second.
+The master of a farm takes anyone's messages, and so never votes. When all have voted, the job enters a stage in which ranks obey both sets of rules: they keep mail and wait for the log, and they also take part
+in rounds and are saved only for cuts. Once a cut has been committed wholly within that stage, the job's state is valid for either kind of recovery, and the directory switches in one decision.
+A loss during the stage is recovered by the old kind. A rank that wants to spawn takes the job back through a like stage, for good.
+
+The alternative was to put children into the cut, so that every small job could recover as a whole from its birth. That would have made farms lose every worker's progress at each crash.
+
+## How it is checked
+
+- The simulator passed 300,000 new seeds for each of the three cases: thread by thread, as a whole, and changing. It catches two more planted bugs, of ranks that relax too soon in either stage.
+- `crates/sim/tests/rollback.rs` explores 430,000 states of the shipped coordinator, agent, keeper and chain, with two ranks and up to two cuts or two crashes. It finds four planted bugs, one each for a crash during a
+  cut, after a move, during a replay, and after output. It leaves mail, failing holders and changes of kind to the simulator.
+- `cargo xtask faults --coupled` and `--changing` run the campaign on real processes.
