@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 
 type Measure = fn(&Bench, &mut Results) -> Result<()>;
 
-const PARTS: [(&str, Measure); 19] = [
+const PARTS: [(&str, Measure); 20] = [
     ("compute", compute::against_native),
     ("idle", compute::idle_threads),
     ("messages", messages::round_trips),
@@ -31,6 +31,7 @@ const PARTS: [(&str, Measure); 19] = [
     ("warm", methods::warm),
     ("wave", waves::cold_and_warm),
     ("hot", waves::hot),
+    ("slow-receiver", waves::slow_receiver),
     ("neighbour", neighbour::beside_bulk),
     ("coupled-move", coupled::moves),
     ("coupled-stall", coupled::stalls),

@@ -1,6 +1,9 @@
 //! Many busy threads moved at once by hand, over shaped links: a handover without the planner.
 
-use super::{Bench, Results, rig::Rig};
+use super::{
+    Bench, Results,
+    rig::{Rig, timed},
+};
 use crate::figures::percentile;
 use crate::observe::{drop_from_page_cache, process, unix_now};
 use anyhow::Result;
@@ -39,6 +42,27 @@ pub fn hot(bench: &Bench, results: &mut Results) -> Result<()> {
         let ratios = wave.arrivals.iter().map(|it| it.sent_bytes as f64 / it.size_bytes as f64);
         results.add(&format!("{name}_most_sent"), ratios.fold(0.0, f64::max));
     }
+    Ok(())
+}
+
+/// A node is drained, and nobody is told that one of the five receivers has a fiftieth of its link.
+pub fn slow_receiver(bench: &Bench, results: &mut Results) -> Result<()> {
+    const NODES: usize = 6;
+    const THREADS: u64 = 600;
+    const LINK_BITS_PER_S: u64 = 1_000_000_000;
+    let rig = bench.shaped(NODES, NODE_CPUS, LINK_BITS_PER_S / 1_000_000, &[])?;
+    let until = unix_now() + 3600.0;
+    let churn =
+        bench.launch(THREADS, &format!("churn --seed {{seed}} --until {until} --mean-kib 8000"))?;
+    let (job, source) = (rig.hold(&churn)?, rig.testbed.node_name(0));
+    let threads = rig.client().threads(job)?.into_iter();
+    let bytes: u64 =
+        threads.filter(|it| it.node.as_deref() == Some(source)).map(|it| it.memory_bytes).sum();
+    rig.testbed.reshape(1, LINK_BITS_PER_S / 50)?;
+    let is_empty = || Ok(rig.client().drain(source, Duration::from_secs(1))?.threads_left == 0);
+    let (seconds, ()) = timed(|| rig.until("the node to be empty", is_empty))?;
+    let floor_s = bytes as f64 * 8.0 / LINK_BITS_PER_S as f64;
+    results.compare("drain_with_a_slow_receiver", "s", &[seconds], "floor", &[floor_s]);
     Ok(())
 }
 
