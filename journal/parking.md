@@ -17,6 +17,6 @@ Post-copy already has the state that is needed. A released thread belongs to its
 are kept, and nothing else: no message, and no rule of ownership. If the source or its disk fails, the thread is restored, as in any post-copy. Each page has a checksum.
 If the disk will not take the pages, they are lent from memory as before.
 
-No more threads are parked than it takes to make the room. One that has under 16 MiB left to send is not worth it. A parked thread's pages still wait for their turn on the link.
+No more threads are parked than it takes to make the room. One that has under 16 MiB left to send is not worth it.
 
 The harness does not count a source as left until its parked pages have been sent, since it could not yet be switched off.

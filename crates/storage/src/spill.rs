@@ -27,13 +27,9 @@ impl Spill {
         Ok(Self { file, pages: Vec::new() })
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.pages.len() as u64 * PAGE_BYTES
-    }
-
     /// `pages` must lie above all that have been appended before.
     pub fn append(&mut self, pages: &PageSet, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, self.bytes())?;
+        self.file.write_all_at(bytes, self.pages.len() as u64 * PAGE_BYTES)?;
         self.pages.extend(addresses(pages).zip(bytes.chunks(PAGE).map(xxh3_64)));
         Ok(())
     }

@@ -7,12 +7,9 @@
 //! Invariant: a lane sends no parked page of a thread after it has offered that thread again.
 
 use super::send::Lane;
-use super::ship::{ASK_EVERY, TURN_PATIENCE};
-use super::turns::{Turn, Way};
 use crate::errand::{CHUNK_BYTES, Errand};
 use crate::session::Session;
 use std::io;
-use std::time::Instant;
 use tidewater_model::{PageSet, ThreadId, ThreadKey};
 use tidewater_protocol::migration::{LONG_PAUSE_BYTES, Source, Step};
 use tidewater_storage::Spill;
@@ -22,8 +19,6 @@ pub struct Parked {
     pub thread: ThreadId,
     pub source: Source,
     pub spill: Spill,
-    pub since: Instant,
-    pub turn: Option<Turn>,
 }
 
 impl Session {
@@ -63,22 +58,10 @@ impl Lane<'_> {
             .ok()
     }
 
-    /// Sends a little of the thread that was parked first. Until its turn it gets only what it asks for.
+    /// Sends a little of the thread that was parked first.
     pub(super) fn send_parked(&mut self) -> io::Result<()> {
-        let Some(Parked { thread, source, spill, since, turn }) = self.parked.front_mut() else {
-            return Ok(());
-        };
-        let (thread, link) = (*thread, self.node.link_bits_per_s());
-        if turn.is_none() && since.elapsed() < TURN_PATIENCE {
-            *turn =
-                self.node.turns.take((self.tenant, Way::Out), spill.bytes(), link, Instant::now());
-            if turn.is_none() {
-                std::thread::sleep(ASK_EVERY);
-                if !self.shared.faults.lock().contains_key(&thread) {
-                    return Ok(());
-                }
-            }
-        }
+        let Some(Parked { thread, source, spill }) = self.parked.front_mut() else { return Ok(()) };
+        let thread = *thread;
         self.shared.faults.lock().remove(&thread).into_iter().for_each(|at| source.on_fault(at));
         let Step::Postcopy(pages) = source.step() else {
             self.parked.pop_front();

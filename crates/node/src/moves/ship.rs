@@ -19,9 +19,9 @@ use tidewater_storage::Spill;
 
 /// A paced socket still holds this much when its last byte has been written.
 const DRAINING: Duration = Duration::from_millis(12);
-pub const ASK_EVERY: Duration = Duration::from_millis(10);
+const ASK_EVERY: Duration = Duration::from_millis(10);
 /// Turns are not given in order, so a thread that has had none for this long goes without.
-pub const TURN_PATIENCE: Duration = Duration::from_secs(60);
+const TURN_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One move, and what the driver holds for it.
 struct Transfer<'a> {
@@ -81,9 +81,8 @@ impl Lane<'_> {
         }
         self.writer.set_urge(self.urge);
         if let Some(spill) = transfer.spill.filter(|_| outcome.is_ok()) {
-            let Transfer { source, turn, .. } = transfer;
-            let (thread, since) = (errand.key.thread, Instant::now());
-            self.parked.push_back(Parked { thread, source, spill, since, turn });
+            let (thread, source) = (errand.key.thread, transfer.source);
+            self.parked.push_back(Parked { thread, source, spill });
         }
         outcome.map(|()| drop(self.offered.remove(&errand.key.thread)))
     }
