@@ -104,13 +104,30 @@ impl Accounts {
         (ratio(due_s, count), ratio(served_s, count))
     }
 
-    /// Since `from_s` the tenant has wanted, and has been served, so many more CPUs than it seemed.
-    pub fn correct(&mut self, tenant: TenantId, from_s: f64, wanted: f64, served: f64) {
+    /// Since `from_s` the tenant has been served so many more CPUs than it seemed.
+    pub fn correct_service(&mut self, tenant: TenantId, from_s: f64, more_cpus: f64) {
+        self.correct(tenant, from_s, |entry, late_s| entry.served.correct(more_cpus, late_s));
+    }
+
+    /// The same for what it has wanted. A fall leaves `least_cpus`, which it is known to want still:
+    /// older slices may never have had the demand that has now gone.
+    pub fn correct_demand(
+        &mut self,
+        tenant: TenantId,
+        from_s: f64,
+        more_cpus: f64,
+        least_cpus: f64,
+    ) {
+        self.correct(tenant, from_s, |entry, late_s| {
+            let most_fall = (entry.demand.last_cpus - least_cpus).max(0.0);
+            entry.demand.correct(more_cpus.max(-most_fall), late_s);
+        });
+    }
+
+    fn correct(&mut self, tenant: TenantId, from_s: f64, change: impl Fn(&mut Entry, f64)) {
         for slice in self.open.iter_mut().rev() {
             if let Some(entry) = slice.tenants.get_mut(&tenant) {
-                let late_s = (from_s - slice.from_s).max(0.0);
-                entry.demand.correct(wanted, late_s);
-                entry.served.correct(served, late_s);
+                change(entry, (from_s - slice.from_s).max(0.0));
             }
             if slice.from_s <= from_s {
                 break;
@@ -247,8 +264,8 @@ mod tests {
     fn use_that_is_reported_late_is_put_where_it_happened() {
         let mut accounts = Accounts::default();
         serve(&mut accounts, 0..10, [5.0, 5.0]);
-        accounts.correct(TENANTS[0], 0.5, 0.0, -2.0);
-        accounts.correct(TENANTS[1], 0.5, 0.0, 2.0);
+        accounts.correct_service(TENANTS[0], 0.5, -2.0);
+        accounts.correct_service(TENANTS[1], 0.5, 2.0);
         serve(&mut accounts, 10..30, [5.0, 5.0]);
         assert_lags(&accounts, [0.2, -0.2]);
     }

@@ -28,7 +28,7 @@ impl Planner {
                 let (was_s, was_cpus) =
                     node.service.get(&tenant).copied().unwrap_or((start_s, 0.0));
                 let cpus = (total_s - was_s).max(0.0) / (now_s - since_s).max(1e-9);
-                self.accounts.correct(tenant, since_s, 0.0, cpus - was_cpus);
+                self.accounts.correct_service(tenant, since_s, cpus - was_cpus);
                 node.service.insert(tenant, (total_s, cpus));
             }
             node.metered_at_s = Some(now_s);
@@ -46,7 +46,9 @@ impl Planner {
             threads_bytes += load.memory_bytes as f64 + load.wanted_bytes as f64;
             let Some(job) = self.cluster.jobs.get_mut(&load.job) else { continue };
             let rise = job.report(now_s, id, load);
-            self.accounts.correct(job.tenant, now_s - load.turned_ago.as_secs_f64(), rise, 0.0);
+            let (since_s, cell) = (now_s - load.turned_ago.as_secs_f64(), &job.cells[&id]);
+            let least_cpus = cell.load.runnable * job.thread_cpus;
+            self.accounts.correct_demand(job.tenant, since_s, rise, least_cpus);
         }
 
         let mut bytes = report.memory_bytes as f64 + report.memory_wanted_bytes as f64;
