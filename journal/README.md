@@ -52,6 +52,8 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Its workload](spike-workload.md) | How a job of 1,900 threads has its answer checked without being run twice. |
 | [The baseline](baseline.md) | The first version that ran it, which is commit `dee073c`, and what it measured. |
 | [One planner](one-planner.md) | One account for each tenant, one objective and one search replace the rules of the next four entries. It still misses P4 on some loads. |
+| [Planning for what lasts](steady-planning.md) | Moves follow a job's usual demand and pay for their CPU, and weights keep shares on the nodes that are still serving. |
+| [Reservations](reservations.md) | Serving some tenants first kept P4 no more often than weights do. It lists why P4 is still missed. |
 | [Lending the gaps](lending-gaps.md) | What a bursty tenant leaves goes to borrowers in the kernel's idle class, and nobody spins beside them. |
 | [Short children](short-children.md) | A parent hears of a short child's exit at once, and the exit is recorded later. |
 | [Charging](charging.md) | On a full machine, a tenant pays for the node's work on its behalf. |
@@ -98,6 +100,7 @@ and their entries say so.
 | Weights from one multiplier for each tenant | [They swing where targets cannot be met](fair-share.md#finding-the-weights) | `afd0e4a` | `9a9d673` |
 | Two debts for each tenant, and two rules for ceilings | [The books paid the wrong tenant](fair-share.md#exact-books) | `48a3e2e` | `218e26e` |
 | A planner of ten rules | [It missed P4 on 260 of 300 random loads](one-planner.md) | `c28b9be` | `5ce090a` |
+| Reservations before weights | [As many loads missed P4](reservations.md) | `713d6f9` | `eb68a14` |
 | Warm moves from the disk alone | [The links stood idle](warm-moves.md) | `584eae8` | `7cdfed9` |
 | Warm moves by disk or by link, thread by thread | [One large thread held up a lane](warm-moves.md) | `7cdfed9` | `5ac2490` |
 | Only as many runners as a worker's rate pays for | [No gain](thread-model.md#fewer-runners-for-a-throttled-worker-no-gain), until [it was measured again](cores.md) | `dd7dcd5` | `14986da`; brought back in `0a096a5` |

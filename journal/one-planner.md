@@ -98,7 +98,9 @@ does not meet them.
 
 On random loads each thread moves 1.6 times, where it moved 0.85 times.
 
-## What is still wrong
+## What was still wrong
+
+[Planning for what lasts](steady-planning.md) mended the fourth of these, and [reservations](reservations.md) were tried for the first.
 
 - **A coupled job that is due most of what it wants.** It runs at the pace of its slowest node, a short job on any node slows
   all of it, and it cannot catch up. `spike-solver` is at 0.13 to 0.17 and `spike-shuffle` at about 0.12, and the borrower

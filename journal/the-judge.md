@@ -79,3 +79,15 @@ Two tests used to wait until some window was fair. Each now has one window, of 1
   modelled pause of a move, and wrongly: with pauses off it was still 0.101. A worker that is barely cut looked fully busy to its governor. Only those above their part are cut now.
 - **The model's clock ran on unseen.** While a job waited to be placed, the cluster advanced and the harness's time did not, so CPU was counted in no time at all.
 - **A worker's last moments were lost,** since samples are 50 ms apart. By arithmetic that alone would have failed a tenant whose jobs last 110 ms. They are now taken from the node's ended children.
+
+## Two errors in the judges
+
+**A short job was due too much.** Samples are 50 ms apart, and a job of four threads that lived through a third of one step was
+taken to want its whole share for all of it. Sampling the model five times as often removed 13 of 24 misses among short jobs. `fair_error`
+now divides each step wherever a demand begins or ends. `share_error` is unchanged.
+
+**The campaign judged time in which nothing could be restored.** P4 leaves out the time until a fault's threads are back, and the campaign allowed two leases
+after the fault was healed. But a new leader must wait out its predecessor's leases, which takes 5 s, and rebuilding etcd can take 8 s more. In seeds
+1090762, 279834 and 478255 threads came back on time by that rule, and the campaign found shares 15 to 22% out. It now records each election, and one that
+interrupts a recovery starts the two leases again. An election that comes later excuses nothing, and the check on time in which all threads ran is as it was.
+The alternative was to let a restarted node end its old session at once. That trusts a disk never to have been copied, and we would not weaken P1 for it.
