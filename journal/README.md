@@ -110,3 +110,4 @@ and their entries say so.
 | Warm readers at a lower priority than tenants | [It slowed the handover](keeping-the-share.md#when-moves-crowd-the-tenants) | `c1e4629` | `92af1a8` |
 | A borrower held below its share, for the owner's sake | [It already pays for its moves](keeping-the-share.md#the-owners-margin) | `da90209` | `72a6b5f` |
 | A second wave to even out large hot threads | [It idled the nodes that it left](large-hot-threads.md#no-scheduler-can-grow-it-back-in-time) | `53338f6` | `581e4af` |
+| Turns on the link for parked threads | [The stalls grew longer](parking.md#against-waiting-for-the-link) | `905215f` | `ebb0722` |

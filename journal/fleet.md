@@ -36,7 +36,7 @@ A heartbeat now names the process that sends it, which is also certain rather th
 receiver's readers can yield to is the borrower that they are loading. They got what was left of two cores, the link declined to help since they were short of CPU, and packing took 25.8 s. At the
 usual priority, 1,760 threads moved in the first 4 s where 740 had. The low priority is gone.
 
-**6. One busy machine held up the other 99. This is not mended.** In the cold run 36 receivers were done after 18.2 s, and one after 57. We guessed at the VM whose link had measured
+**6. One busy machine held up the other 99. [Stealing](stealing.md) has since been built for this.** In the cold run 36 receivers were done after 18.2 s, and one after 57. We guessed at the VM whose link had measured
 0.25 Gbit/s, and it was another: the one with the job's four collectors, which get 2,400 messages a second. Both its cores were full before the spike. It took 97 MB/s at first and under 10
 from 24 s on, with pauses of 1.5 s. Why it slowed so far is not known, since the VMs were gone before it could be profiled. Two things would help: not choosing a saturated machine to
 retreat to, and giving what is left of an order that lags its fellows to a receiver that has finished.

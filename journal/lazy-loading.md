@@ -69,12 +69,39 @@ soon costs no reading at all. **It misses the targets for `handover_s` (2.4 s), 
 - Pauses are bound by the one disk that all six destinations share. With one destination they were 23 ms at the median and 66 at p99.
 - In `spike-sweep` the borrower's memory was within 2% of whole after about 9 s. The disk alone brings it now, where the links used to carry a quarter.
 
-## What was not built
+## Shortening the pauses
 
-*Parking* would write a displaced thread to its source's disk, so that an owner that lacks memory need not wait for the wire. The
-sandbox's disk wrote 1.3 to 1.6 GB/s, against 0.12 for a link, so it should help `spike-hot` most where each machine has a disk of its
-own. Unloaded pages are half of what it needs. It also needs a thread that is charged no memory and cannot run, which neither the
-planner nor P4 knows of yet.
+A pause has two parts: the time for which the thread is frozen, and its later waits for pages. Four things were tried.
 
-The choice of pages is now made by two pure state machines, `protocol::migration`, which the simulator runs against real checkpoints'
-contents. The choice of *which thread* goes down which stream, and the bookkeeping at each end, are still methods of the node's session.
+**Fewer faults.** A log of addresses showed that five of a thread's ten faults were in its statics and its allocator's books, at the same offsets in every thread.
+Those pages are short runs among written ones, so the first fault now brings the shortest runs, up to 128 KiB. A stride that repeats to the byte is also read ahead eight times as far at once.
+
+**Short slices** for the kernel threads that load and carry pages, so that they get a core as soon as they wake. Alone this gained little, but it costs nothing.
+
+| a quarter-size `spike` on 8-core VMs | a thread's waits for pages: median, ms | p99, ms |
+|---|---|---|
+| before | 19, 20, 21, 22, 29 | 86, 114, 177, 188, 539 |
+| short slices | 22, 22 | 88, 147 |
+| fewer faults | 13, 19 | 76, 165 |
+| both, one run | 12 | 46 |
+
+**A gate,** by which a destination called for the next thread only when fewer than three were waiting for its disk. And **hurrying** the stream of any thread with over 64 KiB to send in its pause.
+Both lost, and neither was committed. These are the warm waves of `micro-wave` at 1 Gbit/s, on three VMs:
+
+| | the wave, s | pauses of up to 8 MiB, p99 ms |
+|---|---|---|
+| neither | 1.84, 1.64, 1.56, 1.73 | 47, 44, 45, 45 |
+| the gate | 1.87, 1.68, 1.90, 1.54 | 48, 49, 50, 53 |
+| hurrying | 2.17, 2.19, 2.06 | 89, 86, 94 |
+| both | 2.01, 2.14, 2.16, 2.11 | 132, 113, 82, 70 |
+
+In one shortened `spike` each, which also differed in the background reader, the gate cut the handover's p99 from 91 to 60 ms and raised the whole cycle's from 102 to 130. It was not tried on the slow disk below, where it has most to offer.
+
+**The target of 50 ms is still missed in `spike`.** With a quick disk the p99 is 102 ms. Most of that is frozen time: one thread in ten runs while it is being copied, and its 400 to 800 KB must then cross
+a sixth of a link. Where all 16 nodes share one slow disk, the p99 is 0.3 to 1.9 s, and 5.1 s in `spike-sweep`. There the disk is the likely limit, since the cold runs on the same machine had 40 to 79 ms.
+
+## When to load the rest
+
+The background reader used to work a third of the time. On four-core VMs, which are slow to hand out fresh memory, that took CPU from the tenants. The receivers then
+looked slow, and the planner emptied them again: the borrower was packed after 16 and 27 s. The reader now works a ninth of the time unless a core stands idle, and then it does not rest at all.
+In the next ten runs the borrower was packed after 1.7 to 3.3 s. On a machine of 32 cores, a reader that did not rest had all the pages in memory after 10 s instead of 20.

@@ -26,3 +26,16 @@ since each of those orders is meant for its own destination. And so is a thread 
 The choice of which thread goes down which stream was a set of methods on the node's session. It is now `protocol::dispatch`, a state machine with
 private state, and stealing is part of it. The simulator runs it through loss, crashes and pauses: 4,000 seeds make about 160,000 moves, and 9,000 of those are stolen.
 A test on real processes pauses a receiver while a node is drained.
+
+## What it gains
+
+`micro-slow-receiver` drains a node of 100 cold threads, when one of five receivers has a fiftieth of its link. These are alternating runs on one VM, and the source's link needs 7.0 s.
+
+| | the drain, s | threads stolen |
+|---|---|---|
+| without stealing | 54, 38, 103 | 0 |
+| with it | **7.4, 7.5, 7.4** | 18, 19, 18 |
+
+**`spike-slow` still misses its target of 4.8 s.** In one shortened run, half of the spike's moves had landed after 1.8 s and nine tenths after 5.9, but the borrower ended on eight machines, where seven are allowed, so it was never packed.
+At a quarter of the size it was never packed without stealing, and packed after 25 s with it. The planner is not told that a link is slow, so it keeps that node in the borrower's home and goes on ordering threads to it.
+Those later orders do not empty a node, so nothing is stolen from them. The next step is for sources to report the speeds that they have measured.
