@@ -17,6 +17,9 @@ We had blamed checkpoints, and then spins that were too short. Microseconds for 
 So it was neither the checkpoints nor the network, but the node's size. A rank spun only if its worker's rate was at least one CPU. A spinning rank and its control thread use a little
 more than that, so a node of one CPU repays the debt by giving a little less, and the spinning stopped. One rank that sleeps delays all sixteen. A rate of 0.85 now suffices.
 
+The worst ratio then fell from 1.57 to 1.24 with short halos, and to 1.45 with wide ones, although the sandbox's host was short of cores in that run. On nodes of 1.5 CPUs the checkpoints cost about 5%.
+We have not found the rest. `seismic`, whose steps take 1 ms, spends its first two seconds and one cut recovering thread by thread. Its remaining fifth has not been profiled.
+
 ## Sixteen ranks on separate machines
 
 Here it is the checkpoints. On VMs of two cores, a step took 10.0 to 11.6 ms with one every 2.5 s and 8.1 to 8.5 ms with none, where Open MPI took 7.0 to 9.3.

@@ -56,18 +56,19 @@ It catches seven planted bugs, among them a holder that drops the committed chec
 
 ## Both kinds of recovery, on both kinds of job
 
-Seconds for four ranks on four nodes, with a checkpoint every 2 s, and then with one worker killed after 3 s. One run each, on an idle VM of 8 cores,
-by `cargo xtask bench micro-coupled-crash`. The VM's speed wanders by a tenth or more.
+Seconds for four ranks on four nodes, with a checkpoint every 2 s, and then with one worker killed after 3 s. Two runs each, on idle VMs of 8 cores,
+by `cargo xtask bench micro-coupled-crash`. A VM's speed wanders by a tenth or more.
 
 | | thread by thread | with a crash | as a whole | with a crash |
 |---|---|---|---|---|
-| solver, halos of 512 KiB | 15.4 | 14.2 | 6.9 | 8.3 |
-| `seismic` | 11.4 | 10.3 | 10.2 | 12.9 |
-| the aligner, whose ranks hardly talk | 9.3 | 9.2 | 7.4 | 7.3 |
+| solver, halos of 512 KiB | 15.4, 12.5 | 14.2, 12.6 | 6.9, 6.8 | 8.3, 8.7 |
+| `seismic` | 11.4, 12.1 | 10.3, 12.0 | 10.2, 12.7 | 12.9, **23.9** |
+| the aligner, whose ranks hardly talk | 9.3, 9.0 | 9.2, 10.8 | 7.4, 10.1 | 7.3, 10.4 |
 
-A crash costs a job that recovers as a whole 1.4 to 2.7 s, which is mostly lost work, and is lost in the noise for the other kind. The aligner's two pairs should be alike, and we do not
-know why they are not; an earlier run gave 10.4, 10.5, 10.1 and 11.4. That run also took 14.6 and 19.1 s for the solvers' crashes. The lost rank had been restored on its holder, which already had a rank, and the job
-then ran at half speed until the planner moved one. A rank whose node still lives is now restored there. One whose node has died still doubles up.
+Recovering as a whole halves the time of a job that sends much, and a crash then costs it about 2 s of lost work. For the other two jobs the kinds are within the noise.
+
+An earlier run took 14.6 and 19.1 s for the two solvers' crashes. The lost rank had been restored on its holder, which already had a rank, and the job
+then ran at half speed until the planner moved one. A rank whose node still lives is now restored there, though one whose node has died still doubles up. The run of 23.9 s looks like the same fault, but was not watched, and is unexplained.
 
 ## What it costs
 
