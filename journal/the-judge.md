@@ -89,5 +89,6 @@ now divides each step wherever a demand begins or ends. `share_error` is unchang
 **The campaign judged time in which nothing could be restored.** P4 leaves out the time until a fault's threads are back, and the campaign allowed two leases
 after the fault was healed. But a new leader must wait out its predecessor's leases, which takes 5 s, and rebuilding etcd can take 8 s more. In seeds
 1090762, 279834 and 478255 threads came back on time by that rule, and the campaign found shares 15 to 22% out. It now records each election, and one that
-interrupts a recovery starts the two leases again. An election that comes later excuses nothing, and the check on time in which all threads ran is as it was.
+interrupts a recovery starts the two leases again. An independent audit found that this would excuse a leader that flaps, or is slow to be elected. So an election counts only within five leases of a fault on a controller or on etcd.
+One that comes after the allowance has run out excuses nothing, and the check on time in which all threads ran is as it was.
 The alternative was to let a restarted node end its old session at once. That trusts a disk never to have been copied, and we would not weaken P1 for it.

@@ -21,6 +21,8 @@ const CROWDED: f64 = 0.5;
 /// A fault excuses its node's threads for this many leases after it is healed, at most. Only a leader
 /// can restore them, so if it is lost meanwhile, the next has as long.
 const LEASES_TO_RESTORE: f64 = 2.0;
+/// An election counts only within this many leases of a fault on a controller or on etcd, or of its end.
+const LEASES_TO_ELECT: f64 = 5.0;
 pub const ALLOWED_ERROR: f64 = 0.10;
 
 type Weights<'a> = BTreeMap<&'a String, f64>;
@@ -86,8 +88,14 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
 /// For each fault and victim, from when and until when its threads may be missing.
 fn excuses(history: &[Entry], lease_s: f64) -> Vec<(&String, f64, f64)> {
     let mut excuses: Vec<(&String, f64, f64)> = Vec::new();
+    let mut heads_touched_s = f64::NEG_INFINITY;
     for Entry { at_s, event } in history {
         let until_s = at_s + LEASES_TO_RESTORE * lease_s;
+        if let Event::Struck { victims, .. } | Event::Healed { victims } = event
+            && victims.iter().any(|it| it.starts_with("controller") || it.starts_with("etcd"))
+        {
+            heads_touched_s = *at_s;
+        }
         match event {
             Event::Struck { victims, .. } => {
                 excuses.extend(victims.iter().map(|it| (it, *at_s, until_s)))
@@ -101,7 +109,9 @@ fn excuses(history: &[Entry], lease_s: f64) -> Vec<(&String, f64, f64)> {
                         .for_each(|it| it.2 = until_s);
                 }
             }
-            &Event::Elected { unled_from_s } => {
+            &Event::Elected { unled_from_s }
+                if at_s - heads_touched_s <= LEASES_TO_ELECT * lease_s =>
+            {
                 let interrupted = excuses.iter_mut().filter(|it| it.2 > unled_from_s);
                 interrupted.for_each(|it| it.2 = until_s);
             }

@@ -159,24 +159,26 @@ fn a_starved_thread_is_judged_unless_its_own_node_was_struck() {
 }
 
 #[test]
-fn a_change_of_leader_prolongs_only_a_recovery_that_it_interrupts() {
-    let starved_until = |until: u32, unled_from_s: f64| {
+fn only_a_prompt_election_after_a_fault_prolongs_the_recovery_that_it_interrupts() {
+    let verdict = |also_struck: &str, unled_from_s: f64, elected: u32, starved_until: u32| {
         let mut events = contenders();
-        let victims = || vec!["node-0".to_owned()];
+        let victims = || vec!["node-0".to_owned(), also_struck.to_owned()];
         for second in 1..200 {
-            events.extend(match second {
-                100 => Some((100.0, Event::Struck { fault: "kill".into(), victims: victims() })),
-                101 => Some((101.0, Event::Healed { victims: victims() })),
-                120 => Some((120.0, Event::Elected { unled_from_s })),
-                _ => None,
-            });
-            events.push(delivered(second, !(100..until).contains(&second)));
+            let event = match second {
+                100 => Some(Event::Struck { fault: "kill".into(), victims: victims() }),
+                101 => Some(Event::Healed { victims: victims() }),
+                _ => (second == elected).then_some(Event::Elected { unled_from_s }),
+            };
+            events.extend(event.map(|event| (second.into(), event)));
+            events.push(delivered(second, !(100..starved_until).contains(&second)));
         }
         broken(events)
     };
-    assert_eq!(starved_until(125, 102.0), []);
-    assert_eq!(starved_until(140, 102.0), [FairShare]);
-    assert_eq!(starved_until(125, 115.0), [FairShare]);
+    assert_eq!(verdict("etcd-0", 102.0, 115, 120), []);
+    assert_eq!(verdict("etcd-0", 102.0, 115, 135), [FairShare], "recovery was slow after it");
+    assert_eq!(verdict("etcd-0", 110.0, 115, 120), [FairShare], "recovery was overdue before it");
+    assert_eq!(verdict("node-1", 102.0, 115, 120), [FairShare], "no fault caused it");
+    assert_eq!(verdict("etcd-0", 102.0, 121, 125), [FairShare], "it came too late");
 }
 
 fn contenders() -> Vec<(f64, Event)> {
