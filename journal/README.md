@@ -53,6 +53,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [The baseline](baseline.md) | The first version that ran it, which is commit `dee073c`, and what it measured. |
 | [One planner](one-planner.md) | One account for each tenant, one objective and one search replace the rules of the next four entries. It still misses P4 on some loads. |
 | [Planning for what lasts](steady-planning.md) | Moves follow a job's usual demand and pay for their CPU, and weights keep shares on the nodes that are still serving. |
+| [Its earlier figures](one-planner-figures.md) | What the planner measured before it was steadied. |
 | [Reservations](reservations.md) | Serving some tenants first kept P4 no more often than weights do. It lists why P4 is still missed. |
 | [Lending the gaps](lending-gaps.md) | What a bursty tenant leaves goes to borrowers in the kernel's idle class, and nobody spins beside them. |
 | [Short children](short-children.md) | A parent hears of a short child's exit at once, and the exit is recorded later. |
