@@ -5,6 +5,7 @@
 // that took anything back is caught. What it prints is the same in every run.
 
 #include <mpi.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstdint>
@@ -56,7 +57,10 @@ int main(int argc, char **argv) {
             total += receive(done % 4, status);
             send(dealt, status.MPI_SOURCE, dealt < tasks ? TASK : STOP);
             dealt++;
-            if (done % 10 == 0) std::cout << done << " done" << std::endl;
+            if (done % 10 != 0) continue;
+            std::cout << done << " done" << std::endl;
+            // Without a pause the job is over in 30 ms, before a test can strike it.
+            usleep(10'000);
         }
     }
     for (int way = 0; rank > 0; way++) {
