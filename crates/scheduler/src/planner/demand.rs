@@ -99,7 +99,7 @@ fn measure_free(job: &mut Job, may_fall: bool) {
     for cell in job.cells.values_mut().filter(|cell| reported > 0.0 && cell.threads > 0) {
         // Threads that have come or gone since the report are likelier to be the busy ones.
         let unseen = cell.threads as f64 - cell.load.threads as f64;
-        let runnable = cell.load.runnable + unseen * (2.0 * mean).min(1.0);
+        let runnable = (cell.load.runnable + unseen * (2.0 * mean).min(1.0)).max(0.0);
         // A coupled job's queues show where it is held up, and not where its work is.
         let runnable = if is_coupled { mean * cell.threads as f64 } else { runnable };
         // Threads that a move has paused want no less than they did.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 use tidewater_fluid::{Habit, MB, Node, World};
 use tidewater_model::{NodeId, ThreadId, ThreadKey};
+use tidewater_protocol::wire::control::{JobLoad, Report};
 
 /// Stories that turn on chance are told this many times.
 const DRAWS: u64 = 4;
@@ -181,6 +182,22 @@ fn threads_that_were_lost_and_restored_are_not_taken_for_short_ones() {
     }
     world.set_draining(1, false);
     world.run_until(5.0, |world| world.nodes_of(job).len() == 2);
+}
+
+#[test]
+fn threads_that_left_after_a_report_take_no_more_demand_than_their_node_had() {
+    let mut world = World::uniform(2, 1.0, &[1.0]);
+    let job = world.submit(0, 200, MB, Habit::Busy);
+    world.run(3.0);
+    for (node, runnable) in [(0, 10.0), (1, 90.0)] {
+        let jobs = vec![JobLoad { job, threads: 100, runnable, ..JobLoad::default() }];
+        world.planner.report(world.now, NodeId(node), &Report { jobs, ..Report::default() });
+    }
+    for thread in &world.nodes[0].workers[&job].threads[1..] {
+        world.planner.locate(ThreadKey { job, thread: thread.id }, Some(NodeId(1)));
+    }
+    world.planner.plan(world.now);
+    assert_eq!(world.planner.shares()[0].demand_now_cpus.round(), 189.0);
 }
 
 #[test]
