@@ -47,6 +47,7 @@ Campaigns that broke P4, as those changes were made: 3 of 12; 2 of 16; 1 of 18; 
 - **A tenant that moved its sleeping threads without pause** had a demand that flickered between 2 and 2,000. A fall was dated back over slices that never had that demand,
   so it seemed to be due nothing, and got 6 to 11% too little. One run in about fifteen then gave it 20% too much. We blamed the CPU of the moves, and built a brake for them that changed nothing.
   The cause was a negative demand on a node that most of its threads had left since its report. The search then sent its neighbour's threads away.
+  On a machine with no cores to spare such a tenant still gets up to 13% less for its workers, because it [pays](charging.md) for the node's part in its moves.
 - **A job of short children** was read at a third of its demand, since its threads had ended before their node reported. It now wants its recent peak.
 
 ## The time to plan

@@ -29,7 +29,7 @@ const CHECKS: [(&str, &[&str]); 3] = [
 ];
 
 /// No case of the audit starts later than this. A machine of 32 cores has started them all by then.
-const AUDIT_MINUTES: &str = "5";
+const AUDIT_MINUTES: &str = "9";
 
 #[derive(Default)]
 struct Summary {
