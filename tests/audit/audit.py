@@ -9,9 +9,9 @@ from record import Client, record
 HERE = Path(__file__).resolve().parent
 
 
-def build(name, folder):
+def build(name, folder, compiler=("gcc",)):
     folder.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["gcc", "-O2", "-fPIE", "-static-pie", "-I", HERE / "../../crates/sdk/include",
+    subprocess.run([*compiler, "-O2", "-fPIE", "-static-pie", "-I", HERE / "../../crates/sdk/include",
                     HERE / f"{name}.c", "-o", folder / name], check=True)
     return folder / name
 

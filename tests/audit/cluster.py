@@ -6,7 +6,7 @@ from pathlib import Path
 class Cluster:
     """Members are named node0, head0, etcd0 and so on. Each has a folder and a log in `folder`."""
 
-    def __init__(self, binary, folder, port, nodes=4, heads=3, cpus=0.75, memory="2GiB"):
+    def __init__(self, binary, folder, port, nodes=4, heads=3, cpus=0.75, memory="2GiB", per_machine=1):
         self.folder, self.running, self.commands = Path(folder), {}, {}
         self.folder.mkdir(parents=True)
         keys, self.config = self.folder / "keys", self.folder / "admin.toml"
@@ -35,7 +35,8 @@ class Cluster:
         for i, name in enumerate(self.nodes):
             certs("node", name)
             self.commands[name] = [
-                binary, "node", "--name", name, "--machine", name, "--credentials", keys / name, "--controllers", peers,
+                binary, "node", "--name", name, "--machine", f"node{i - i % per_machine}",
+                "--credentials", keys / name, "--controllers", peers,
                 "--listen", f"127.0.0.1:{port + 50 + i}", "--cpus", str(cpus), "--memory", memory]
         self.config.write_bytes(certs("config", *each_head("https://127.0.0.1:{1}")))
 

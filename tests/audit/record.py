@@ -58,15 +58,19 @@ class Client:
 # Ranks, KiB of heap, steps between checkpoint() calls, and the runtime's own interval.
 SHAPES = [(8, 2048, 10, "60s"), (6, 16384, 0, "2s"), (6, 256, 0, "never"), (3, 65536, 40, "60s")]
 
+# For shift.c, the same and then its own three arguments.
+SHIFTS = [(4, 256, 30, "60s", 0, 0, 0), (3, 8192, 0, "1s", 0, 12, 0), (5, 256, 0, "never", 6000, 0, 0),
+          (3, 4096, 50, "2s", 4000, 2, 0), (2, 24576, 0, "3s", 0, 0, 1), (3, 256, 0, "60s", 1, 0, 0)]
 
-def record(client, ledger, seconds, job_seconds, patience, seed):
+
+def record(client, ledger, seconds, job_seconds, patience, seed, shapes=SHAPES, move_gap_s=0.2):
     end, running, jobs = time.time() + seconds, set(), []
 
-    def submit(ranks, heap, every, interval):
+    def submit(ranks, heap, every, interval, *more):
         while time.time() < end:
             length = max(2, int(min(job_seconds * random.uniform(0.3, 1), end - time.time())))
             status, out = client.call("run", "--detach", "-n", ranks, "--checkpoint-every", interval,
-                                      ledger, "--", length, heap, every)
+                                      ledger, "--", length, heap, every, *more)
             if status != 0:
                 time.sleep(1)
                 continue
@@ -83,7 +87,7 @@ def record(client, ledger, seconds, job_seconds, patience, seed):
 
     def move():
         while time.time() < end:
-            time.sleep(0.2)
+            time.sleep(move_gap_s)
             up = [n["name"] for n in client.listing("nodes") if n["state"] == "up"]
             for job in list(running) if up else []:
                 client.listing("threads", job)
@@ -97,7 +101,7 @@ def record(client, ledger, seconds, job_seconds, patience, seed):
 
     random.seed(seed)
     client.note(earlier_jobs=[job["id"] for job in client.listing("jobs")])
-    threads = [threading.Thread(target=submit, args=shape) for shape in SHAPES]
+    threads = [threading.Thread(target=submit, args=shape) for shape in shapes]
     threads += [threading.Thread(target=work) for work in (move, move, add_tenants)]
     for thread in threads:
         thread.start()
@@ -118,5 +122,6 @@ if __name__ == "__main__":
         parser.add_argument("--" + name, required=True)
     for name, default in dict(seconds=120, job_seconds=40, patience=90, seed=1).items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default)
+    parser.add_argument("--shifts", action="store_true", help="the program is shift.c, whose ranks must be left to settle between moves")
     a = parser.parse_args()
-    record(Client(a.binary, a.config, a.folder), a.ledger, a.seconds, a.job_seconds, a.patience, a.seed)
+    record(Client(a.binary, a.config, a.folder), a.ledger, a.seconds, a.job_seconds, a.patience, a.seed, *([SHIFTS, 5] if a.shifts else []))

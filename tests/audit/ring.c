@@ -37,6 +37,12 @@ static u64 pass_on(u64 value) {
     return in[1];
 }
 
+/* A program that includes this one may do more in each step, and after the last. */
+#ifndef EACH_STEP
+#define EACH_STEP(step, pages, argv)
+#define AT_END()
+#endif
+
 int main(int argc, char **argv) {
     tw_main();
     me = tw_me(), size = tw_size();
@@ -52,6 +58,7 @@ int main(int argc, char **argv) {
         while (take(draw() % 1000000)) {}
         post((me + 1 + hash % (size - 1)) % size, step);
         inspect(mix(hash, 1) % pages), inspect(mix(hash, 2) % pages), fill(mix(hash, 3) % pages, hash);
+        EACH_STEP(step, pages, argv);
         if (every && step % every == me) {
             volatile u64 unlogged = __rdtsc();
             tw_checkpoint();
@@ -69,6 +76,7 @@ int main(int argc, char **argv) {
         if (to != me) post(to, LAST);
     while (ended < size - 1) take(TW_FOREVER);
     for (u64 page = 0; page < pages; page++) inspect(page);
+    AT_END();
     say('E', secret, 0, 0);
     sprintf(name, "end-%lu", me);
     FILE *file = fopen(name, "w");

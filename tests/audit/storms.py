@@ -6,7 +6,7 @@ from pathlib import Path
 import check
 from audit import build, wait_until_up
 from cluster import Cluster
-from record import Client
+from record import SHIFTS, Client
 
 # Connections are cut only in a network namespace of this script's own, which needs root.
 ENCLOSED = "AUDIT_ENCLOSED" in os.environ
@@ -19,16 +19,16 @@ else:
 
 BINARY, FOLDER = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve()
 PORT, SECONDS, SEED = map(int, sys.argv[3:6])
-RING, rng, PATIENCE_S = build("ring", FOLDER), random.Random(SEED), 90
+rng, PATIENCE_S = random.Random(SEED), 90
 # Recovery, ranks, KiB of heap, steps between checkpoint() calls, and the runtime's own interval.
 SHAPES = [("job", 5, 256, 30, "60s"), ("job", 4, 32768, 0, "1s"), ("job", 3, 256, 0, "never"), ("thread", 4, 32768, 60, "2s")]
-jobs, cancelled, running, faults = [], [], set(), []
+jobs, cancelled, running, faults, recoveries = [], [], set(), [], {}
 
 
 def submit(client, shape, seconds):
-    recovery, ranks, heap, every, interval = shape
-    status, out = client.call("run", "--detach", "-n", ranks, "--recovery", recovery, "--checkpoint-every", interval,
-                              RING, "--", seconds, heap, every)
+    recovery, ranks, heap, every, interval, *more = shape
+    status, out = client.call("run", "--detach", "-n", ranks, *(["--recovery", recovery] if recovery else []), "--checkpoint-every", interval,
+                              PROGRAM, "--", seconds, heap, every, *more)
     return out.strip() if status == 0 else time.sleep(1)
 
 
@@ -49,15 +49,15 @@ def keep_running(shape):
             running.discard(job)
 
 
-def keep_moving():
+def keep_moving(gap_s):
     while time.time() < end:
-        time.sleep(0.5)
+        time.sleep(gap_s)
         for job in list(running):
             client.call("move", job, "--to", random.choice(cluster.nodes), "--rank", random.randrange(3), limit=3)
 
 
 def machines():
-    return [[node] for node in cluster.nodes] + [[f"head{i}", f"etcd{i}"] for i in range(3)]
+    return [cluster.nodes[i:i + PER_MACHINE] for i in range(0, 4, PER_MACHINE)] + [[f"head{i}", f"etcd{i}"] for i in range(3)]
 
 
 def await_safety():
@@ -189,14 +189,143 @@ def cancels_among_blows():
                 counts["cancelled ranks with checkpoints"] += bool(saved)
 
 
+def await_change():
+    """Returns when some job has just changed its kind of recovery, since others of its age are then about to."""
+    for _ in range(100):
+        now = {job["id"]: job["recovery"] for job in client.listing("jobs") if job["ended_at"] is None}
+        changes = [kind for job, kind in now.items() if recoveries.get(job, kind) != kind]
+        recoveries.update(now)
+        counts.update(f"changes to {kind}" for kind in changes)
+        if changes or time.time() > end:
+            return
+        time.sleep(0.03)
+
+
+def blows_among_changes():
+    """Blows fall while jobs change their kind of recovery, and while short children are joined."""
+    while time.time() < end:
+        for _ in range(rng.randint(1, 3)):
+            await_change()
+        kind = rng.choice(["nodes"] * 4 + ["workers"] * 4 + ["heads", "all", "empty disk"])
+        if kind == "nodes":
+            strike_nodes(rng.choice(cluster.nodes))
+        elif kind == "workers":
+            strike("kill workers", [rng.choice(cluster.nodes)])
+        elif kind != "empty disk":
+            strike("crash", [name for name in cluster.commands if kind == "all" or name.startswith("head")])
+        elif await_safety():
+            strike(kind, rng.choice(machines()[:-3]))
+            await_safety()
+
+
+def neighbours_on_one_machine():
+    """The same on machines of two nodes, whose workers pass mail through memory."""
+    blows_among_changes()
+
+
+def blows_among_collectives():
+    """Ranks of MPI move between machines of two nodes, so the routes of their collectives keep changing."""
+    while time.time() < end:
+        time.sleep(rng.uniform(1, 5))
+        strike_nodes(rng.choice(cluster.nodes))
+
+
+def swapped_addresses():
+    """Two nodes restart, each at the address that the other had."""
+    while time.time() < end:
+        time.sleep(rng.uniform(2, 6))
+        names = rng.sample(cluster.nodes, 2)
+        one, other = (cluster.commands[name] for name in names)
+        at = one.index("--listen") + 1
+        one[at], other[at] = other[at], one[at]
+        strike("crash", names)
+
+
+def logged(node, words):
+    return (cluster.folder / f"{node}.log").read_text().count(words)
+
+
+def logs_within(seconds, node, words, before):
+    is_seen = any(logged(node, words) > before or time.sleep(0.01) for _ in range(100 * seconds))
+    counts[words] += is_seen
+    return is_seen
+
+
+def blows_after_thefts():
+    """A node is drained while a receiver stalls. A blow falls as soon as another receiver has taken one of its threads."""
+    words = "its destination is slow"
+    while time.time() < end:
+        source, slow = rng.sample(cluster.nodes, 2)
+        for job in list(running):
+            client.call("move", job, "--to", source, limit=5)
+        before, pids = logged(source, words), cluster.family(slow)
+        cluster.signal(signal.SIGSTOP, pids)
+        drain = pool.submit(client.call, "drain", source, limit=3)
+        is_stolen = logs_within(2, source, words, before)
+        cluster.signal(signal.SIGCONT, pids)
+        if is_stolen:
+            strike_nodes(rng.choice([source, *cluster.nodes]))
+        drain.result()
+        any(client.call("undrain", source)[0] == 0 for _ in range(5))
+        wait_until_up(client, 4)
+
+
+def blows_after_parking():
+    """Hot threads must make room on the one large node. A blow falls while their pages are on its disk."""
+    other, brim = Client(BINARY, cluster.config, FOLDER / "cancelled"), build("brim", FOLDER)
+    while time.time() < end:
+        for job in list(running):
+            client.call("move", job, "--to", "node0", limit=10)
+        before = logged("node0", "parked")
+        large = other.call("run", "--detach", "--checkpoint-every", "never", brim, "--", 0, 480)[1].strip()
+        cancelled.append(large)
+        if logs_within(3, "node0", "parked", before):
+            time.sleep(rng.choice([0, 0.1, 0.5]))
+            strike_nodes(rng.choice(["node0", *cluster.nodes]))
+        other.call("cancel", large)
+        other.call("wait", large)
+
+
+def quota_after_early_joins():
+    """A thread that has joined all its children gets its whole quota and no more, whatever crashes."""
+    quota, other = 100, Client(BINARY, cluster.config, FOLDER / "cancelled")
+    other.call("tenant", "set", "default", "--max-threads", quota)
+    job = other.call("run", "--detach", PROGRAM, "--", SECONDS, quota)[1].strip()
+    cancelled.append(job)
+    while time.time() < end:
+        time.sleep(rng.uniform(0.5, 2))
+        strike(rng.choice(["kill workers"] * 3 + ["crash"]), [rng.choice(cluster.nodes)])
+    status, got = other.call("wait", job)[0], collections.Counter(other.call("logs", job)[1].split())
+    counts["rounds to the quota"] = sum(got.values())
+    if status != 0 or set(got) != {str(quota - 1)}:
+        faults.append(f"quota: status {status}; with room for {quota - 1} children, how many it got and how often: {dict(got)}")
+
+
+# These cases have a program and shapes of their own, and `run` leaves them out. Their jobs are left to settle between moves.
+UNTOLD = [(None, *shape) for shape in SHIFTS]
+OWN_LOADS = {
+    blows_among_changes: ("shift", UNTOLD), neighbours_on_one_machine: ("shift", UNTOLD), swapped_addresses: ("shift", UNTOLD),
+    blows_among_collectives: ("tally", [(None, 7, 0, 0, "2s"), (None, 12, 0, 0, "never"), ("thread", 6, 0, 0, "3s")]),
+    blows_after_thefts: ("shift", [(None, 48, 1024, 0, "never", 0, 0, 0)]),
+    blows_after_parking: ("shift", [(None, 2, 65536, 0, "never", 0, 0, 1)]), quota_after_early_joins: ("brim", [])}
 for case in (blows_after_moves, flurry, losses_as_fast_as_health_allows, forgotten_nodes_return, cancels_among_blows):
     if case.__name__ == sys.argv[6]:
         break
-with Cluster(BINARY, FOLDER / "cluster", PORT) as cluster, ThreadPoolExecutor(12) as pool:
+else:
+    case = globals()[sys.argv[6]]
+program, shapes, gap_s = (*OWN_LOADS[case], 3) if case in OWN_LOADS else ("ring", SHAPES, 0.5)
+PROGRAM = build(program, FOLDER, [BINARY, "mpicc"] if program == "tally" else ["gcc"])
+PER_MACHINE = 2 if case in (neighbours_on_one_machine, blows_among_collectives) else 1
+cluster = Cluster(BINARY, FOLDER / "cluster", PORT, memory="300MiB" if case == blows_after_parking else "2GiB", per_machine=PER_MACHINE)
+for name in cluster.nodes if case in (blows_after_thefts, blows_after_parking) else []:
+    cluster.commands[name] += ["--link", "400Mbit"]
+if case == blows_after_parking:
+    cluster.commands["node0"][cluster.commands["node0"].index("--memory") + 1] = "600MiB"
+with cluster, ThreadPoolExecutor(12) as pool:
     client, counts = Client(BINARY, cluster.config, FOLDER / "record"), collections.Counter()
     wait_until_up(client, 4)
     end = time.time() + SECONDS
-    load = [pool.submit(keep_running, shape) for shape in SHAPES] + [pool.submit(keep_moving)]
+    load = [pool.submit(keep_running, shape) for shape in shapes] + [pool.submit(keep_moving, gap_s)]
     time.sleep(2)
     case()
     for work in load:
