@@ -1,7 +1,7 @@
 # The independent audit
 
-Five audits are recorded here; [the fifth](#a-fifth-independent-audit) is the latest. It found no wrong answer, no lost data and no hang.
-It found two ways in which P4 is missed, and both are open.
+Six audits are recorded here; [the sixth](#a-sixth-independent-audit) is the latest. It found no wrong answer, no lost data and no hang.
+It saw P4 narrowly missed through faults, which is open.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
 README, `docs/`, the SDK's documentation, `tidewater.h` and `--help`. The tools are in
@@ -377,3 +377,77 @@ Judged by reading. No test of P1 to P3 got weaker.
 | Tests of shares get one window, not any number; controllers are lost at the default lease; MPI tests use both kinds of recovery; five scenarios have their weights back | Stricter. |
 | A worker's descriptors are named, not counted | As strict: eight named ones, in place of any six. |
 | The model's warm handover no longer tries a slow disk | Fair, since the model has no disk now. |
+
+## A sixth independent audit
+
+A sixth auditor, who wrote none of Tidewater, read the design, the documents, the changed tests and judges, and parts of the code for changing recovery.
+The checks ran at 9e8387e, again at d574c71, and in part at **be3473a, after the last fix**, which changes one line of the planner.
+**P1 to P3 held throughout. P4 did not: see 23.**
+
+### What is newly promised
+
+The earlier tables still stand.
+
+| promise | check | result |
+|---|---|---|
+| A job may change its kind of recovery, both ways, at no cost to P1 to P3 | `blows_among_changes`: blows fall as jobs are seen to change. In most runs a rank also spawns after another has ended. | held |
+| Output may leave during a job-wide checkpoint, and is never taken back | Every client follows its job's output, and what it was shown must start the final log. | held |
+| A record that is passed on in parts arrives whole | Ranks stay about 12 MiB behind with their mail, through moves and restores; `big_mail` | held |
+| Mail through shared memory keeps P3 | `neighbours_on_one_machine`; the separate machines had two nodes each | held |
+| Collectives are right wherever the ranks are | `blows_among_collectives`, in MPI, under both kinds of recovery | held |
+| A stolen or parked thread has one copy, and all its pages | `blows_after_thefts`, `blows_after_parking`: each blow follows one that a node has logged | held |
+| A child that is joined early runs once, as seen from outside, and frees its quota | Broods of short children; `quota_after_early_joins` must get exactly its quota, through crashes | held, but see 25 |
+| A node at another's address does not answer for it | `swapped_addresses`; the separate machines' nodes swapped ports at many restarts | held |
+| A tenant pays for the moves that it asks for, and its neighbour does not | `rivals.py` | held: at most 7.0%, so 22 was not seen again |
+| P4 while machines fail | `share.py split`, with no second left out | **missed: 23** |
+
+Six of the seven new storms were each run with one planted bug (`skip-log`, `drop-mail-in-flight` or `skip-mail-dedup`), and each then failed. It is not shown that the one about quota can fail.
+
+Not checked: that the links really went through memory, or that output really left in mid-checkpoint, since neither shows from outside; cut connections on one machine, for want of nftables;
+`churn`, which needs crates that the machines lacked; the fault campaign, beyond judging six of its histories again; cells; clock skew; floods of mail or checkpoints; P4 through a spike, or for threads that wait; speed.
+
+### The record
+
+"Separate" is four virtual machines of three cores, each with two nodes and three of them heads too, with the client on a fifth. Other clusters ran up to four at a time on machines of eight cores, and the checks of shares alone.
+
+| build | check | faults | jobs | messages | result |
+|---|---|---|---|---|---|
+| 9e8387e | 33 runs of the new storms | 1,181 | 1,356 | 1,790,817 | no violation; five more **failed**: 24 |
+| | the five old storms; `endings.py`; 38 disasters and edges | | | | all passed |
+| | separate | 18 power losses, 11 partitions, 2 pauses | | | shares 4.1%; the jobs were void: 24 |
+| | separate | 18 power losses, 9 partitions, 2 pauses | 125 | 113,477 | no violation; shares 10.0%, just within |
+| | separate, with slow disks and lossy links | 6 power losses, 11 partitions | 78 | 45,725 | no violation |
+| | `share.py`: few, many; the seven of `rivals.py` | | | | 1.5, 2.3%; 0.4 to 7.0% |
+| d574c71 | 13 runs of the new storms | 400 | 409 | 920,360 | no violation |
+| | the five old storms; `endings.py`; `audit.py` twice; 11 disasters and edges | | | | all passed |
+| | separate | 12 power losses, 2 with the disk; 6 partitions; 2 pauses | 130 | 146,611 | no violation of P1 to P3; shares **11.0%** |
+| **be3473a** | the seven new storms | 267 | 238 | 371,890 | no violation |
+| | three old storms; `share.py few` | | | | all passed |
+| | separate | 4 power losses, 2 partitions, 1 pause | 38 | 51,055 | no violation; shares were not measured |
+
+In every separate run, all four machines lost power at once, two to four times.
+
+### Findings
+
+23. **P4 is narrowly missed through faults. Open,** as in 19. The tenant of least weight got **11.0% too much**, and was over 10% in 13 of 359 minutes, taken a second apart. The others stayed within 2.7%.
+    For 4 s of a partition between two machines it had 1.77 CPUs where 1.24 was its part, and a blackout left 12 s of that minute with no CPU at all. This measure leaves out no time, where P4's excuses
+    the time until lost threads are restored, so the miss may lie in such time. The run before it gave 10.0%, so there is no margin. It was not repeated.
+24. **The auditor made three mistakes.** In the first `shift.c`, every rank sent 12 MiB on one port before it received, and so waited for ever, as the window of 4 MiB says it must. The same bytes now go to eight
+    ports, and someone who did not write that change has read it. The SDK says only "megabytes", and `PROGRAMS.md` nothing, so users will meet this too. In the first separate run the jobs lacked arguments and crashed at once.
+    In the second, the checker counted three jobs more than it had submitted, which were the spinners of the share test.
+25. **A crash can, by the documents, make a right program fail.** A joined child that a crash brings back counts against the quota again, and a refusal is final. The audit did not get that to happen, in 606 faults and 1,184 rounds to the quota.
+
+### Changed tests since 5a8c8f8: are they as strict?
+
+Judged by reading. No test of P1 to P3 got weaker, and no limit was raised.
+
+| change | verdict |
+|---|---|
+| An election starts the campaign's two leases again | The old judge was wrong: it counted time in which lost threads could not yet be restored, which P4 leaves out. But the first replacement was **not as strict**. Any election renewed the excuse, however late, and though no fault had caused it, so a leader that flapped could hide a starved tenant. **Mended** at fc56236: an election counts only within five leases of a fault on a controller or on etcd. On six recorded histories the change left out 0 to 5 s more, and the worst error once rose, from 9.8 to 10.9%. About half of each campaign is still left out. |
+| `fair_error` divides a step where a demand begins or ends | **Yes.** It integrates the same entitlement exactly. What a short job is no longer due, the others are, and `share_error` is unchanged. Figures for short jobs from before and after do not compare. |
+| `packed_s` waits for parked pages | Stricter. |
+| The task farm pauses 10 ms at each line | Yes. It had become too short for the test's crash ever to strike it. The messages and the checks are the same. |
+| `only_a_record_may_make_a_frame_large` is gone | Fair: it went with the decoder that it tested, since records now come in parts. |
+| The simulator tells some parents early, and has orders and changes of recovery | Stricter. Whether the seeds kept as regressions still reach their old bugs was not checked. |
+| The audit's cases about shares run with the rest again; its ports | Stricter; the same. |
+| Other changes | A new name, field or version, or a test that is new. |
