@@ -398,7 +398,7 @@ The earlier tables still stand.
 | A stolen or parked thread has one copy, and all its pages | `blows_after_thefts`, `blows_after_parking`: each blow follows one that a node has logged | held |
 | A child that is joined early runs once, as seen from outside, and frees its quota | Broods of short children; `quota_after_early_joins` must get exactly its quota, through crashes | held, but see 25 |
 | A node at another's address does not answer for it | `swapped_addresses`; the separate machines' nodes swapped ports at many restarts | held |
-| A tenant pays for the moves that it asks for, and its neighbour does not | `rivals.py` | held: at most 7.0%, so 22 was not seen again |
+| A tenant pays for the moves that it asks for, and its neighbour does not | `rivals.py` | held on idle machines: at most 7.0%, so 22 was not seen there |
 | P4 while machines fail | `share.py split`, with no second left out | **missed: 23** |
 
 Six of the seven new storms were each run with one planted bug (`skip-log`, `drop-mail-in-flight` or `skip-mail-dedup`), and each then failed. It is not shown that the one about quota can fail.
@@ -449,5 +449,6 @@ Judged by reading. No test of P1 to P3 got weaker, and no limit was raised.
 | The task farm pauses 10 ms at each line | Yes. It had become too short for the test's crash ever to strike it. The messages and the checks are the same. |
 | `only_a_record_may_make_a_frame_large` is gone | Fair: it went with the decoder that it tested, since records now come in parts. |
 | The simulator tells some parents early, and has orders and changes of recovery | Stricter. Whether the seeds kept as regressions still reach their old bugs was not checked. |
-| The audit's cases about shares run with the rest again; its ports | Stricter; the same. |
+| The audit's cases about shares run with the rest again, and since fcbe031 only once the machine is idle | Stricter than 5a8c8f8, which left them out. The wait gives them the idle cores that they always asked for, and their limits are the same. But it is kinder than running beside other cases: [with no cores to spare](steady-planning.md), the workers of a tenant that keeps moving get up to 13% too little, and no test now sees that. |
+| The audit's ports | The same. |
 | Other changes | A new name, field or version, or a test that is new. |
