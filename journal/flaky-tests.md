@@ -99,3 +99,8 @@ Four of the audit's cases failed on VMs whose kernel hands out ports from 16384,
 It had just been moved. Its destination counts its quota from the landing, and its source until the last page has gone, so it counted twice. A refusal is final, so a right program failed.
 Giving the quota up at the release would let a tenant pass its limit until the landing. Instead the source says that it is about to free quota, as it does for a child that was
 joined early, and no refusal is given until it has. `a_thread_that_has_just_moved_is_refused_nothing_within_its_quota` fails on the old code.
+
+## A job too quick to strike
+
+The C++ task farm came to finish in 30 ms, so its crash test ran it some 9,000 times, always with the right answer, and seldom killed a node in time.
+Its first rank now pauses for 10 ms after each line. The messages and the checks are the same, and an independent audit accepted the change.

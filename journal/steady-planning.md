@@ -54,3 +54,15 @@ Campaigns that broke P4, as those changes were made: 3 of 12; 2 of 16; 1 of 18; 
 
 A plan with nothing to mend spent its whole budget of 60,000 tries on finding that out. The budget is now 40,000, and the search
 ends after 8,000 in a row without a gain. That halved a quiet plan for 1,000 nodes.
+
+## Changes that one test prompted
+
+- **The price of a small tenant's having a node to itself** was added for the fault campaign, and chosen by trial. On 150 random loads it made no difference:
+  prices of 0, 0.03 and 0.15 gave 75, 75 and 76 misses. Its part in the campaign's gain was not measured by itself.
+- **A borrower gets used to a larger share in 1.5 s,** where it took 5 s. In a story of 300 nodes it had had them all for 8 s, and was not packed.
+- **The search tries a few destinations in the same rack.** In a story of 200 nodes, more than the allowed 440 threads had crossed racks.
+
+## Tried, and not kept
+
+- Holding a tenant that is ahead only if the fit expects it to get too much: 74 misses of 150, as without it.
+- Placing a small job by what a node's contenders would lose: the owners' stories failed 3 times in four seeds, against 4.
