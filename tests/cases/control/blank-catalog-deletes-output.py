@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""The only controller's catalog file is found empty, beside the intact output of a finished job. The controller should refuse to lead, as it does for other damage.
+Instead it starts a new cluster without a word, and half an hour later deletes all the output as garbage, so that putting the catalog back no longer helps. (Its clocks run 400 times as fast.)"""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+here = Path(__file__).resolve().parent
+program = build(here / "jobs.c")
+subprocess.run(["gcc", "-O2", "-shared", "-fPIC", here / "clocks.c", "-o", SCRATCH / "clocks.so"], check=True)
+with Cluster(nodes=2) as cluster:
+    job = cluster.detach(program, "--", "file", 1)
+    if cluster.call("wait", job)[0] != 0:
+        cannot_tell("the job did not succeed")
+    cluster.kill(*list(cluster.running))
+    catalog = cluster.folder / "head0/catalog"
+    sound = catalog.read_bytes()
+    if "--control" not in sys.argv:
+        catalog.write_bytes(b"")
+    cluster.env["head0"] = {"LD_PRELOAD": str(SCRATCH / "clocks.so"), "SPEED": "400"}
+    cluster.start("head0")
+    until(lambda: not any((cluster.folder / "head0/output").iterdir()), 25)
+    cluster.kill("head0")
+    catalog.write_bytes(sound)
+    cluster.env.clear()
+    cluster.start("head0")
+    status, _, err = cluster.call("fetch", "--output-dir", SCRATCH / "out", job)
+    verdict(status == 0, f"with the sound catalog back, fetch had status {status} {err.strip()}")

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""One job writes more than the controller's disk holds. That job should wait or fail, and it should be possible to cancel it.
+Instead its output takes the last block, the catalog on the same disk cannot commit, and the whole cluster freezes with no command left that works. (Needs root, for a tmpfs.)"""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+program = build(Path(__file__).with_name("jobs.c"))
+cluster = Cluster(nodes=2)
+disk = cluster.folder / "head0"
+disk.mkdir()
+if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "tmpfs", disk]).returncode:
+    cannot_tell("cannot mount a tmpfs")
+try:
+    with cluster:
+        hog = cluster.detach(program, "--", "file", 64)
+        cluster.call("wait", hog, limit=10)
+        # Ordinary work for the catalog, which has only the few pages that its file happened to have spare.
+        for number in range(20):
+            if cluster.call("run", "--detach", "-n", 40, program, "--", "tick", 1, "x" * 20_000, limit=20)[0] != 0:
+                break
+        status, _, err = cluster.call("cancel", "--force", hog, limit=30)
+        print(cluster.log("head0").splitlines()[-1])
+        verdict(status == 0, f"after {number} more jobs, cancel had status {status}: {err.strip()}")
+finally:
+    subprocess.run(["umount", "-l", disk])

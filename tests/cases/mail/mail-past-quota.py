@@ -1,0 +1,19 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""Twelve ranks each send 2 MiB to every other and then receive, which is within every documented limit on sends. Their tenant's quota is 128 MiB.
+The job should end, or fail with an error that names the quota. Instead it shows as running for ever, and gives no reason.
+"""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
+from rig import *
+
+HERE = Path(__file__).resolve().parent
+program = build(HERE / "exchange.c")
+with Cluster(nodes=3) as cluster:
+    words = ["-n", 12, program, "--", 1, 2 << 20]
+    if cluster.call("run", *words)[0] != 0:
+        cannot_tell("the program fails even with no quota")
+    if cluster.call("tenant", "add", "small", "--max-memory", "128MiB")[0] != 0:
+        cannot_tell("the tenant was not added")
+    status, out, err = cluster.call("run", "--tenant", "small", *words, limit=100)
+    job = cluster.listing("jobs")[-1]
+    verdict(status is not None, f"status {status}; the job is {job['state']}, and its reason for waiting is {job['waiting']}")

@@ -1,0 +1,15 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""A rank with a heap of 300 MiB is sent a message of 110 MiB, on nodes that have 345 MiB. There is no fault.
+The job should fail with "there is no room for a message". Instead the rank is moved from node to node for ever, and the job shows as running.
+"""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
+from rig import *
+
+HERE = Path(__file__).resolve().parent
+program = build(HERE / "tight-restore.c")
+with Cluster(nodes=3, memory="400MiB") as cluster:
+    job = cluster.detach("-n", 2, program, "--", "both", 110, 300)
+    status, _, err = cluster.call("wait", job, limit=110)
+    moves = [thread["moves"] for thread in cluster.listing("threads", job)]
+    verdict(status is not None, f"{'it still ran after 110 s' if status is None else 'status ' + str(status)}, after these moves of each rank: {moves} {err.strip()}")

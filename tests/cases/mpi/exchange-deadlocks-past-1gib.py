@@ -1,0 +1,20 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""Two ranks swap 1100 MiB by MPI_Sendrecv_replace, on nodes with memory to spare. The call exists so that this cannot
+deadlock, and should finish or fail with a clear error. Both ranks block in the send for ever. Takes 5 GiB of memory.
+"""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+program = build(pathlib.Path(__file__).with_name("exchange.c"))
+with Cluster(nodes=2, cpus=1, memory="16GiB") as cluster:
+    def swap(mib, limit):
+        began = time.time()
+        status, out, err = cluster.call("run", "--checkpoint-every", "never", "--recovery", "job", "-n", 2, program, "--", "replace", mib, limit=limit)
+        print(f"{mib} MiB: status {status} after {time.time() - began:.0f} s\n{out}{err}")
+        return status, time.time() - began
+
+    status, seconds = swap(900, 120)
+    if status != 0:
+        cannot_tell("even 900 MiB failed")
+    status, seconds = swap(1100, max(60, 5 * seconds))
+    verdict(status is not None, "it ended" if status is not None else f"900 MiB went through, and 1100 MiB is still blocked after {seconds:.0f} s")

@@ -1,0 +1,14 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""The standard promises that a receive which keeps appearing in MPI_Waitsome's list completes once its message is sent. Rank 0
+waits for "my send is done" or "stop", and is told to stop after ten pieces. It never hears that, because no mail is
+read while any request in the list is complete, and a send always is. The case gives up after 3,000 pieces.
+"""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+program = build(pathlib.Path(__file__).with_name("waiting.c"))
+with Cluster(nodes=2) as cluster:
+    status, out, err = cluster.call("run", "-n", 2, program, "--", "waitsome", limit=100)
+    if status != 0:
+        cannot_tell(f"status {status}: {err}")
+    verdict(out.startswith("stopped"), out.strip())

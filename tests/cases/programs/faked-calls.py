@@ -1,0 +1,19 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""Seven small probes are run natively and as jobs. Each should give the same answer, or have a call fail, or get a line on standard error.
+In each, every call reports success and the answer differs."""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+HERE = pathlib.Path(__file__).resolve().parent
+PROBES = ["MADV_REMOVE", "MADV_DONTNEED-on-data", "MAP_32BIT", "renamed-current-folder", "dev-stdin-after-freopen",
+          "RUSAGE_CHILDREN", "x87-flags-across-the-gate"]
+program = build(HERE / "faked-calls.c", "-lm")
+(SCRATCH / "native").mkdir()
+wrong = []
+with Cluster(nodes=2) as cluster:
+    for probe in PROBES:
+        native = subprocess.run([program, probe], cwd=SCRATCH / "native", capture_output=True, text=True, check=True).stdout
+        status, out, err = cluster.call("run", program, "--", probe)
+        if status == 0 and not err and out not in (native, "refused\n"):
+            wrong.append(f"{probe} gives {out.strip()} for {native.strip()}")
+verdict(not wrong, "; ".join(wrong) or "every probe agreed, or was refused")

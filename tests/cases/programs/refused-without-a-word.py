@@ -1,0 +1,21 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""Three things that work natively fail here: appending to an input, writing into an empty folder of an input, and F_GETLK.
+PROGRAMS.md says that what is not supported is named on standard error. These are not, so a program that does not check
+(a C++ ofstream does not by default) exits 0 with no result and no hint of why."""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+HERE = pathlib.Path(__file__).resolve().parent
+program = build(HERE / "inputs.c")
+(SCRATCH / "case/out").mkdir(parents=True)
+(SCRATCH / "case/state").write_text("old\n")
+silent = []
+with Cluster(nodes=2) as cluster:
+    for what in ("append", "empty-folder", "F_GETLK"):
+        status, _, err = cluster.call("run", "--input", "case", "--output-dir", what, program, "--", what)
+        if status is None:
+            cannot_tell("the job did not end")
+        delivered = any(path.is_file() and "result" in path.read_text() for path in (SCRATCH / what).rglob("*"))
+        if status == 0 and not delivered and not err:
+            silent.append(what)
+verdict(not silent, f"status 0, no result and nothing on standard error for {silent}" if silent else "each worked or was named")

@@ -1,0 +1,21 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""A cluster of one machine, with --single-machine, borrows a second, which is then drained, stopped and forgotten as docs/OPERATIONS.md says.
+It should keep one copy again, as `tidewater nodes` says it does. Every checkpoint hangs instead, even after all is restarted, and the advice is to use the flag that it has."""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+program = build(Path(__file__).with_name("work.c"))
+cluster = Cluster(nodes=2)
+cluster.commands["node0"].append("--single-machine")
+with cluster:
+    cluster.call("drain", "node1")
+    cluster.kill("node1")
+    if not until(lambda: cluster.call("forget", "node1")[0] == 0, 30):
+        cannot_tell("node1 could not be forgotten")
+    cluster.kill("head0", "node0")
+    cluster.start("head0", "node0")
+    until(lambda: "joined as" in cluster.log("node0").split("joined as", 1)[1], 30)
+    job = cluster.detach(program, "--", "notes", 0)
+    status = cluster.call("wait", job, limit=30)[0]
+    why = cluster.listing("jobs")[0]["waiting"]
+    verdict(status == 0, f"a job that checkpoints {'ran' if status == 0 else f'hangs: {why}'}")

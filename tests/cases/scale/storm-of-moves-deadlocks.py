@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""Two nodes with 540 one-thread jobs, which share one input, are drained onto a new node. The drain should finish, and another tenant should go on taking checkpoints.
+Instead 512 move streams take all of the new node's kernel threads for blocking work and wait for the input, which needs one of those threads to be written.
+Nothing ever moves, and every checkpoint that needs that node hangs. It uses about 4,300 process ids while the bug shows.
+"""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+from concurrent.futures import ThreadPoolExecutor
+
+JOBS = 540
+program, mesh = build(Path(__file__).with_name("idler.c")), SCRATCH / "mesh.dat"
+mesh.write_bytes(os.urandom(1 << 20) * 160)
+cluster = Cluster(nodes=3, cpus=0.1, memory="8GiB")
+new = cluster.nodes.pop()
+start_new = cluster.commands.pop(new)
+
+
+def threads_on(name):
+    return sum(node["threads"] for node in cluster.listing("nodes") if node["name"] == name)
+
+
+with cluster:
+    cluster.call("tenant", "add", "bystander")
+    config = SCRATCH / "bystander.toml"
+    config.write_text(cluster.call("tenant", "token", "bystander", "--config")[1])
+    bystander = cluster.detach(program, "--", "save", config=config)
+
+    def submit(_=None):
+        return cluster.detach("--checkpoint-every", "never", "--input", mesh, program)
+
+    submit()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(submit, range(JOBS - 1)))
+    if not until(lambda: sum(map(threads_on, cluster.nodes)) == JOBS + 1, 30):
+        cannot_tell("the jobs did not start")
+
+    for name in cluster.nodes:
+        cluster.call("drain", name, limit=2)
+    cluster.commands[new] = start_new
+    cluster.start(new)
+    drained = until(lambda: threads_on(new) == JOBS + 1, 45)
+
+    before = cluster.call("logs", bystander)[1].count("saved")
+    time.sleep(10)
+    saves = cluster.call("logs", bystander)[1].count("saved") - before
+    tasks = len(os.listdir(f"/proc/{cluster.running[new].pid}/task"))
+    verdict(drained and saves > 0, f"{threads_on(new)} of {JOBS + 1} threads have reached the new node, which has {tasks} kernel threads; "
+                                   f"the other tenant then took {saves} checkpoints in 10 s")

@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""A tenant with 2 MiB of storage runs 40 jobs that each print 900 KiB at the same moment. It should never store more than its limit.
+Instead each job's output is checked against what has been confirmed, and not against what other jobs are storing, so many pass at once.
+"""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+HERE = pathlib.Path(__file__).resolve().parent
+
+
+def tenant(cluster, name, *quota):
+    cluster.call("tenant", "add", name, *quota)
+    config = SCRATCH / f"{name}.toml"
+    config.write_text(cluster.call("tenant", "token", name, "--config")[1])
+    return config
+
+
+program = build(HERE / "ordinary.c")
+with Cluster(nodes=8, heads=3, cpus=0.25, memory="512MiB") as cluster:
+    config = tenant(cluster, "small", "--max-storage", "2MiB")
+    moment = int(time.time()) + 8
+    for _ in range(40):
+        cluster.detach(program, "--", "at", moment, "print", 900, config=config)
+    if not until(lambda: all(it["ended_at"] for it in cluster.listing("jobs")), 90):
+        cannot_tell("the jobs did not end")
+    stored = next(it["storage_bytes"] for it in cluster.listing("tenant", "list") if it["name"] == "small")
+    verdict(stored <= 2 << 20, f"the tenant stores {stored / (1 << 20):.1f} MiB under a limit of 2 MiB")

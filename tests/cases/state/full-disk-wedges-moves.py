@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""One node with a full disk should not stop a job that runs on healthy nodes.
+That node cannot store the program, and tries for ever without refusing anything. A thread that is sent there stays `moving`, and
+while it does, its checkpoint() never returns. Threads that are placed there never start. `jobs` and `health` show nothing."""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+program = build(Path(__file__).with_name("saver.c"))
+shim = SCRATCH / "sick_disk.so"
+subprocess.run(["gcc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("sick_disk.c"), "-o", shim], check=True)
+cluster = Cluster(nodes=3)
+sickness = cluster.folder / "sickness"
+cluster.env["node2"] = {"LD_PRELOAD": str(shim), "SICK_DISK": str(sickness)}
+with cluster:
+    sickness.write_text("f")
+    cluster.call("drain", "node2")
+    moved = cluster.detach(program, "--", 25)
+    until(lambda: "saved 2" in cluster.call("logs", moved)[1], 30) or cannot_tell("the job did not start")
+    cluster.call("undrain", "node2")
+    cluster.call("move", moved, "--to", "node2", limit=2)  # The planner does the same to busy threads, unasked.
+    placed = cluster.detach("-n", 6, program, "--", 5)
+
+    unfinished = lambda: [job for job in cluster.listing("jobs") if not job["ended_at"]]
+    until(lambda: not unfinished(), 90)
+    stuck = [(job["id"], job["waiting"], [(it["node"], it["state"]) for it in cluster.listing("threads", job["id"])]) for job in unfinished()]
+    verdict(not stuck, f"after 90 s, {len(stuck)} of two jobs of five seconds have not ended: {stuck}")
