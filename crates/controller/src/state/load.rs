@@ -50,6 +50,7 @@ impl State {
             state.writes.put(Key::Format, &FORMAT);
             state.add_tenant(DEFAULT_TENANT, &TenantChange::default())?;
         }
+        state.newly_waiting = state.waiting_jobs().into_iter().map(|(_, job)| job).collect();
         state.check_capacity();
         state.expect_absent_nodes();
         state.poke_to_sync.extend(state.sessions.values());
@@ -131,6 +132,8 @@ impl State {
             stopping: Default::default(),
             gauges: Default::default(),
             gather_until: now,
+            newly_waiting: Default::default(),
+            backlog: Default::default(),
             next_plan: now,
             plans: 0,
             lags: Default::default(),

@@ -8,6 +8,7 @@
 
 mod absent;
 mod admission;
+mod backlog;
 mod gauges;
 mod health;
 mod jobs;
@@ -87,6 +88,9 @@ pub struct State {
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
+    /// Jobs whose threads have come to need a node since jobs were last placed.
+    newly_waiting: BTreeSet<JobId>,
+    backlog: backlog::Backlog,
     next_plan: Duration,
     plans: u64,
     lags: lags::Lags,
@@ -171,6 +175,9 @@ impl State {
     fn absorb_directory(&mut self) {
         let changes = self.directory.take_changes();
         for (key, entry) in changes.entries {
+            if self.directory.unplaced().contains(&key) {
+                self.newly_waiting.insert(key.job);
+            }
             match entry.as_ref().filter(|entry| !entry.exited) {
                 Some(entry) => self.planner.locate(key, entry.living_on()),
                 None => self.planner.end(key),

@@ -1,10 +1,15 @@
 //! Finds owners for threads that have none, and keeps the planner turning.
+//!
+//! Every heartbeat waits for the decision before it, so each decision places for only a short time.
+//! What is left goes to the [backlog](super::backlog).
 
 use super::State;
 use crate::clock;
+use std::iter::successors;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
 use tidewater_model::api::Decision;
-use tidewater_model::{Epoch, JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_model::{Epoch, JobId, NodeId, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Entry;
 use tidewater_scheduler::{Issued, Wait};
 
@@ -12,24 +17,39 @@ use tidewater_scheduler::{Issued, Wait};
 const DECISIONS_KEPT: usize = 10_000;
 const OLD_DECISIONS_KEPT: usize = 1_000;
 const OLD_S: f64 = 600.0;
+/// One decision goes on placing jobs for this long, or for as long as its plan took.
+const SLICE: Duration = Duration::from_millis(10);
 
 impl State {
     pub(super) fn place_and_plan(&mut self) {
-        self.place_waiting_jobs();
-        if self.now < self.next_plan {
+        self.place_new_jobs();
+        if !self.backlog.may_work(self.now) {
             return;
         }
+        let began = clock::now();
+        if self.now >= self.next_plan {
+            self.plan();
+        }
+        let planned = clock::now();
+        let deadline = planned + SLICE.max(planned - began);
+        while self.now >= self.gather_until
+            && let Some(job) = self.backlog.pop()
+        {
+            self.try_to_place(job);
+            if clock::now() >= deadline {
+                break;
+            }
+        }
+        self.backlog.charge(self.now, clock::now() - began);
+    }
+
+    fn plan(&mut self) {
         let plan = self.planner.plan(self.now);
         (self.next_plan, self.plans) = (plan.next, self.plans + 1);
         self.poke_to_heartbeat.extend(plan.poke);
         plan.issued.into_iter().for_each(|issued| self.remember(issued));
         // The plan may have made room.
-        let mut job = None;
-        while let Some(next) = self.next_waiting_job(job) {
-            self.job_mut(next).unplaceable = None;
-            job = Some(next);
-        }
-        self.place_waiting_jobs();
+        self.backlog.refill(self.waiting_jobs());
     }
 
     /// How many plans have been made in this term.
@@ -37,18 +57,35 @@ impl State {
         self.plans
     }
 
-    /// A job that cannot be placed is left alone until the next plan.
-    fn place_waiting_jobs(&mut self) {
-        let mut job = None;
+    /// Places the threads that this decision has left without a node, as far as there is time.
+    /// A job that is waiting already is left to the backlog.
+    fn place_new_jobs(&mut self) {
+        let mut deadline = None;
         while self.now >= self.gather_until
-            && let Some(next) = self.next_waiting_job(job)
+            && let Some(id) = self.newly_waiting.pop_first()
         {
-            if self.jobs[&next].unplaceable.is_none() {
-                let why = self.place_job(next).err().map(|wait| wait.to_string());
-                self.job_mut(next).unplaceable = why;
+            let Some(job) = self.jobs.get_mut(&id).filter(|it| it.unplaceable.is_none()) else {
+                continue;
+            };
+            if deadline.is_some_and(|deadline| clock::now() >= deadline) {
+                job.unplaceable = Some("many jobs are being placed, and its turn is coming".into());
+                self.backlog.push_front(job.submission.job.tenant, id);
+            } else {
+                deadline.get_or_insert_with(|| clock::now() + SLICE);
+                self.try_to_place(id);
             }
-            job = Some(next);
         }
+    }
+
+    fn try_to_place(&mut self, job: JobId) {
+        let why = self.place_job(job).err().map(|wait| wait.to_string());
+        self.jobs.entry(job).and_modify(|job| job.unplaceable = why);
+    }
+
+    /// The jobs that have threads with no node.
+    pub(super) fn waiting_jobs(&self) -> Vec<(TenantId, JobId)> {
+        let jobs = successors(self.next_waiting_job(None), |&job| self.next_waiting_job(Some(job)));
+        jobs.map(|job| (self.jobs[&job].submission.job.tenant, job)).collect()
     }
 
     fn next_waiting_job(&self, after: Option<JobId>) -> Option<JobId> {
