@@ -19,6 +19,7 @@ use tidewater_protocol::wire::{cell, peer};
 use tidewater_sabotage::{Step, reach};
 use tidewater_transport::Endpoint;
 use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -139,20 +140,25 @@ impl Leader {
 
     /// Does the leader's standing work, and returns why the term ended. It resigns when `resign` returns.
     pub async fn run(
-        &self,
+        self: &Arc<Self>,
         term: Term,
         settings: &Settings,
         resign: impl Future<Output = String>,
     ) -> String {
+        // These wait for disks, which would hold up every other branch of the `select!`.
+        let mut chores = JoinSet::new();
+        chores.spawn(self.clone().watch_for_losses());
+        for controller in self.store.others().map(Some).chain([None]) {
+            chores.spawn(self.clone().sweep(controller.map(String::from)));
+        }
         let why = tokio::select! {
             why = resign => why,
             why = self.save_batches(&term) => why,
             () = term.lost() => "the catalog no longer names this controller".into(),
             never = self.tick() => never,
             never = self.announce(term.number(), settings) => never,
-            never = self.sweep() => never,
-            never = self.watch_for_losses() => never,
         };
+        chores.abort_all();
         self.term.lock().take();
         self.saved.send_replace(None);
         self.outputs.retain(|_| false);
@@ -202,29 +208,24 @@ impl Leader {
         }
     }
 
-    async fn watch_for_losses(&self) -> String {
+    async fn watch_for_losses(self: Arc<Self>) {
         loop {
             // It fails only when the term is over.
-            _ = crate::health::survey_stores(self).await;
+            _ = crate::health::survey_stores(&self).await;
             sleep(SWEEP_EVERY).await;
         }
     }
 
-    /// Rebuilds lost copies and clears garbage, at its own pace for each controller.
-    async fn sweep(&self) -> String {
-        let sweep_one = async |controller: Option<&str>| {
-            loop {
-                if let Ok(items) = self.decide(|state| state.stored_items()).await {
-                    self.store.sweep(controller, items).await;
-                }
-                if controller.is_none() {
-                    self.outputs.retain(|job| self.state.lock().is_running(job));
-                }
-                sleep(SWEEP_EVERY).await;
+    /// Rebuilds lost copies and clears garbage on one controller, or with `None` on this one.
+    async fn sweep(self: Arc<Self>, controller: Option<String>) {
+        loop {
+            if let Ok(items) = self.decide(|state| state.stored_items()).await {
+                self.store.sweep(controller.as_deref(), items).await;
             }
-        };
-        let controllers = self.store.others().map(Some).chain([None]);
-        futures::future::join_all(controllers.map(sweep_one)).await;
-        unreachable!("a sweep never ends")
+            if controller.is_none() {
+                self.outputs.retain(|job| self.state.lock().is_running(job));
+            }
+            sleep(SWEEP_EVERY).await;
+        }
     }
 }

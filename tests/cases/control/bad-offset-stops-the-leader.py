@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A tenant asks for its own job's log at an offset where no record starts. It should get a 400, at no cost to anybody else.
-Instead each such request has the leader read the whole output again, in the task that commits to the catalog, so one tenant can keep the cluster frozen. (150 MiB at 20 MB/s.)"""
+"""A tenant asks for its own job's log at an offset where no record starts. It must get a 400, at no cost to anybody else. (150 MiB of output, read at 20 MB/s.)"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import http.client, ssl
 
@@ -31,6 +29,7 @@ with cluster:
     for _ in range(2):
         api = http.client.HTTPSConnection("127.0.0.1", cluster.port + 1, context=tls, timeout=100)
         api.request("GET", f"/v1/jobs/{job}/log?offset={0 if '--control' in sys.argv else 1}", None, {"Authorization": f"Bearer {token}"})
-        api.getresponse().read()
+        if (status := api.getresponse().status) != (200 if '--control' in sys.argv else 400):
+            verdict(False, f"the request had status {status}")
         stalls.append(round(longest_commit(7), 1))
     verdict(min(stalls) < 4, f"after each of the tenant's two requests, the administrator waited {stalls} s")

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""The leader reads its stored files back, after a start and from then on to find rot. That should go on in the background, here for 250 MiB at 20 MB/s.
-Instead it runs in the one task that also commits to the catalog and ends leases, so for as long as a file takes, nothing can be decided, and clients give up."""
+"""The leader reads its stored files back, after a start and from then on to find rot, here 250 MiB at 20 MB/s. It must go on deciding and committing meanwhile."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 here = Path(__file__).resolve().parent

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One-thread jobs are submitted until twelve small nodes are full and some hundreds wait. They should wait, or be refused, while another tenant carries on.
-Instead a plan comes to take longer than the time between plans, so the leader plans again for every heartbeat and request.
-Heartbeats queue behind those plans, healthy nodes lose their leases, and the other tenant stands still.
+"""One-thread jobs are submitted until twelve small nodes are full and some hundreds wait. However long a plan then takes,
+heartbeats must not queue behind plans: no healthy node may lose its lease, and another tenant must carry on.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 from concurrent.futures import ThreadPoolExecutor

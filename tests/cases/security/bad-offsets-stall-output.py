@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A tenant whose job has 600 MiB of output keeps asking for its log at an offset where no record starts. That should cost only the tenant itself.
-Instead each such request has the leader check the whole file again, twice, the job's next line waits behind them all,
-and with it the output of every other tenant on the same nodes.
+"""A tenant whose job has 600 MiB of output keeps asking for its log at an offset where no record starts. That must cost only the tenant itself,
+and not hold up the output of another tenant on the same nodes.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import http.client, ssl, threading, tomllib

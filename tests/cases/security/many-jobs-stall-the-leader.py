@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A tenant within its quota submits up to 2,000 jobs of one sleeping thread, more than the two nodes have room for. Those should wait, and cost nobody else anything.
-Instead the leader spends nearly all its time planning, over a second at a stretch, nodes lose their leases with no fault at all,
-and another tenant's running job stops.
+"""A tenant within its quota submits up to 2,000 jobs of one sleeping thread, more than the two nodes have room for. Those must wait, and cost nobody else anything:
+the leader plans for under half of its time, no node loses its lease, and another tenant's running job goes on.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import http.client, ssl, tomllib

@@ -4,7 +4,7 @@ use super::Record;
 use crate::error::{Error, Result};
 use crate::store::{PIECE_BYTES, Segment, Store, is_lost};
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::io::ErrorKind::{InvalidData, InvalidInput};
 use std::sync::Arc;
 use tidewater_model::ThreadId;
 use tidewater_protocol::wire::control::Stream;
@@ -53,7 +53,9 @@ impl Reader {
             };
             let frames = match self.store.read(segment, self.offset - start, most_bytes).await {
                 Ok(frames) => frames,
-                Err(error) if error.kind() == ErrorKind::InvalidData => return Err(no_record()),
+                Err(error) if matches!(error.kind(), InvalidInput | InvalidData) => {
+                    return Err(no_record());
+                }
                 Err(error) if is_lost(&error) => {
                     return Err(Error::Lost(format!("the job's output is lost: {error}")));
                 }

@@ -16,10 +16,14 @@ use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::control::{Mark, OutputChunk, Stream};
 use tidewater_sabotage::{Bug, Step, planted, reach};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 
 const SPARE_ENDS: usize = 1024;
 /// Each node has few requests in flight. When the queue is full they are told to ask again.
 const QUEUED_DELIVERIES: usize = 2048;
+/// Nodes wait while this much earlier output is read back. For more they are told to ask again, since
+/// a node has one request in flight for all its tenants.
+const AWAITED_READ_BYTES: u64 = 16 << 20;
 
 /// How far each thread's output goes.
 type Ends = BTreeMap<ThreadId, Mark>;
@@ -41,7 +45,8 @@ impl Delivery {
 pub fn start(leader: Arc<Leader>, job: JobId) -> mpsc::Sender<Delivery> {
     let (sender, mut queue) = mpsc::channel::<Delivery>(QUEUED_DELIVERIES);
     tokio::spawn(async move {
-        let (mut writer, mut batch) = (Writer { leader, job, open: None }, Vec::new());
+        let mut writer = Writer { leader, job, open: None, opening: JoinSet::new() };
+        let mut batch = Vec::new();
         while queue.recv_many(&mut batch, QUEUED_DELIVERIES).await > 0 {
             let (records, waiters): (Vec<_>, Vec<_>) =
                 batch.drain(..).map(|delivery| (delivery.records, delivery.stored)).unzip();
@@ -57,6 +62,8 @@ struct Writer {
     leader: Arc<Leader>,
     job: JobId,
     open: Option<Open>,
+    /// The task, if there is one, that is reading earlier output back.
+    opening: JoinSet<Result<Open>>,
 }
 
 /// The segment being written, as it is on this controller's disk.
@@ -81,7 +88,7 @@ impl Writer {
         let current = current.ok_or_else(|| Error::Refused(format!("job {job} has ended")))?;
         let open = match &mut self.open {
             Some(open) => open,
-            closed => closed.insert(Open::after_confirmed(leader, job).await?),
+            closed => closed.insert(Open::try_open(leader, job, &mut self.opening).await?),
         };
 
         let (mut ends, mut frames) = (Ends::new(), Vec::new());
@@ -135,10 +142,27 @@ impl Writer {
 }
 
 impl Open {
+    async fn try_open(
+        leader: &Leader,
+        job: JobId,
+        opening: &mut JoinSet<Result<Self>>,
+    ) -> Result<Self> {
+        if opening.is_empty() {
+            let (segments, _) = leader.decide(|state| state.output(job)).await?;
+            let bytes: u64 = segments.iter().map(|segment| segment.len).sum();
+            let open = Self::after_confirmed(Reader::new(leader.store.clone(), segments, 0));
+            if bytes <= AWAITED_READ_BYTES {
+                return open.await;
+            }
+            opening.spawn(open);
+        }
+        let not_yet = || Error::Unavailable("its earlier output is being read back".into());
+        opening.try_join_next().ok_or_else(not_yet)?.map_err(|_| Error::NotLeader)?
+    }
+
     /// Reads all that was confirmed, to learn where each thread had got to.
-    async fn after_confirmed(leader: &Leader, job: JobId) -> Result<Self> {
-        let (segments, _) = leader.decide(|state| state.output(job)).await?;
-        let (mut reader, mut ends) = (Reader::new(leader.store.clone(), segments, 0), Ends::new());
+    async fn after_confirmed(mut reader: Reader) -> Result<Self> {
+        let mut ends = Ends::new();
         while let Some(records) = reader.next(PIECE_BYTES).await? {
             for (_, Record { thread, chunk }) in records {
                 let end = ends.entry(thread).or_default();

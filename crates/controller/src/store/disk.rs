@@ -3,7 +3,7 @@
 //! Invariant: a file counts for only as much as this process has written or checked, and synced.
 //! So an old, torn or rotten file is simply a short one, and the rest is fetched again.
 
-use super::frames::Frames;
+use super::frames::{self, Frames, HEADER_BYTES};
 use super::survey::Replica;
 use super::{Item, Name, PIECE_BYTES};
 use parking_lot::Mutex;
@@ -42,8 +42,27 @@ pub struct Slot {
     busy: Mutex<()>,
     /// How much of the file is sound, once it has been checked.
     sound_bytes: Mutex<Option<u64>>,
+    /// The offsets of some of a segment's frames, in order and about a piece apart.
+    landmarks: Mutex<Vec<u64>>,
     /// Held while the file is fetched, so that it is fetched once.
     pub fetching: tokio::sync::Mutex<()>,
+}
+
+impl Slot {
+    fn note_frames(&self, frames: &[u8], start: u64) {
+        let mut landmarks = self.landmarks.lock();
+        for at in frames::starts(frames, start) {
+            if at >= landmarks.last().unwrap_or(&0) + PIECE_BYTES as u64 {
+                landmarks.push(at);
+            }
+        }
+    }
+
+    /// Where a frame starts, at or not far before `offset`.
+    fn landmark_before(&self, offset: u64) -> u64 {
+        let landmarks = self.landmarks.lock();
+        *landmarks[..landmarks.partition_point(|&at| at <= offset)].last().unwrap_or(&0)
+    }
 }
 
 impl Disk {
@@ -110,19 +129,31 @@ impl Disk {
         if from == 0 {
             folder::sync(&self.output_dir)?;
         }
+        slot.note_frames(frames, from);
         *slot.sound_bytes.lock() = Some(from + frames.len() as u64);
         Ok(())
     }
 
-    /// At least one frame from the start of `range`. After a failure the file is checked anew.
+    /// At least one frame from the start of `range`. If that lies inside a sound frame, the error is
+    /// `InvalidInput`. After any other failure the file is checked anew.
     pub fn read(&self, id: u64, range: Range<u64>, most_bytes: usize) -> io::Result<Frames> {
         let start = range.start;
-        let file = File::open(self.path(id));
-        let frames = file.and_then(|file| Frames::read(&file, range, most_bytes));
+        let read = |from, most_bytes| {
+            Frames::read(&File::open(self.path(id))?, from..range.end, most_bytes)
+        };
+        let frames = read(start, most_bytes);
         if frames.as_ref().is_ok_and(|frames| !frames.bytes.is_empty()) {
             return frames;
         }
-        *self.slot(Name::Output(id)).sound_bytes.lock() = None;
+        // The offset may be a client's invention, which is no evidence of rot.
+        let slot = self.slot(Name::Output(id));
+        let landmark = slot.landmark_before(start);
+        let around = read(landmark, (start - landmark) as usize + HEADER_BYTES);
+        if around.is_ok_and(|around| around.end() > start) {
+            let text = format!("no frame of the output segment {id:016x} starts at {start}");
+            return Err(io::Error::new(ErrorKind::InvalidInput, text));
+        }
+        *slot.sound_bytes.lock() = None;
         let text = format!("the output segment {id:016x} has no sound frame at {start}");
         Err(frames.err().unwrap_or_else(|| io::Error::new(ErrorKind::InvalidData, text)))
     }
@@ -171,7 +202,7 @@ impl Disk {
             let is_sound = match name {
                 Name::Blob(digest) => self.blobs.verify(digest),
                 Name::Output(id) => {
-                    let sound = File::open(self.path(id)).and_then(|file| sound_prefix(&file));
+                    let sound = File::open(self.path(id)).and_then(|file| sound_prefix(&file, &slot));
                     sound.map(|sound| sound >= known)
                 }
             };
@@ -206,7 +237,7 @@ impl Disk {
         };
         // The process that wrote it may have died before its sync.
         file.sync_data()?;
-        let sound = sound_prefix(&file)?;
+        let sound = sound_prefix(&file, slot)?;
         *slot.sound_bytes.lock() = Some(sound);
         Ok(sound)
     }
@@ -224,13 +255,14 @@ impl Disk {
 }
 
 /// How many bytes of sound frames the file starts with.
-fn sound_prefix(file: &File) -> io::Result<u64> {
+fn sound_prefix(file: &File, slot: &Slot) -> io::Result<u64> {
     let mut sound = 0;
     loop {
         let frames = Frames::read(file, sound..u64::MAX, PIECE_BYTES)?;
         if frames.bytes.is_empty() {
             return Ok(sound);
         }
+        slot.note_frames(&frames.bytes, sound);
         sound = frames.end();
     }
 }

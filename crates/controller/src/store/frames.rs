@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-const HEADER_BYTES: usize = 12;
+pub const HEADER_BYTES: usize = 12;
 const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 
 /// Adds a frame to `frames`, which will be written at the offset `start`.
@@ -33,24 +33,26 @@ pub struct Frames {
 
 impl Frames {
     /// Reads from the start of `range`, up to the first frame that is unsound or ends outside it.
-    /// It takes about `most_bytes`, or one frame if that is more.
+    /// It takes `most_bytes`, and the rest of the frame in which they end.
     pub fn read(file: &File, range: Range<u64>, most_bytes: usize) -> io::Result<Self> {
         let left = range.end.min(file.metadata()?.len()).saturating_sub(range.start);
-        let read = |len: usize| {
-            let mut bytes = vec![0; left.min(len as u64) as usize];
-            file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
+        let read_to = |bytes: &mut Vec<u8>, len: usize| {
+            let had = bytes.len();
+            bytes.resize(had.max(left.min(len as u64) as usize), 0);
+            file.read_exact_at(&mut bytes[had..], range.start + had as u64)
         };
-        let mut bytes = read(most_bytes.max(HEADER_BYTES))?;
-        if let Some(first) = frame_len(&bytes).filter(|&first| first > bytes.len()) {
-            bytes = read(first)?;
-        }
-        let mut sound = 0;
-        while let Some(frame) = frame_len(&bytes[sound..]).and_then(|n| bytes[sound..].get(..n)) {
+        let (mut bytes, mut sound) = (Vec::new(), 0);
+        read_to(&mut bytes, most_bytes.max(HEADER_BYTES))?;
+        while sound < most_bytes.max(1)
+            && let Some(len) = frame_len(&bytes[sound..])
+        {
+            read_to(&mut bytes, sound + len)?;
+            let Some(frame) = bytes.get(sound..sound + len) else { break };
             let checksum = xxh3_64_with_seed(&frame[HEADER_BYTES..], range.start + sound as u64);
             if frame[4..HEADER_BYTES] != checksum.to_le_bytes() {
                 break;
             }
-            sound += frame.len();
+            sound += len;
         }
         bytes.truncate(sound);
         Ok(Self { start: range.start, bytes: bytes.into() })
@@ -69,6 +71,12 @@ impl Frames {
             Some((self.start + frame.start as u64, &self.bytes[frame][HEADER_BYTES..]))
         })
     }
+}
+
+/// Where each of these frames starts, if they are written at the offset `start`.
+pub fn starts(frames: &[u8], start: u64) -> impl Iterator<Item = u64> {
+    let next = |&at: &usize| Some(at + frame_len(&frames[at..])?).filter(|&it| it < frames.len());
+    std::iter::successors(Some(0), next).map(move |at| start + at as u64)
 }
 
 fn frame_len(bytes: &[u8]) -> Option<usize> {

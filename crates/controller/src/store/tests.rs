@@ -171,3 +171,17 @@ async fn rot_in_a_copy_that_nobody_reads_is_found_and_mended() {
     sweep().await;
     assert_eq!(fs::read(&path).unwrap(), sound);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offset_inside_a_frame_is_refused_and_casts_no_doubt_on_the_file() {
+    let [Peer { store, _dir, .. }, ..] = three_peers().await;
+    let payload = vec![0; 300_000];
+    let segment = append(&store, EMPTY, &[payload.as_slice(); 12]);
+    let frame_bytes = segment.len / 12;
+    for offset in (0..12).flat_map(|nth| [1, 20, frame_bytes - 1].map(|it| nth * frame_bytes + it))
+    {
+        let refusal = store.read(segment, offset, PIECE_BYTES).await.err().unwrap();
+        assert_eq!(refusal.kind(), ErrorKind::InvalidInput);
+        assert_eq!(store.disk.replica(Item::Output(segment)), survey::Replica::Whole);
+    }
+}
