@@ -2,11 +2,15 @@
 //!
 //! Invariant: a file counts for only as much as this process has written or checked, and synced.
 //! So an old, torn or rotten file is simply a short one, and the rest is fetched again.
+//!
+//! Linux reports a failed sync once, and keeps the unwritten pages in its cache as if they were clean.
+//! So a write that fails is cut off again, and a check reads the disk and not the cache.
 
 use super::frames::{self, Frames, HEADER_BYTES};
 use super::survey::Replica;
 use super::{Item, Name, PIECE_BYTES};
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -34,6 +38,8 @@ pub struct Disk {
     files: Mutex<BTreeMap<Name, (Arc<Slot>, u64)>>,
     /// The file that was last read back, and the bytes that later sweeps have yet to pay for.
     scrubbed: Mutex<(Option<Name>, u64)>,
+    /// Tests put one here that fails.
+    pub(super) sync: fn(&File) -> io::Result<()>,
 }
 
 #[derive(Default)]
@@ -71,7 +77,7 @@ impl Disk {
         folder::create(&output_dir)?;
         folder::sync(&output_dir)?;
         let (sweeps, files, scrubbed) = Default::default();
-        Ok(Self { blobs, output_dir, sweeps, files, scrubbed })
+        Ok(Self { blobs, output_dir, sweeps, files, scrubbed, sync: File::sync_data })
     }
 
     /// Marks the file as wanted.
@@ -124,11 +130,14 @@ impl Disk {
             return Err(io::Error::new(ErrorKind::InvalidData, text));
         }
         let file = File::options().write(true).create(true).truncate(false).open(self.path(id))?;
-        file.write_all_at(frames, from)?;
-        file.sync_data()?;
-        if from == 0 {
-            folder::sync(&self.output_dir)?;
-        }
+        let write = || {
+            file.write_all_at(frames, from)?;
+            (self.sync)(&file)?;
+            if from == 0 { folder::sync(&self.output_dir) } else { Ok(()) }
+        };
+        // Even if the write fails and cannot be cut off, no more than this counts.
+        *slot.sound_bytes.lock() = Some(from);
+        write().inspect_err(|_| _ = file.set_len(from))?;
         slot.note_frames(frames, from);
         *slot.sound_bytes.lock() = Some(from + frames.len() as u64);
         Ok(())
@@ -202,7 +211,8 @@ impl Disk {
             let is_sound = match name {
                 Name::Blob(digest) => self.blobs.verify(digest),
                 Name::Output(id) => {
-                    let sound = File::open(self.path(id)).and_then(|file| sound_prefix(&file, &slot));
+                    let sound =
+                        File::open(self.path(id)).and_then(|file| sound_prefix(&file, &slot));
                     sound.map(|sound| sound >= known)
                 }
             };
@@ -236,7 +246,9 @@ impl Disk {
             file => file?,
         };
         // The process that wrote it may have died before its sync.
-        file.sync_data()?;
+        (self.sync)(&file)?;
+        folder::sync(&self.output_dir)?;
+        fadvise(&file, 0, None, Advice::DontNeed)?;
         let sound = sound_prefix(&file, slot)?;
         *slot.sound_bytes.lock() = Some(sound);
         Ok(sound)

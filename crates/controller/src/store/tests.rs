@@ -185,3 +185,21 @@ async fn an_offset_inside_a_frame_is_refused_and_casts_no_doubt_on_the_file() {
         assert_eq!(store.disk.replica(Item::Output(segment)), survey::Replica::Whole);
     }
 }
+
+#[test]
+fn what_a_failed_sync_left_in_the_cache_is_never_counted_as_a_copy() {
+    let dir = TempDir::new().unwrap();
+    let mut disk = Disk::open(dir.path()).unwrap();
+    let mut len = 0;
+    for payload in [b"first ", b"second"] {
+        let mut bytes = Vec::new();
+        frames::encode(&mut bytes, len, payload);
+        disk.sync = |_| Err(io::Error::other("the disk failed"));
+        assert!(disk.extend(EMPTY.id, len, &bytes).is_err());
+        disk.sync = fs::File::sync_data;
+        assert_eq!(disk.segment_bytes(EMPTY.id).unwrap(), len);
+        assert_eq!(Disk::open(dir.path()).unwrap().segment_bytes(EMPTY.id).unwrap(), len);
+        disk.extend(EMPTY.id, len, &bytes).unwrap();
+        len += bytes.len() as u64;
+    }
+}
