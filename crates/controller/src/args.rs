@@ -34,7 +34,7 @@ pub struct Args {
     /// Keep the catalog in this etcd cluster, as several controllers must
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     pub etcd: Vec<String>,
-    /// Every controller's advertised address. This one's own may be left out
+    /// Every controller's advertised address, which --etcd needs. This one's own may be left out
     #[arg(long, value_name = "A,B", value_delimiter = ',', requires = "etcd")]
     pub peers: Vec<String>,
     /// A file that holds the administrator's token, the same on every controller
@@ -78,6 +78,18 @@ impl Args {
             "other controllers cannot reach this one at {bound}; give --advertise HOST:PORT"
         );
         Ok(self.advertise.clone().unwrap_or_else(|| bound.to_string()))
+    }
+
+    /// A controller that did not know of the others would confirm output on too few disks, and take
+    /// what only they hold for lost.
+    pub(crate) fn check_peers(&self, own_address: &str) -> anyhow::Result<()> {
+        let (known, least) = (self.others(own_address).len() + 1, self.etcd.len().max(2));
+        ensure!(
+            self.etcd.is_empty() || known >= least,
+            "--etcd is for at least {least} controllers, and this one knows of {known}; list them \
+             all in --peers"
+        );
+        Ok(())
     }
 
     /// The other controllers, each once.

@@ -3,6 +3,7 @@
 use crate::api::Limits;
 use crate::clock;
 use crate::error::{Error, Result};
+use crate::identity;
 use crate::leader::Leader;
 use crate::reach::{Boots, Callers};
 use crate::state::{Settings, State, TokenHash};
@@ -58,11 +59,13 @@ impl Controller {
         if could_lead { asking } else { Boots::new() }
     }
 
-    /// Leads whenever it can. Returns only if the catalog holds a record that it cannot read.
+    /// Leads whenever it can. Returns only if the catalog is not this folder's, or holds a record that
+    /// it cannot read.
     pub async fn take_turns(&self) -> anyhow::Result<()> {
         loop {
             let why = match self.win_term().await {
                 Ok((term, saved)) => self.lead(term, saved).await?,
+                Err(mismatch @ identity::Error::Mismatch { .. }) => return Err(mismatch.into()),
                 // Even if the catalog is damaged, the others need this controller's store.
                 Err(error) => error.to_string(),
             };
@@ -71,9 +74,9 @@ impl Controller {
         }
     }
 
-    async fn win_term(&self) -> Result<(Term, Contents), tidewater_catalog::Error> {
+    async fn win_term(&self) -> Result<(Term, Contents), identity::Error> {
         let term = self.catalog.campaign(&self.settings.address).await?;
-        let saved = term.load().await?;
+        let saved = self.store.identity.load(&term).await?;
         Ok((term, saved))
     }
 

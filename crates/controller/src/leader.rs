@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Term;
 use tidewater_model::api::Effort;
+use tidewater_protocol::lineage::{Lineage, Position};
 use tidewater_protocol::wire::{cell, peer};
 use tidewater_sabotage::{Step, reach};
 use tidewater_transport::Endpoint;
@@ -27,6 +28,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Leader {
     pub store: Arc<Store>,
+    pub lineage: Arc<Lineage>,
     pub outputs: Outputs,
     pub sources: Mutex<Sources>,
     pub effort: Mutex<Effort>,
@@ -47,10 +49,12 @@ pub struct Held<T> {
 
 impl Leader {
     pub fn new(term: Term, state: State, endpoint: Endpoint, store: Arc<Store>) -> Self {
+        let lineage = state.lineage.clone();
         let (state, saved) = (Mutex::new(state), watch::Sender::new(Some(0)));
         let (outputs, sources, effort, unsaved) = Default::default();
         Self {
             store,
+            lineage,
             outputs,
             sources,
             effort,
@@ -64,6 +68,11 @@ impl Leader {
 
     pub fn is_valid(&self) -> bool {
         self.term.lock().as_ref().is_some_and(Term::is_valid)
+    }
+
+    /// Of the last batch that was saved.
+    pub fn position(&self) -> Position {
+        self.lineage.after(self.saved.borrow().unwrap_or(0))
     }
 
     /// Reads or changes the state, and returns when all that it could have seen is durable.

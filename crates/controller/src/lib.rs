@@ -16,6 +16,7 @@ mod clock;
 mod controller;
 mod error;
 mod health;
+mod identity;
 mod leader;
 mod member_list;
 mod output;
@@ -89,10 +90,8 @@ async fn run(args: Args) -> anyhow::Result<()> {
     let address = args.address(endpoint.local_addr())?;
     let store = Store::open(&args.dir, endpoint.clone(), address.clone(), args.others(&address))
         .with_context(|| format!("cannot open the store in {}", args.dir.display()))?;
-    let catalog = match args.etcd.as_slice() {
-        [] => Catalog::embedded(args.dir.join("catalog"))?,
-        urls => Catalog::etcd(urls.to_vec(), credentials.controller_client_config()).await?,
-    };
+    args.check_peers(&address)?;
+    let catalog = open_catalog(&args, &credentials, &store).await?;
     tracing::info!("listening for nodes on {address}, and for clients on {}", https.local_addr()?);
 
     let settings = Settings { address, lease: args.lease, cell_nodes: args.cell_nodes };
@@ -105,6 +104,29 @@ async fn run(args: Args) -> anyhow::Result<()> {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     }
+}
+
+/// Refuses flags that would have the controller overlook the catalog that its folder belongs to.
+async fn open_catalog(
+    args: &Args,
+    credentials: &Credentials,
+    store: &Store,
+) -> anyhow::Result<Catalog> {
+    let file = args.dir.join("catalog");
+    let has_embedded = std::fs::metadata(&file).is_ok_and(|file| file.len() > 0);
+    if args.etcd.is_empty() {
+        if !has_embedded {
+            store.identity.accept(None)?;
+        }
+        return Ok(Catalog::embedded(file)?);
+    }
+    anyhow::ensure!(
+        !has_embedded,
+        "{} is the catalog of a single controller, and nothing moves it into etcd; leave out \
+         --etcd, or empty the folder to give up what it holds",
+        file.display()
+    );
+    Ok(Catalog::etcd(args.etcd.clone(), credentials.controller_client_config()).await?)
 }
 
 /// Or the process would stay as large as its busiest moment had made it.

@@ -10,8 +10,9 @@ use crate::state::State;
 use futures::future::join_all;
 use serde::Serialize;
 use std::sync::Arc;
+use tidewater_protocol::lineage::{Affiliation, Position};
 use tidewater_protocol::wire::cell::Question;
-use tidewater_protocol::wire::control::{Reply, Request};
+use tidewater_protocol::wire::control::{Heartbeat, Reply, Request};
 use tidewater_transport::{Inbound, Incoming, Responder, Role, decode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -48,10 +49,19 @@ impl Call {
     fn answer(self, request: Request) {
         match &request {
             Request::Heartbeat(heartbeat) => self.controller.callers.hear(heartbeat.boot),
-            Request::Join(spec) => self.controller.callers.hear(spec.boot),
+            Request::Join(spec, _) => self.controller.callers.hear(spec.boot),
             _ => {}
         }
         match (request, self.controller.leader()) {
+            (
+                Request::Heartbeat(Heartbeat { seen, .. })
+                | Request::Join(_, Affiliation { seen: Some(seen), .. })
+                | Request::Leave(seen, _),
+                Ok(leader),
+            ) if !leader.lineage.includes(seen) => {
+                let (cluster, others) = (leader.lineage.cluster(), leader.store.others().count());
+                self.responder.reply(&Reply::Stranger { cluster, controllers: others + 1 });
+            }
             // The term was valid after the request was sent, so a lease that runs from then is
             // one that the next leader will wait out.
             (Request::Heartbeat(heartbeat), Ok(leader)) => {
@@ -63,8 +73,8 @@ impl Call {
             (Request::StewardHeartbeat(heartbeat), _) => {
                 self.controller.steward.heartbeat(heartbeat, self.responder);
             }
-            (Request::StewardAsk(question), _) => {
-                self.controller.steward.ask(question, self.responder);
+            (Request::StewardAsk(seen, question), _) => {
+                self.controller.steward.ask(seen, question, self.responder);
             }
             _ if self.permit.is_none() => {
                 self.responder.reply(&Reply::Busy("the controller has too much waiting".into()));
@@ -83,10 +93,12 @@ impl Call {
                 let source = leader.sources.lock().choose(crate::clock::now(), digest, asker);
                 self.responder.reply(&Reply::Source(source));
             }
-            (Request::Join(spec), Ok(leader)) => self.decide(leader, |state| state.join(spec)),
-            (Request::Leave(seat), Ok(leader)) => self.decide(leader, |state| state.leave(seat)),
-            (Request::Ask(question), Ok(leader)) => {
-                let replies = answer_all(leader, vec![question]);
+            (Request::Join(spec, affiliation), Ok(leader)) => {
+                self.decide(leader, |state| state.join(spec, &affiliation))
+            }
+            (Request::Leave(_, seat), Ok(leader)) => self.decide(leader, |state| state.leave(seat)),
+            (Request::Ask(seen, question), Ok(leader)) => {
+                let replies = answer_all(leader, vec![(seen, question)]);
                 self.later(async move { Ok(replies.await?.remove(0)) });
             }
         }
@@ -109,9 +121,9 @@ impl Call {
                 let controller = self.controller.clone();
                 self.reply_with(async move { controller.nodes_it_could_lead().await });
             }
-            (peers::Request::Store(request), _) => {
+            (peers::Request::Store(cluster, request), _) => {
                 let store = self.controller.store.clone();
-                self.reply_with(async move { store.answer(request).await });
+                self.reply_with(async move { store.answer(cluster, request).await });
             }
         }
     }
@@ -137,17 +149,20 @@ impl Call {
 /// The directory's questions are decided now, all in one decision. Output does not wait for it.
 fn answer_all(
     leader: Arc<Leader>,
-    questions: Vec<Question>,
+    questions: Vec<(Position, Question)>,
 ) -> impl Future<Output = Result<Vec<Reply>>> {
-    let decide = |state: &mut State, question: &Question| match question {
+    // `None` stands for a question from a node to which this leader is a stranger.
+    let screen = |(seen, question)| leader.lineage.includes(seen).then_some(question);
+    let questions = Vec::from_iter(questions.into_iter().map(screen));
+    let decide = |state: &mut State, question: &Option<Question>| match question.as_ref()? {
         Question::Sync(sync) => Some(state.sync(sync)),
         Question::Locate(keys) => Some(state.locate(keys)),
         Question::Output(_) => None,
     };
-    let held = questions
-        .iter()
-        .any(|it| !matches!(it, Question::Output(_)))
-        .then(|| leader.hold(|state| Vec::from_iter(questions.iter().map(|it| decide(state, it)))));
+    let held =
+        questions.iter().flatten().any(|it| !matches!(it, Question::Output(_))).then(|| {
+            leader.hold(|state| Vec::from_iter(questions.iter().map(|it| decide(state, it))))
+        });
     async move {
         let mut decided = match held {
             Some(held) => leader.release(held).await?.into_iter(),
@@ -157,10 +172,11 @@ fn answer_all(
         let replies = questions.into_iter().map(|question| {
             let decided = decided.next().flatten();
             async move {
-                let Question::Output(chunks) = question else {
-                    return decided.expect("all but output was decided");
+                let Some(Question::Output(chunks)) = question else {
+                    return decided.unwrap_or(Reply::NotLeader);
                 };
-                leader.store_output(chunks).await.map_or_else(refusal, Reply::Stored)
+                let stored = leader.store_output(chunks).await;
+                stored.map_or_else(refusal, |marks| Reply::Stored(marks, leader.position()))
             }
         });
         Ok(join_all(replies).await)

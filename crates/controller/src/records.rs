@@ -2,10 +2,10 @@
 
 use crate::state::TokenHash;
 use crate::store::Segment;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_catalog::Change;
+use tidewater_catalog::{Change, Contents};
 use tidewater_model::{Amount, Digest, Job, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
 use tidewater_protocol::directory::Outcome;
 
@@ -35,6 +35,10 @@ pub enum Key {
     Uptime,
     /// `Vec<(TenantId, f64)>`: the CPU seconds that each tenant is owed.
     Lags,
+    /// `ClusterId`
+    Cluster,
+    /// `Position`: the last batch that was saved in this term.
+    Term(u64),
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -134,6 +138,12 @@ impl Writes {
     pub fn take(&mut self) -> Vec<Change> {
         std::mem::take(&mut self.0).into_iter().map(|(key, value)| (encode(&key), value)).collect()
     }
+}
+
+pub fn find<T: DeserializeOwned>(saved: &Contents, key: Key) -> Option<T> {
+    let key = encode(&key);
+    let (_, value) = saved.iter().find(|(other, _)| *other == key)?;
+    postcard::from_bytes(value).ok()
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

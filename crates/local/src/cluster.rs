@@ -54,7 +54,7 @@ impl Cluster {
         layout.dir = layout.dir.canonicalize()?;
         let lock = lock(&layout.dir)?;
         let keys = Keys::open_or_create(&layout.dir.join("keys"))?;
-        let etcd_members = if layout.controllers > 1 { 3 } else { 0 };
+        let etcd_members = if layout.controllers > 1 { layout.controllers.min(3) } else { 0 };
         let ports = Ports::claim(&layout.dir.join("ports.toml"), layout.controllers, etcd_members)?;
 
         let commands = Commands { layout: &layout, keys: &keys, ports: &ports };

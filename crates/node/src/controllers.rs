@@ -2,10 +2,11 @@
 //! sent this node to. At the first sign of trouble the node goes back to the leader.
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
+use tidewater_protocol::lineage::{Affiliation, Position};
 use tidewater_protocol::wire::cell::Question;
-use tidewater_protocol::wire::control::{Heartbeat, Reply, Request};
+use tidewater_protocol::wire::control::{Heartbeat, Reply, Request, Synced};
 use tidewater_transport::Endpoint;
 use tokio::sync::watch;
 
@@ -13,6 +14,7 @@ use tokio::sync::watch;
 pub const RETRY: Duration = Duration::from_millis(100);
 
 const PATIENCE: Duration = Duration::from_secs(15);
+const WARN_EVERY: Duration = Duration::from_secs(60);
 const SHUN_LEASES: u32 = 2;
 /// More output than this goes straight to the leader. Batching it would save nothing.
 const BATCHED_OUTPUT_BYTES: usize = 64 << 10;
@@ -20,6 +22,9 @@ const BATCHED_OUTPUT_BYTES: usize = 64 << 10;
 pub struct Controllers {
     endpoint: Endpoint,
     addresses: Vec<String>,
+    affiliation: Mutex<Affiliation>,
+    /// When the log last spoke of a stranger.
+    warned_at: Mutex<Option<Instant>>,
     leader: Mutex<Option<String>>,
     steward: watch::Sender<Option<String>>,
     /// The last steward that failed this node, and until when it is not gone back to.
@@ -27,9 +32,19 @@ pub struct Controllers {
 }
 
 impl Controllers {
-    pub fn new(endpoint: Endpoint, addresses: Vec<String>) -> Self {
-        let (leader, steward, shunned) = Default::default();
-        Self { endpoint, addresses, leader, steward, shunned }
+    pub fn new(endpoint: Endpoint, addresses: Vec<String>, affiliation: Affiliation) -> Self {
+        let (warned_at, leader, steward, shunned) = Default::default();
+        let affiliation = Mutex::new(affiliation);
+        Self { endpoint, addresses, affiliation, warned_at, leader, steward, shunned }
+    }
+
+    pub fn affiliation(&self) -> MutexGuard<'_, Affiliation> {
+        self.affiliation.lock()
+    }
+
+    /// A node that has not joined has a position that no catalog includes.
+    pub fn seen(&self) -> Position {
+        self.affiliation().seen.unwrap_or_default()
     }
 
     /// A renewal comes as [`Reply::Renewed`], whoever gave it.
@@ -50,12 +65,21 @@ impl Controllers {
 
     /// The leader's reply, as from [`Controllers::ask_patiently`].
     pub async fn put(&self, question: &Question) -> Option<Reply> {
+        let seen = self.seen();
+        let reply = self.put_at(seen, question).await?;
+        if let Reply::Sync(Synced { position, .. }) | Reply::Stored(_, position) = reply {
+            self.affiliation().advance(seen, position);
+        }
+        Some(reply)
+    }
+
+    async fn put_at(&self, seen: Position, question: &Question) -> Option<Reply> {
         let mut steward = self.steward.subscribe();
         let address = steward.borrow_and_update().clone().filter(|_| !is_bulky(question));
         let Some(address) = address else {
-            return self.ask_patiently(&Request::Ask(question.clone())).await;
+            return self.ask_patiently(&Request::Ask(seen, question.clone())).await;
         };
-        let request = Request::StewardAsk(question.clone());
+        let request = Request::StewardAsk(seen, question.clone());
         let reply = tokio::select! {
             reply = self.endpoint.call(&address, &request, PATIENCE) => reply.ok(),
             _ = steward.changed() => None,
@@ -81,7 +105,8 @@ impl Controllers {
 
     /// The leader's reply. `None` leaves open whether the request took effect.
     ///
-    /// With no known leader it asks them all at once, so that a silent one costs no time.
+    /// With no known leader it asks them all at once, so that a silent one costs no time. A stranger's
+    /// reply is passed on only if no other leader has answered, and the node may leave for it.
     pub async fn ask(&self, request: &Request, timeout: Duration) -> Option<Reply> {
         let known = self.leader.lock().clone();
         let candidates = if known.is_some() { known.as_slice() } else { &self.addresses };
@@ -92,8 +117,15 @@ impl Controllers {
                     (address, self.endpoint.call(address, request, timeout).await)
                 })
                 .collect();
+        let mut stranger = None;
         while let Some((address, reply)) = calls.next().await {
             match reply {
+                Ok(reply @ Reply::Stranger { cluster, controllers }) => {
+                    self.warn_of_stranger(address);
+                    let listed = self.addresses.len();
+                    let may_leave = self.affiliation().may_leave_for(cluster, controllers, listed);
+                    stranger = stranger.or((may_leave && known.is_none()).then_some(reply));
+                }
                 Ok(Reply::NotLeader) => {}
                 Ok(Reply::Busy(why)) => {
                     tracing::debug!("controller {address} is busy: {why}");
@@ -110,7 +142,15 @@ impl Controllers {
             }
         }
         self.leader.lock().take_if(|leader| known.as_ref() == Some(leader));
-        None
+        stranger
+    }
+
+    fn warn_of_stranger(&self, address: &str) {
+        let mut warned_at = self.warned_at.lock();
+        if warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+            *warned_at = Some(Instant::now());
+            tracing::warn!("the controller at {address} leads from another catalog, or an old one");
+        }
     }
 
     /// Has the next request go to every controller, and keeps away from the steward for a while.

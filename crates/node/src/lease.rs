@@ -43,7 +43,8 @@ pub async fn live(node: Arc<Node>, stop: impl Future<Output = ()>) {
         };
         *node.session.lock() = None;
         if stopped {
-            node.controllers.ask(&Request::Leave(seat), Duration::from_millis(300)).await;
+            let leave = Request::Leave(node.controllers.seen(), seat);
+            node.controllers.ask(&leave, Duration::from_millis(300)).await;
             return;
         }
         tracing::warn!(
@@ -54,12 +55,16 @@ pub async fn live(node: Arc<Node>, stop: impl Future<Output = ()>) {
 }
 
 async fn join(node: &Node) -> (Seat, Duration) {
-    let request = Request::Join(node.spec.clone());
     for attempt in 1u64.. {
-        if let Some(Reply::Joined { seat, lease }) =
-            node.controllers.ask(&request, Duration::from_secs(2)).await
-        {
-            return (seat, lease);
+        let request = Request::Join(node.spec.clone(), node.controllers.affiliation().clone());
+        match node.controllers.ask(&request, Duration::from_secs(2)).await {
+            Some(Reply::Joined { seat, lease, position, included }) => {
+                node.controllers.affiliation().join(position, &included);
+                node.joined.notify_one();
+                return (seat, lease);
+            }
+            Some(Reply::Stranger { .. }) => node.leave_catalog(),
+            _ => {}
         }
         if attempt.is_multiple_of(100) {
             tracing::warn!(
@@ -83,6 +88,7 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
     while let Some(mut heartbeat) = session.query(Session::heartbeat).await {
         turn.number += 1;
         heartbeat.turn = turn;
+        let seen = heartbeat.seen;
         let idle = heartbeat.report.jobs.iter().all(|job| job.threads == 0);
         let sent = lease_clock();
         // Records and pages pass through this process, and must not stay behind in its heap.
@@ -106,6 +112,7 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
                 if let Some(advice) = advice {
                     // The others are dropped, so that advice is never followed out of order.
                     unanswered.clear();
+                    node.controllers.affiliation().advance(seen, advice.position);
                     turn = Turn { advised: turn.advised + 1, is_urgent: false, ..turn };
                     node.controllers.be_sent_to(advice.steward.as_deref());
                     session.post(move |session| session.on_advice(advice));
@@ -114,7 +121,7 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
                 // A late answer has brought little lease, but a slow leader must not be hurried.
                 interval.saturating_sub(lease_clock() - sent).max(interval / 2)
             }
-            Ok(Some((_, Some(Reply::Expired)))) => return,
+            Ok(Some((_, Some(Reply::Expired | Reply::Stranger { .. })))) => return,
             Ok(_) => RETRY,
             Err(_overdue) => {
                 node.controllers.doubt_all(lease);

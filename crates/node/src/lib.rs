@@ -10,7 +10,7 @@
 //!
 //! | about | modules |
 //! |---|---|
-//! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader |
+//! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader, and [`affiliation`] remembers its catalog |
 //! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages; [`link`] measures the link |
 //! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
@@ -21,6 +21,7 @@
 //! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
 //! words.
 
+mod affiliation;
 mod args;
 mod blobs;
 mod claims;
@@ -93,6 +94,7 @@ struct Node {
     post_copy: bool,
     endpoint: Endpoint,
     controllers: Controllers,
+    joined: tokio::sync::Notify,
     chains: Chains,
     library: blobs::Library,
     session: parking_lot::Mutex<Option<session::Handle>>,
@@ -123,6 +125,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let in_dir = || format!("cannot use the folder {}", args.dir.display());
     let chains = await_room(|| Chains::open(args.dir.join("chains"))).await.with_context(in_dir)?;
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
+    let affiliation = affiliation::load(&args.dir).with_context(in_dir)?;
     let options = Options {
         name: Some(args.name()),
         link_bits_per_s: args.link_bits_per_s(),
@@ -154,13 +157,15 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         turns: Default::default(),
         single_machine: args.single_machine,
         post_copy: features.post_copy,
-        controllers: Controllers::new(endpoint.clone(), args.controllers),
+        controllers: Controllers::new(endpoint.clone(), args.controllers, affiliation),
+        joined: Default::default(),
         endpoint,
         chains,
         library: blobs::Library::new(blobs),
         session: Default::default(),
     });
     tokio::spawn(dispatch::serve(node.clone(), incoming));
+    tokio::spawn(affiliation::keep_saving(node.clone()));
     tokio::spawn(link::keep_measuring(node.clone()));
     tokio::spawn(tending::tend(node.clone()));
 

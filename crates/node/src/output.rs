@@ -94,7 +94,7 @@ impl Session {
         let (node, handle) = (self.node.clone(), self.handle.clone());
         tokio::spawn(async move {
             let stored = match node.controllers.put(&Question::Output(chunks)).await {
-                Some(Reply::Stored(stored)) => stored,
+                Some(Reply::Stored(stored, _)) => stored,
                 _ => vec![Mark::default(); keys.len()],
             };
             handle.post(move |session| session.on_stored(keys.into_iter().zip(stored).collect()));

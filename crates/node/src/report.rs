@@ -19,7 +19,7 @@ impl Session {
         self.read_meters();
         let mut also_jobs = self.node.chains.jobs();
         also_jobs.extend(self.locations.jobs());
-        also_jobs.retain(|job| !self.jobs.contains_key(job));
+        also_jobs.retain(|&job| !self.jobs.contains_key(&job) && !self.node.is_set_aside(job));
         let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
         let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
         let mail_bytes = self.jobs.keys().map(|&job| self.mail_shortfall_bytes(job));
@@ -48,6 +48,7 @@ impl Session {
         Heartbeat {
             seat: self.seat,
             boot: self.node.spec.boot,
+            seen: self.node.controllers.seen(),
             turn: Default::default(),
             wall_clock: crate::clock::read_wall(),
             members_version: self.members_version,

@@ -37,10 +37,8 @@ pub async fn tend(node: Arc<Node>) {
         });
         let Ok((corrupt, keys, forgotten)) = found.await else { continue };
         for keys in keys.chunks(KEYS_AT_ONCE) {
-            match node.controllers.put(&Question::Locate(keys.to_vec())).await {
-                Some(Reply::Located(locations)) => show_owners(&node, keys, locations, &corrupt),
-                _ => break,
-            }
+            let Some(located) = locate(&node, keys).await else { break };
+            show_owners(&node, located, &corrupt);
         }
         for key in ended(&node, &forgotten).await {
             node.chains.forget(key, Stamp::LAST);
@@ -61,18 +59,25 @@ async fn tidy_session(node: &Node) -> Option<()> {
 async fn ended(node: &Node, keys: &[ThreadKey]) -> Vec<ThreadKey> {
     let mut ended = Vec::new();
     for keys in keys.chunks(KEYS_AT_ONCE) {
-        let reply = node.controllers.put(&Question::Locate(keys.to_vec())).await;
-        let Some(Reply::Located(locations)) = reply else { break };
-        let gone = keys.iter().zip(locations).filter(|(_, location)| *location == Location::Gone);
-        ended.extend(gone.map(|(key, _)| *key));
+        let Some(located) = locate(node, keys).await else { break };
+        let gone = located.into_iter().filter(|(_, location)| *location == Location::Gone);
+        ended.extend(gone.map(|(key, _)| key));
     }
     ended
 }
 
+/// Leaves out the threads of other catalogs.
+async fn locate(node: &Node, keys: &[ThreadKey]) -> Option<Vec<(ThreadKey, Location)>> {
+    let keys = Vec::from_iter(keys.iter().copied().filter(|key| !node.is_set_aside(key.job)));
+    let reply = node.controllers.put(&Question::Locate(keys.clone())).await?;
+    let Reply::Located(locations) = reply else { return None };
+    Some(keys.into_iter().zip(locations).collect())
+}
+
 /// `corrupt` is in order.
-fn show_owners(node: &Node, keys: &[ThreadKey], locations: Vec<Location>, corrupt: &[ThreadKey]) {
+fn show_owners(node: &Node, located: Vec<(ThreadKey, Location)>, corrupt: &[ThreadKey]) {
     let mut by_owner: BTreeMap<NodeId, Vec<ThreadKey>> = BTreeMap::new();
-    for (&key, location) in keys.iter().zip(locations) {
+    for (key, location) in located {
         match location {
             Location::At(owner, _) => by_owner.entry(owner).or_default().push(key),
             Location::Gone => node.chains.forget(key, Stamp::LAST),

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | Who may run a thread? (P1) | [`entry`], [`directory`] at the leader, [`custody`] at a node |
 //! | Until when? | [`leases`]; in a large cluster, [`cells`] and [`warrants`] |
+//! | Is this leader's catalog the one that a node knows? | [`lineage`] |
 //! | What time is it? | [`time`] |
 //! | Which threads move, and which pages when? | [`deal`], [`lanes`], [`migration`], [`precopy`], [`postcopy`], [`readahead`] |
 //! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
@@ -31,6 +32,7 @@ pub mod job_recovery;
 pub mod lanes;
 pub mod leases;
 pub mod ledger;
+pub mod lineage;
 pub mod link_shares;
 pub mod migration;
 pub mod postcopy;

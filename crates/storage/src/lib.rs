@@ -27,6 +27,7 @@ mod merge;
 mod saving;
 mod scatter;
 mod sectors;
+pub mod small_file;
 mod spill;
 mod store;
 mod table;

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""The only controller's catalog file is found empty, beside the intact output of a finished job. The controller should refuse to lead, as it does for other damage.
-Instead it starts a new cluster without a word, and half an hour later deletes all the output as garbage, so that putting the catalog back no longer helps. (Its clocks run 400 times as fast.)"""
+"""The only controller's catalog file is found empty, beside the intact output of a finished job. The controller must refuse to lead, and say why,
+so that the output is still there when the catalog is put back. (Its clocks run 400 times as fast, so that it would soon collect garbage.)"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 here = Path(__file__).resolve().parent
@@ -18,10 +17,10 @@ with Cluster(nodes=2) as cluster:
         catalog.write_bytes(b"")
     cluster.env["head0"] = {"LD_PRELOAD": str(SCRATCH / "clocks.so"), "SPEED": "400"}
     cluster.start("head0")
-    until(lambda: not any((cluster.folder / "head0/output").iterdir()), 25)
+    until(lambda: cluster.running["head0"].poll() is not None or not any((cluster.folder / "head0/output").iterdir()), 25)
     cluster.kill("head0")
     catalog.write_bytes(sound)
     cluster.env.clear()
     cluster.start("head0")
     status, _, err = cluster.call("fetch", "--output-dir", SCRATCH / "out", job)
-    verdict(status == 0, f"with the sound catalog back, fetch had status {status} {err.strip()}")
+    verdict(status == 0 and "the catalog is blank" in cluster.log("head0"), f"with the sound catalog back, fetch had status {status} {err.strip()}")

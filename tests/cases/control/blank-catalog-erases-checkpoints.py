@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """The only controller is started once on an empty folder, as when its disk is not mounted yet, and then again on its own, unharmed one.
-The job should carry on from its checkpoints. Instead the nodes join the blank controller, which tells them that the job has ended, and they erase both copies."""
+The nodes join the blank controller, which does not know the job. They must keep its checkpoints, through a restart too, and the job must carry on from them."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -12,11 +11,12 @@ with Cluster(nodes=3) as cluster:
     cluster.kill("head0")
     disk, aside = cluster.folder / "head0", cluster.folder / "unmounted"
     disk.rename(aside)
-    if "--control" not in sys.argv:
-        cluster.start("head0")
+    cluster.start("head0")
     time.sleep(8)
-    if "head0" in cluster.running:
-        cluster.kill("head0")
+    cluster.kill(*cluster.nodes)
+    cluster.start(*cluster.nodes)
+    time.sleep(8)
+    cluster.kill("head0")
     cluster.wipe("head0")
     aside.rename(disk)
     cluster.start("head0")

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """One head of three dies, and its replacement is first started without --etcd and --peers, as the shipped unit does while its flags file is still empty.
-The two sound heads should carry on. Instead the nodes take the newcomer for their leader at the next failover, and erase the checkpoints of every job."""
+The two sound heads must carry on, and no node may leave them for the newcomer."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -33,4 +32,6 @@ with Cluster(nodes=3, heads=3) as cluster:
     cluster.start(other)
     status, _, err = cluster.call("wait", job, limit=70)
     lines = sorted(cluster.call("logs", job)[1].splitlines())
+    if left := [node for node in cluster.nodes if "joining it" in cluster.log(node)]:
+        verdict(False, f"{left} left for the newcomer")
     verdict(status == 0 and lines == sorted(3 * [f"tick {n}" for n in range(200)]), f"status {status}, {len(lines)} of 600 lines; {err.strip()}")

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A cluster with one controller is given two more, with the flags under "Three controllers" in docs/OPERATIONS.md. It should keep its jobs, or the old head should refuse to start.
-It ignores the catalog in its folder and leads an empty cluster, the nodes erase every checkpoint, and going back to the old flags does not save the running job."""
+"""A cluster with one controller is given two more, with the flags under "Three controllers" in docs/OPERATIONS.md. The old head must refuse to start.
+The other two lead an empty cluster, which the nodes join. Going back to the old flags must save the running job."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("work.c"))
@@ -18,13 +17,15 @@ with cluster:
     cluster.kill("head0")
     cluster.commands = three
     cluster.start(*heads)
-    time.sleep(35)
+    until(lambda: sum(node["state"] == "up" for node in cluster.listing("nodes")) == 3, 60)
+    time.sleep(8)
+    if "nothing moves it into etcd" not in cluster.log("head0"):
+        verdict(False, "the old head overlooked its catalog")
     listed = [it["id"] for it in cluster.listing("jobs")]
 
-    if job not in listed:
-        cluster.kill(*heads)
-        cluster.commands["head0"] = alone
-        cluster.start("head0")
-    status = cluster.call("wait", job, limit=75)[0]
+    cluster.kill(*heads)
+    cluster.commands["head0"] = alone
+    cluster.start("head0")
+    status = cluster.call("wait", job, limit=120)[0]
     info = next(it for it in cluster.listing("jobs") if it["id"] == job)
     verdict(status == 0, f"the three heads listed the jobs {listed}; in the end the job is {info['state']}: {info['reason'] or info['waiting']}")

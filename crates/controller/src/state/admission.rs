@@ -9,6 +9,7 @@ use crate::error::{Error, Result};
 use crate::records::{Key, Submission};
 use std::collections::BTreeSet;
 use tidewater_model::{CpuNeed, Job, JobId, JobSpec, TenantId};
+use tidewater_protocol::lineage::ClusterId;
 use tidewater_protocol::wire::control::Grant;
 use tidewater_worker::program::Footprint;
 
@@ -25,7 +26,7 @@ pub struct Admission {
 impl State {
     /// The job that an earlier request with this key made.
     pub fn submitted(&self, tenant: TenantId, key: &str) -> Result<Option<JobId>> {
-        let id = job_id(tenant, key);
+        let id = job_id(self.lineage.cluster(), tenant, key);
         match self.jobs.get(&id).map(|job| &job.submission) {
             Some(other) if other.key != key || other.job.tenant != tenant => Err(Error::Refused(
                 format!("the job id {id} happens to be taken; submit the job again"),
@@ -40,7 +41,7 @@ impl State {
         if let Some(id) = self.submitted(tenant, key)? {
             return Ok(id);
         }
-        let (id, cpu) = (job_id(tenant, key), self.cpu_need(one_cpu_kind)?);
+        let (id, cpu) = (job_id(self.lineage.cluster(), tenant, key), self.cpu_need(one_cpu_kind)?);
         let Footprint { birth_bytes, home_bytes, .. } = footprint;
         match self.ledger.admit(id, tenant, spec.ranks, birth_bytes, self.now) {
             Grant::Granted(_) => {}
@@ -90,8 +91,10 @@ impl State {
     }
 }
 
-fn job_id(tenant: TenantId, key: &str) -> JobId {
-    let hash =
-        blake3::Hasher::new().update(&tenant.0.to_le_bytes()).update(key.as_bytes()).finalize();
+/// A node may still keep the checkpoints of another cluster's job that had the same key.
+fn job_id(cluster: ClusterId, tenant: TenantId, key: &str) -> JobId {
+    let hash = blake3::hash(
+        &[&cluster.0.to_le_bytes()[..], &tenant.0.to_le_bytes(), key.as_bytes()].concat(),
+    );
     JobId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")) >> 16)
 }

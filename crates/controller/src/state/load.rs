@@ -8,6 +8,7 @@ use crate::records::{FORMAT, Key, LastIds, Membership};
 use anyhow::{Context, ensure};
 use postcard::from_bytes;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Contents;
 use tidewater_model::api::{DEFAULT_TENANT, TenantChange};
@@ -15,6 +16,7 @@ use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::cells::Cells;
 use tidewater_protocol::entry::Entry;
 use tidewater_protocol::leases::Leases;
+use tidewater_protocol::lineage::Lineage;
 use tidewater_scheduler::Planner;
 
 type Entries = BTreeMap<JobId, Vec<(ThreadId, Entry)>>;
@@ -29,7 +31,10 @@ impl State {
     ) -> anyhow::Result<Self> {
         let records = saved.iter().map(|(key, value)| Ok((from_bytes(key)?, value.as_slice())));
         let records: BTreeMap<Key, &[u8]> = records.collect::<postcard::Result<_>>()?;
-        let (mut state, mut entries) = (Self::empty(term, settings, now), Entries::new());
+        let found = records.get(&Key::Format).map_or(Ok(FORMAT), |value| from_bytes(value))?;
+        ensure!(found == FORMAT, "its format is {found}, and this version reads {FORMAT}");
+        let lineage = lineage_in(&records)?;
+        let (mut state, mut entries) = (Self::empty(term, lineage, settings, now), Entries::new());
         for (&key, value) in &records {
             state.take_back(key, value, &mut entries).with_context(|| format!("in {key:?}"))?;
         }
@@ -46,7 +51,7 @@ impl State {
             }
             state.published.recoveries.insert(id, recoveries);
         }
-        if records.is_empty() {
+        if !records.contains_key(&Key::Format) {
             state.writes.put(Key::Format, &FORMAT);
             state.add_tenant(DEFAULT_TENANT, &TenantChange::default())?;
         }
@@ -61,14 +66,11 @@ impl State {
 
     fn take_back(&mut self, key: Key, value: &[u8], entries: &mut Entries) -> anyhow::Result<()> {
         match key {
-            Key::Format => {
-                let found: u32 = from_bytes(value)?;
-                ensure!(found == FORMAT, "its format is {found}, and this version reads {FORMAT}");
-            }
             Key::LastIds => {
                 self.last_ids = from_bytes(value)?;
                 self.leases = Leases::new(self.leases.lease(), self.last_ids.session, self.now);
             }
+            Key::Format | Key::Cluster | Key::Term(_) => {}
             Key::Uptime => self.uptime_at_start.0 = from_bytes(value)?,
             Key::Tenant(id) => self.install_tenant(id, from_bytes(value)?),
             Key::Node(id) => {
@@ -107,10 +109,11 @@ impl State {
         Ok(())
     }
 
-    fn empty(term: u64, settings: &Settings, now: Duration) -> Self {
+    fn empty(term: u64, lineage: Lineage, settings: &Settings, now: Duration) -> Self {
         let last_ids = LastIds::default();
         Self {
             now,
+            lineage: Arc::new(lineage),
             uptime_at_start: (Duration::ZERO, now),
             wall_clocks: Default::default(),
             next_clock_count: now,
@@ -147,4 +150,11 @@ impl State {
             poke_to_sync: Default::default(),
         }
     }
+}
+
+fn lineage_in(records: &BTreeMap<Key, &[u8]>) -> anyhow::Result<Lineage> {
+    let cluster = from_bytes(records.get(&Key::Cluster).context("it names no cluster")?)?;
+    let terms = records.range(Key::Term(0)..=Key::Term(u64::MAX));
+    let earlier = terms.map(|(_, last)| from_bytes(last)).collect::<postcard::Result<_>>()?;
+    Ok(Lineage::new(cluster, earlier, rand::random()))
 }

@@ -6,9 +6,11 @@ use crate::error::{Error, Result};
 use crate::records::{Key, Membership};
 use std::time::Duration;
 use tidewater_model::{Member, NodeId, NodeSpec};
+use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::leases::StillLive;
 use tidewater_protocol::ledger::Capacity;
+use tidewater_protocol::lineage::Affiliation;
 use tidewater_protocol::wire::control::{Reply, Report};
 
 /// A node that has been down for less than this is expected back.
@@ -17,6 +19,9 @@ const ABSENCE: Duration = Duration::from_secs(300);
 /// the first to return would be given every thread, and hold none of their checkpoints.
 const GATHERING: Duration = Duration::from_millis(1500);
 const CAPACITY_CHECK_EVERY: Duration = Duration::from_secs(1);
+
+const CATALOG_IS_OLD: &str = "the controllers came back with an old copy of the catalog, which \
+                              lacks what the job had done since; run it again";
 
 pub(super) struct Node {
     pub member: Member,
@@ -71,18 +76,19 @@ impl Node {
 }
 
 impl State {
-    pub fn join(&mut self, spec: NodeSpec) -> Reply {
+    pub fn join(&mut self, spec: NodeSpec, affiliation: &Affiliation) -> Reply {
         if !(spec.cpus.is_finite() && spec.cpus > 0.0 && (1..1 << 50).contains(&spec.memory_bytes))
         {
             return Reply::Busy("a node must declare some CPU and some memory".into());
         }
+        self.fail_jobs_of_a_lost_history(affiliation);
         let known = self.node_names.get(&spec.name).map(|id| &self.nodes[id].member);
         let id = known.map_or(NodeId(self.last_ids.node.0 + 1), |member| member.id);
         let draining = known.is_some_and(|member| member.draining);
         let lease = self.leases.lease();
         let seat = match self.leases.join(id, self.now) {
             Ok(seat) => seat,
-            Err(StillLive(seat)) => return self.join_again(seat, &spec),
+            Err(StillLive(seat)) => return self.join_again(seat, &spec, affiliation),
         };
         tracing::info!("{} joined as {id} in session {}", spec.name, seat.session);
         (self.last_ids.node, self.last_ids.session) = (self.last_ids.node.max(id), seat.session);
@@ -97,14 +103,32 @@ impl State {
         self.sessions.insert(seat.session, id);
         self.directory.open_session(seat);
         self.save_member(id);
-        Reply::Joined { seat, lease }
+        self.joined(seat, affiliation)
+    }
+
+    fn joined(&self, seat: Seat, affiliation: &Affiliation) -> Reply {
+        let positions = affiliation.set_aside.keys().copied();
+        let included = positions.filter(|&position| self.lineage.includes(position)).collect();
+        let lease = self.nodes[&seat.node].lease;
+        Reply::Joined { seat, lease, position: self.position(), included }
+    }
+
+    /// A job that went on after this catalog was copied cannot go on from the copy.
+    fn fail_jobs_of_a_lost_history(&mut self, affiliation: &Affiliation) {
+        let lost = affiliation.set_aside.iter().filter(|(at, _)| !self.lineage.includes(**at));
+        for &job in Vec::from_iter(lost.flat_map(|(_, jobs)| jobs)) {
+            if self.is_running(job) {
+                self.directory.end_job(job, Outcome::Broken(CATALOG_IS_OLD.into()));
+                self.absorb_directory();
+            }
+        }
     }
 
     /// The name has a live session. It may be this very process's, if the last reply was lost.
-    fn join_again(&mut self, seat: Seat, spec: &NodeSpec) -> Reply {
+    fn join_again(&mut self, seat: Seat, spec: &NodeSpec, affiliation: &Affiliation) -> Reply {
         let node = &self.nodes[&seat.node];
         if node.unheard && node.member.spec == *spec && self.leases.renew(seat, self.now) {
-            return Reply::Joined { seat, lease: node.lease };
+            return self.joined(seat, affiliation);
         }
         Reply::Busy(format!(
             "a node named {} (pid {} at {}) may still hold a lease; if that was this one it runs \

@@ -38,6 +38,7 @@ use members::Node;
 use published::Published;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Change;
 use tidewater_model::api::Decision;
@@ -46,6 +47,7 @@ use tidewater_protocol::cells::Cells;
 use tidewater_protocol::directory::Directory;
 use tidewater_protocol::leases::Leases;
 use tidewater_protocol::ledger::Ledger;
+use tidewater_protocol::lineage::{Lineage, Position};
 use tidewater_protocol::time::Majority;
 use tidewater_scheduler::Planner;
 
@@ -62,6 +64,7 @@ pub struct Settings {
 
 pub struct State {
     now: Duration,
+    pub lineage: Arc<Lineage>,
     /// The cluster's uptime when this term began, and when that was.
     uptime_at_start: (Duration, Duration),
     wall_clocks: Majority,
@@ -167,8 +170,21 @@ impl State {
 
     /// Closes the open batch, if it holds anything. Pass it to [`State::publish`] once it is saved.
     pub fn take_batch(&mut self) -> Option<(Vec<Change>, Batch)> {
+        if !self.has_unsaved() {
+            return None;
+        }
+        let position = self.position();
+        self.writes.put(Key::Term(position.term), &position);
+        if position.batch == 1 {
+            self.lineage.expired_terms().for_each(|term| self.writes.delete(Key::Term(term)));
+        }
         let next = Batch::numbered(self.batch.number + 1);
-        self.has_unsaved().then(|| (self.writes.take(), std::mem::replace(&mut self.batch, next)))
+        Some((self.writes.take(), std::mem::replace(&mut self.batch, next)))
+    }
+
+    /// Where the catalog will stand when all that is decided so far may be shown.
+    fn position(&self) -> Position {
+        self.lineage.after(self.newest_batch())
     }
 
     /// Carries the directory's changes into the catalog, the ledger and the jobs' records.

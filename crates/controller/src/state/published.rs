@@ -21,6 +21,7 @@ pub struct Batch {
 
 #[derive(Debug, Default)]
 pub(super) struct Published {
+    pub batch: u64,
     pub members: MemberList,
     /// For each job that has not ended.
     pub recoveries: BTreeMap<JobId, u64>,
@@ -60,6 +61,7 @@ impl State {
             });
             self.poke_to_heartbeat.extend(concerned.map(|(id, _)| id));
         }
+        self.published.batch = batch.number;
         batch.number
     }
 }

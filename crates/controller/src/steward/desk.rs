@@ -202,6 +202,7 @@ mod tests {
         let heartbeat = Heartbeat {
             seat: Seat { node: NodeId(1), session: SessionId(1) },
             boot: 1,
+            seen: Default::default(),
             turn: Turn { number: now_ms, advised, is_urgent },
             wall_clock: Default::default(),
             members_version: 0,

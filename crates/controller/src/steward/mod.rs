@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_protocol::lineage::Position;
 use tidewater_protocol::wire::cell::{Notice, Question, RoundAnswer};
 use tidewater_protocol::wire::control::{Heartbeat, Reply};
 use tidewater_transport::{Endpoint, Responder};
@@ -27,7 +28,7 @@ const MOST_QUEUED_QUESTIONS: usize = 8_192;
 /// For a leader that is alive and has no successor. The transport notices a silent one sooner.
 const PATIENCE: Duration = Duration::from_secs(15);
 
-type Asked = (Question, Responder);
+type Asked = ((Position, Question), Responder);
 
 pub struct Steward {
     endpoint: Endpoint,
@@ -59,10 +60,10 @@ impl Steward {
         self.at_desk(|desk, now| desk.heartbeat(now, heartbeat, responder));
     }
 
-    pub fn ask(&self, question: Question, responder: Responder) {
+    pub fn ask(&self, seen: Position, question: Question, responder: Responder) {
         let is_output = matches!(question, Question::Output(_));
         let queue = if is_output { &self.output } else { &self.directory };
-        if let Err(full) = queue.try_send((question, responder)) {
+        if let Err(full) = queue.try_send(((seen, question), responder)) {
             full.into_inner().1.reply(&Reply::Busy("the steward has too much waiting".into()));
         }
     }

@@ -15,6 +15,7 @@ mod tests;
 
 pub use survey::{Standing, Survey};
 
+use crate::identity::Identity;
 use crate::peers;
 use bytes::Bytes;
 use disk::Disk;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::Digest;
+use tidewater_protocol::lineage::ClusterId;
 use tidewater_storage::Blobs;
 use tidewater_transport::Endpoint;
 use tokio::task::block_in_place;
@@ -40,6 +42,7 @@ const PIECE_PATIENCE: Duration = Duration::from_secs(30);
 const COPY_PATIENCE: Duration = Duration::from_secs(3600);
 
 pub struct Store {
+    pub identity: Identity,
     disk: Disk,
     endpoint: Endpoint,
     address: String,
@@ -121,7 +124,8 @@ impl Store {
         others: Vec<String>,
     ) -> io::Result<Self> {
         let (whole, caught_up) = Default::default();
-        Ok(Self { disk: Disk::open(dir)?, endpoint, address, others, whole, caught_up })
+        let identity = Identity::open(dir)?;
+        Ok(Self { identity, disk: Disk::open(dir)?, endpoint, address, others, whole, caught_up })
     }
 
     pub fn others(&self) -> impl Iterator<Item = &str> {
@@ -218,7 +222,9 @@ impl Store {
         }
     }
 
-    pub async fn answer(&self, request: Request) -> Reply {
+    pub async fn answer(&self, asker: Option<ClusterId>, request: Request) -> Reply {
+        let refuse = |why| Refusal::Failed(format!("{}: {why}", self.address));
+        self.identity.accept(asker).map_err(refuse)?;
         let answer = match request {
             Request::Hold { item, source } => {
                 self.hold_from(item, Some(&source)).await.map(|()| Bytes::new())
@@ -334,8 +340,8 @@ impl Store {
 
     /// Any failure is `NotFound`: to the asker, that controller has nothing.
     async fn ask(&self, other: &str, request: Request, patience: Duration) -> io::Result<Bytes> {
-        let reply =
-            self.endpoint.call::<Reply>(other, &peers::Request::Store(request), patience).await;
+        let request = peers::Request::Store(self.identity.cluster(), request);
+        let reply = self.endpoint.call::<Reply>(other, &request, patience).await;
         let reply = reply.map_err(|error| Refusal::Failed(error.to_string())).flatten();
         reply.map_err(|trouble| io::Error::new(ErrorKind::NotFound, trouble))
     }

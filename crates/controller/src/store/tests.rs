@@ -30,10 +30,12 @@ async fn three_peers() -> [Peer; 3] {
             while let Some(Inbound::Call { bytes, responder, .. }) = incoming.recv().await {
                 let store = store.clone();
                 if !down.load(SeqCst) {
-                    let Ok(crate::peers::Request::Store(request)) = decode(&bytes) else {
+                    let Ok(crate::peers::Request::Store(cluster, request)) = decode(&bytes) else {
                         panic!("stores ask only for the store")
                     };
-                    tokio::spawn(async move { responder.reply(&store.answer(request).await) });
+                    tokio::spawn(
+                        async move { responder.reply(&store.answer(cluster, request).await) },
+                    );
                 }
             }
         });

@@ -44,7 +44,7 @@ fn a_thousand_nodes_and_two_hundred_thousand_threads() {
     });
     timed("a sync from each node", || seats.iter().for_each(|&seat| drop(rig.sync(seat, vec![]))));
     timed("restart", || rig.restart());
-    timed("a node leaves", || rig.call(Request::Leave(seats[0])));
+    timed("a node leaves", || rig.call(Request::Leave(rig.seen(), seats[0])));
     show_spread("list the nodes", 20, |_| drop(rig.client.nodes().unwrap()));
     timed("cancel one job", || rig.client.cancel(jobs[0]).unwrap());
 }

@@ -7,8 +7,8 @@ use tidewater_protocol::wire::control::{OutputChunk, Stream};
 impl Rig {
     fn write(&self, key: ThreadKey, epoch: Epoch, at: u64, stream: Stream, text: &str) -> u64 {
         let chunk = OutputChunk { offset: at, stream, bytes: text.to_owned().into() };
-        match self.call(Request::Ask(Question::Output(vec![(key, epoch, chunk)]))) {
-            Reply::Stored(ends) => ends[0].offset,
+        match self.call(Request::Ask(self.seen(), Question::Output(vec![(key, epoch, chunk)]))) {
+            Reply::Stored(ends, _) => ends[0].offset,
             other => panic!("{other:?}"),
         }
     }

@@ -10,10 +10,7 @@ const CANNOT_MASK: Cpu = Cpu { kind: 3, level: 4, can_mask: false };
 
 impl Rig {
     fn join_with(&self, name: &str, cpu: Cpu) -> Seat {
-        match self.call(Request::Join(NodeSpec { cpu, ..spec(name, 1) })) {
-            Reply::Joined { seat, .. } => seat,
-            other => panic!("{other:?}"),
-        }
+        self.join_as(NodeSpec { cpu, ..spec(name, 1) }).unwrap()
     }
 
     /// Waits for this node to be given threads, and says what their job needs.
@@ -60,7 +57,7 @@ fn a_job_that_has_seen_one_kind_waits_for_it_even_across_a_restart() {
 
     rig.restart();
     let other = rig.join_with("other", Cpu { kind: 4, ..NEW });
-    rig.call(Request::Leave(first));
+    rig.call(Request::Leave(rig.seen(), first));
     assert_eq!(rig.client.job(job).unwrap().state, JobState::Waiting);
 
     let twin = rig.join_with("twin", NEW);

@@ -73,7 +73,7 @@ fn a_join_whose_reply_was_lost_can_be_repeated() {
 #[test]
 fn a_job_whose_node_has_left_says_why_it_waits_and_goes_to_the_next() {
     let (rig, seat, job) = Rig::with_job(2);
-    rig.call(Request::Leave(seat));
+    rig.call(Request::Leave(rig.seen(), seat));
     let info = rig.client.job(job).unwrap();
     assert_eq!(info.state, JobState::Waiting);
     assert!(info.waiting.unwrap().starts_with("2 threads have no node"));
@@ -123,7 +123,7 @@ fn a_node_that_missed_its_poke_hears_of_news_with_its_advice() {
 fn neighbours_that_start_again_from_their_birth_stay_together() {
     let (rig, first, _) = Rig::with_job(90);
     let others = ["a", "b", "c"].map(|name| rig.join(name, 1).unwrap());
-    rig.call(Request::Leave(first));
+    rig.call(Request::Leave(rig.seen(), first));
     let runs = others.map(|seat| {
         let entries = rig.sync(seat, Vec::new()).entries;
         Vec::from_iter(entries.iter().map(|(key, _)| key.thread.0))

@@ -1,0 +1,56 @@
+//! Which catalog this node works for, kept in the file `cluster` of its folder.
+//! [`tidewater_protocol::lineage`] has the rules.
+//!
+//! The file may lag, as on a full disk. An older position is in the same history, so that can only
+//! make an old catalog harder to notice.
+
+use crate::Node;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::JobId;
+use tidewater_protocol::lineage::Affiliation;
+use tidewater_storage::small_file;
+use tokio::task::spawn_blocking;
+
+const FILE: &str = "cluster";
+const SAVE_EVERY: Duration = Duration::from_secs(5);
+
+pub fn load(dir: &Path) -> io::Result<Affiliation> {
+    Ok(small_file::read(&dir.join(FILE))?.unwrap_or_default())
+}
+
+/// Saves it as soon as the node has joined, and from time to time. Never returns.
+pub async fn keep_saving(node: Arc<Node>) {
+    let mut saved = node.controllers.affiliation().clone();
+    loop {
+        _ = tokio::time::timeout(SAVE_EVERY, node.joined.notified()).await;
+        let (path, now) = (node.dir.join(FILE), node.controllers.affiliation().clone());
+        if now != saved {
+            match spawn_blocking(move || small_file::write(&path, &now).map(|()| now)).await {
+                Ok(Ok(written)) => saved = written,
+                failure => tracing::debug!("cannot save the node's cluster: {failure:?}"),
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Whether the job is another catalog's, so that what this one says of it means nothing.
+    pub fn is_set_aside(&self, job: JobId) -> bool {
+        self.controllers.affiliation().is_set_aside(job)
+    }
+
+    /// Call it only between sessions.
+    pub fn leave_catalog(&self) {
+        let held = self.chains.jobs();
+        let mut affiliation = self.controllers.affiliation();
+        affiliation.leave(held);
+        let kept: usize = affiliation.set_aside.values().map(|jobs| jobs.len()).sum();
+        tracing::warn!(
+            "the controllers' catalog is another cluster's, or older than the one that this node \
+             knew; joining it, and keeping the checkpoints of {kept} jobs until theirs is back"
+        );
+    }
+}
