@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A node's key is used to listen at the address of a controller that is down. Whoever dials that address should hang up, since the certificate is a node's.
-Instead nodes send it their requests, and the leader takes its word that it has stored a job's output.
-That output is confirmed with one copy, and is gone once the leader's disk is lost.
+"""A node's key is used to listen at the address of a controller that is down. Whoever dials that address must hang up, since the certificate is a node's.
+Otherwise the leader would take its word that it has stored a job's output, and confirm that output with one copy.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import socket, ssl, struct, threading

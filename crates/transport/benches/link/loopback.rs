@@ -118,7 +118,8 @@ fn tcp_round_trips() -> Vec<f64> {
 fn notice_round_trips(authority: &Authority, echo: &str) -> Vec<f64> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
-        let (listen, own) = ("127.0.0.1:0".parse().unwrap(), authority.issue(Role::Node, "pinger"));
+        let (listen, own) =
+            ("127.0.0.1:0".parse().unwrap(), authority.issue(Role::Controller, "pinger"));
         let (endpoint, mut incoming) =
             Endpoint::bind(listen, own.unwrap(), Options::default()).await.unwrap();
         let (here, mut times) = (endpoint.local_addr().to_string(), Vec::new());

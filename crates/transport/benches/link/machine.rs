@@ -21,7 +21,7 @@ impl Machine {
         options: Options,
         receive: impl Fn(BulkStream) + Clone + Send + 'static,
     ) -> Self {
-        let credentials = authority.issue(Role::Node, "bench").unwrap();
+        let credentials = authority.issue(Role::Controller, "bench").unwrap();
         let listen = format!("{ip}:0").parse().unwrap();
         let (started, parts) = mpsc::channel();
         let (running, mut stopped) = oneshot::channel();

@@ -75,7 +75,7 @@ mod tests {
 
     /// Probes a peer that rests after each read, with the kernel standing in for a link of this speed.
     async fn measure(link_bytes_per_s: f64, rest: Duration) -> Option<u64> {
-        let credentials = Authority::generate().unwrap().issue(Role::Node, "test").unwrap();
+        let credentials = Authority::generate().unwrap().issue(Role::Controller, "test").unwrap();
         let bind = Endpoint::bind(([127, 0, 0, 1], 0).into(), credentials, Options::default());
         let (endpoint, mut incoming) = bind.await.unwrap();
         let prober = tokio::task::spawn_blocking(move || {

@@ -5,8 +5,9 @@
 //! wants and its [`Purpose`], and the acceptor whatever that purpose calls for.
 //!
 //! Invariant: a connection to `name@host:port` is made only with the endpoint of that name, and one
-//! to `host:port` only with an endpoint that has none. Addresses pass from one process to another,
-//! and what one node says of its disk must never be taken for another's.
+//! to `host:port` only with an endpoint that has none, and that has a controller's certificate.
+//! Addresses pass from one process to another, and what one member says of its disk must never be
+//! taken for another's.
 
 use super::handshake::{self, Established};
 use super::{Opener, Sealer};
@@ -106,6 +107,9 @@ async fn dial_as<Answer: DeserializeOwned>(
     within(HANDSHAKE_DEADLINE, "handshake", async {
         let established = handshake::as_client(&mut socket, own.trust()).await?;
         let mut channel = Channel::new(socket, established);
+        if name.is_none() && channel.role != Role::Controller {
+            return Err(someone_else(Some("a node, and not to a controller".into())));
+        }
         channel.greet(version, &(name, purpose)).await?;
         let answer = check_version(version, channel.read_record().await?)?;
         let answer: Result<_, Name> = postcard::from_bytes(answer).map_err(invalid_data)?;
@@ -197,7 +201,7 @@ mod tests {
 
     #[tokio::test]
     async fn another_wire_version_is_refused_with_both_numbers() {
-        let own = Authority::generate().unwrap().issue(Role::Node, "a").unwrap();
+        let own = Authority::generate().unwrap().issue(Role::Controller, "a").unwrap();
         let listen = "127.0.0.1:0".parse().unwrap();
         let (server, _incoming) =
             Endpoint::bind(listen, own.clone(), Options::default()).await.unwrap();

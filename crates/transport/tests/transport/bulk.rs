@@ -83,7 +83,8 @@ async fn an_abort_wakes_blocked_threads_at_both_ends() {
 async fn pair_with_links(a: Option<u64>, b: Option<u64>) -> (Peer, Peer) {
     let authority = Authority::generate().unwrap();
     let peer = async |link_bits_per_s| {
-        Peer::new(&authority, Role::Node, Options { link_bits_per_s, ..Options::default() }).await
+        Peer::new(&authority, Role::Controller, Options { link_bits_per_s, ..Options::default() })
+            .await
     };
     (peer(a).await, peer(b).await)
 }

@@ -88,13 +88,13 @@ async fn a_slow_answer_is_waited_for_and_a_quiet_connection_is_kept() {
 #[tokio::test]
 async fn a_peer_that_restarts_on_its_port_is_reached_again() {
     let authority = Authority::generate().unwrap();
-    let (a, b) = (Peer::node(&authority).await, Peer::node(&authority).await);
+    let (a, b) = (Peer::controller(&authority).await, Peer::controller(&authority).await);
     let (address, listen) = (b.address.clone(), b.endpoint.local_addr());
     let call = async || a.endpoint.call::<u64>(&address, &1_u64, DEADLINE).await;
 
     drop(b);
     while !matches!(call().await, Err(Error::Unreachable { .. })) {}
-    let own = authority.issue(Role::Node, "b").unwrap();
+    let own = authority.issue(Role::Controller, "b").unwrap();
     let (endpoint, incoming) = Endpoint::bind(listen, own, Options::default()).await.unwrap();
     Peer { endpoint, incoming, address: address.clone() }.serve();
 
@@ -105,9 +105,9 @@ async fn a_peer_that_restarts_on_its_port_is_reached_again() {
 async fn nothing_reaches_a_peer_that_only_has_the_address_of_the_one_that_was_meant() {
     let authority = Authority::generate().unwrap();
     let named = Options { name: Some("b".into()), ..Options::default() };
-    let a = Peer::node(&authority).await;
+    let a = Peer::controller(&authority).await;
     let b = Peer::new(&authority, Role::Node, named).await.serve();
-    let nameless = Peer::node(&authority).await.serve();
+    let nameless = Peer::controller(&authority).await.serve();
 
     assert_eq!(a.endpoint.call::<u64>(&format!("b@{b}"), &1_u64, DEADLINE).await.unwrap(), 2);
     for wrong in [format!("c@{b}"), b, format!("b@{nameless}")] {
@@ -127,10 +127,10 @@ async fn nothing_reaches_a_peer_that_only_has_the_address_of_the_one_that_was_me
 async fn a_full_pool_closes_the_connection_that_was_used_longest_ago() {
     let authority = Authority::generate().unwrap();
     let options = Options { max_connections: 2, ..Options::default() };
-    let a = Peer::new(&authority, Role::Node, options).await;
+    let a = Peer::new(&authority, Role::Controller, options).await;
     let mut relays = Vec::new();
     for _ in 0..3 {
-        relays.push(Relay::to(&Peer::node(&authority).await.serve()).await);
+        relays.push(Relay::to(&Peer::controller(&authority).await.serve()).await);
     }
 
     for peer in [0, 1, 0, 2, 0, 1] {
@@ -145,8 +145,8 @@ async fn silence_fails_a_blocked_writer_and_reader_and_the_next_stream_works() {
     let authority = Authority::generate().unwrap();
     for link_bits_per_s in [None, Some(1_000_000_000)] {
         let options = Options { link_bits_per_s, ..Options::default() };
-        let a = Peer::new(&authority, Role::Node, options).await;
-        let mut b = Peer::node(&authority).await;
+        let a = Peer::new(&authority, Role::Controller, options).await;
+        let mut b = Peer::controller(&authority).await;
         let relay = Relay::to(&b.address).await;
         let (near, far) = connect(&a, &mut b, &relay.address).await;
         let ((mut writer, _near), (_far, mut reader)) = (near.split(), far.split());

@@ -25,13 +25,14 @@ impl Peer {
         Self { address: endpoint.local_addr().to_string(), endpoint, incoming }
     }
 
-    async fn node(authority: &Authority) -> Self {
-        Self::new(authority, Role::Node, Options::default()).await
+    /// Only a controller can be reached by its address alone.
+    async fn controller(authority: &Authority) -> Self {
+        Self::new(authority, Role::Controller, Options::default()).await
     }
 
     async fn pair() -> (Self, Self) {
         let authority = Authority::generate().unwrap();
-        (Self::node(&authority).await, Self::node(&authority).await)
+        (Self::controller(&authority).await, Self::controller(&authority).await)
     }
 
     async fn next(&mut self) -> Inbound {

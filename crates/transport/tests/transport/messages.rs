@@ -8,13 +8,13 @@ use tidewater_transport::{Authority, Error, Inbound, Options, Role, decode};
 async fn notices_of_any_size_arrive_in_order_with_their_senders_role() {
     let authority = Authority::generate().unwrap();
     let controller = Peer::new(&authority, Role::Controller, Options::default()).await;
-    let mut node = Peer::node(&authority).await;
+    let mut other = Peer::controller(&authority).await;
     let notices: Vec<_> = (0..300).map(|n| Bytes::from(vec![n as u8; n * n])).collect();
 
-    notices.iter().for_each(|notice| controller.endpoint.send(&node.address, notice));
+    notices.iter().for_each(|notice| controller.endpoint.send(&other.address, notice));
 
     for notice in notices {
-        let Inbound::Notice { role, bytes } = node.next().await else { panic!("not a notice") };
+        let Inbound::Notice { role, bytes } = other.next().await else { panic!("not a notice") };
         assert_eq!((role, decode::<Bytes>(&bytes).unwrap()), (Role::Controller, notice));
     }
 }
@@ -31,7 +31,9 @@ async fn each_of_many_calls_gets_its_own_reply() {
 
 #[tokio::test]
 async fn a_call_overtakes_queued_notices_and_fails_at_once_if_dropped() {
-    let (a, mut b) = Peer::pair().await;
+    let authority = Authority::generate().unwrap();
+    let a = Peer::new(&authority, Role::Node, Options::default()).await;
+    let mut b = Peer::controller(&authority).await;
     let address = b.address.clone();
     a.endpoint.send(&address, &Bytes::from(vec![0; 8 << 20]));
 
@@ -40,6 +42,17 @@ async fn a_call_overtakes_queued_notices_and_fails_at_once_if_dropped() {
     });
 
     assert!(matches!(outcome, Err(Error::Unanswered { .. })), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_nodes_key_cannot_answer_at_a_controllers_address() {
+    let authority = Authority::generate().unwrap();
+    let impostor = Peer::new(&authority, Role::Node, Options::default()).await.serve();
+    let dialler = Peer::controller(&authority).await;
+
+    let refusal = dialler.endpoint.call::<u64>(&impostor, &1_u64, DEADLINE).await.unwrap_err();
+
+    assert!(refusal.to_string().contains("not to a controller"), "{refusal}");
 }
 
 #[tokio::test]
