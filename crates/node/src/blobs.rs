@@ -2,6 +2,9 @@
 //!
 //! The leader names another node to fetch each from. If that fails in any way, the controllers
 //! serve it.
+//!
+//! Invariant: a job begins to use a file only after a check that began after the job asked for it.
+//! Files in use are checked again from time to time, since their pages may be read from disk again.
 
 use crate::Node;
 use crate::controllers::RETRY;
@@ -17,7 +20,6 @@ use tidewater_model::{Digest, JobSpec};
 use tidewater_protocol::wire::control::{Reply, Request};
 use tidewater_protocol::wire::peer;
 use tidewater_storage::Blobs;
-use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 
 const PIECE_BYTES: u32 = 512 << 10;
@@ -28,9 +30,12 @@ const KEPT_FOR: Duration = Duration::from_secs(1800);
 const SOURCE_PATIENCE: Duration = Duration::from_secs(20);
 const SOURCE_BYTES_PER_S: u64 = 4 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// How fast the blobs in use are read back, on average.
+const SCRUB_BYTES_PER_S: u64 = 16 << 20;
 
-/// Set once the blob is known to be whole. Whoever holds a clone is using the blob.
-type Loan = Arc<OnceCell<()>>;
+/// When the last check began that found or made the blob whole. It is locked during a check.
+/// Whoever holds a clone is using the blob.
+type Loan = Arc<tokio::sync::Mutex<Option<Instant>>>;
 
 pub struct Library {
     blobs: Blobs,
@@ -45,6 +50,12 @@ pub struct Files {
     _loans: Vec<Loan>,
 }
 
+impl Files {
+    pub fn are_on_disk(&self) -> bool {
+        self.inputs.iter().chain([&self.program]).all(|path| path.exists())
+    }
+}
+
 impl Library {
     pub fn new(blobs: Blobs) -> Self {
         let found = blobs
@@ -57,10 +68,11 @@ impl Library {
 
     /// Keeps trying until it has them all.
     pub async fn fetch(&self, node: &Node, spec: &JobSpec) -> Files {
+        let asked_at = Instant::now();
         let inputs = spec.inputs.iter().map(|input| (input.digest, input.bytes));
         let blobs = std::iter::once((spec.program, 0)).chain(inputs);
         let borrowing: Vec<_> =
-            blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes)).collect();
+            blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes, asked_at)).collect();
         Files {
             _loans: stream::iter(borrowing).buffered(4).collect().await,
             program: self.blobs.path(spec.program),
@@ -68,7 +80,8 @@ impl Library {
         }
     }
 
-    async fn borrow(&self, node: &Node, digest: Digest, least_bytes: u64) -> Loan {
+    /// Returns once the blob has been whole at some time since `since`.
+    async fn borrow(&self, node: &Node, digest: Digest, least_bytes: u64, since: Instant) -> Loan {
         let loan = self
             .loans
             .lock()
@@ -76,23 +89,41 @@ impl Library {
             .or_insert_with(|| (Loan::default(), Instant::now()))
             .0
             .clone();
-        loan.get_or_init(|| async {
-            if self.is_whole(digest).await || self.copy_from_peer(node, digest, least_bytes).await {
-                return;
+        let mut whole_at = loan.lock().await;
+        if *whole_at < Some(since) {
+            let began = Instant::now();
+            if !self.is_whole(node, digest).await {
+                self.copy_from_anywhere(node, digest, least_bytes).await;
             }
-            while let Err(error) = self.copy_from_controllers(node, digest).await {
-                tracing::warn!("cannot store {digest}, and will try again: {error}");
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-        })
-        .await;
+            *whole_at = Some(began);
+        }
+        drop(whole_at);
         loan
     }
 
-    /// What an earlier process left may have rotted since.
-    async fn is_whole(&self, digest: Digest) -> bool {
-        let blobs = self.blobs.clone();
-        matches!(spawn_blocking(move || blobs.verify(digest)).await, Ok(Ok(true)))
+    /// Removes a copy that has rotted, and tells the jobs that may have read it.
+    async fn is_whole(&self, node: &Node, digest: Digest) -> bool {
+        let (blobs, session) = (self.blobs.clone(), node.session.lock().clone());
+        let check = move || {
+            let was_here = blobs.path(digest).exists();
+            let verdict = blobs.verify(digest);
+            if was_here && matches!(verdict, Ok(false)) {
+                tracing::warn!("the copy of {digest} on this disk is damaged");
+                session.inspect(|it| it.post(move |session| session.on_damaged_file(digest)));
+            }
+            verdict
+        };
+        matches!(spawn_blocking(check).await, Ok(Ok(true)))
+    }
+
+    async fn copy_from_anywhere(&self, node: &Node, digest: Digest, least_bytes: u64) {
+        if self.copy_from_peer(node, digest, least_bytes).await {
+            return;
+        }
+        while let Err(error) = self.copy_from_controllers(node, digest).await {
+            tracing::warn!("cannot store {digest}, and will try again: {error}");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
     }
 
     async fn copy_from_peer(&self, node: &Node, digest: Digest, least_bytes: u64) -> bool {
@@ -147,7 +178,8 @@ impl Library {
 
     /// A piece for another node, and the size of the whole. Waits while the blob is being fetched.
     pub async fn lend(&self, digest: Digest, offset: u64, len: u32) -> Option<(Bytes, u64)> {
-        let is_coming = |(loan, _): &(Loan, _)| !loan.initialized() && Arc::strong_count(loan) > 1;
+        let is_coming =
+            |(loan, _): &(Loan, _)| loan.try_lock().is_err() && !self.blobs.path(digest).exists();
         while self.loans.lock().get(&digest).is_some_and(is_coming) {
             tokio::time::sleep(LOOK_EVERY).await;
         }
@@ -157,6 +189,24 @@ impl Library {
             Some((bytes.into(), blobs.path(digest).metadata().ok()?.len()))
         };
         spawn_blocking(read).await.ok()?
+    }
+
+    /// Checks the blobs in use that are due. One that is damaged is removed.
+    pub async fn scrub(&self, node: &Node) {
+        let in_use: Vec<_> = (self.loans.lock().iter())
+            .filter(|(_, (loan, _))| Arc::strong_count(loan) > 1)
+            .map(|(digest, (loan, _))| (*digest, loan.clone()))
+            .collect();
+        let size = |digest| self.blobs.path(digest).metadata().map_or(0, |file| file.len());
+        let total_bytes: u64 = in_use.iter().map(|(digest, _)| size(*digest)).sum();
+        let period = Duration::from_secs(total_bytes / SCRUB_BYTES_PER_S);
+        for (digest, loan) in in_use {
+            let Ok(mut whole_at) = loan.try_lock() else { continue };
+            if whole_at.is_some_and(|at| at.elapsed() >= period) {
+                let began = Instant::now();
+                *whole_at = self.is_whole(node, digest).await.then_some(began).or(*whole_at);
+            }
+        }
     }
 
     /// Removes the blobs that have long been unused.

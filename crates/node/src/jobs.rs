@@ -1,16 +1,18 @@
 //! A job on this node: from its first thread's coming, when its files are fetched, until its last
 //! one goes or it ends.
 
+use crate::Node;
 use crate::blobs::Files;
 use crate::claims::Claims;
 use crate::recoveries::Recoveries;
 use crate::saves::Billets;
-use crate::session::Session;
+use crate::session::{Handle, Session};
 use crate::workers::Running;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tidewater_model::{Job, JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_model::{Digest, Job, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_transport::{Class, Flow};
+use tokio::task::AbortHandle;
 
 const ENDED_JOBS_KEPT: usize = 1024;
 
@@ -28,7 +30,7 @@ pub struct Hosted {
     pub billets: Billets,
     /// `None` until the program and inputs are on this disk.
     pub files: Option<Files>,
-    fetch: tokio::task::AbortHandle,
+    fetch: AbortHandle,
     pub worker: Option<Running>,
     pub claims: Claims,
 }
@@ -45,16 +47,19 @@ impl Drop for Hosted {
     }
 }
 
+fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>) -> AbortHandle {
+    let fetch = async move {
+        let files = node.library.fetch(&node, &job.spec).await;
+        session.post(move |session| session.on_files(job.id, files));
+    };
+    tokio::spawn(fetch).abort_handle()
+}
+
 impl Session {
     pub fn host(&mut self, job: &Job) -> &mut Hosted {
         self.jobs.entry(job.id).or_insert_with(|| {
-            let (job, node, handle) =
-                (Arc::new(job.clone()), self.node.clone(), self.handle.clone());
-            let wanted = job.clone();
-            let fetch = tokio::spawn(async move {
-                let files = node.library.fetch(&node, &wanted.spec).await;
-                handle.post(move |session| session.on_files(wanted.id, files));
-            });
+            let job = Arc::new(job.clone());
+            let fetch = fetch_files(self.node.clone(), self.handle.clone(), job.clone());
             Hosted {
                 job,
                 threads: BTreeSet::new(),
@@ -65,7 +70,7 @@ impl Session {
                 retreat: Vec::new(),
                 billets: Billets::default(),
                 files: None,
-                fetch: fetch.abort_handle(),
+                fetch,
                 worker: None,
                 claims: Claims::default(),
             }
@@ -78,6 +83,39 @@ impl Session {
         for key in self.keys_of(job) {
             self.prepare_if_asked(key);
             self.stir(key);
+        }
+    }
+
+    /// The folder is only a cache, so somebody may have emptied it.
+    pub fn fetch_files_if_missing(&mut self, job: JobId) {
+        let (node, session) = (self.node.clone(), self.handle.clone());
+        let hosted = self.hosted(job);
+        if hosted.files.take_if(|files| !files.are_on_disk()).is_some() {
+            hosted.fetch = fetch_files(node, session, hosted.job.clone());
+        }
+    }
+
+    /// Nobody can tell which checkpoints were computed from the damage, so none is of any use.
+    pub fn on_damaged_file(&mut self, digest: Digest) {
+        let node = &self.node.spec.name;
+        let mut failures = Vec::new();
+        for hosted in self.jobs.values().filter(|hosted| hosted.files.is_some()) {
+            let spec = &hosted.job.spec;
+            let input = spec.inputs.iter().find(|input| input.digest == digest);
+            let name = input.map(|input| &input.name);
+            if let Some(name) = name.or((spec.program == digest).then_some(&spec.name)) {
+                let reason = format!(
+                    "the disk of {node} damaged its copy of {name} while the job was using it, so \
+                     the job's answer could be wrong; check that disk, and run the job again"
+                );
+                failures.push((hosted.job.id, reason));
+            }
+        }
+        for (job, reason) in failures {
+            for key in self.keys_of(job) {
+                self.thread(key).copy.wishes.broken = Some(reason.clone());
+                self.stir(key);
+            }
         }
     }
 

@@ -53,8 +53,9 @@ impl Session {
         let runners = self.node.spec.cpus.ceil() as usize;
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
+        self.fetch_files_if_missing(job);
         let hosted = self.hosted(job);
-        let files = hosted.files.as_ref().expect("threads wait for their files");
+        let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
         let (process, sender, receiver) = Worker::spawn(Setup {
             exe: "/proc/self/exe".into(),
             job: &hosted.job,

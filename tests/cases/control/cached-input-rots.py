@@ -1,21 +1,45 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One bit flips in a node's cached copy of an input, between two jobs that read it. The second job should get the right bytes, or fail.
-Instead it reads the damaged copy, prints a wrong answer and exits 0, because a node checks each file only once in its life."""
+"""A node's cached copy of an input is damaged between two jobs, and later deleted, once while a job is using it. Each job must give the right answer.
+If it is damaged under a running job, that job must fail and say why, since it may have computed from the damage."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
 data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
 with Cluster(nodes=2) as cluster:
-    run = lambda: cluster.call("run", "--input", data, program, "--", "sum", "data.bin", limit=40)
+    def check(when):
+        status, out, err = cluster.call("run", "--input", data, program, "--", "sum", "data.bin")
+        if (status, out) != (0, "2000006\n"):
+            verdict(False, f"{when}, the status was {status} and the sum of 2000006 came out as {out.strip()} {err.strip()}")
+
+    def damage():
+        copy.chmod(0o644)
+        with open(copy, "r+b") as file:
+            file.seek(500_000)
+            file.write(bytes([2 ^ 64]))
+
+    def start_ticking(ticks):
+        job = cluster.detach("--input", data, program, "--", "tick", ticks)
+        until(lambda: cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
+        return job
+
     cluster.call("drain", "node1")
-    if run()[:2] != (0, "2000006\n"):
-        cannot_tell("the first job went wrong")
+    check("with no damage")
     [copy] = [file for file in (cluster.folder / "node0/blobs").iterdir() if file.stat().st_size == 1_000_003]
-    copy.chmod(0o644)
-    with open(copy, "r+b") as file:
-        file.seek(500_000)
-        file.write(bytes([2 ^ 64]))
-    status, out, err = run()
-    verdict(status not in (0, None) or out == "2000006\n", f"status {status}, and the sum of 2000006 came out as {out.strip()} {err.strip()}")
+    damage()
+    check("after damage")
+    copy.unlink()
+    check("after deletion")
+
+    job = start_ticking(50)
+    copy.unlink()
+    for worker in cluster.family("node0")[1:]:
+        os.kill(worker, signal.SIGKILL)
+    status, _, err = cluster.call("wait", job)
+    if status != 0:
+        verdict(False, f"a job whose worker needed the deleted copy ended with {status}: {err.strip()}")
+
+    job = start_ticking(100_000)
+    damage()
+    status, out, err = cluster.call("wait", job, limit=150)
+    verdict(status is not None and "damaged its copy of data.bin" in out + err, f"damage under a running job gave {status}: {err.strip()}")

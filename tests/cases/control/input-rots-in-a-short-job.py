@@ -1,0 +1,19 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""A node's copy of an input is damaged after a job has started, and the job reads it and ends before the node next reads the copy back.
+The job should give the right sum, or fail. It succeeds with a wrong one."""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+program = build(Path(__file__).with_name("late-sum.c"))
+data = SCRATCH / "data.bin"
+data.write_bytes(bytes([2]) * 1_000_003)
+with Cluster(nodes=1) as cluster:
+    time.sleep(15)  # A node reads its files back most often just after it starts.
+    job = cluster.detach("--input", data, program)
+    until(lambda: cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
+    [copy] = [file for file in (cluster.folder / "node0/blobs").iterdir() if file.stat().st_size == 1_000_003]
+    copy.chmod(0o644)
+    with open(copy, "r+b") as file:
+        file.write(bytes([2 ^ 64]))
+    status, out = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
+    verdict(status not in (0, None) or out.endswith("2000006\n"), f"status {status}, and the sum of 2000006 came out as {out.split()[-1]}")
