@@ -40,6 +40,8 @@ impl Language {
         let mut command = Command::new(&compiler);
         // First, so that it wins over another MPI's folder that a Makefile names.
         command.arg("-I").arg(&kit).arg("-L").arg(&kit).arg("-fPIE");
+        // A huge stack frame would otherwise leap the gap below the stack, into a neighbour's heap.
+        command.arg("-fstack-clash-protection");
         if self == Self::Fortran {
             command.arg("-I").arg(kit::fortran_module(&kit, &compiler)?);
             // One subroutine takes buffers of every type.

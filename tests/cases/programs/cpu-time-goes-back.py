@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A program watches its CPU time with times(). Its node is paused for a second, and later killed.
-The CPU time should never fall, and with getrusage or clock it does not. With times() it goes back when the replay ends."""
+"""A program watches its CPU time with times(). Its node is paused for a second, and later killed. The CPU time must never fall."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Seven small probes are run natively and as jobs. Each should give the same answer, or have a call fail, or get a line on standard error.
-In each, every call reports success and the answer differs."""
+"""Seven small probes are run natively and as jobs. Each must give the same answer, but for two calls that must fail with a line on standard error."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent
@@ -14,6 +12,7 @@ with Cluster(nodes=2) as cluster:
     for probe in PROBES:
         native = subprocess.run([program, probe], cwd=SCRATCH / "native", capture_output=True, text=True, check=True).stdout
         status, out, err = cluster.call("run", program, "--", probe)
-        if status == 0 and not err and out not in (native, "refused\n"):
+        is_refused = probe in ("MADV_REMOVE", "MAP_32BIT") and out == "refused\n" and probe in err
+        if status != 0 or not (out == native or is_refused):
             wrong.append(f"{probe} gives {out.strip()} for {native.strip()}")
 verdict(not wrong, "; ".join(wrong) or "every probe agreed, or was refused")

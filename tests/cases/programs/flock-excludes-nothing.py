@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Four pthreads each add 1 to a counter in a file 50 times, under flock(LOCK_EX) on a descriptor of their own.
-The count should be 200, or flock should fail. Every flock succeeds at once, updates are lost, and the job exits 0 with 50."""
+"""Four pthreads each add 1 to a counter in a file 50 times, under flock(LOCK_EX) on a descriptor of their own. The count must be 200."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent
@@ -10,4 +8,4 @@ with Cluster(nodes=2) as cluster:
     status, out, err = cluster.call("run", program, "--", "flock")
 if status is None:
     cannot_tell("the job did not end")
-verdict(out == "200\n" or status != 0, f"status {status}, a count of {out.strip()} where 200 is right, and standard error {err!r}")
+verdict((status, out) == (0, "200\n"), f"status {status}, a count of {out.strip()} where 200 is right, and standard error {err!r}")

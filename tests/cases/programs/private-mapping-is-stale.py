@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A program reads its own file through a read-only MAP_PRIVATE mapping while it writes to the file. On Linux it sees the write.
-PROGRAMS.md says that it does not here, but that a line on standard error warns of that. It reads the old bytes, and there is no line."""
+"""A program reads its own file through a read-only MAP_PRIVATE mapping while it writes to the file.
+It must see the write, as on Linux, or be warned that it does not, as PROGRAMS.md says."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Two jobs sleep 40 times for a second, one in its main thread and one in a pthread. Their node is killed after 35 s.
-PROGRAMS.md says that a crash makes a thread repeat less than 10 s of sleep. The second job sleeps all 40 s again."""
+Each must repeat less than 10 s of sleep."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Three things that work natively fail here: appending to an input, writing into an empty folder of an input, and F_GETLK.
-PROGRAMS.md says that what is not supported is named on standard error. These are not, so a program that does not check
-(a C++ ofstream does not by default) exits 0 with no result and no hint of why."""
+"""A program appends to an input, writes into an empty folder of an input, or uses F_GETLK, and does not check for errors.
+Each must work, or be named on standard error."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent

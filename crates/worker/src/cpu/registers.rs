@@ -143,13 +143,15 @@ impl Vectors {
         self.set_in_use(self.in_use() & FORMAT.mask);
     }
 
-    /// After a call at the gate, which stored just the two control words: no other vector register
-    /// outlives a function call, so they all go back to zero.
+    /// After a call at the gate, which stored just the control words and the x87 status word. Only
+    /// they and the exception flags outlive a function call, so all else goes back to zero.
     pub fn keep_control_words(&mut self) {
+        const X87_EXCEPTION_FLAGS: u8 = 0x3f;
         let bytes = self.bytes_mut();
-        let x87_is_default = bytes[..2] == DEFAULT_X87_CONTROL.to_le_bytes();
+        bytes[2] &= X87_EXCEPTION_FLAGS;
+        let x87_is_default = bytes[..2] == DEFAULT_X87_CONTROL.to_le_bytes() && bytes[2] == 0;
         if !x87_is_default {
-            bytes[2..MXCSR.start].fill(0);
+            bytes[3..MXCSR.start].fill(0);
             bytes[MXCSR.end..X87.end].fill(0);
         }
         self.set_in_use((!x87_is_default).into());

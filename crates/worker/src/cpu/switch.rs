@@ -302,7 +302,7 @@ global_asm!(
     "mov qword ptr [rax + 17*8], {plain_flags}",
     "rdfsbase rcx; mov [rax + {fs_base}], rcx",
     "mov rax, gs:[{vectors}]",
-    "fnstcw [rax]; stmxcsr [rax + {mxcsr}]",
+    "fnstcw [rax]; fnstsw [rax + 2]; stmxcsr [rax + {mxcsr}]",
     "ldmxcsr gs:[{default_mxcsr}]; cld",
     "mov rax, gs:[{runner_fs_base}]; wrfsbase rax",
     ".Lleave:",

@@ -192,7 +192,8 @@ impl Space {
     pub fn protect(&mut self, range: Range<u64>, access: Access) -> io::Result<()> {
         self.forget(range).into_iter().try_for_each(|(part, old)| {
             let (charged, lasting) = (old.charged || access.charged, old.lasting || access.lasting);
-            self.record(part, Access { charged, lasting, ..access }, old)
+            let shares_file = old.shares_file || access.shares_file;
+            self.record(part, Access { charged, lasting, shares_file, ..access }, old)
         })
     }
 

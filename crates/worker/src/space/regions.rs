@@ -12,16 +12,27 @@ pub struct Access {
     /// It stands for a file or for shared memory. Linux would read such pages again after they were
     /// discarded, so here they are never discarded.
     pub lasting: bool,
+    /// It is a copy of a file that was mapped as shared, so a store to it would be lost.
+    pub shares_file: bool,
 }
 
 impl Access {
-    pub const PLAIN: Self =
-        Self { protection: libc::PROT_READ | libc::PROT_WRITE, charged: true, lasting: false };
+    pub const PLAIN: Self = Self {
+        protection: libc::PROT_READ | libc::PROT_WRITE,
+        charged: true,
+        lasting: false,
+        shares_file: false,
+    };
 
     pub fn new(protection: i32) -> Self {
         let known = protection & (libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC);
         let protection = if known == 0 { 0 } else { known | libc::PROT_READ };
-        Self { protection, charged: protection & libc::PROT_WRITE != 0, lasting: false }
+        Self {
+            protection,
+            charged: protection & libc::PROT_WRITE != 0,
+            lasting: false,
+            shares_file: false,
+        }
     }
 
     /// Whether the kernel's mapping can be left as extents are made.

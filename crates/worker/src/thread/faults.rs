@@ -4,7 +4,7 @@ use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
 use crate::program::STACK_LIMIT_BYTES;
 use tidewater_model::units::Size;
-use tidewater_model::{Exit, PAGE_BYTES};
+use tidewater_model::{EXTENT_SPACE, Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
@@ -13,6 +13,10 @@ const LEAST_GROWTH_BYTES: u64 = 32 << 10;
 
 pub(super) fn killed(signal: i32, reason: String) -> Exit {
     Exit { status: 128 + signal as u8, reason: Some(reason) }
+}
+
+fn overflow() -> String {
+    format!("stack overflow (a stack may grow to {})", Size(STACK_LIMIT_BYTES))
 }
 
 impl Thread {
@@ -25,9 +29,7 @@ impl Thread {
                     .into()
             }
             libc::SIGSEGV if self.stack_may_reach(address) => return Next::GrowStack(address),
-            libc::SIGSEGV if self.has_overflowed(address) => {
-                format!("stack overflow (a stack may grow to {})", Size(STACK_LIMIT_BYTES))
-            }
+            libc::SIGSEGV if self.has_overflowed(address) => overflow(),
             libc::SIGSEGV => format!("segmentation fault at address {address:#x}"),
             libc::SIGBUS if self.require(address, 1).is_err() => return Next::AwaitPage(address),
             libc::SIGBUS if self.space.excuse_stray(address) => return Next::Resume,
@@ -37,6 +39,18 @@ impl Thread {
             _ => "breakpoint or trap".into(),
         };
         Next::Exit(killed(signal, format!("{what}, {}", self.whereabouts())))
+    }
+
+    /// A frame that was built without probes can land in a neighbour, where nothing faults.
+    pub(super) fn has_leapt_to_a_neighbour(&self) -> bool {
+        let pointer = self.state.registers[Reg::Rsp];
+        let mut extents = self.space.layout().extents().iter().map(|extent| extent.range());
+        EXTENT_SPACE.contains(&pointer)
+            && !extents.any(|range| (range.start..=range.end).contains(&pointer))
+    }
+
+    pub(super) fn on_leap(&self) -> Next {
+        Next::Exit(killed(libc::SIGSEGV, format!("{}, {}", overflow(), self.whereabouts())))
     }
 
     /// Where the thread is, in the form that `addr2line` takes.

@@ -234,10 +234,11 @@ impl Thread {
         assert!(matches!(self.state.next, Next::Resume), "a thread ran in the middle of a call");
         // SAFETY: `self` is borrowed mutably, so its space has no bytes on loan.
         self.state.next = match unsafe { station.enter(&mut self.state.registers) } {
+            Trap::Fault(fault) => self.on_fault(fault),
+            _ if self.has_leapt_to_a_neighbour() => self.on_leap(),
             Trap::Interrupt => Next::Resume,
             Trap::Gate => Next::Gate,
             Trap::Syscall => Next::Syscall,
-            Trap::Fault(fault) => self.on_fault(fault),
         };
     }
 
@@ -305,6 +306,7 @@ impl Thread {
                 if let Some(frames) = exit.reason.as_ref().and_then(|_| self.backtrace()) {
                     self.notice("backtrace", || format!("backtrace:{frames}"));
                 }
+                self.explain_refused_file();
                 if exit.status != 0 {
                     self.explain_missed_file();
                 }

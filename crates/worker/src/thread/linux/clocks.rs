@@ -32,6 +32,8 @@ pub struct Clocks {
     wake_at_ns: Option<u64>,
     /// The sleep that it has asked for since the clock was last noted. A replay counts the same.
     unnoted_ns: u64,
+    /// The sleep that it has begun since it last had its log sent to its holders.
+    unsecured_ns: u64,
     /// The time that it has had a runner.
     cpu_ns: u64,
 }
@@ -86,13 +88,20 @@ impl Thread {
         let now = (self.peek_ns() / TICK_NS) << CPU_BITS;
         let both =
             ready(self.io.try_observe(now | (clocks.cpu_ns / TICK_NS % (1 << CPU_BITS)), fx))?;
-        self.put_if_wanted(into, &[both % (1 << CPU_BITS), 0, 0, 0]).and(Ok(both >> CPU_BITS))
+        let (ticks, cpu_ticks) = (both >> CPU_BITS, both % (1 << CPU_BITS));
+        // A replay may be given later times than it has reached, and must not go back from them.
+        let clocks = &mut self.state.process.clocks;
+        clocks.cpu_ns = clocks.cpu_ns.max(cpu_ticks * TICK_NS);
+        clocks.known_ns = clocks.known_ns.max(ticks * TICK_NS);
+        self.put_if_wanted(into, &[cpu_ticks, 0, 0, 0]).and(Ok(ticks))
     }
 
-    pub(super) fn getrusage(&mut self, into: u64, fx: &mut Effects) -> Outcome {
+    pub(super) fn getrusage(&mut self, who: i32, into: u64, fx: &mut Effects) -> Outcome {
         let mut usage = [0; size_of::<libc::rusage>() / 8];
-        usage[..2].copy_from_slice(&timeval(self.cpu_ns(fx)?));
-        usage[4] = self.space.used_bytes() >> 10;
+        if who != libc::RUSAGE_CHILDREN {
+            usage[..2].copy_from_slice(&timeval(self.cpu_ns(fx)?));
+            usage[4] = self.space.used_bytes() >> 10;
+        }
         self.space.put_words(into, &usage)?;
         Ok(0)
     }
@@ -161,6 +170,9 @@ impl Thread {
 
     /// `None` is for ever.
     pub(super) fn sleep_for(&mut self, time_ns: Option<u64>, fx: &mut Effects) -> Outcome {
+        if self.state.process.fibres.are_several() {
+            return self.wait_as_fibre(None, time_ns, false, fx);
+        }
         let (clocks, time_ns) = (&self.state.process.clocks, time_ns.ok_or(Stop::Blocked)?);
         if let Some(at_ns) = clocks.wake_at_ns {
             return self.sleep_until(at_ns, fx);
@@ -169,7 +181,8 @@ impl Thread {
         let from_ns = if unnoted_ns >= NOTED_SLEEP_NS {
             let noted_ns = self.now_ns(fx)?;
             self.io.secure_log(fx);
-            self.state.process.clocks.unnoted_ns = 0;
+            let clocks = &mut self.state.process.clocks;
+            (clocks.unnoted_ns, clocks.unsecured_ns) = (0, 0);
             noted_ns
         } else {
             let clocks = &mut self.state.process.clocks;
@@ -187,8 +200,12 @@ impl Thread {
         let now_ns = self.peek_ns();
         let (clocks, left_ns) = (&mut self.state.process.clocks, at_ns.saturating_sub(now_ns));
         if !self.io.is_replaying() && left_ns > 0 {
-            if clocks.wake_at_ns.is_none() && left_ns >= NOTED_SLEEP_NS {
+            if clocks.wake_at_ns.is_none() {
+                clocks.unsecured_ns = clocks.unsecured_ns.saturating_add(left_ns);
+            }
+            if clocks.unsecured_ns >= NOTED_SLEEP_NS {
                 // The thread may have worked the time out from a reading of the clock.
+                clocks.unsecured_ns = 0;
                 self.io.secure_log(fx);
             }
             (clocks.wake_at_ns, clocks.known_ns) = (Some(at_ns), now_ns);

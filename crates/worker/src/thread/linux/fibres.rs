@@ -1,8 +1,9 @@
 //! A program's own OS threads, run as fibres that take turns inside its one thread.
 //!
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
-//! interleaves them in the same way. A turn therefore ends only at a call: a futex wait, a sleep,
-//! a yield, an exit, or one of many readings of the clock. Any other call that blocks, blocks all.
+//! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, a
+//! wake of another fibre, a sleep, a yield, an exit, or one of many readings of the clock. Any other
+//! call that blocks, blocks all.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
@@ -19,6 +20,9 @@ use tidewater_protocol::thread_io::Effects;
 const MOST_FIBRES: usize = 1024;
 /// A fibre that works until some time comes must let the one that keeps the time run.
 const CLOCK_READS_PER_TURN: u32 = 64;
+/// What a fibre that wants an `flock` waits on. No futex can have this address.
+const FILE_LOCKS: u64 = 0;
+const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
 const THREAD_FLAGS: i32 = libc::CLONE_VM | libc::CLONE_THREAD | libc::CLONE_SETTLS;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -44,6 +48,8 @@ struct Fibre {
     number: u32,
     /// The word that is cleared and woken when it ends, or 0.
     id_address: u64,
+    /// The head of its list of the robust mutexes that it holds, or 0.
+    robust_list: u64,
     wait: Option<Wait>,
 }
 
@@ -60,10 +66,27 @@ impl Fibres {
         self.running.id_address
     }
 
+    pub fn are_several(&self) -> bool {
+        !self.others.is_empty()
+    }
+
+    pub fn wake_for_file_lock(&mut self) {
+        self.wake(FILE_LOCKS, usize::MAX);
+    }
+
+    /// Ends the turn if it wakes any. Otherwise the waker could take the lock again every time.
     fn wake(&mut self, word: u64, most: usize) -> u64 {
         let waits = |fibre: &Fibre| fibre.wait.is_some_and(|wait| wait.word == Some(word));
         let waiters = self.others.iter_mut().filter(|(fibre, _)| waits(fibre)).take(most);
-        waiters.map(|(fibre, _)| fibre.wait = None).count() as u64
+        let woken = waiters.map(|(fibre, _)| fibre.wait = None).count();
+        if woken > 0 {
+            self.leaving = Some(Leaving::ForNow);
+        }
+        woken as u64
+    }
+
+    fn wait(&mut self, wait: Wait) {
+        (self.running.wait, self.leaving) = (Some(wait), Some(Leaving::ForNow));
     }
 
     fn all(&self) -> impl Iterator<Item = &Fibre> {
@@ -98,25 +121,30 @@ impl Thread {
                 fibres.running.id_address = a;
                 Ok(self.fibre_id())
             }
+            Sysno::set_robust_list => {
+                fibres.running.robust_list = a;
+                Ok(0)
+            }
             _ if fibres.others.is_empty() => return None,
             Sysno::exit => self.end_fibre(),
             Sysno::futex => self.futex_among_fibres(a, b as i32, c as u32, d, fx),
-            Sysno::nanosleep => self.wait_as_fibre(None, a, false, fx),
-            Sysno::clock_nanosleep => {
-                self.wait_as_fibre(None, c, b as i32 & libc::TIMER_ABSTIME != 0, fx)
+            Sysno::clock_nanosleep if b as i32 & libc::TIMER_ABSTIME != 0 => {
+                self.timeout(c).and_then(|at_ns| self.wait_as_fibre(None, at_ns, true, fx))
             }
-            Sysno::pause => self.wait_as_fibre(None, 0, false, fx),
+            Sysno::pause => self.wait_as_fibre(None, None, false, fx),
             Sysno::sched_yield => {
                 fibres.leaving = Some(Leaving::ForNow);
                 return None;
             }
-            Sysno::clock_gettime | Sysno::gettimeofday | Sysno::time => {
-                self.clock_call(call, args, fx)?.inspect(|_| {
-                    let fibres = &mut self.state.process.fibres;
-                    fibres.clock_reads = (fibres.clock_reads + 1) % CLOCK_READS_PER_TURN;
-                    fibres.leaving = (fibres.clock_reads == 0).then_some(Leaving::ForNow);
-                })
-            }
+            Sysno::clock_gettime
+            | Sysno::gettimeofday
+            | Sysno::time
+            | Sysno::times
+            | Sysno::getrusage => self.clock_call(call, args, fx)?.inspect(|_| {
+                let fibres = &mut self.state.process.fibres;
+                fibres.clock_reads = (fibres.clock_reads + 1) % CLOCK_READS_PER_TURN;
+                fibres.leaving = (fibres.clock_reads == 0).then_some(Leaving::ForNow);
+            }),
             _ => return None,
         })
     }
@@ -175,11 +203,15 @@ impl Thread {
         let id_address = if has(libc::CLONE_CHILD_CLEARTID) { own_copy } else { 0 };
         let fibres = &mut self.state.process.fibres;
         fibres.started = number;
-        fibres.others.push_back((Fibre { number, id_address, wait: None }, registers));
+        fibres.others.push_back((Fibre { number, id_address, ..Fibre::default() }, registers));
         Ok(id)
     }
 
     fn end_fibre(&mut self) -> Outcome {
+        let list = self.state.process.fibres.running.robust_list;
+        for word in self.abandon_mutexes(list, self.fibre_id() as u32)? {
+            self.state.process.fibres.wake(word, 1);
+        }
         let fibres = &mut self.state.process.fibres;
         // As on Linux, a bad address is ignored.
         if self.space.put(fibres.running.id_address, &[0; 4]).is_ok() {
@@ -203,7 +235,8 @@ impl Thread {
                 if self.space.bytes(word, 4)? != value.to_le_bytes() {
                     return fail(libc::EAGAIN);
                 }
-                self.wait_as_fibre(Some(word), timeout, operation == libc::FUTEX_WAIT_BITSET, fx)
+                let time_ns = self.timeout(timeout)?;
+                self.wait_as_fibre(Some(word), time_ns, operation == libc::FUTEX_WAIT_BITSET, fx)
             }
             libc::FUTEX_WAKE => Ok(self.state.process.fibres.wake(word, value as usize)),
             libc::FUTEX_WAKE_BITSET | libc::FUTEX_REQUEUE | libc::FUTEX_CMP_REQUEUE => {
@@ -213,21 +246,26 @@ impl Thread {
         }
     }
 
+    /// The fibre makes its call again once some lock has been given up.
+    pub(super) fn wait_for_file_lock(&mut self) -> Outcome {
+        self.state.process.fibres.wait(Wait { word: Some(FILE_LOCKS), until_ns: None });
+        self.state.registers[Reg::Rip] -= SYSCALL_INSTRUCTION_BYTES;
+        Ok(self.state.registers[Reg::Rax])
+    }
+
     /// Returns what the call gives a fibre that is woken, or that has slept its time.
-    fn wait_as_fibre(
+    pub(super) fn wait_as_fibre(
         &mut self,
         word: Option<u64>,
-        timeout: u64,
+        time_ns: Option<u64>,
         is_absolute: bool,
         fx: &mut Effects,
     ) -> Outcome {
-        let until_ns = match self.timeout(timeout)? {
+        let until_ns = match time_ns {
             Some(ns) if !is_absolute => Some(self.now_ns(fx)?.saturating_add(ns)),
             until_ns => until_ns,
         };
-        let fibres = &mut self.state.process.fibres;
-        (fibres.running.wait, fibres.leaving) =
-            (Some(Wait { word, until_ns }), Some(Leaving::ForNow));
+        self.state.process.fibres.wait(Wait { word, until_ns });
         Ok(0)
     }
 }

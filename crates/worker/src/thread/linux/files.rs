@@ -1,6 +1,7 @@
 //! Descriptors, and the calls that take one but move no bytes.
 
-use super::{USER_ID, fail, tree::Node};
+use super::tree::{self, Node};
+use super::{USER_ID, fail};
 use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -20,6 +21,8 @@ pub struct OpenFile {
     pub node: Node,
     pub position: u64,
     pub flags: i32,
+    /// `LOCK_SH` or `LOCK_EX`, if it holds an `flock`.
+    lock: Option<i32>,
 }
 
 impl Descriptors {
@@ -44,8 +47,18 @@ impl Descriptors {
 
     pub fn install(&mut self, number: u32, node: Node, flags: i32) {
         let key = self.open.last_key_value().map_or(0, |(last, _)| last + 1);
-        self.open.insert(key, OpenFile { node, position: 0, flags });
+        self.open.insert(key, OpenFile { node, position: 0, flags, lock: None });
         self.numbers.insert(number, key);
+    }
+
+    pub fn follow_rename(&mut self, from: &str, to: &str) {
+        for file in self.open.values_mut() {
+            if let Node::Folder(path) = &mut file.node
+                && let Some(new) = tree::renamed(path, from, to)
+            {
+                *path = new;
+            }
+        }
     }
 
     fn key(&self, descriptor: u64) -> Outcome {
@@ -67,6 +80,9 @@ impl Thread {
         if !descriptors.numbers.values().any(|&other| other == key)
             && let Some(file) = descriptors.open.remove(&key)
         {
+            if file.lock.is_some() {
+                self.state.process.fibres.wake_for_file_lock();
+            }
             self.free_if_unreachable(&file.node, fx)?;
         }
         Ok(0)
@@ -97,6 +113,34 @@ impl Thread {
         Ok(number.into())
     }
 
+    /// The lock belongs to the open file, so it keeps the thread's own fibres apart.
+    pub(super) fn flock(&mut self, descriptor: u64, operation: i32) -> Outcome {
+        let wanted = match operation & !libc::LOCK_NB {
+            lock @ (libc::LOCK_SH | libc::LOCK_EX) => Some(lock),
+            libc::LOCK_UN => None,
+            _ => return fail(libc::EINVAL),
+        };
+        let file = self.open_file(descriptor)?;
+        if file.lock == wanted {
+            return Ok(0);
+        }
+        // As on Linux, a lock that changes its kind is given up first.
+        let node = file.node.clone();
+        if file.lock.take().is_some() {
+            self.state.process.fibres.wake_for_file_lock();
+        }
+        let open = self.state.process.descriptors.open.values();
+        let mut held = open.filter(|other| other.node == node).filter_map(|other| other.lock);
+        if !wanted.is_some_and(|ours| held.any(|theirs| [ours, theirs].contains(&libc::LOCK_EX))) {
+            self.open_file(descriptor)?.lock = wanted;
+            Ok(0)
+        } else if operation & libc::LOCK_NB != 0 {
+            fail(libc::EWOULDBLOCK)
+        } else {
+            self.wait_for_file_lock()
+        }
+    }
+
     pub(super) fn fcntl(&mut self, descriptor: u64, command: i32, value: u64) -> Outcome {
         let flags = &mut self.open_file(descriptor)?.flags;
         match command {
@@ -107,13 +151,14 @@ impl Thread {
             }
             // Nothing is ever executed, and nobody else can hold a lock.
             libc::F_GETFD | libc::F_SETFD | libc::F_SETLK | libc::F_SETLKW => {}
+            libc::F_GETLK => self.space.put(value, &(libc::F_UNLCK as i16).to_le_bytes())?,
             libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => {
                 let descriptors = &mut self.state.process.descriptors;
                 let number = descriptors.lowest_free(value as u32)?;
                 descriptors.numbers.insert(number, descriptors.key(descriptor)?);
                 return Ok(number.into());
             }
-            _ => return fail(libc::EINVAL),
+            _ => return self.unsupported(&format!("`fcntl` command {command}"), libc::EINVAL),
         }
         Ok(0)
     }

@@ -1,14 +1,18 @@
 //! The calls that take a path.
 
 use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER};
-use super::{fail, files::identify, standard_input};
+use super::{fail, files::identify};
 use crate::thread::{Outcome, Stop, Thread, ready};
 use tidewater_protocol::thread_io::Effects;
+use tidewater_protocol::wire::control::Stream;
 
 /// A folder's descriptor or `AT_FDCWD`, and the address of a path that starts there.
 type PathArg = (u64, u64);
 
-const LONGEST_PATH_BYTES: u64 = 1024;
+/// Bounds a whole path too, however it was reached, so that any file can be delivered.
+const LONGEST_PATH_BYTES: usize = Stream::LONGEST_NAME_BYTES;
+const LONGEST_PART_BYTES: usize = 255;
+const CHANGING_AN_INPUT: &str = "changing an input in place, or appending to one,";
 /// Names are in the record, which is not charged.
 const MOST_NAMES: usize = 4096;
 /// Runtimes look for settings under these, and do without.
@@ -22,7 +26,7 @@ impl Thread {
         let (path, writes) = (self.resolve(path)?, flags & libc::O_ACCMODE != libc::O_RDONLY);
         let number = self.state.process.descriptors.lowest_free(0)?;
         let has = |flag| flags & flag == flag;
-        let node = match self.find(&path) {
+        let node = match self.follow(&path) {
             Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => return fail(libc::EEXIST),
             Ok(Node::Folder(_)) if writes => return fail(libc::EISDIR),
             Ok(folder @ Node::Folder(_)) => folder,
@@ -35,18 +39,28 @@ impl Thread {
                         || format!("it has replaced {path}, but other ranks still read the input");
                     self.notice("replace", text);
                 }
-                self.state.process.tree.create(path)
+                self.state.process.tree.hide_input(&path, &self.program.files.inputs);
+                self.state.process.tree.create(path.clone())
             }
-            Ok(Node::Input(_)) if writes => return fail(libc::EACCES),
+            // Fortran tries to update every file that it opens, and then settles for reading it.
+            Ok(Node::Input(_)) if has(libc::O_RDWR) && !has(libc::O_APPEND) => {
+                self.state.process.tree.last_refused = Some(path);
+                return fail(libc::EACCES);
+            }
+            Ok(Node::Input(_)) if writes => {
+                return self.unsupported(CHANGING_AN_INPUT, libc::EACCES);
+            }
             Ok(Node::Written(file)) if writes && has(libc::O_TRUNC) => {
-                self.resize(file, 0, fx)?;
+                self.set_len(file, 0, fx)?;
                 Node::Written(file)
             }
-            Ok(Node::Stdin) => standard_input(&self.program.job, self.io.me()),
             Ok(node) => node,
             Err(_) if has(libc::O_CREAT) => {
+                if self.is_in_input_folder(&path) {
+                    self.state.process.tree.last_refused = Some(path.clone());
+                }
                 self.check_can_make(&path, fx)?;
-                self.state.process.tree.create(path)
+                self.state.process.tree.create(path.clone())
             }
             Err(missing) => {
                 if is_writable(&path) {
@@ -62,6 +76,7 @@ impl Thread {
                 return Err(missing);
             }
         };
+        self.state.process.tree.last_refused.take_if(|refused| *refused == path);
         self.state.process.descriptors.install(
             number,
             node,
@@ -86,6 +101,26 @@ impl Thread {
                 )
             });
         }
+    }
+
+    /// Programs often try another way after such a refusal, so this is said only at the end.
+    pub(in crate::thread) fn explain_refused_file(&mut self) {
+        if let Some(path) = self.state.process.tree.last_refused.take() {
+            self.notice("refused", || {
+                format!(
+                    "it could not open {path} for writing. An input cannot be changed in place, \
+                     and an input's empty folders are not sent"
+                )
+            });
+        }
+    }
+
+    fn is_in_input_folder(&self, path: &str) -> bool {
+        let top = path.strip_prefix(JOB_FOLDER).and_then(|name| name.split_inclusive('/').next());
+        top.filter(|top| top.ends_with('/')).is_some_and(|top| {
+            let next = self.program.files.inputs.by_name.range(top.to_string()..).next();
+            next.is_some_and(|(name, _)| name.starts_with(top))
+        })
     }
 
     pub(super) fn stat(&mut self, (folder, path): PathArg, into: u64, flags: i32) -> Outcome {
@@ -126,13 +161,15 @@ impl Thread {
 
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
         let (path, tree) = (self.resolve(path)?, flags & libc::AT_REMOVEDIR != 0);
+        let is_own = self.state.process.tree.made.contains_key(&path);
         match (self.find(&path)?, tree) {
             (Node::Folder(_), false) => fail(libc::EISDIR),
             (Node::Folder(_), true) if !self.list(&path).is_empty() => fail(libc::ENOTEMPTY),
-            (Node::Folder(_), true) | (Node::Written(_), false) if is_writable(&path) => {
+            (Node::Folder(_), true) | (Node::Written(_), false) if is_own => {
                 self.forget_name(&path, fx)
             }
             (Node::Written(_) | Node::Input(_), true) => fail(libc::ENOTDIR),
+            _ if is_writable(&path) => self.unsupported("removing an input", libc::EACCES),
             _ => fail(libc::EACCES),
         }
     }
@@ -155,17 +192,22 @@ impl Thread {
             _ => self.check_can_make(&to, fx)?,
         }
         let tree = &self.state.process.tree;
-        if (tree.longest_below(&from) + to.len()) as u64 >= LONGEST_PATH_BYTES {
+        if tree.longest_below(&from) + to.len() >= LONGEST_PATH_BYTES {
             return fail(libc::ENAMETOOLONG);
         }
         self.forget_name(&to, fx)?;
+        self.state.process.tree.hide_input(&to, &self.program.files.inputs);
         self.state.process.tree.rename(&from, &to);
+        self.state.process.descriptors.follow_rename(&from, &to);
         Ok(0)
     }
 
     pub(super) fn truncate(&mut self, path: PathArg, len: u64, fx: &mut Effects) -> Outcome {
-        let Node::Written(file) = self.lookup(path)? else { return fail(libc::EACCES) };
-        self.resize(file, len, fx).and(Ok(0))
+        match self.lookup(path)? {
+            Node::Written(file) => self.set_len(file, len, fx),
+            Node::Input(_) => self.unsupported(CHANGING_AN_INPUT, libc::EACCES),
+            _ => fail(libc::EACCES),
+        }
     }
 
     pub(super) fn fchdir(&mut self, descriptor: u64) -> Outcome {
@@ -265,7 +307,18 @@ impl Thread {
     }
 
     fn lookup(&mut self, path: PathArg) -> Outcome<Node> {
-        self.resolve(path).and_then(|path| self.find(&path))
+        self.resolve(path).and_then(|path| self.follow(&path))
+    }
+
+    /// As on Linux, `/dev/stdin` and its like are links to whatever their descriptors are now.
+    fn follow(&mut self, path: &str) -> Outcome<Node> {
+        let descriptor = match self.find(path)? {
+            Node::Stdin => 0,
+            Node::Stdout => 1,
+            Node::Stderr => 2,
+            node => return Ok(node),
+        };
+        self.open_file(descriptor).map(|file| file.node.clone()).or(fail(libc::ENOENT))
     }
 
     fn find(&self, path: &str) -> Outcome<Node> {
@@ -278,17 +331,25 @@ impl Thread {
 
     fn resolve(&mut self, (folder, address): PathArg) -> Outcome<String> {
         let path = self.read_path(address)?;
-        if path.starts_with('/') || folder as i32 == libc::AT_FDCWD {
-            return Ok(tree::join(&self.state.process.tree.current_folder, &path));
+        let path = if path.starts_with('/') || folder as i32 == libc::AT_FDCWD {
+            tree::join(&self.state.process.tree.current_folder, &path)
+        } else if let Node::Folder(folder) = &self.open_file(folder)?.node {
+            tree::join(folder, &path)
+        } else {
+            return fail(libc::ENOTDIR);
+        };
+        if path.split('/').any(|part| part.len() > LONGEST_PART_BYTES) {
+            return fail(libc::ENAMETOOLONG);
         }
-        match &self.open_file(folder)?.node {
-            Node::Folder(folder) => Ok(tree::join(folder, &path)),
-            _ => fail(libc::ENOTDIR),
+        if path.len() >= LONGEST_PATH_BYTES {
+            let what = format!("a path of {LONGEST_PATH_BYTES} bytes or more from the top");
+            return self.unsupported(&what, libc::ENAMETOOLONG);
         }
+        Ok(path)
     }
 
     fn read_path(&self, address: u64) -> Outcome<String> {
-        for len in 0..LONGEST_PATH_BYTES {
+        for len in 0..LONGEST_PATH_BYTES as u64 {
             if self.space.bytes(address.wrapping_add(len), 1)? == [0] {
                 return match str::from_utf8(self.space.bytes(address, len)?) {
                     Ok("") => fail(libc::ENOENT),

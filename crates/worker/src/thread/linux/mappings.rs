@@ -10,6 +10,8 @@ use std::ops::Range;
 use tidewater_model::PAGE_BYTES;
 use tidewater_protocol::thread_io::Effects;
 
+const SHARED_AND_WRITABLE: &str = "a shared, writable mapping of a file";
+
 fn whole_pages(len: u64) -> Outcome {
     len.checked_next_multiple_of(PAGE_BYTES)
         .filter(|len| len >> 47 == 0)
@@ -64,6 +66,9 @@ impl Thread {
         let (len, mut access) = (whole_pages(len)?, Access::new(protection));
         let is_shared = flags & libc::MAP_SHARED != 0;
         let fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
+        if flags & libc::MAP_32BIT != 0 && !fixed {
+            return self.unsupported("`MAP_32BIT`", libc::ENOMEM);
+        }
         let source = match flags & libc::MAP_ANONYMOUS {
             0 => self.open_file(descriptor)?.node.clone(),
             _ => Node::Zero,
@@ -71,7 +76,7 @@ impl Thread {
         match source {
             Node::Zero => {}
             Node::Input(_) | Node::Written(_) if access.charged && is_shared => {
-                return self.unsupported("a shared, writable mapping of a file", libc::ENODEV);
+                return self.unsupported(SHARED_AND_WRITABLE, libc::ENODEV);
             }
             Node::Input(nth) if access.protection == libc::PROT_READ && !fixed => {
                 let pages = self.program.files.inputs.range(nth);
@@ -84,6 +89,7 @@ impl Thread {
             _ => return fail(libc::ENODEV),
         }
         access.lasting = is_shared || source != Node::Zero;
+        access.shares_file = is_shared && source != Node::Zero;
         let charged_bytes = u64::from(access.charged) * len;
         let range = if fixed {
             self.clear_for_mapping(page_range(address, len)?, flags, charged_bytes, fx)?
@@ -99,7 +105,7 @@ impl Thread {
             self.space.protect(range.clone(), access)?;
         }
         if let Node::Written(file) = source {
-            self.contents(file).was_mapped_shared |= is_shared;
+            self.contents(file).was_mapped = true;
         }
         Ok(range.start)
     }
@@ -196,6 +202,9 @@ impl Thread {
                 libc::ENOMEM,
             );
         }
+        if access.charged && layout.mapped_bytes(range.clone(), |old| old.shares_file) > 0 {
+            return self.unsupported(SHARED_AND_WRITABLE, libc::EACCES);
+        }
         let newly_charged =
             layout.mapped_bytes(range.clone(), |old| access.charged && !old.charged);
         self.afford(newly_charged, fx)?;
@@ -207,10 +216,26 @@ impl Thread {
         let range = page_range(address, len)?;
         match advice {
             // When a lazily freed page goes would differ from run to run, so it goes now.
-            libc::MADV_DONTNEED | libc::MADV_FREE => self.space.discard(range)?,
+            libc::MADV_DONTNEED | libc::MADV_FREE => {
+                self.space.discard(range.clone())?;
+                self.reload_data(range);
+            }
+            libc::MADV_REMOVE => return self.unsupported("`MADV_REMOVE`", libc::EOPNOTSUPP),
             libc::MADV_NORMAL..=libc::MADV_POPULATE_WRITE => {}
             _ => return fail(libc::EINVAL),
         }
         Ok(0)
+    }
+
+    /// Linux reads the program's initialised data from its file again after they are discarded.
+    fn reload_data(&mut self, range: Range<u64>) {
+        for (offset, contents) in self.program.files.private_data() {
+            let at = self.space.image_base() + offset;
+            let (from, to) = (range.start.max(at), range.end.min(at + contents.len() as u64));
+            if from < to {
+                // It fails only if the program has unmapped or protected its own data.
+                let _ = self.space.put(from, &contents[(from - at) as usize..(to - at) as usize]);
+            }
+        }
     }
 }

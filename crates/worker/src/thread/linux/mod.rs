@@ -10,6 +10,7 @@ mod files;
 mod folders;
 mod machine;
 mod mappings;
+mod robust_mutexes;
 mod signals;
 mod transfers;
 mod tree;
@@ -37,6 +38,8 @@ pub struct Process {
     /// From the end of the program's data to the break.
     heap: Range<u64>,
     descriptors: files::Descriptors,
+    /// How much the write in hand has already given to standard output or error.
+    streamed_bytes: u64,
     tree: tree::Tree,
     signals: signals::Signals,
 }
@@ -50,6 +53,7 @@ impl Process {
             yielded: false,
             heap: heap_start..heap_start,
             descriptors: files::Descriptors::standard(standard_input(job, me)),
+            streamed_bytes: 0,
             tree: tree::Tree::new(),
             signals: Default::default(),
         }
@@ -141,7 +145,8 @@ impl Thread {
             Sysno::fsync | Sysno::fdatasync | Sysno::fadvise64 | Sysno::readahead => {
                 self.open_file(a).and(Ok(0))
             }
-            Sysno::flock | Sysno::fchmod | Sysno::fchown => self.open_file(a).and(Ok(0)),
+            Sysno::flock => self.flock(a, b as i32),
+            Sysno::fchmod | Sysno::fchown => self.open_file(a).and(Ok(0)),
             Sysno::fallocate if b == 0 => self.fallocate(a, c.saturating_add(d), fx),
             Sysno::fstatfs => self.open_file(a).map(drop).and_then(|()| self.statfs(b)),
             Sysno::fchdir => self.fchdir(a),
@@ -195,7 +200,7 @@ impl Thread {
             Sysno::gettimeofday => self.gettimeofday(a, b, fx),
             Sysno::time => self.time(a, fx),
             Sysno::times => self.times(a, fx),
-            Sysno::getrusage => self.getrusage(b, fx),
+            Sysno::getrusage => self.getrusage(a as i32, b, fx),
             Sysno::nanosleep => self.nanosleep(0, a, fx),
             Sysno::clock_nanosleep => self.nanosleep(b as i32, c, fx),
             Sysno::futex => self.futex(a, b as i32, c as u32, d, fx),
@@ -233,7 +238,7 @@ impl Thread {
             Sysno::kill => self.kill(a, b as i32),
             Sysno::tkill => self.kill(0, b as i32),
             Sysno::tgkill => self.kill(a, c as i32),
-            Sysno::set_robust_list | Sysno::setrlimit | Sysno::sched_setaffinity => Ok(0),
+            Sysno::setrlimit | Sysno::sched_setaffinity => Ok(0),
             Sysno::getpriority => Ok(20),
             Sysno::setpriority | Sysno::sched_getscheduler => Ok(0),
             Sysno::prctl if a as i32 == libc::PR_SET_NAME => Ok(0),

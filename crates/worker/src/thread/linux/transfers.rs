@@ -119,12 +119,20 @@ impl Thread {
         }
     }
 
+    /// Takes it all, as Linux does. If it blocks, the repeated call goes on where this one stopped.
     fn write_stream(&mut self, stream: &Stream, buffers: Vec<Buffer>, fx: &mut Effects) -> Outcome {
-        let mut bytes = Vec::new();
-        for [address, len] in limit(buffers, LARGEST_OUTPUT_BYTES) {
-            bytes.extend_from_slice(self.space.bytes(address, len)?);
+        let buffers = limit(buffers, LARGEST_TRANSFER_BYTES);
+        buffers.iter().try_for_each(|&[address, len]| self.space.bytes(address, len).map(drop))?;
+        while self.state.process.streamed_bytes < total(&buffers) {
+            let rest = skip(buffers.clone(), self.state.process.streamed_bytes);
+            let mut bytes = Vec::new();
+            for [address, len] in limit(rest, LARGEST_OUTPUT_BYTES) {
+                bytes.extend_from_slice(self.space.bytes(address, len)?);
+            }
+            self.state.process.streamed_bytes +=
+                ready(self.io.try_write(stream, &bytes, fx))? as u64;
         }
-        Ok(ready(self.io.try_write(stream, &bytes, fx))? as u64)
+        Ok(std::mem::take(&mut self.state.process.streamed_bytes))
     }
 
     fn write_file(
@@ -139,12 +147,7 @@ impl Thread {
         if end > self.contents(file).len && end > start {
             self.resize(file, end, fx)?;
         }
-        if self.contents(file).was_mapped_shared {
-            self.notice("mapped", || {
-                "it writes to a file that it has mapped; a mapping is a copy, and does not change"
-                    .into()
-            });
-        }
+        self.warn_if_mapped(file);
         let mut offset = start;
         for [mut address, len] in buffers {
             for (block, piece) in
@@ -158,12 +161,28 @@ impl Thread {
         Ok(end - start)
     }
 
+    fn warn_if_mapped(&mut self, file: u64) {
+        if self.contents(file).was_mapped {
+            self.notice("mapped", || {
+                "it changes a file that it has mapped; a mapping is a copy, and does not change"
+                    .into()
+            });
+        }
+    }
+
+    pub(super) fn set_len(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome {
+        if len < self.contents(file).len {
+            self.warn_if_mapped(file);
+        }
+        self.resize(file, len, fx).and(Ok(0))
+    }
+
     pub(super) fn ftruncate(&mut self, descriptor: u64, len: u64, fx: &mut Effects) -> Outcome {
         match *self.open_file(descriptor)? {
             super::files::OpenFile { node: Node::Written(file), flags, .. }
                 if flags & libc::O_ACCMODE != libc::O_RDONLY =>
             {
-                self.resize(file, len, fx).and(Ok(0))
+                self.set_len(file, len, fx)
             }
             _ => fail(libc::EINVAL),
         }
@@ -242,6 +261,15 @@ fn limit(mut buffers: Vec<Buffer>, mut most_bytes: u64) -> Vec<Buffer> {
     for [_, len] in &mut buffers {
         *len = most_bytes.min(*len);
         most_bytes -= *len;
+    }
+    buffers
+}
+
+/// Leaves out the first `bytes` of the buffers.
+fn skip(mut buffers: Vec<Buffer>, mut bytes: u64) -> Vec<Buffer> {
+    for [address, len] in &mut buffers {
+        let skipped = bytes.min(*len);
+        (*address, *len, bytes) = (*address + skipped, *len - skipped, bytes - skipped);
     }
     buffers
 }

@@ -43,10 +43,14 @@ pub struct Tree {
     pub current_folder: String,
     /// The files and folders that the thread has made, by absolute path.
     pub made: BTreeMap<String, Node>,
+    /// The inputs that it has replaced, by absolute path. They never come back.
+    hidden: BTreeSet<String>,
     pub contents: BTreeMap<u64, Contents>,
     files_made: u64,
     /// The last path in a folder of its own that the thread could not open.
     pub last_missed: Option<String>,
+    /// The last path among its inputs that it could not open for writing, and has not opened since.
+    pub last_refused: Option<String>,
     /// How much of the first output file has left, once the thread is exiting.
     pub handed_over_bytes: u64,
 }
@@ -59,7 +63,7 @@ pub struct Contents {
     /// Whether a path leads to it.
     pub named: bool,
     /// A mapping of it is a copy, so the program must be told if it expects one to follow a write.
-    pub was_mapped_shared: bool,
+    pub was_mapped: bool,
 }
 
 impl Contents {
@@ -81,13 +85,15 @@ impl Contents {
 
 impl Tree {
     pub fn new() -> Self {
-        let (made, contents, last_missed) = Default::default();
+        let (made, hidden, contents, last_missed, last_refused) = Default::default();
         Self {
             current_folder: "/job".into(),
             made,
+            hidden,
             contents,
             files_made: 0,
             last_missed,
+            last_refused,
             handed_over_bytes: 0,
         }
     }
@@ -99,7 +105,7 @@ impl Tree {
         }
         if let Some(&nth) = path.strip_prefix(JOB_FOLDER).and_then(|name| inputs.by_name.get(name))
         {
-            return Some(Node::Input(nth));
+            return (!self.hidden.contains(path)).then_some(Node::Input(nth));
         }
         Some(match path {
             PROGRAM_PATH => Node::Input(inputs.program()),
@@ -121,6 +127,7 @@ impl Tree {
         let prefix = format!("{}/", folder.trim_end_matches('/'));
         self.below(&prefix, inputs)
             .filter_map(|rest| rest.split('/').next())
+            .filter(|name| self.find(&format!("{prefix}{name}"), inputs).is_some())
             .map(String::from)
             .collect()
     }
@@ -148,9 +155,19 @@ impl Tree {
         let mut moving = Vec::from_iter(self.made.extract_if(inside(from), |_, _| true));
         moving.extend(self.made.remove_entry(from));
         for (old, node) in moving {
-            let path = format!("{to}{}", &old[from.len()..]);
+            let path = renamed(&old, from, to).expect("it lies in what is renamed");
             let node = if let Node::Folder(_) = node { Node::Folder(path.clone()) } else { node };
             self.made.insert(path, node);
+        }
+        if let Some(path) = renamed(&self.current_folder, from, to) {
+            self.current_folder = path;
+        }
+    }
+
+    /// To be called before something of the thread's own takes the place of `path`.
+    pub fn hide_input(&mut self, path: &str, inputs: &Inputs) {
+        if path.strip_prefix(JOB_FOLDER).is_some_and(|name| inputs.by_name.contains_key(name)) {
+            self.hidden.insert(path.into());
         }
     }
 
@@ -160,6 +177,12 @@ impl Tree {
         self.made.insert(path, Node::Written(self.files_made));
         Node::Written(self.files_made)
     }
+}
+
+/// What becomes of `path` when `from` is renamed, if it is `from` or lies inside it.
+pub fn renamed(path: &str, from: &str, to: &str) -> Option<String> {
+    let rest = path.strip_prefix(from).filter(|rest| rest.is_empty() || rest.starts_with('/'))?;
+    Some(format!("{to}{rest}"))
 }
 
 /// Every path inside a folder, since `0` is the character after `/`.
