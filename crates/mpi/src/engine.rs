@@ -15,6 +15,8 @@ use alloc::{collections::VecDeque, vec, vec::Vec};
 /// Each look is logged; this keeps the log short, and adds under 2% to a wait.
 const POLL_PATIENCE: u32 = 64;
 const MOST_POLLS_SKIPPED: u32 = 255;
+/// How many calls may pass over a pending request before one looks for its message.
+const CALLS_BETWEEN_LOOKS: u32 = 16;
 
 pub static ENGINE: Global<Engine> = Global::new(Engine {
     wire: Wire::new(),
@@ -23,6 +25,7 @@ pub static ENGINE: Global<Engine> = Global::new(Engine {
     unexpected: VecDeque::new(),
     failed_polls: 0,
     polls_to_skip: 0,
+    passed_over: 0,
     synchronous_sends: false,
 });
 
@@ -97,6 +100,7 @@ pub struct Engine {
     unexpected: VecDeque<(Arrival, Vec<u8>)>,
     failed_polls: u32,
     polls_to_skip: u32,
+    passed_over: u32,
     /// The program links a synchronous send, so any rank may be waiting for a posted receive here.
     pub synchronous_sends: bool,
 }
@@ -194,6 +198,17 @@ impl Engine {
             let Some(peer) = awaited else { return true };
             if !self.advance(peer, wait) {
                 return false;
+            }
+        }
+    }
+
+    /// Now and then looks for mail for the pending requests, although others are complete. Sends
+    /// complete at once, so a receive that shares a list with them would otherwise never do so.
+    pub fn catch_up(&mut self, requests: &[i32]) {
+        if requests.iter().any(|&request| matches!(self.phase(request), Phase::Pending)) {
+            self.passed_over = (self.passed_over + 1) % CALLS_BETWEEN_LOOKS;
+            if self.passed_over == 0 {
+                self.advance(Peer::Anyone, false);
             }
         }
     }

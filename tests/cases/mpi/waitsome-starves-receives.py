@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """The standard promises that a receive which keeps appearing in MPI_Waitsome's list completes once its message is sent. Rank 0
-waits for "my send is done" or "stop", and is told to stop after ten pieces. It never hears that, because no mail is
-read while any request in the list is complete, and a send always is. The case gives up after 3,000 pieces.
+waits for "my send is done" or "stop", and is told to stop after ten pieces. It must hear that before it gives up, after 3,000.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

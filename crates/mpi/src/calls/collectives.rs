@@ -224,7 +224,8 @@ calls! {
     ) {
         let comm = Communicator::get(comm);
         let counts = array(recvcounts, comm.size());
-        let (mine, _) = operands(sendbuf, recvbuf, counts.iter().sum(), datatype);
+        let (start, _) = operands(sendbuf, recvbuf, 0, datatype);
+        let mine = start.part(0, counts.iter().map(|&count| length(count)).sum());
         let (mut blocks, mut first) = (Vec::new(), 0);
         if let Some(total) = comm.reduce(0, &mine, &Operation::new(op, datatype)) {
             for &count in counts {

@@ -7,12 +7,28 @@ fn is_complete(engine: &mut Engine, request: MPI_Request) -> bool {
     matches!(engine.phase(request), Phase::Complete(_))
 }
 
+/// An idle request has the empty status, of which `MPI_SUCCESS` is a part.
+unsafe fn finish_into(
+    engine: &mut Engine,
+    request: &mut MPI_Request,
+    statuses: *mut Status,
+    at: usize,
+) {
+    match engine.phase(*request) {
+        Phase::Idle => put_at(statuses, at, Status::EMPTY),
+        _ => put_status(statuses, at, engine.finish(request)),
+    }
+}
+
 /// Finishes one request, and returns its index or `MPI_UNDEFINED`. `None`: all are still pending.
 unsafe fn any(requests: &mut [MPI_Request], status: *mut Status, wait: bool) -> Option<int> {
     ENGINE.with(|engine| {
         engine.settle_any(requests, wait).then_some(())?;
         let found = requests.iter().position(|&request| is_complete(engine, request));
-        put(status, found.map_or(Status::EMPTY, |at| engine.finish(&mut requests[at])));
+        match found {
+            Some(at) => finish_into(engine, &mut requests[at], status, 0),
+            None => put(status, Status::EMPTY),
+        }
         Some(found.map_or(MPI_UNDEFINED, |at| at as int))
     })
 }
@@ -28,11 +44,12 @@ unsafe fn some(
         if !engine.settle_any(requests, wait) {
             return 0;
         }
+        engine.catch_up(requests);
         let mut finished = 0;
         for (at, request) in requests.iter_mut().enumerate() {
             if is_complete(engine, *request) {
                 put_at(indices, finished, at as int);
-                put_at(statuses, finished, engine.finish(request));
+                finish_into(engine, request, statuses, finished);
                 finished += 1;
             }
         }
@@ -45,7 +62,7 @@ unsafe fn all(requests: &mut [MPI_Request], statuses: *mut Status, wait: bool) -
     ENGINE.with(|engine| {
         let settled = requests.iter().all(|&request| engine.settle_any(&[request], wait));
         for (at, request) in requests.iter_mut().enumerate().filter(|_| settled) {
-            put_at(statuses, at, engine.finish(request));
+            finish_into(engine, request, statuses, at);
         }
         settled
     })

@@ -15,11 +15,15 @@ fn extent_of(datatype: MPI_Datatype) -> isize {
     Datatype::get(datatype).extent
 }
 
+fn int_or_undefined(count: usize) -> int {
+    count.try_into().unwrap_or(MPI_UNDEFINED)
+}
+
 /// How many whole elements the message had.
 fn whole(status: Status, element_bytes: usize) -> int {
     match status.len.checked_div(element_bytes) {
         None => 0,
-        Some(count) if count * element_bytes == status.len => count as int,
+        Some(count) if count * element_bytes == status.len => int_or_undefined(count),
         Some(_) => MPI_UNDEFINED,
     }
 }
@@ -116,7 +120,7 @@ calls! {
     }
 
     fn MPI_Type_size as mpi_type_size_(datatype: MPI_Datatype, size: *mut int) {
-        put(size, Datatype::get(datatype).size.try_into().unwrap_or(MPI_UNDEFINED));
+        put(size, int_or_undefined(Datatype::get(datatype).size));
     }
 
     fn MPI_Type_get_extent as mpi_type_get_extent_(
@@ -149,13 +153,14 @@ calls! {
     ) {
         let element = Datatype::get(datatype).element;
         let element = element.unwrap_or_else(|| fatal!("it is not supported for mixed datatypes"));
-        put(count, whole(*status, Datatype::get(element).size));
+        let is_pair = (MPI_FLOAT_INT..=MPI_2DOUBLE_PRECISION).contains(&element);
+        put(count, whole(*status, Datatype::get(element).size / if is_pair { 2 } else { 1 }));
     }
 
     fn MPI_Pack_size as mpi_pack_size_(
         count: int, datatype: MPI_Datatype, _comm: MPI_Comm, size: *mut int,
     ) {
-        put(size, (length(count) * Datatype::get(datatype).size) as int);
+        put(size, int_or_undefined(length(count).saturating_mul(Datatype::get(datatype).size)));
     }
 
     fn MPI_Pack as mpi_pack_(

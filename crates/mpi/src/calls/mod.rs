@@ -99,6 +99,16 @@ unsafe fn put<T>(into: *mut T, value: T) {
     }
 }
 
+/// Stores one of an array of statuses, unless the program ignores them all. The standard leaves the
+/// field `MPI_ERROR` to the program, in every call that succeeds.
+unsafe fn put_status(array: *mut Status, index: usize, status: Status) {
+    if !array.is_null() {
+        let into = array.add(index);
+        ((*into).source, (*into).tag) = (status.source, status.tag);
+        ((*into).cancelled, (*into).len) = (status.cancelled, status.len);
+    }
+}
+
 /// Stores one of an array of results, unless the program ignores them all.
 unsafe fn put_at<T>(array: *mut T, index: usize, value: T) {
     if !array.is_null() {

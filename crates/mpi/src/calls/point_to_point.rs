@@ -55,7 +55,7 @@ calls! {
         status: *mut MPI_Status,
     ) {
         let buffer = Buffer::new(buf, count, datatype);
-        put(status, finish(begin(transfer(Mode::Receive, buffer, source, tag, comm))));
+        put_status(status, 0, finish(begin(transfer(Mode::Receive, buffer, source, tag, comm))));
     }
 
     fn MPI_Isend as mpi_isend_(
@@ -129,7 +129,7 @@ calls! {
         let outgoing = Buffer::new(sendbuf, sendcount, sendtype);
         finish(begin(transfer(Mode::Send, outgoing, dest, sendtag, comm)));
         let incoming = Buffer::new(recvbuf, recvcount, recvtype);
-        put(status, finish(begin(transfer(Mode::Receive, incoming, source, recvtag, comm))));
+        put_status(status, 0, finish(begin(transfer(Mode::Receive, incoming, source, recvtag, comm))));
     }
 
     fn MPI_Sendrecv_replace as mpi_sendrecv_replace_(
@@ -141,13 +141,13 @@ calls! {
     }
 
     fn MPI_Probe as mpi_probe_(source: int, tag: int, comm: MPI_Comm, status: *mut MPI_Status) {
-        put(status, probe(source, tag, comm, true).expect("it waited"));
+        put_status(status, 0, probe(source, tag, comm, true).expect("it waited"));
     }
 
     fn MPI_Iprobe as mpi_iprobe_(
         source: int, tag: int, comm: MPI_Comm, flag: *mut int, status: *mut MPI_Status,
     ) {
-        put(flag, probe(source, tag, comm, false).map(|found| put(status, found)).is_some().into());
+        put(flag, probe(source, tag, comm, false).map(|found| put_status(status, 0, found)).is_some().into());
     }
 
     fn MPI_Buffer_attach as mpi_buffer_attach_(buffer: *mut void, size: int) {
