@@ -1,6 +1,7 @@
 //! Finds the checks that skipped themselves, which a test runner would count as passed.
 //!
 //! A test says so by printing `skipped: WHY`, and any other check by a line that begins `SKIPPED`.
+//! A line that begins `KNOWN` counts checks that are expected to fail.
 
 use crate::excerpt::Excerpt;
 use anyhow::{Context, Result};
@@ -20,6 +21,7 @@ struct Reader {
     in_successes: bool,
     test: String,
     skips: Vec<String>,
+    known: Vec<String>,
 }
 
 impl Reader {
@@ -35,6 +37,8 @@ impl Reader {
             self.skips.push(format!("{}, because {why}", self.test));
         } else if let Some(what) = line.strip_prefix("SKIPPED") {
             self.skips.push(what.trim().into());
+        } else if let Some(what) = line.strip_prefix("KNOWN") {
+            self.known.push(what.trim().into());
         }
         !self.in_successes
     }
@@ -44,6 +48,7 @@ impl Reader {
 pub struct Outcome {
     pub passed: bool,
     pub skips: Vec<String>,
+    pub known: Vec<String>,
     /// The end of what it said about its failures.
     pub last_words: VecDeque<String>,
 }
@@ -73,7 +78,7 @@ pub fn run(mut command: Command) -> Result<Outcome> {
     }
     reader.skips.dedup();
     let passed = child.wait()?.success();
-    Ok(Outcome { passed, skips: reader.skips, last_words: excerpt.finish() })
+    Ok(Outcome { passed, skips: reader.skips, known: reader.known, last_words: excerpt.finish() })
 }
 
 #[cfg(test)]

@@ -46,9 +46,8 @@ impl Summary {
             command.env("PATH", tools::search_path());
             skips::run(command)
         });
-        let Outcome { passed, skips, last_words } = outcome.unwrap_or_else(|error| Outcome {
-            last_words: [format!("{error:#}")].into(),
-            ..Outcome::default()
+        let Outcome { passed, skips, known, last_words } = outcome.unwrap_or_else(|error| {
+            Outcome { last_words: [format!("{error:#}")].into(), ..Outcome::default() }
         });
         if !passed {
             self.failures
@@ -57,6 +56,33 @@ impl Summary {
         let verdict = if passed { "ok" } else { "FAILED" };
         self.lines.push(format!("{verdict:8} {name} ({} s)", began.elapsed().as_secs()));
         skips.iter().for_each(|what| self.skip(what));
+        self.lines.extend(known.iter().map(|what| format!("KNOWN    {what}")));
+    }
+
+    /// Runs the tests in Rust that are expected to fail, and only counts them.
+    fn count_known_issues(&mut self) -> Result<()> {
+        eprintln!("\n── tests that are expected to fail");
+        let output = cargo(root())
+            .args([
+                "test",
+                "--workspace",
+                "--tests",
+                "--no-fail-fast",
+                "--",
+                "--ignored",
+                "known_issue",
+            ])
+            .env("PATH", tools::search_path())
+            .output()?;
+        let output = String::from_utf8_lossy(&output.stdout);
+        let is_verdict = |line: &&str| line.starts_with("test ") && line.contains("known_issue");
+        let verdicts = Vec::from_iter(output.lines().filter(is_verdict));
+        verdicts.iter().for_each(|line| println!("{}", line.replace("FAILED", "known")));
+        let (all, failed) =
+            (verdicts.len(), verdicts.iter().filter(|it| it.ends_with("FAILED")).count());
+        self.lines
+            .push(format!("KNOWN    {all} tests are expected to fail, and {failed} of them did"));
+        Ok(())
     }
 
     fn skip(&mut self, what: &str) {
@@ -81,6 +107,7 @@ pub fn run_all() -> Result<()> {
             summary.step(&format!("{check} in {}", workspace.display()), || Ok(command));
         }
     }
+    summary.count_known_issues()?;
     if tools::can_mount_disks() {
         let mut command = cargo(root());
         command.args(["test", "--workspace", "--test", "chains", "--", "--ignored", "power_loss"]);
@@ -96,8 +123,11 @@ pub fn run_all() -> Result<()> {
         summary.skip("the fault campaign, because etcd is missing");
     }
     match ["etcd", "python3"].into_iter().find(|tool| !tools::is_installed(tool)) {
-        None => summary.step("the independent audit", audit),
-        Some(tool) => summary.skip(&format!("the independent audit, because {tool} is missing")),
+        None => {
+            summary.step("the cases of known and fixed bugs", cases);
+            summary.step("the independent audit", audit);
+        }
+        Some(tool) => summary.skip(&format!("the cases and the audit, because {tool} is missing")),
     }
     for (tool, word, remedy) in missing {
         summary.skip(&format!(
@@ -110,16 +140,23 @@ pub fn run_all() -> Result<()> {
     Ok(())
 }
 
-/// It judges the build that is released.
-fn audit() -> Result<Command> {
+/// The cases and the audit judge the build that is released.
+fn release_binary() -> Result<PathBuf> {
     run(cargo(root()).args(["build", "--release", "--package", "tidewater-cli"]))?;
+    Ok(target_dir().join("release/tidewater"))
+}
+
+fn cases() -> Result<Command> {
+    let mut cases = Command::new(root().join("tests/cases/run"));
+    cases.current_dir(root()).env("TIDEWATER", release_binary()?);
+    Ok(cases)
+}
+
+fn audit() -> Result<Command> {
     let folder = target_dir().join("audit");
     let _ = fs::remove_dir_all(&folder);
     let mut audit = Command::new(root().join("tests/audit/run"));
-    audit
-        .arg(target_dir().join("release/tidewater"))
-        .arg(folder)
-        .args(["--minutes", AUDIT_MINUTES]);
+    audit.arg(release_binary()?).arg(folder).args(["--minutes", AUDIT_MINUTES]);
     Ok(audit)
 }
 

@@ -111,12 +111,14 @@ pub(crate) fn programs() -> Result<[PathBuf; 2]> {
 
 /// Returns the history's path.
 fn run(args: &Args) -> Result<PathBuf> {
+    // Their crates may have to be fetched, and the enclosure has no network.
+    let programs = programs()?;
     enclosure::enter()?;
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let results = places::results()?.join(format!("faults-{seed}"));
     let _ = fs::remove_dir_all(&results);
     fs::create_dir_all(&results)?;
-    let (programs, path) = (programs()?, results.join("history.jsonl"));
+    let path = results.join("history.jsonl");
     let site = &Site::start(args.plant, LEASE_S, args.cell_nodes, &results)?;
     let audit = &Audit::new(&site.cluster, &path, &|_| false)?;
     let campaign = Campaign { site, audit };
