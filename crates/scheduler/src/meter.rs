@@ -57,13 +57,17 @@ impl Meter {
         self.activity
     }
 
+    /// Whether a worker's threads wait for others at all, so that what each uses shows its work.
+    pub(crate) fn sees_waits(activity: Activity) -> bool {
+        activity.waits_per_s > activity.cpus / 10.0
+    }
+
     /// The CPUs that each counted thread uses. The worker's word only divides up the kernel's.
     /// Threads that do not wait for one another all want as much, so then none is listed.
     pub fn thread_cpus(&self, threads: u64) -> BTreeMap<ThreadId, f64> {
         let counted = ratio(self.threads.len() as f64, threads as f64).min(1.0);
         let scale = ratio(counted * self.activity.cpus, self.threads.values().map(|it| it.1).sum());
-        let listed =
-            self.threads.iter().filter(|_| self.activity.waits_per_s > self.activity.cpus / 10.0);
+        let listed = self.threads.iter().filter(|_| Self::sees_waits(self.activity));
         listed.map(|(&thread, &(_, mean))| (thread, scale * mean)).collect()
     }
 }

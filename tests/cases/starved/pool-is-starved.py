@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A pool of workers that always have tasks must get its share. It has threads queued for CPU all the time, yet it is kept
-on too few nodes, and tenants that only spin get the rest. It needs four idle cores."""
+"""A pool of workers that always have tasks must get its share, beside tenants that only spin. It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from kernel_shares import *
 

@@ -5,5 +5,6 @@
 
 mod fairness;
 mod placing;
+mod readings;
 mod spike;
 mod talkers;

@@ -1,0 +1,87 @@
+//! What must hold whatever kind a job is taken for. The model has no pools, so the reports here are
+//! written by hand, after those of real nodes.
+
+use std::time::Duration;
+use tidewater_fluid::{Habit, MB, World};
+use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_protocol::wire::control::{Activity, JobLoad, Report, ThreadLoad};
+
+/// One job on nodes of one CPU, whose threads are all large enough to be listed one by one.
+struct Scene {
+    world: World,
+    job: JobId,
+    /// For each node, the job's ranks there.
+    ranks: Vec<Vec<u64>>,
+}
+
+impl Scene {
+    fn new(threads_on_each_node: &[u64]) -> Self {
+        let mut world = World::uniform(threads_on_each_node.len() as u32, 1.0, &[1.0]);
+        let job = world.submit(0, threads_on_each_node.iter().sum(), MB, Habit::Busy);
+        let mut all = 0..;
+        let ranks = threads_on_each_node.iter().map(|&n| all.by_ref().take(n as usize).collect());
+        let ranks: Vec<Vec<u64>> = ranks.collect();
+        for (node, ranks) in (0..).zip(&ranks) {
+            for &rank in ranks {
+                world.planner.locate(ThreadKey { job, thread: ThreadId(rank) }, Some(NodeId(node)));
+            }
+        }
+        world.planner.pin(world.now, job);
+        Self { world, job, ranks }
+    }
+
+    /// Has each node report its activity for so long, and returns the job's demand.
+    fn report(&mut self, seconds: u32, activities: &[Activity]) -> f64 {
+        let Self { world, job, ranks } = self;
+        for _ in 0..10 * seconds {
+            world.now += Duration::from_millis(100);
+            for ((node, ranks), &activity) in (0..).zip(&*ranks).zip(activities) {
+                let threads = ranks.len() as u64;
+                let cpus = f64::from(activity.waits_per_s > 0.0) * activity.cpus / threads as f64;
+                let thread =
+                    |&rank| ThreadLoad { thread: ThreadId(rank), cpus, ..ThreadLoad::default() };
+                let (notable, runnable) = (ranks.iter().map(thread).collect(), activity.runnable);
+                let load = JobLoad {
+                    job: *job,
+                    threads,
+                    runnable,
+                    activity,
+                    notable,
+                    ..JobLoad::default()
+                };
+                let report = Report { jobs: vec![load], ..Report::default() };
+                world.planner.report(world.now, NodeId(node), &report);
+            }
+            world.planner.plan(world.now);
+        }
+        world.planner.shares()[0].demand_now_cpus
+    }
+}
+
+/// A node that the job keeps busy.
+fn full(runnable: f64, waits_per_s: f64) -> Activity {
+    Activity { cpus: 1.0, runnable, busy: 1.0, waits_per_s }
+}
+
+#[test]
+fn the_workers_of_a_pool_each_want_a_cpu_wherever_they_are() {
+    let master_alone = Activity { cpus: 0.01, runnable: 0.01, busy: 0.01, waits_per_s: 30.0 };
+    for (threads, activities) in [
+        ([2, 3, 2], [full(1.0, 30.0), full(3.0, 0.0), full(2.0, 0.0)]),
+        ([1, 5, 1], [master_alone, full(5.0, 0.0), full(1.0, 0.0)]),
+        ([3, 3, 1], [full(2.0, 30.0), full(3.0, 2.0), full(1.0, 0.0)]),
+    ] {
+        let demand = Scene::new(&threads).report(20, &activities);
+        assert!((5.7..6.3).contains(&demand), "placed as {threads:?}, six workers want {demand}");
+    }
+}
+
+#[test]
+fn a_job_never_wants_less_than_it_uses() {
+    let mut scene = Scene::new(&[1, 1, 1]);
+    let using = |cpus| [Activity { cpus, runnable: cpus, busy: cpus, waits_per_s: 50.0 }; 3];
+    let mut slow = using(0.1);
+    slow[0] = full(1.0, 0.0);
+    assert!((1.15..1.3).contains(&scene.report(30, &slow)));
+    assert!(scene.report(1, &using(0.9)) >= 2.7 - 1e-9);
+}
