@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A borrower must grow back when the owner leaves. This one's threads waited for one another only while they were set up, and have
-all been runnable since. It is still taken for a coupled job, and is left on the nodes that it shrank to. It needs four idle cores."""
+"""A borrower must grow back when the owner leaves, though its threads waited for one another while they were set up.
+It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from kernel_shares import *
 

@@ -85,3 +85,17 @@ fn a_job_never_wants_less_than_it_uses() {
     assert!((1.15..1.3).contains(&scene.report(30, &slow)));
     assert!(scene.report(1, &using(0.9)) >= 2.7 - 1e-9);
 }
+
+#[test]
+fn a_job_in_lockstep_that_has_been_pushed_back_grows_again_without_a_rest() {
+    let mut world = World::uniform(7, 0.5, &[4.0, 1.0, 15.0]);
+    world.submit(1, 8, 8 * MB, Habit::Busy);
+    world.submit(0, 100, 4 * MB, Habit::Lockstep);
+    world.run(15.0);
+    let owner = world.submit(2, 14, 8 * MB, Habit::Busy);
+    world.run(10.0);
+    world.cancel(owner);
+    world.run(25.0);
+    let used = world.ledger.used(0, 20.0);
+    assert!(used >= 0.9 * 2.8, "it had {used:.2} of 2.8 CPUs\n{}", world.picture());
+}
