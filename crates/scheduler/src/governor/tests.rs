@@ -17,6 +17,8 @@ struct Node {
     /// The CPUs that the machine has for the workers, and how long they have stood idle.
     machine_cpus: f64,
     headroom: Headroom,
+    /// A cgroup that the node cannot read holds the workers to so many of them.
+    hidden_quota_cpus: f64,
     /// The node spends so many CPU seconds for each one that the first worker uses.
     flood: f64,
     spent_s: f64,
@@ -48,6 +50,7 @@ impl Node {
             slack: None,
             machine_cpus: 64.0,
             headroom: Headroom::default(),
+            hidden_quota_cpus: f64::INFINITY,
             flood: 0.0,
             spent_s: 0.0,
             starves_borrowers: false,
@@ -82,8 +85,14 @@ impl Node {
             let all: f64 = asked.iter().sum();
             let flood_cpus = (self.flood * asked[0]).min(self.machine_cpus / 2.0);
             let left_cpus = self.machine_cpus - flood_cpus;
+            self.headroom.own_time += TICK.mul_f64(flood_cpus);
             self.spent_s += flood_cpus * TICK.as_secs_f64();
             self.headroom.idle_time += TICK.mul_f64((left_cpus - all).max(0.0));
+            let denied = TICK.mul_f64((all - self.hidden_quota_cpus).max(0.0));
+            self.headroom.workers_queued += denied;
+            self.headroom.own_queued += denied;
+            self.headroom.own_turns += u64::from(self.now.as_millis().is_multiple_of(20));
+            let left_cpus = left_cpus.min(self.hidden_quota_cpus);
             // A full machine gives each worker as much as any other, whatever its rate.
             let kernel =
                 MaxMin::new(left_cpus, asked.iter().map(|&demand| Claim { weight: 1.0, demand }));
@@ -321,4 +330,60 @@ fn a_quiet_node_seldom_wakes() {
     let mut node = Node::new(2.0, &[], &[(0, 0), (1, 0)]);
     node.run(10_000);
     assert!(node.steps <= 101, "{} steps", node.steps);
+}
+
+#[test]
+fn a_quota_that_cannot_be_read_is_noticed_and_divided_by_weight() {
+    for quota_cpus in [1.4, 1.8] {
+        let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 10), (1, 10)]);
+        node.hidden_quota_cpus = quota_cpus;
+        node.run(10_000);
+        assert_near(&node.run(120_000), &[0.25 * quota_cpus, 0.75 * quota_cpus], 0.05);
+        // It is then lifted.
+        node.hidden_quota_cpus = f64::INFINITY;
+        node.run(70_000);
+        assert_near(&node.run(2000), &[0.5, 1.5], 0.02);
+    }
+}
+
+#[test]
+fn nothing_is_lent_under_a_quota() {
+    let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 10), (1, 2)]);
+    node.governor.allow_lending();
+    (node.slack, node.hidden_quota_cpus) = (Some((1, 0.7)), 1.4);
+    for tenth in 0..100 {
+        node.samples[1].waits += 100;
+        node.run(100);
+        assert!(tenth < 30 || !node.rates[0].borrows);
+    }
+}
+
+#[test]
+fn bursts_of_the_nodes_own_work_do_not_wear_a_quota_down() {
+    let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 10), (1, 10)]);
+    for _ in 0..60 {
+        node.hidden_quota_cpus = 0.9;
+        node.headroom.own_time += Duration::from_millis(90);
+        node.run(100);
+        node.hidden_quota_cpus = 1.8;
+        node.run(900);
+    }
+    assert!(node.run(900).iter().sum::<f64>() > 1.6);
+}
+
+#[test]
+fn waits_that_do_not_end_when_less_is_handed_out_are_not_taken_for_a_quota() {
+    let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 10), (1, 10)]);
+    node.run(1000);
+    let mut run = |tenths: u32, part: f64| {
+        let tenth = |_| {
+            node.hidden_quota_cpus = part * node.rates.iter().map(|rate| rate.cpus).sum::<f64>();
+            node.run(100).iter().sum::<f64>()
+        };
+        (0..tenths).map(tenth).sum::<f64>() / f64::from(tenths)
+    };
+    run(600, 0.85);
+    assert!(run(600, 0.85) > 0.85 * 0.85 * 2.0);
+    run(120, 2.0);
+    assert!(run(10, 2.0) > 1.95);
 }
