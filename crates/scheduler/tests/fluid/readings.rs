@@ -99,3 +99,22 @@ fn a_job_in_lockstep_that_has_been_pushed_back_grows_again_without_a_rest() {
     let used = world.ledger.used(0, 20.0);
     assert!(used >= 0.9 * 2.8, "it had {used:.2} of 2.8 CPUs\n{}", world.picture());
 }
+
+#[test]
+fn one_checkpoint_does_not_hide_the_naps_of_a_job_that_runs_freely() {
+    let mut scene = Scene::new(&[2, 2]);
+    scene.report(30, &[full(2.0, 0.0); 2]);
+    scene.report(2, &[Activity { busy: 0.9, ..full(1.8, 2.0) }; 2]);
+    assert_eq!(scene.report(1, &[Activity::default(); 2]), 0.0);
+}
+
+#[test]
+fn a_brief_job_that_was_last_seen_idle_says_nothing_of_its_tenants_next() {
+    let mut scene = Scene::new(&[1]);
+    scene.report(1, &[Activity::default()]);
+    let world = &mut scene.world;
+    world.cancel(scene.job);
+    world.submit(0, 1, MB, Habit::Busy);
+    world.planner.plan(world.now);
+    assert_eq!(world.planner.shares()[0].demand_now_cpus, 1.0);
+}
