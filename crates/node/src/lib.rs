@@ -42,6 +42,7 @@ mod link;
 mod locations;
 mod mail;
 mod mail_room;
+mod mappings;
 mod moves;
 mod output;
 mod overhead;

@@ -3,6 +3,7 @@
 use crate::jobs::Hosted;
 use crate::resident::Resident;
 use crate::session::Session;
+use crate::workers::Running;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::{JobId, ThreadId, ThreadKey};
@@ -67,6 +68,7 @@ impl Session {
             turned_ago: self.cpu.turned_ago(job),
             activity: hosted.worker.as_ref().map(|it| it.meter.activity()).unwrap_or_default(),
             progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
+            most_threads: hosted.worker.as_ref().and_then(Running::most_threads),
             ..JobLoad::default()
         };
         let (mut warm, mut exposed) = (BTreeMap::new(), 0);

@@ -19,7 +19,7 @@ pub struct Running {
     pub process: Worker,
     pub sender: Sender,
     pub serial: u64,
-    threads: usize,
+    pub threads: usize,
     /// How many have moved in or out.
     pub moves: u64,
     pub meter: tidewater_scheduler::Meter,
@@ -32,8 +32,12 @@ pub struct Running {
 
 impl Session {
     /// Puts a thread into its job's worker with `command`, starting the worker if need be.
-    /// If that cannot be done, the thread is lost.
+    /// If that cannot be done, the thread is lost or turned away.
     pub fn enter_worker(&mut self, key: ThreadKey, extents: Vec<Extent>, command: Command) -> bool {
+        if self.worker(key.job).is_some_and(Running::is_full) {
+            self.turn_away(key);
+            return false;
+        }
         self.claim_extents(key, extents);
         if self.hosted(key.job).worker.is_none()
             && let Err(error) = self.start_worker(key.job)

@@ -40,6 +40,9 @@ pub struct Fields {
     pub thread_times: ThreadTimes,
     pub progress: AtomicU64,
     pub mail_bytes: AtomicU64,
+    /// About how many of the worker's mappings its threads take, and how many threads those are.
+    pub mappings: AtomicU64,
+    pub mapped_threads: AtomicU64,
     pub chute: Chute,
 }
 

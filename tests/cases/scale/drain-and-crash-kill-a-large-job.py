@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""`swarm` runs as 38,000 plain Rust threads on four nodes. Up to five times, one node is drained while another crashes, and then both come back.
-No node should be given more than 15,000 threads, and the rest should wait. Instead one is given over 16,400,
-its worker passes `vm.max_map_count`, and the job fails. It needs cargo and 4 GiB of memory, and takes up to three minutes.
+"""`swarm` runs as 38,000 plain Rust threads on four nodes. Five times, one node is drained while another crashes, and then both come back.
+No worker may be given more threads than it can map: the rest must wait, and the job must live. It needs cargo and 4 GiB of memory, and takes three minutes.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

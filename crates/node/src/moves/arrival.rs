@@ -6,6 +6,7 @@ use crate::errand::{Errand, Kind, Waiting};
 use crate::session::Session;
 use crate::spending::Work;
 use crate::streams::{Offer, Receipt, Release};
+use crate::workers::Running;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
@@ -88,6 +89,13 @@ impl Session {
                 "{name} is full: it has {free} free, and thread {} needs {wanted}; \
                  choose another node",
                 key.thread
+            )));
+        }
+        if self.worker(job.id).is_some_and(Running::is_full) {
+            return Err(Some(format!(
+                "{name} is full: more threads of job {} would pass its vm.max_map_count; choose \
+                 another node",
+                job.id
             )));
         }
         let needed_bytes = offer.charge_bytes + offer.mail_bytes;

@@ -237,6 +237,8 @@ pub enum Event {
     /// The rank keeps waiting for other ranks.
     Vote,
     Veto(Veto),
+    /// The thread could not land, since the worker has as many mappings as Linux allows.
+    OutOfMappings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

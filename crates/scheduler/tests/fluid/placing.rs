@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use tidewater_fluid::{BIRTH_BYTES, Habit, MB, Node, Thread, World};
-use tidewater_model::{CpuNeed, NodeId, ThreadId};
+use tidewater_model::{CpuNeed, NodeId, ThreadId, ThreadKey};
 use tidewater_scheduler::Wait;
 
 #[test]
@@ -73,6 +73,22 @@ fn no_node_is_given_more_of_a_job_than_one_worker_holds() {
     }
     assert!((2..=4).contains(&threads.len()), "{threads:?}");
     assert!(threads.values().all(|&more| 5000 + more <= 15_000), "{threads:?}");
+}
+
+#[test]
+fn threads_that_are_only_ordered_to_leave_still_take_their_places_in_a_worker() {
+    let mut world = World::uniform(8, 1.0, &[1.0, 15.0]);
+    let job = world.submit(0, 40_000, 0, Habit::Busy);
+    world.run(3.0);
+    world.submit(1, 100, 0, Habit::Busy);
+    world.run_until(2.0, |world| !world.issued.is_empty());
+    let mut counts = Vec::from_iter(world.counts(job).into_iter().map(|count| count as u64));
+    for nth in 40_000.. {
+        let Ok(node) = world.planner.place_recovered(world.now, job, &[]) else { break };
+        world.planner.locate(ThreadKey { job, thread: ThreadId(nth) }, Some(node));
+        counts[node.0 as usize] += 1;
+    }
+    assert!(counts.iter().all(|&count| count <= 15_000), "{counts:?}");
 }
 
 #[test]

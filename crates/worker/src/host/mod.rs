@@ -59,6 +59,9 @@ pub struct Load {
     /// The units of work reported by threads while they were here.
     pub progress: u64,
     pub mail_bytes: u64,
+    /// About how many of the worker's mappings its threads take, and how many threads those are.
+    pub mappings: u64,
+    pub mapped_threads: u64,
 }
 
 /// A running worker. Dropping it kills the process, which tokio then reaps.
@@ -251,6 +254,8 @@ impl Worker {
         load.spun_time = Duration::from_nanos(self.page.spun_ns.load(Relaxed));
         load.progress = self.page.progress.load(Relaxed);
         load.mail_bytes = self.page.mail_bytes.load(Relaxed);
+        load.mappings = self.page.mappings.load(Relaxed);
+        load.mapped_threads = self.page.mapped_threads.load(Relaxed);
         *load
     }
 

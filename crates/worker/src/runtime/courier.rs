@@ -244,6 +244,7 @@ impl Courier {
             Occupant::Thread(thread) => (thread.io.mail_bytes(), mem::take(&mut thread.progress)),
             _ => (0, 0),
         };
+        seat.publish_mappings(page);
         if mail_bytes.abs_diff(seat.reported_mail_bytes) > MAIL_REPORT_BYTES {
             seat.reported_mail_bytes = mail_bytes;
             self.world.uplink.push(&FromWorker::Thread(id, Event::Mail { bytes: mail_bytes }));

@@ -9,6 +9,7 @@ use super::World;
 use super::export::Export;
 use super::run_queue::Turn;
 use crate::record::Reader;
+use crate::shared_page::SharedPage;
 use crate::space::Backing;
 use crate::thread::{Thread, broken};
 use crate::thread_times::Stopwatch;
@@ -86,6 +87,7 @@ pub struct Seat {
     /// What it has contributed to the shared page.
     pub counted_runnable: bool,
     pub counted_mail_bytes: u64,
+    counted_mappings: u64,
     /// What the node was last told of its mail.
     pub reported_mail_bytes: u64,
     /// The most that it has had since the heap was last trimmed for it.
@@ -106,6 +108,18 @@ impl Seat {
     pub fn wants_cpu(&self) -> bool {
         let alive = matches!(&self.occupant, Occupant::Thread(thread) if thread.is_alive());
         alive && !self.blocked && self.frozen.is_none()
+    }
+
+    pub fn publish_mappings(&mut self, page: &SharedPage) {
+        let now = match &mut self.occupant {
+            Occupant::Thread(thread) => thread.mappings().max(1),
+            _ => 0,
+        };
+        let before = mem::replace(&mut self.counted_mappings, now);
+        if now != before {
+            page.mappings.fetch_add(now.wrapping_sub(before), Relaxed);
+            page.mapped_threads.fetch_add(now.min(1).wrapping_sub(before.min(1)), Relaxed);
+        }
     }
 
     /// The thread, unless it has been captured for a move, after which nothing may change it.
@@ -176,7 +190,12 @@ impl Seat {
                     thread.io.land(epoch, replay, fx);
                     Ok(thread)
                 });
-                self.start(landed, world, fx);
+                match landed {
+                    Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => {
+                        fx.events = vec![Event::OutOfMappings];
+                    }
+                    landed => self.start(landed, world, fx),
+                }
             }
             Command::Part(part) if !part.is_empty() => self.arriving.push(&part),
             // If it is garbled, the landing fails for want of it.

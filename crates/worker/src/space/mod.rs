@@ -135,6 +135,13 @@ impl Space {
         self.layout.used_bytes
     }
 
+    /// About how many of the process's mappings it takes. A protected region splits one in three.
+    pub fn mappings(&mut self) -> u64 {
+        let Layout { extents, regions, .. } = &mut self.layout;
+        let home = if extents.is_empty() { 0 } else { 1 + self.files.code_windows.len() };
+        (home + extents.len()) as u64 + 2 * regions.count_protected()
+    }
+
     pub fn image_base(&self) -> u64 {
         self.layout.stack.end
     }

@@ -41,20 +41,41 @@ impl Access {
     }
 }
 
-/// Start to end and access. Neighbours with the same access are one region.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Regions(BTreeMap<u64, (u64, Access)>);
+pub struct Regions {
+    /// Start to end and access. Neighbours with the same access are one region.
+    map: BTreeMap<u64, (u64, Access)>,
+    /// How many are not plain, once that has been asked.
+    #[serde(skip)]
+    protected: Option<u64>,
+}
 
 impl Regions {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.map.is_empty()
+    }
+
+    /// How many regions are not plain.
+    pub fn count_protected(&mut self) -> u64 {
+        let count = || self.map.values().filter(|(_, access)| !access.is_plain()).count() as u64;
+        *self.protected.get_or_insert_with(count)
+    }
+
+    fn put(&mut self, range: Range<u64>, access: Access) {
+        self.protected.iter_mut().for_each(|count| *count += u64::from(!access.is_plain()));
+        self.map.insert(range.start, (range.end, access));
+    }
+
+    fn take(&mut self, start: u64) {
+        let (_, access) = self.map.remove(&start).expect("it was found");
+        self.protected.iter_mut().for_each(|count| *count -= u64::from(!access.is_plain()));
     }
 
     /// The parts of `range` that are mapped, in order.
     pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = (Range<u64>, Access)> + '_ {
         let first =
-            self.0.range(..=range.start).next_back().map_or(range.start, |(&start, _)| start);
-        let parts = self.0.range(first..range.end.max(first));
+            self.map.range(..=range.start).next_back().map_or(range.start, |(&start, _)| start);
+        let parts = self.map.range(first..range.end.max(first));
         parts
             .map(move |(&start, &(end, access))| {
                 (start.max(range.start)..end.min(range.end), access)
@@ -70,18 +91,19 @@ impl Regions {
 
     /// Adds a range of which no part is mapped.
     pub fn insert(&mut self, mut range: Range<u64>, access: Access) {
-        if let Some((&start, &before)) = self.0.range(..range.start).next_back()
+        if let Some((&start, &before)) = self.map.range(..range.start).next_back()
             && before == (range.start, access)
         {
+            self.take(start);
             range.start = start;
         }
-        if let Some(&(end, after)) = self.0.get(&range.end)
+        if let Some(&(end, after)) = self.map.get(&range.end)
             && after == access
         {
-            self.0.remove(&range.end);
+            self.take(range.end);
             range.end = end;
         }
-        self.0.insert(range.start, (range.end, access));
+        self.put(range, access);
     }
 
     /// Removes whatever is mapped in `range`, and returns it.
@@ -89,12 +111,12 @@ impl Regions {
         let parts: Vec<_> = self.within(range).collect();
         for (part, access) in &parts {
             let (&start, &(end, _)) =
-                self.0.range(..=part.start).next_back().expect("it was found");
-            self.0.remove(&start);
+                self.map.range(..=part.start).next_back().expect("it was found");
+            self.take(start);
             for rest in
                 [start..part.start, part.end..end].into_iter().filter(|rest| !rest.is_empty())
             {
-                self.0.insert(rest.start, (rest.end, *access));
+                self.put(rest, *access);
             }
         }
         parts
@@ -113,6 +135,7 @@ mod tests {
         ) {
             let (mut regions, mut table) = (Regions::default(), [None; 64]);
             for (start, len, protection) in steps {
+                regions.count_protected();
                 let access = protection.map(Access::new);
                 regions.remove(start..start + len);
                 access.into_iter().for_each(|access| regions.insert(start..start + len, access));
@@ -122,7 +145,9 @@ mod tests {
                 prop_assert_eq!(regions.within(page..page + 1).next().map(|part| part.1), wanted);
             }
             let runs = table.chunk_by(|a, b| a == b).filter(|run| run[0].is_some()).count();
-            prop_assert_eq!(regions.0.len(), runs);
+            prop_assert_eq!(regions.map.len(), runs);
+            let protected = regions.map.values().filter(|(_, it)| !it.is_plain()).count();
+            prop_assert_eq!(regions.count_protected(), protected as u64);
         }
     }
 }

@@ -201,6 +201,11 @@ impl Thread {
         (Capture { record, rest_bytes, log_end, unused, exited: self.io.has_exited() }, rest)
     }
 
+    /// About how many of the worker's mappings it takes.
+    pub fn mappings(&mut self) -> u64 {
+        self.space.mappings()
+    }
+
     /// Whether it may ever run again.
     pub fn is_alive(&self) -> bool {
         !matches!(self.state.next, Next::Nothing)

@@ -3,7 +3,7 @@
 use crate::support::programs::c;
 use crate::support::{FIRST, PATIENCE, Pages, Plan};
 use std::time::Instant;
-use tidewater_model::{PAGE_BYTES, ThreadId};
+use tidewater_model::{EXTENT_SPACE, PAGE_BYTES, ThreadId};
 
 const MIB: u64 = 1 << 20;
 
@@ -101,4 +101,18 @@ async fn one_worker_holds_fifteen_thousand_threads() {
     rig.until(|rig| rig.threads[&ThreadId(THREADS)].exit.is_some()).await;
     assert!(rig.threads.values().all(|seen| seen.charge_bytes > 0));
     assert!(rig.worker(0).resident_bytes() / THREADS <= 128 << 10);
+}
+
+#[tokio::test]
+async fn a_worker_counts_its_threads_mappings_as_the_kernel_does() {
+    let mut rig = Plan::new(c("guards"), &[]).ranks(5).start();
+    rig.until(|rig| rig.threads.values().all(|seen| seen.text().contains("ready"))).await;
+    let maps = std::fs::read_to_string(format!("/proc/{}/maps", rig.worker(0).pid())).unwrap();
+    let start = |line: &str| u64::from_str_radix(line.split('-').next().unwrap(), 16).unwrap();
+    let mappings = maps.lines().filter(|line| EXTENT_SPACE.contains(&start(line))).count() as u64;
+    let deadline = Instant::now() + PATIENCE;
+    while rig.worker(0).load().mappings != mappings {
+        assert!(Instant::now() < deadline, "{:?} against {maps}", rig.worker(0).load());
+    }
+    assert_eq!(rig.worker(0).load().mapped_threads, 5);
 }

@@ -235,6 +235,7 @@ impl Rig {
         let seen = self.seen(id);
         let replies = match event {
             Event::Broken(reason) => panic!("thread {id} broke: {reason}"),
+            Event::OutOfMappings => panic!("thread {id} could not land"),
             Event::Prepared | Event::Dropped => return seen.owed -= 1,
             Event::Started { charge_bytes, .. } => {
                 return (seen.owed, seen.charge_bytes) = (seen.owed - 1, charge_bytes);
