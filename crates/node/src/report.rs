@@ -92,7 +92,8 @@ impl Session {
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
             load.memory_bytes += thread.copy.charge_bytes;
             load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);
-            let wanted_bytes = self.quota.wanted_by(key);
+            // A thread cannot move before it has started, so what it waits for is the node's own load.
+            let wanted_bytes = if self.waits_to_start(key) { 0 } else { self.quota.wanted_by(key) };
             load.wanted_bytes = load.wanted_bytes.saturating_add(wanted_bytes);
             let cpus = thread_cpus.get(&key.thread).copied().unwrap_or(0.0);
             if is_notable(
@@ -108,6 +109,11 @@ impl Session {
         }
         load.warm = warm.into_iter().collect();
         (load, exposed)
+    }
+
+    /// Whether the thread has yet to start, for want of room on this node.
+    pub fn waits_to_start(&self, key: ThreadKey) -> bool {
+        self.threads[&key].custody.phase() == Phase::Starting && self.quota.wanted_by(key) > 0
     }
 
     /// `thread_cpus` is that of the thread's job.

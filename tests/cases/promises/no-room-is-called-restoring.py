@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A node dies, and no other has room for its thread. `tidewater jobs` should say so, since only the operator can mend that.
-It says for ever that the thread is "being restored", while the thread is handed to the same full node every two seconds."""
+"""A node dies, and no other has room for its thread. `tidewater jobs` must say so, since only the operator can mend that, and the thread must run again once the node is back."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("work.c"))
@@ -15,5 +13,6 @@ with Cluster(nodes=3, memory="400MiB") as cluster:
         return cluster.listing("jobs")[0]["waiting"] or ""
 
     explained = until(lambda: any(word in why() for word in ("room", "memory", "full", "fit")), 40)
-    epoch = max(thread["epoch"] for thread in cluster.listing("threads", job))
-    verdict(bool(explained), f"the job says \"{why()}\", and the lost thread is at epoch {epoch}")
+    cluster.start("node0")
+    restored = until(lambda: not why(), 60)
+    verdict(bool(explained and restored), f"the want of room was {'explained' if explained else 'not explained'}, and with the node back the job says \"{why()}\"")

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A node dies. Its thread of 200 MiB fits on one of the two others once two small threads are moved, for which there is room.
-In some runs it is restored in 3 s, as it should be. In others it is handed back every 2 s and never restored.
-Which happens is chance, so up to six clusters are tried. PATIENCE_S sets how long each is watched."""
+It must be restored, whichever node is asked first. Chance has a part, so six clusters are tried. PATIENCE_S sets how long each is watched."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import collections
+from concurrent.futures import ThreadPoolExecutor
 
 program = build(Path(__file__).with_name("work.c"))
 
@@ -38,7 +37,8 @@ def attempt(one_large, five_small):
         return dict(collections.Counter(offered.values()))
 
 
-for one_large, five_small in (("node1", "node2"), ("node2", "node1")) * 3:
-    if (offered := attempt(one_large, five_small)) is not None:
+layouts = (("node1", "node2"), ("node2", "node1")) * 3
+for (_, five_small), offered in zip(layouts, list(ThreadPoolExecutor(2).map(lambda layout: attempt(*layout), layouts))):
+    if offered is not None:
         verdict(False, f"{five_small} could make room, but the thread is still not restored, and was offered so often: {offered}")
 verdict(True, "it was restored wherever the small threads were")

@@ -9,6 +9,7 @@ use std::iter::successors;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 use tidewater_model::api::Decision;
+use tidewater_model::units::Size;
 use tidewater_model::{Epoch, JobId, NodeId, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::entry::Entry;
 use tidewater_scheduler::{Issued, Wait};
@@ -88,6 +89,26 @@ impl State {
         jobs.map(|job| (self.jobs[&job].submission.job.tenant, job)).collect()
     }
 
+    /// Says so if lost threads of the job need more memory than any node has free.
+    pub(super) fn awaited_room(&self, job: JobId) -> Option<String> {
+        let is_lost = |key| self.directory.entry(key).is_some_and(|entry| entry.restoring);
+        let sizes = self.directory.unhoused(job).filter(|&(key, _)| is_lost(key));
+        let (threads, largest) = sizes.fold((0, 0), |(n, most), (_, it)| (n + 1, it.max(most)));
+        let nodes = self.nodes.values().filter(|node| threads > 0 && node.is_usable());
+        let free = nodes
+            .map(|node| node.member.spec.memory_bytes.saturating_sub(node.report.memory_bytes))
+            .max()?;
+        (largest > free).then(|| {
+            format!(
+                "{threads} lost threads have found no room to be restored in: the largest needs {} \
+                 of memory, and no node has more than {} free; unless moving other threads makes \
+                 room, it goes on when a job ends (see `tidewater jobs`) or a node is added",
+                Size(largest),
+                Size(free)
+            )
+        })
+    }
+
     fn next_waiting_job(&self, after: Option<JobId>) -> Option<JobId> {
         let last = |job| Excluded(ThreadKey { job, thread: ThreadId(u64::MAX) });
         let mut rest = self.directory.unplaced().range((after.map_or(Unbounded, last), Unbounded));
@@ -112,7 +133,7 @@ impl State {
                 let node = self.planner.place_spawn(self.now, job, parent.node)?;
                 self.give(first, node);
             } else if let Some(bytes) = self.directory.unhoused_bytes(first) {
-                let node = self.planner.place_unhoused(self.now, job, bytes, entry.epoch)?;
+                let node = self.planner.place_unhoused(self.now, first, bytes)?;
                 self.give(first, node);
             } else if entry.holders.is_empty() && !unborn {
                 self.place_reborn(first)?;

@@ -182,6 +182,7 @@ impl State {
                 let awaited = (tally.restoring > 0).then(|| self.awaited_nodes(id)).flatten();
                 self.lost_upload(job)
                     .or(awaited)
+                    .or_else(|| self.awaited_room(id))
                     .or_else(|| why_waiting(job, tally, load.unsaved_threads))
             }),
             exit_status,

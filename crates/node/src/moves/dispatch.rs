@@ -67,7 +67,7 @@ impl Session {
             let thread_cpus = self.jobs.get(&job).map(|it| it.thread_cpus()).unwrap_or_default();
             let candidate = |key: ThreadKey| {
                 let is_free = self.moves.outgoing.dispatcher.route(key).is_none();
-                (is_free && self.threads[&key].is_living())
+                (is_free && self.threads[&key].is_living() && !self.waits_to_start(key))
                     .then(|| Candidate::new(self.thread_load(key, &thread_cpus), &self.node.spec))
             };
             let hands =

@@ -60,6 +60,11 @@ impl State {
         })
     }
 
+    /// Whether the planner is moving any threads from here.
+    pub fn has_orders(&self) -> bool {
+        !self.outgoing.dispatcher.planned_jobs().is_empty()
+    }
+
     pub fn orders_done(&self) -> Vec<u64> {
         self.outgoing.dispatcher.orders_done()
     }

@@ -25,6 +25,8 @@ const BATCHES: usize = 6;
 const RETRY: Duration = Duration::from_millis(250);
 /// How long room may take to be made, before the controller is asked for another node.
 const ROOM_PATIENCE: Duration = Duration::from_secs(2);
+/// The same while threads are leaving, which the next node might only send back.
+const MOVES_PATIENCE: Duration = Duration::from_secs(30);
 /// About what it costs a worker to set a thread up. Rebirths run this far ahead of the node's CPUs.
 const BIRTH_CPU_TIME: Duration = Duration::from_micros(250);
 const REBIRTHS_AHEAD: Duration = Duration::from_millis(200);
@@ -171,6 +173,10 @@ impl Session {
         }
     }
 
+    fn room_patience(&self) -> Duration {
+        if self.moves.has_orders() { MOVES_PATIENCE } else { ROOM_PATIENCE }
+    }
+
     fn retry_restore(&mut self, key: ThreadKey) {
         if self.thread(key).copy.unhoused.is_none() {
             self.evict(key);
@@ -205,7 +211,7 @@ impl Session {
     fn hand_back_if_hopeless(&mut self, key: ThreadKey) {
         let (needed, since) = self.thread(key).copy.unhoused.expect("it has just found no room");
         let bytes = needed.bytes();
-        if bytes > self.node.spec.memory_bytes || since.elapsed() > ROOM_PATIENCE {
+        if bytes > self.node.spec.memory_bytes || since.elapsed() > self.room_patience() {
             let petition = self.thread(key).custody.hand_back(bytes);
             self.evict(key);
             self.petition(key, petition);

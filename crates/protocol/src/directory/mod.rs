@@ -285,6 +285,12 @@ impl Directory {
         self.sizes.get(&key).copied()
     }
 
+    /// The same for each such thread of a job.
+    pub fn unhoused(&self, job: JobId) -> impl Iterator<Item = (ThreadKey, u64)> {
+        let key = |thread| ThreadKey { job, thread: ThreadId(thread) };
+        self.sizes.range(key(0)..=key(u64::MAX)).map(|(&key, &bytes)| (key, bytes))
+    }
+
     /// The threads that `seat` owns, or that are on their way to it.
     pub fn named_in(&self, seat: Seat) -> impl Iterator<Item = ThreadKey> {
         self.sessions.get(&seat).into_iter().flat_map(|session| &session.named_in).copied()

@@ -92,6 +92,21 @@ fn threads_that_are_only_ordered_to_leave_still_take_their_places_in_a_worker() 
 }
 
 #[test]
+fn a_lost_thread_that_fits_nowhere_is_offered_to_every_node_in_turn() {
+    let mut world = World::new((0..4).map(|id| Node::new(id, 1.0, 1000 * MB)), &[1.0]);
+    let job = world.submit(0, 4, 600 * MB, Habit::Busy);
+    world.run(5.0);
+    let mut offers = [Vec::new(), Vec::new()];
+    for nth in 0..8 {
+        let key = ThreadKey { job, thread: ThreadId(4 + nth % 2) };
+        let node = world.planner.place_unhoused(world.now, key, 700 * MB).unwrap();
+        offers[nth as usize % 2].push(node);
+    }
+    offers.iter_mut().for_each(|nodes| nodes.sort());
+    assert_eq!(offers, [[0, 1, 2, 3].map(NodeId); 2]);
+}
+
+#[test]
 fn threads_move_off_a_full_node_until_every_allocation_is_met() {
     let mut world = World::uniform(4, 64.0, &[1.0]);
     world.tail = 6.0;
