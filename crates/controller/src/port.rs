@@ -79,10 +79,13 @@ impl Call {
             _ if self.permit.is_none() => {
                 self.responder.reply(&Reply::Busy("the controller has too much waiting".into()));
             }
-            (Request::ReadBlob { digest, offset, len }, leader) => {
+            (Request::ReadBlob { digest, offset, len, is_doubted }, leader) => {
                 let store = self.controller.store.clone();
                 self.later(async move {
                     leader.err().filter(|_| !store.has_blob(digest)).map_or(Ok(()), Err)?;
+                    if is_doubted {
+                        store.doubt_blob(digest);
+                    }
                     let read = store.serve_blob(digest, offset, len);
                     let (bytes, total) = read.map_err(|why| Error::Unavailable(why.to_string()))?;
                     Ok(Reply::Blob { bytes, total })

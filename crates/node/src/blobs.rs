@@ -147,16 +147,24 @@ impl Library {
     }
 
     async fn copy_from_controllers(&self, node: &Node, digest: Digest) -> io::Result<()> {
+        let ask = |offset, is_doubted| async move {
+            let request = Request::ReadBlob { digest, offset, len: PIECE_BYTES, is_doubted };
+            node.controllers.ask_patiently(&request).await
+        };
         let piece = |offset| async move {
-            let request = Request::ReadBlob { digest, offset, len: PIECE_BYTES };
             loop {
-                match node.controllers.ask_patiently(&request).await {
+                match ask(offset, false).await {
                     Some(Reply::Blob { bytes, total }) => return Ok((bytes, total)),
                     _ => tokio::time::sleep(RETRY).await,
                 }
             }
         };
-        self.copy(digest, piece).await
+        let copied = self.copy(digest, piece).await;
+        if copied.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            // A controller whose copy has rotted then fetches another.
+            ask(0, true).await;
+        }
+        copied
     }
 
     /// `piece` gives the bytes at an offset, and the size of the whole.

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A bit flips in the leader's copy of an input, and the other two controllers have sound ones. A job that uses it should start at once from those.
-Instead nodes fetch the leader's copy again and again, and the job hangs without a reason until the slow scrub gets there: minutes for each gigabyte stored, days for a terabyte."""
+"""A bit flips in the leader's copy of an input, and the other two controllers have sound ones. A job that uses it must start from those,
+without waiting for the slow scrub to get there."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -21,5 +20,4 @@ with Cluster(nodes=2, heads=3) as cluster:
     with open(copy, "r+b") as file:
         file.write(bytes([2 if "--control" in sys.argv else 3]))
     status, out, err = cluster.call("run", "--input", data, program, "--", "sum", "data.bin", limit=45)
-    print(cluster.log("node0").splitlines()[-1], cluster.log("node1").splitlines()[-1], sep="\n")
     verdict((status, out) == (0, "2000006\n"), f"status {status} after up to 45 s, output {out!r} {err.strip()}")

@@ -88,6 +88,11 @@ impl Disk {
         slot.clone()
     }
 
+    /// Forgets that the file was found sound.
+    pub fn doubt(&self, name: Name) {
+        *self.slot(name).sound_bytes.lock() = None;
+    }
+
     /// The blob's size, if it is here and matches its digest.
     pub fn blob_bytes(&self, digest: Digest) -> io::Result<Option<u64>> {
         let slot = self.slot(Name::Blob(digest));

@@ -192,6 +192,11 @@ impl Store {
         Ok(self.disk.blob_bytes(digest)?.is_some())
     }
 
+    /// Has the blob read back before it is next served.
+    pub fn doubt_blob(&self, digest: Digest) {
+        self.disk.doubt(Name::Blob(digest));
+    }
+
     /// Part of a blob and the size of the whole, for a node. If it is not here, starts to fetch it.
     pub fn serve_blob(
         self: &Arc<Self>,
