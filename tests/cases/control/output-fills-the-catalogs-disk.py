@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One job writes more than the controller's disk holds. That job should wait or fail, and it should be possible to cancel it.
-Instead its output takes the last block, the catalog on the same disk cannot commit, and the whole cluster freezes with no command left that works. (Needs root, for a tmpfs.)"""
+"""One job writes more than the controller's disk holds. It must wait, and leave the catalog on the same disk room to commit, so that it can be cancelled. (Needs root, for a tmpfs.)"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))

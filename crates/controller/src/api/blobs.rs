@@ -71,7 +71,7 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
             return Err(Error::Invalid(text));
         }
     } else {
-        let writer = match block_in_place(|| store.blobs().writer(digest)) {
+        let writer = match block_in_place(|| store.blob_writer(digest)) {
             Ok(writer) => receive(body, writer).await?,
             Err(error) => return receive(body, io::sink()).await.and(Err(store_error(error))),
         };

@@ -10,17 +10,18 @@ use super::frames::{self, Frames, HEADER_BYTES};
 use super::survey::Replica;
 use super::{Item, Name, PIECE_BYTES};
 use parking_lot::Mutex;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, statvfs};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::ops::{Bound, Range};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tidewater_model::Digest;
-use tidewater_storage::{Blobs, folder};
+use tidewater_model::units::Size;
+use tidewater_storage::{BlobWriter, Blobs, folder};
 
 /// A file that nobody has wanted for this many sweeps is garbage: half an hour or more. It is
 /// counted in sweeps so that no pause, and no one stale leader, can make a wanted file look old.
@@ -29,6 +30,8 @@ pub(super) const GARBAGE_AFTER_SWEEPS: u64 = 360;
 const SCRUB_BYTES: u64 = 16 << 20;
 /// What a small file counts for, in that.
 const LEAST_SCRUB_BYTES: u64 = 256 << 10;
+/// Output and uploads leave this much of the disk, or an eighth of a small one, for the catalog.
+const RESERVE_BYTES: u64 = 256 << 20;
 
 pub struct Disk {
     pub blobs: Blobs,
@@ -52,6 +55,29 @@ pub struct Slot {
     landmarks: Mutex<Vec<u64>>,
     /// Held while the file is fetched, so that it is fetched once.
     pub fetching: tokio::sync::Mutex<()>,
+}
+
+/// A blob on its way to this disk.
+pub struct Upload<'a> {
+    disk: &'a Disk,
+    writer: BlobWriter,
+}
+
+impl Upload<'_> {
+    pub fn finish(self) -> io::Result<()> {
+        self.writer.finish()
+    }
+}
+
+impl Write for Upload<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.disk.check_room(bytes.len() as u64)?;
+        self.writer.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer.flush()
+    }
 }
 
 impl Slot {
@@ -93,6 +119,10 @@ impl Disk {
         *self.slot(name).sound_bytes.lock() = None;
     }
 
+    pub fn upload(&self, digest: Digest) -> io::Result<Upload<'_>> {
+        Ok(Upload { disk: self, writer: self.blobs.writer(digest)? })
+    }
+
     /// The blob's size, if it is here and matches its digest.
     pub fn blob_bytes(&self, digest: Digest) -> io::Result<Option<u64>> {
         let slot = self.slot(Name::Blob(digest));
@@ -126,6 +156,21 @@ impl Disk {
         }
     }
 
+    /// Fails if so many more bytes would eat into the reserve.
+    fn check_room(&self, bytes: u64) -> io::Result<()> {
+        let disk = statvfs(&self.output_dir)?;
+        let [size, free] =
+            [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
+        let reserve = RESERVE_BYTES.min(size / 8);
+        // Some file systems give no size.
+        if size == 0 || free >= reserve + bytes {
+            return Ok(());
+        }
+        let text =
+            format!("the last {} of a controller's disk are kept for the catalog", Size(reserve));
+        Err(io::Error::new(ErrorKind::StorageFull, text))
+    }
+
     /// Writes and syncs frames that follow on from what is here.
     pub fn extend(&self, id: u64, from: u64, frames: &[u8]) -> io::Result<()> {
         let slot = self.slot(Name::Output(id));
@@ -134,6 +179,7 @@ impl Disk {
             let text = format!("the output segment {id:016x} no longer ends at {from}");
             return Err(io::Error::new(ErrorKind::InvalidData, text));
         }
+        self.check_room(frames.len() as u64)?;
         let file = File::options().write(true).create(true).truncate(false).open(self.path(id))?;
         let write = || {
             file.write_all_at(frames, from)?;

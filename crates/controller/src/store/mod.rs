@@ -13,6 +13,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
+pub use disk::Upload;
 pub use survey::{Standing, Survey};
 
 use crate::identity::Identity;
@@ -134,6 +135,11 @@ impl Store {
 
     pub fn blobs(&self) -> &Blobs {
         &self.disk.blobs
+    }
+
+    /// Starts to store a blob, which leaves the disk's reserve alone.
+    pub fn blob_writer(&self, digest: Digest) -> io::Result<Upload<'_>> {
+        self.disk.upload(digest)
     }
 
     /// Returns once this controller holds the item. `NotFound`: nobody who answered has it.
@@ -317,7 +323,7 @@ impl Store {
                 Ok(())
             }
             Item::Blob(digest) => {
-                let mut writer = block_in_place(|| self.blobs().writer(digest))?;
+                let mut writer = block_in_place(|| self.blob_writer(digest))?;
                 loop {
                     let piece = piece_at(from).await?;
                     if piece.is_empty() {
