@@ -91,12 +91,15 @@ impl Controller {
             Arc::new(Leader::new(term.clone(), state, self.endpoint.clone(), self.store.clone()));
         *self.leader.write() = Some(leader.clone());
         let (others, mut gave_way) = (Vec::from_iter(self.store.others()), false);
-        let outnumbered = async {
-            let why = self.callers.outnumbered(&self.endpoint, &others).await;
+        let give_way = async {
+            let why = tokio::select! {
+                why = self.callers.outnumbered(&self.endpoint, &others) => why,
+                why = self.store.outage() => why,
+            };
             gave_way = true;
             why
         };
-        let why = leader.run(term, &self.settings, outnumbered).await;
+        let why = leader.run(term, &self.settings, give_way).await;
         *self.leader.write() = None;
         if gave_way {
             tracing::warn!("{why}");

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Of three controllers, the one that leads gets a full disk; the other two and etcd are sound. Another should take over, as it would if that
-machine had died. Instead it leads for ever: no job's output is stored, so no job that prints can end. (Needs root, for a tmpfs.)"""
+"""Of three controllers, the one that leads gets a full disk; the other two and etcd are sound. Another must take over, as it would if that
+machine had died, so that jobs which print can end. (Needs root, for a tmpfs.)"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))

@@ -32,6 +32,8 @@ const SCRUB_BYTES: u64 = 16 << 20;
 const LEAST_SCRUB_BYTES: u64 = 256 << 10;
 /// Output and uploads leave this much of the disk, or an eighth of a small one, for the catalog.
 const RESERVE_BYTES: u64 = 256 << 20;
+/// A disk with less room than this is full, since one batch of output may be as large.
+const TRIAL_BYTES: u64 = 4 << 20;
 
 pub struct Disk {
     pub blobs: Blobs,
@@ -169,6 +171,13 @@ impl Disk {
         let text =
             format!("the last {} of a controller's disk are kept for the catalog", Size(reserve));
         Err(io::Error::new(ErrorKind::StorageFull, text))
+    }
+
+    /// Fails if the disk is full, or takes no writes.
+    pub fn try_writing(&self) -> io::Result<()> {
+        self.check_room(TRIAL_BYTES)?;
+        let path = self.output_dir.join("trial");
+        fs::write(&path, b"trial").and(folder::remove(&path))
     }
 
     /// Writes and syncs frames that follow on from what is here.

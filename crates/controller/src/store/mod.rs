@@ -9,6 +9,7 @@
 
 mod disk;
 pub mod frames;
+mod outage;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -85,6 +86,8 @@ pub enum Request {
     Read { item: Item, from: u64 },
     /// Say at once which of these you hold. The bytes of the reply are a `survey::Inventory`.
     Survey { items: Vec<Item> },
+    /// Answer if your disk takes writes.
+    TryWriting,
 }
 
 pub type Reply = Result<Bytes, Refusal>;
@@ -245,6 +248,9 @@ impl Store {
                 Ok(Bytes::new())
             }
             Request::Read { item, from } => block_in_place(|| self.piece(item, from)),
+            Request::TryWriting => {
+                block_in_place(|| self.disk.try_writing()).map(|()| Bytes::new())
+            }
             Request::Survey { items } => {
                 let inventory = block_in_place(|| self.inventory(&items));
                 postcard::to_stdvec(&inventory).map(Bytes::from).map_err(io::Error::other)
