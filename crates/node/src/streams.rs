@@ -27,25 +27,32 @@ pub enum Opening {
     Probe,
 }
 
+/// Names one attempt to move a thread. A thread may be offered on a lane again while answers to its
+/// last offer are still coming, but calling a move off raises the epoch, so the two are told apart.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OfferId {
+    pub thread: ThreadId,
+    pub epoch: Epoch,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Shipment {
     Offer(Offer),
-    Pages(ThreadId, PageSet),
+    Pages(OfferId, PageSet),
     /// A part of a record, for [`Command::Part`](tidewater_protocol::wire::worker::Command::Part).
-    Luggage(ThreadId, Bytes),
+    Luggage(OfferId, Bytes),
     /// Asks for a turn on the destination's link. It is for so many bytes of this thread.
-    AskTurn(ThreadId, u64),
+    AskTurn(OfferId, u64),
     /// Gives the thread away for good.
-    Release(ThreadId, Box<Release>),
+    Release(OfferId, Box<Release>),
     /// There will be no release, or no more pages after it.
-    Withdraw(ThreadId),
+    Withdraw(OfferId),
     End,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Offer {
-    pub thread: ThreadId,
-    pub epoch: Epoch,
+    pub id: OfferId,
     pub extents: Vec<Extent>,
     pub charge_bytes: u64,
     /// About how much mail will be sent ahead of it.
@@ -86,18 +93,18 @@ pub struct Effects {
 pub enum Receipt {
     /// Memory is reserved, and pages may be sent. `Held` follows if any were offered as unchanged.
     Accepted {
-        thread: ThreadId,
+        offer: OfferId,
         post_copy: bool,
     },
     /// Those of the unchanged pages that the destination has on its disk, and need not be sent.
-    Held(ThreadId, PageSet),
+    Held(OfferId, PageSet),
     /// Whether the turn that was asked for is given.
-    Turn(ThreadId, bool),
+    Turn(OfferId, bool),
     /// With a reason if trying again will not help.
-    Refused(ThreadId, Option<String>),
-    Landed(ThreadId),
+    Refused(OfferId, Option<String>),
+    Landed(OfferId),
     /// The thread waits for the page at this address.
-    Fault(ThreadId, u64),
+    Fault(OfferId, u64),
     End,
 }
 

@@ -204,6 +204,12 @@ pub struct Destination {
     lacking_bytes: Option<u64>,
 }
 
+/// So much of a released thread was not sent, will not follow, and is not on the destination's disk.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Unaccounted {
+    pub bytes: u64,
+}
+
 impl Destination {
     /// Says whether the thread has landed, and so must be told of these pages.
     pub fn on_pages(&mut self, pages: &PageSet) -> bool {
@@ -214,11 +220,21 @@ impl Destination {
         self.lacking_bytes.is_some()
     }
 
-    /// Returns those of the pages `held` on the disk that the thread must load from there.
-    pub fn on_release(&mut self, present: &PageSet, missing: &PageSet, held: &PageSet) -> PageSet {
+    /// Returns those of the pages `held` on the disk that the thread must load from there. On an error
+    /// the thread must be declined, since it would run with zeros in place of some pages.
+    pub fn on_release(
+        &mut self,
+        present: &PageSet,
+        missing: &PageSet,
+        held: &PageSet,
+    ) -> Result<PageSet, Unaccounted> {
         self.lacking_bytes = Some(missing.bytes());
         let sent = PageSet::from(std::mem::take(&mut self.received)).union(missing);
-        held.intersection(present).difference(&sent)
+        let unsent = present.difference(&sent);
+        match unsent.difference(held).bytes() {
+            0 => Ok(unsent),
+            bytes => Err(Unaccounted { bytes }),
+        }
     }
 
     /// Whether the source has nothing more to send.
@@ -237,6 +253,17 @@ mod tests {
 
     fn set(bits: u16) -> PageSet {
         (0..16).filter(|n| bits >> n & 1 == 1).map(|n| n * PIECE..(n + 1) * PIECE).collect()
+    }
+
+    #[test]
+    fn a_release_is_declined_if_a_page_was_neither_sent_nor_held() {
+        let release = |held| {
+            let mut destination = Destination::default();
+            destination.on_pages(&set(0b0001));
+            destination.on_release(&set(0b1111), &set(0b0010), &set(held))
+        };
+        assert_eq!(release(0b1111), Ok(set(0b1100)));
+        assert_eq!(release(0b0111), Err(Unaccounted { bytes: PIECE }));
     }
 
     proptest! {
@@ -275,7 +302,7 @@ mod tests {
                     Step::AwaitIntent => has_intent = true,
                     Step::Freeze { .. } => prop_assert!(has_intent),
                     Step::Release { present, missing } => {
-                        landed = Some(destination.on_release(&present, &missing, &set(held)));
+                        landed = destination.on_release(&present, &missing, &set(held)).ok();
                     }
                     Step::Done => break,
                 }

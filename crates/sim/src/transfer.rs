@@ -93,7 +93,9 @@ impl Stream {
                 }
                 Frame::Release { present, missing } => {
                     let (checkpoint, held) = self.replica.unwrap_or_default();
-                    let unloaded = destination.on_release(present, missing, &set(held));
+                    let unloaded = destination
+                        .on_release(present, missing, &set(held))
+                        .expect("every page is sent or held");
                     is_warm = !unloaded.is_empty();
                     fill(&unloaded, &checkpoint);
                 }

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Threads should keep their memory through a drain, however slow a destination's disk is.
-A thread that is stolen from a slow destination, and then stolen back, takes the answer to its first offer for the answer to its second.
-Its unchanged pages are then neither sent nor loaded, and it runs on with zeros in their place."""
+"""Threads keep their memory through a drain, however slow a destination's disk is.
+A thread that is stolen from a slow destination, and then stolen back, must not take the answer to its first offer for the answer to its second."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 RANKS = 40
@@ -45,6 +43,8 @@ def attempt():
         if until(ended, 4):
             said = [line for line in cluster.call("logs", job)[1].splitlines() if line != "saved"]
             verdict(False, f"{cluster.listing('jobs')[0]['reason']}: {said}")
+        if "neither sent nor held" in cluster.log("node1"):
+            verdict(False, "a thread was released without some of its pages, and had to be declined")
 
 
 for _ in range(4):

@@ -5,7 +5,7 @@ use super::receive::Receipts;
 use crate::errand::{Errand, Kind, Waiting};
 use crate::session::Session;
 use crate::spending::Work;
-use crate::streams::{Offer, Receipt, Release};
+use crate::streams::{Offer, OfferId, Receipt, Release};
 use crate::workers::Running;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -32,6 +32,7 @@ pub struct Landing {
 
 /// The pages that follow the release.
 struct Postcopy {
+    offer: OfferId,
     pages: PageSet,
     receipts: Receipts,
     /// How many more times an honest worker could ask for some.
@@ -40,6 +41,7 @@ struct Postcopy {
 
 /// All that a destination has of a thread once it is released.
 pub(super) struct Released {
+    pub offer: OfferId,
     pub release: Release,
     pub size_bytes: u64,
     pub at: Instant,
@@ -54,12 +56,13 @@ impl Landing {
 
     pub fn on_fault(&mut self, wanted: &Range<u64>, stalled: Duration) {
         self.stalled = stalled;
-        if let Some(Postcopy { pages, receipts, faults_left: left @ 1.. }) = &mut self.postcopy
+        if let Some(Postcopy { offer, pages, receipts, faults_left: left @ 1.. }) =
+            &mut self.postcopy
             && let Some(run) =
                 PageSet::from_iter([wanted.clone()]).intersection(pages).runs().first()
         {
             *left -= 1;
-            receipts.send(Receipt::Fault(self.arrival.key.thread, run.start));
+            receipts.send(Receipt::Fault(*offer, run.start));
         }
     }
 }
@@ -76,7 +79,8 @@ impl Session {
         to: Seat,
         offer: &Offer,
     ) -> Result<Errand, Option<String>> {
-        let (key, name) = (ThreadKey { job: job.id, thread: offer.thread }, &self.node.spec.name);
+        let (key, name) =
+            (ThreadKey { job: job.id, thread: offer.id.thread }, &self.node.spec.name);
         if !self.node.spec.cpu.meets(job.cpu) {
             return Err(Some(format!(
                 "{name} has a processor that job {} cannot run on; choose another node",
@@ -112,7 +116,7 @@ impl Session {
             return Err(None);
         }
         self.admit(key, job);
-        let ask = self.thread(key).custody.arrive(offer.epoch).ok_or(None)?;
+        let ask = self.thread(key).custody.arrive(offer.id.epoch).ok_or(None)?;
         self.petition(key, ask);
         self.moves.note_traffic();
         self.node.loader.stand_aside();
@@ -142,7 +146,7 @@ impl Session {
         &mut self,
         key: ThreadKey,
         from: NodeId,
-        Released { release, size_bytes, at: released_at, on_disk }: Released,
+        Released { offer, release, size_bytes, at: released_at, on_disk }: Released,
         receipts: Receipts,
     ) {
         let Release {
@@ -186,6 +190,7 @@ impl Session {
         };
         let faults_left = 2 * missing.bytes() / PAGE_BYTES;
         let postcopy = (!missing.is_empty()).then(|| Postcopy {
+            offer,
             pages: missing.clone(),
             receipts,
             faults_left,

@@ -6,7 +6,7 @@
 use super::send::Cargo;
 use crate::errand::{Kind, Waiting};
 use crate::session::Session;
-use crate::streams::{Effects, Offer};
+use crate::streams::{Effects, Offer, OfferId};
 use tidewater_model::{NodeId, PageSet, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::entry::{Op, Seat};
@@ -25,8 +25,7 @@ impl Session {
         let intend = thread.custody.leave(to);
         let copy = &thread.copy;
         let offer = Offer {
-            thread: key.thread,
-            epoch: thread.custody.epoch(),
+            id: OfferId { thread: key.thread, epoch: thread.custody.epoch() },
             extents: copy.extents.clone(),
             charge_bytes: copy.charge_bytes,
             mail_bytes,

@@ -9,14 +9,15 @@
 use super::send::Lane;
 use crate::errand::{CHUNK_BYTES, Errand};
 use crate::session::Session;
+use crate::streams::OfferId;
 use std::io;
-use tidewater_model::{PageSet, ThreadId, ThreadKey};
+use tidewater_model::{PageSet, ThreadKey};
 use tidewater_protocol::migration::{LONG_PAUSE_BYTES, Source, Step};
 use tidewater_storage::Spill;
 
 /// A thread that has been released, and the pages that have yet to follow it.
 pub struct Parked {
-    pub thread: ThreadId,
+    pub id: OfferId,
     pub source: Source,
     pub spill: Spill,
 }
@@ -60,15 +61,15 @@ impl Lane<'_> {
 
     /// Sends a little of the thread that was parked first.
     pub(super) fn send_parked(&mut self) -> io::Result<()> {
-        let Some(Parked { thread, source, spill }) = self.parked.front_mut() else { return Ok(()) };
-        let thread = *thread;
-        self.shared.faults.lock().remove(&thread).into_iter().for_each(|at| source.on_fault(at));
+        let Some(Parked { id, source, spill }) = self.parked.front_mut() else { return Ok(()) };
+        let id = *id;
+        self.shared.faults.lock().remove(&id).into_iter().for_each(|at| source.on_fault(at));
         let Step::Postcopy(pages) = source.step() else {
             self.parked.pop_front();
             return Ok(());
         };
         spill.read(&pages, &mut self.buffer[..pages.bytes() as usize])?;
-        self.send_buffer(thread, pages)?;
+        self.send_buffer(id, pages)?;
         self.writer.flush()
     }
 }

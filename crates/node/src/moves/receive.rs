@@ -8,7 +8,7 @@ use super::turns::{Turn, Way};
 use crate::cpu::Prompt;
 use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Waiting};
 use crate::session::{Handle, Session};
-use crate::streams::{Offer, Receipt, Release, Shipment, chunk_buffer, read_pages};
+use crate::streams::{Offer, OfferId, Receipt, Release, Shipment, chunk_buffer, read_pages};
 use crate::{Node, holder};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,10 +16,10 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
-use tidewater_model::{Job, NodeId, PageSet, ThreadId};
+use tidewater_model::{Job, NodeId, PageSet};
 use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::entry::Seat;
-use tidewater_protocol::migration::Destination;
+use tidewater_protocol::migration::{Destination, Unaccounted};
 use tidewater_protocol::wire::worker::Command;
 use tidewater_sabotage::{Step, reach};
 use tidewater_storage::Checkpoint;
@@ -58,7 +58,7 @@ struct Lane<'a> {
     from: NodeId,
     to: Seat,
     receipts: Receipts,
-    arriving: HashMap<ThreadId, Arriving>,
+    arriving: HashMap<OfferId, Arriving>,
 }
 
 pub fn receive(
@@ -120,11 +120,11 @@ fn prepare_each(
 ) {
     for (errand, offer, replica) in admitted {
         if errand.prepare(offer.extents.clone()).is_err() {
-            refuse(&errand, receipts);
+            refuse(offer.id, &errand, receipts);
             continue;
         }
         reach(Step::Accepted);
-        receipts.send(Receipt::Accepted { thread: offer.thread, post_copy: node.post_copy });
+        receipts.send(Receipt::Accepted { offer: offer.id, post_copy: node.post_copy });
         if !offer.unchanged.is_empty() {
             to_open.send((errand, offer, replica)).expect("opening goes on until preparing ends");
         }
@@ -142,13 +142,13 @@ fn open_each(node: &Node, prepared: mpsc::Receiver<Admitted>, receipts: &Receipt
             held = offer.unchanged.intersection(checkpoint.present());
             *replica.lock() = Some((checkpoint, held.clone()));
         }
-        receipts.send(Receipt::Held(offer.thread, held));
+        receipts.send(Receipt::Held(offer.id, held));
     }
 }
 
-fn refuse(errand: &Errand, receipts: &Receipts) {
+fn refuse(id: OfferId, errand: &Errand, receipts: &Receipts) {
     errand.post(Session::lose);
-    receipts.send(Receipt::Refused(errand.key.thread, None));
+    receipts.send(Receipt::Refused(id, None));
 }
 
 impl Lane<'_> {
@@ -159,25 +159,25 @@ impl Lane<'_> {
     ) -> io::Result<()> {
         let mut buffer = chunk_buffer();
         loop {
-            let (thread, outcome) = match reader.recv()? {
+            let (id, outcome) = match reader.recv()? {
                 Shipment::Offer(offer) => {
                     self.on_offer(offer, &to_prepare);
                     continue;
                 }
-                Shipment::Pages(thread, pages) => {
+                Shipment::Pages(id, pages) => {
                     let bytes = read_pages(reader, &pages, &mut buffer)?;
-                    (thread, self.on_pages(thread, pages, bytes))
+                    (id, self.on_pages(id, pages, bytes))
                 }
-                Shipment::Luggage(thread, bytes) => (thread, self.on_luggage(thread, bytes)),
-                Shipment::AskTurn(thread, bytes) => (thread, self.on_ask_turn(thread, bytes)),
-                Shipment::Release(thread, release) => (thread, self.on_release(thread, *release)),
-                Shipment::Withdraw(thread) => (thread, Err(CalledOff)),
+                Shipment::Luggage(id, bytes) => (id, self.on_luggage(id, bytes)),
+                Shipment::AskTurn(id, bytes) => (id, self.on_ask_turn(id, bytes)),
+                Shipment::Release(id, release) => (id, self.on_release(id, *release)),
+                Shipment::Withdraw(id) => (id, Err(CalledOff)),
                 Shipment::End => return Ok(()),
             };
             if outcome.is_err()
-                && let Some(arriving) = self.arriving.remove(&thread)
+                && let Some(arriving) = self.arriving.remove(&id)
             {
-                refuse(&arriving.errand, &self.receipts);
+                refuse(id, &arriving.errand, &self.receipts);
             }
         }
     }
@@ -196,47 +196,42 @@ impl Lane<'_> {
                     foreseen_mail_bytes: offer.mail_bytes.max(CHUNK_BYTES),
                     turn: None,
                 };
-                self.arriving.insert(offer.thread, arriving);
+                self.arriving.insert(offer.id, arriving);
                 to_prepare
                     .send((errand, offer, replica))
                     .expect("offers are read until the lane ends");
             }
-            Err(why) => self.receipts.send(Receipt::Refused(offer.thread, why)),
+            Err(why) => self.receipts.send(Receipt::Refused(offer.id, why)),
         }
     }
 
-    fn on_luggage(&mut self, thread: ThreadId, bytes: Bytes) -> Result<(), CalledOff> {
-        let arriving = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+    fn on_luggage(&mut self, id: OfferId, bytes: Bytes) -> Result<(), CalledOff> {
+        let arriving = self.arriving.get_mut(&id).ok_or(CalledOff)?;
         arriving.luggage_bytes += bytes.len() as u64;
         let len = bytes.len() as u64;
         if arriving.luggage_bytes > arriving.foreseen_mail_bytes
             && let Err(why) = arriving.errand.query(move |it, key| it.reserve_for_mail(key, len))?
         {
             arriving.errand.post(Session::lose);
-            self.arriving.remove(&thread);
-            self.receipts.send(Receipt::Refused(thread, Some(why)));
+            self.arriving.remove(&id);
+            self.receipts.send(Receipt::Refused(id, Some(why)));
             return Ok(());
         }
         arriving.errand.post(|session, key| session.command(key, Command::Part(bytes)));
         Ok(())
     }
 
-    fn on_ask_turn(&mut self, thread: ThreadId, bytes: u64) -> Result<(), CalledOff> {
-        let arriving = self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+    fn on_ask_turn(&mut self, id: OfferId, bytes: u64) -> Result<(), CalledOff> {
+        let arriving = self.arriving.get_mut(&id).ok_or(CalledOff)?;
         let (kind, link) = ((self.job.tenant, Way::In), self.node.link_bits_per_s());
         arriving.turn = self.node.turns.take(kind, bytes, link, Instant::now());
-        self.receipts.send(Receipt::Turn(thread, arriving.turn.is_some()));
+        self.receipts.send(Receipt::Turn(id, arriving.turn.is_some()));
         Ok(())
     }
 
-    fn on_pages(
-        &mut self,
-        thread: ThreadId,
-        pages: PageSet,
-        bytes: &[u8],
-    ) -> Result<(), CalledOff> {
+    fn on_pages(&mut self, id: OfferId, pages: PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
         let Arriving { errand, pages: destination, .. } =
-            self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+            self.arriving.get_mut(&id).ok_or(CalledOff)?;
         errand.fill(&pages, bytes)?;
         reach(Step::PagesFilled);
         if destination.on_pages(&pages) {
@@ -248,21 +243,28 @@ impl Lane<'_> {
                 }
             });
             if is_last {
-                self.arriving.remove(&thread);
+                self.arriving.remove(&id);
             }
         }
         Ok(())
     }
 
-    fn on_release(&mut self, thread: ThreadId, release: Release) -> Result<(), CalledOff> {
+    fn on_release(&mut self, id: OfferId, release: Release) -> Result<(), CalledOff> {
         let (from, at, receipts) = (self.from, Instant::now(), self.receipts.clone());
         let Arriving { errand, replica, pages, luggage_bytes, .. } =
-            self.arriving.get_mut(&thread).ok_or(CalledOff)?;
+            self.arriving.get_mut(&id).ok_or(CalledOff)?;
         let size_bytes = release.largest_bytes + release.record.len() as u64 + *luggage_bytes;
         let missing_bytes = release.missing.bytes();
         let (checkpoint, held) = replica.lock().take().unzip();
-        let unloaded =
+        let accounted =
             pages.on_release(&release.present, &release.missing, &held.unwrap_or_default());
+        let unloaded = accounted.map_err(|Unaccounted { bytes }| {
+            let key = errand.key;
+            tracing::error!(
+                "declining thread {key}: {bytes} bytes of it were neither sent nor held"
+            );
+            CalledOff
+        })?;
         let on_disk = checkpoint.zip(Some(unloaded));
         reach(Step::ReleaseReceived);
         errand.await_intent()?;
@@ -272,7 +274,12 @@ impl Lane<'_> {
             if release.effects.charge_bytes > reserved_bytes + session.free_bytes() {
                 return;
             }
-            session.land(key, from, Released { release, size_bytes, at, on_disk }, receipts);
+            session.land(
+                key,
+                from,
+                Released { offer: id, release, size_bytes, at, on_disk },
+                receipts,
+            );
             if missing_bytes == 0 {
                 let _ = answer.send(());
             } else {
@@ -281,9 +288,9 @@ impl Lane<'_> {
             }
         })?;
         reach(Step::Landed);
-        self.receipts.send(Receipt::Landed(thread));
+        self.receipts.send(Receipt::Landed(id));
         if missing_bytes == 0 {
-            self.arriving.remove(&thread);
+            self.arriving.remove(&id);
         }
         Ok(())
     }

@@ -1,13 +1,15 @@
 //! The source's end of a lane: offers threads, and chooses what the link carries next. All of it blocks.
 //!
 //! A warm thread is [shipped](super::ship) once the destination has said which pages its disk holds.
+//!
+//! Invariant: every frame names its offer, and one about an offer that has been withdrawn changes nothing.
 
 use super::parking::{Parked, should_park};
 use crate::Node;
 use crate::cpu::Prompt;
 use crate::errand::{CalledOff, Errand};
 use crate::session::Session;
-use crate::streams::{Offer, Opening, Receipt, Shipment, chunk_buffer};
+use crate::streams::{Offer, OfferId, Opening, Receipt, Shipment, chunk_buffer};
 use parking_lot::Mutex;
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -34,10 +36,10 @@ pub enum Signal {
     Cargo(Box<Cargo>, u64),
     /// The thread is no longer this lane's concern.
     Left(ThreadId),
-    Accepted(ThreadId, bool),
-    Held(ThreadId, PageSet),
-    Turn(ThreadId, bool),
-    Refused(ThreadId, Option<String>),
+    Accepted(OfferId, bool),
+    Held(OfferId, PageSet),
+    Turn(OfferId, bool),
+    Refused(OfferId, Option<String>),
     Broken(io::Error),
     End,
 }
@@ -61,7 +63,7 @@ impl From<io::Error> for Halt {
 
 /// What the destination has of an offered thread that has yet to be shipped.
 pub(super) struct Berth {
-    thread: ThreadId,
+    pub id: OfferId,
     accepted: bool,
     /// Whether it can take pages after the release.
     pub post_copy: bool,
@@ -83,7 +85,7 @@ pub(super) struct Lane<'a> {
     pub sent_bytes: &'a AtomicU64,
     inbox: mpsc::Receiver<Signal>,
     /// Threads that have been offered, and neither sent in full nor withdrawn.
-    pub offered: HashMap<ThreadId, Errand>,
+    pub offered: HashMap<OfferId, Errand>,
     /// In the order of the offers.
     berths: VecDeque<Berth>,
     /// In the order in which their pages are sent.
@@ -95,9 +97,9 @@ pub(super) struct Lane<'a> {
 /// Between a lane and its listener, which must not wait while the lane is busy with a large thread.
 #[derive(Default)]
 pub(super) struct Shared {
-    pub released: Mutex<HashMap<ThreadId, Errand>>,
+    pub released: Mutex<HashMap<OfferId, Errand>>,
     /// A thread waits for one page at a time.
-    pub faults: Mutex<HashMap<ThreadId, u64>>,
+    pub faults: Mutex<HashMap<OfferId, u64>>,
 }
 
 pub fn run(
@@ -140,20 +142,20 @@ fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Se
     loop {
         let signal = match reader.recv() {
             Ok(Receipt::End) => return,
-            Ok(Receipt::Landed(thread)) => {
-                if let Some(errand) = shared.released.lock().remove(&thread) {
+            Ok(Receipt::Landed(id)) => {
+                if let Some(errand) = shared.released.lock().remove(&id) {
                     errand.post(move |session, key| session.on_landed(key, to));
                 }
                 continue;
             }
-            Ok(Receipt::Fault(thread, address)) => {
-                shared.faults.lock().insert(thread, address);
+            Ok(Receipt::Fault(id, address)) => {
+                shared.faults.lock().insert(id, address);
                 continue;
             }
-            Ok(Receipt::Accepted { thread, post_copy }) => Signal::Accepted(thread, post_copy),
-            Ok(Receipt::Held(thread, pages)) => Signal::Held(thread, pages),
-            Ok(Receipt::Turn(thread, given)) => Signal::Turn(thread, given),
-            Ok(Receipt::Refused(thread, why)) => Signal::Refused(thread, why),
+            Ok(Receipt::Accepted { offer: id, post_copy }) => Signal::Accepted(id, post_copy),
+            Ok(Receipt::Held(id, pages)) => Signal::Held(id, pages),
+            Ok(Receipt::Turn(id, given)) => Signal::Turn(id, given),
+            Ok(Receipt::Refused(id, why)) => Signal::Refused(id, why),
             Err(error) => return drop(signals.send(Signal::Broken(error))),
         };
         let _ = signals.send(signal);
@@ -172,9 +174,7 @@ impl Lane<'_> {
                 .iter()
                 .position(|it| it.accepted && !it.is_looking && self.may_begin(it));
             match ready.and_then(|at| self.berths.remove(at)) {
-                Some(berth) => {
-                    self.attempt(berth.thread, |lane, errand| lane.ship(errand, berth))?
-                }
+                Some(berth) => self.attempt(berth.id, |lane, errand| lane.ship(errand, berth))?,
                 None if self.parked.is_empty() => self.rest()?,
                 None => self.send_parked()?,
             }
@@ -184,7 +184,7 @@ impl Lane<'_> {
     /// A parked thread is stalled, so only one that is to be parked too goes ahead of its pages.
     fn may_begin(&self, berth: &Berth) -> bool {
         self.parked.is_empty()
-            || berth.post_copy && should_park(&self.offered[&berth.thread], berth.bytes)
+            || berth.post_copy && should_park(&self.offered[&berth.id], berth.bytes)
     }
 
     fn rest(&mut self) -> io::Result<()> {
@@ -208,10 +208,10 @@ impl Lane<'_> {
     }
 
     /// Waits for the answer to [`Shipment::AskTurn`].
-    pub fn hear_turn(&mut self, thread: ThreadId) -> Result<bool, Halt> {
-        while self.offered.contains_key(&thread) {
+    pub fn hear_turn(&mut self, id: OfferId) -> Result<bool, Halt> {
+        while self.offered.contains_key(&id) {
             match self.inbox.recv().map_err(|_| Halt::Thread)? {
-                Signal::Turn(whose, given) if whose == thread => return Ok(given),
+                Signal::Turn(whose, given) if whose == id => return Ok(given),
                 signal => self.hear(signal)?,
             }
         }
@@ -224,22 +224,26 @@ impl Lane<'_> {
                 self.urge.backlog_bytes = backlog_bytes;
                 self.offer(*cargo)?
             }
-            Signal::Accepted(thread, post_copy) => {
-                if let Some(berth) = self.berth(thread) {
+            Signal::Accepted(id, post_copy) => {
+                if let Some(berth) = self.berth(id) {
                     (berth.accepted, berth.post_copy) = (true, post_copy);
                 }
             }
-            Signal::Held(thread, pages) => {
-                if let Some(berth) = self.berth(thread) {
+            Signal::Held(id, pages) => {
+                if let Some(berth) = self.berth(id) {
                     (berth.held, berth.is_looking) = (pages, false);
                 }
             }
-            Signal::Refused(thread, why) => {
-                if let Some(errand) = self.strike_off(thread) {
+            Signal::Refused(id, why) => {
+                if let Some(errand) = self.strike_off(id) {
                     errand.post(|session, key| session.on_refused(key, why));
                 }
             }
-            Signal::Left(thread) => self.attempt(thread, |_, _| Err(Halt::Thread))?,
+            Signal::Left(thread) => {
+                if let Some(&id) = self.offered.keys().find(|id| id.thread == thread) {
+                    self.attempt(id, |_, _| Err(Halt::Thread))?;
+                }
+            }
             // Its thread has been withdrawn since it asked.
             Signal::Turn(..) => {}
             Signal::Broken(error) => return Err(error),
@@ -248,40 +252,40 @@ impl Lane<'_> {
         Ok(())
     }
 
-    fn berth(&mut self, thread: ThreadId) -> Option<&mut Berth> {
-        self.berths.iter_mut().find(|berth| berth.thread == thread)
+    fn berth(&mut self, id: OfferId) -> Option<&mut Berth> {
+        self.berths.iter_mut().find(|berth| berth.id == id)
     }
 
-    fn strike_off(&mut self, thread: ThreadId) -> Option<Errand> {
-        self.berths.retain(|berth| berth.thread != thread);
-        self.offered.remove(&thread)
+    fn strike_off(&mut self, id: OfferId) -> Option<Errand> {
+        self.berths.retain(|berth| berth.id != id);
+        self.offered.remove(&id)
     }
 
     /// Takes a step for an offered thread. If it cannot, the thread is withdrawn and stays here.
     fn attempt(
         &mut self,
-        thread: ThreadId,
+        id: OfferId,
         step: impl FnOnce(&mut Self, &Errand) -> Result<(), Halt>,
     ) -> io::Result<()> {
-        let Some(errand) = self.offered.get(&thread).cloned() else { return Ok(()) };
+        let Some(errand) = self.offered.get(&id).cloned() else { return Ok(()) };
         match step(self, &errand) {
             Ok(()) => Ok(()),
             Err(Halt::Stream(error)) => Err(error),
             Err(Halt::Thread) => {
-                self.strike_off(thread);
+                self.strike_off(id);
                 errand.post(Session::abort_departure);
-                self.writer.send(&Shipment::Withdraw(thread))
+                self.writer.send(&Shipment::Withdraw(id))
             }
         }
     }
 
     fn offer(&mut self, Cargo { errand, mut offer, warm }: Cargo) -> io::Result<()> {
-        let thread = offer.thread;
+        let id = offer.id;
         // It is back here, so an earlier move of it has failed.
-        self.parked.retain(|parked| parked.thread != thread);
-        self.shared.faults.lock().remove(&thread);
-        self.offered.insert(thread, errand);
-        self.attempt(thread, |lane, errand| {
+        self.parked.retain(|parked| parked.id.thread != id.thread);
+        self.shared.faults.lock().retain(|faulted, _| faulted.thread != id.thread);
+        self.offered.insert(id, errand);
+        self.attempt(id, |lane, errand| {
             // From this scan on, a page that is written counts as hot. The next is the first that
             // `ship` takes, so it sees every write that could have overtaken a page in the berth.
             let scan = errand.scan()?;
@@ -291,7 +295,7 @@ impl Lane<'_> {
             let bytes = scan.present.bytes() - offer.unchanged.bytes();
             let is_looking = !offer.unchanged.is_empty();
             let (accepted, post_copy, held) = Default::default();
-            lane.berths.push_back(Berth { thread, accepted, post_copy, is_looking, bytes, held });
+            lane.berths.push_back(Berth { id, accepted, post_copy, is_looking, bytes, held });
             lane.writer.send(&Shipment::Offer(offer))?;
             lane.writer.flush()?;
             reach(Step::Offered);

@@ -6,12 +6,12 @@ use super::turns::{Turn, Way};
 use crate::errand::{CHUNK_BYTES, Errand};
 use crate::session::Session;
 use crate::spending::Work;
-use crate::streams::{Release, Shipment};
+use crate::streams::{OfferId, Release, Shipment};
 use bytes::Bytes;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use tidewater_model::{PageSet, ThreadId};
+use tidewater_model::PageSet;
 use tidewater_protocol::migration::{Source, Step};
 use tidewater_protocol::wire::worker::{Capture, Purpose};
 use tidewater_sabotage::{Step as CrashPoint, reach};
@@ -25,6 +25,7 @@ const TURN_PATIENCE: Duration = Duration::from_secs(60);
 
 /// One move, and what the driver holds for it.
 struct Transfer<'a> {
+    id: OfferId,
     errand: &'a Errand,
     source: Source,
     is_warm: bool,
@@ -56,11 +57,12 @@ impl Transfer<'_> {
 
 impl Lane<'_> {
     pub(super) fn ship(&mut self, errand: &Errand, berth: Berth) -> Result<(), Halt> {
-        let is_warm = !berth.held.is_empty();
+        let (id, is_warm) = (berth.id, !berth.held.is_empty());
         let source =
             Source::new(berth.held, self.node.method.limits(berth.post_copy, errand.is_coupled));
-        let luggage_bytes = self.send_luggage(errand)?;
+        let luggage_bytes = self.send_luggage(id, errand)?;
         let mut transfer = Transfer {
+            id,
             errand,
             source,
             is_warm,
@@ -81,17 +83,16 @@ impl Lane<'_> {
         }
         self.writer.set_urge(self.urge);
         if let Some(spill) = transfer.spill.filter(|_| outcome.is_ok()) {
-            let (thread, source) = (errand.key.thread, transfer.source);
-            self.parked.push_back(Parked { thread, source, spill });
+            self.parked.push_back(Parked { id, source: transfer.source, spill });
         }
-        outcome.map(|()| drop(self.offered.remove(&errand.key.thread)))
+        outcome.map(|()| drop(self.offered.remove(&id)))
     }
 
     /// The lane hears no signals after the freeze: a released thread can no longer be withdrawn.
     fn take_steps(&mut self, transfer: &mut Transfer) -> Result<(), Halt> {
-        let errand = transfer.errand;
+        let (id, errand) = (transfer.id, transfer.errand);
         while transfer.spill.is_none() {
-            let fault = self.shared.faults.lock().remove(&errand.key.thread);
+            let fault = self.shared.faults.lock().remove(&id);
             fault.into_iter().for_each(|address| transfer.source.on_fault(address));
             transfer.consider_parking();
             match transfer.source.step() {
@@ -100,7 +101,7 @@ impl Lane<'_> {
                     transfer.source.on_scan(scan.present, scan.written);
                 }
                 Step::Precopy(pages) => {
-                    self.copy(errand, &pages)?;
+                    self.copy(id, errand, &pages)?;
                     self.catch_up()?;
                 }
                 Step::AwaitTurn(bytes) => transfer.turn = self.await_turn(transfer, bytes)?,
@@ -115,15 +116,15 @@ impl Lane<'_> {
                     let Capture { record, rest_bytes, .. } = errand.freeze(Purpose::Move)?;
                     let last_part = errand.stream_record(record, rest_bytes, |part| {
                         transfer.luggage_bytes += part.len() as u64;
-                        self.send_part(errand, part)
+                        self.send_part(id, part)
                     })?;
                     transfer.frozen = Some((last_part, at, since));
                     reach(CrashPoint::Frozen);
                 }
-                Step::CopyInPause(pages) => self.copy(errand, &pages)?,
+                Step::CopyInPause(pages) => self.copy(id, errand, &pages)?,
                 Step::Release { present, missing } => self.release(transfer, present, missing)?,
                 Step::Postcopy(pages) => {
-                    self.copy(errand, &pages)?;
+                    self.copy(id, errand, &pages)?;
                     self.writer.flush()?;
                 }
                 Step::Done => break,
@@ -135,19 +136,19 @@ impl Lane<'_> {
     /// Waits, while the thread runs on, for a turn on this link and then on the destination's. It
     /// never holds one while it waits for the other, so no link stands idle for another's sake.
     fn await_turn(&mut self, transfer: &mut Transfer, bytes: u64) -> Result<Option<Turn>, Halt> {
-        let (thread, began) = (transfer.errand.key.thread, Instant::now());
+        let (id, began) = (transfer.id, Instant::now());
         while began.elapsed() < TURN_PATIENCE && !transfer.consider_parking() {
             let (kind, link) = ((self.tenant, Way::Out), self.node.link_bits_per_s());
             if let Some(turn) = self.node.turns.take(kind, bytes, link, Instant::now()) {
-                self.writer.send(&Shipment::AskTurn(thread, bytes))?;
+                self.writer.send(&Shipment::AskTurn(id, bytes))?;
                 self.writer.flush()?;
-                if self.hear_turn(thread)? {
+                if self.hear_turn(id)? {
                     return Ok(Some(turn));
                 }
             }
             std::thread::sleep(ASK_EVERY.mul_f64(rand::random_range(0.5..1.5)));
             self.catch_up()?;
-            if !self.offered.contains_key(&thread) {
+            if !self.offered.contains_key(&id) {
                 return Err(Halt::Thread);
             }
         }
@@ -163,7 +164,7 @@ impl Lane<'_> {
         let (record, frozen_at, since) = transfer.frozen.take().expect("a freeze comes first");
         let sent_bytes =
             transfer.source.sent_bytes() + transfer.luggage_bytes + record.len() as u64;
-        let errand = transfer.errand;
+        let (id, errand) = (transfer.id, transfer.errand);
         if transfer.is_parking {
             transfer.spill = self.spill(errand, &missing);
         }
@@ -183,7 +184,7 @@ impl Lane<'_> {
         })?;
         transfer.is_lending = is_lending;
         reach(CrashPoint::Released);
-        self.shared.released.lock().insert(errand.key.thread, errand.clone());
+        self.shared.released.lock().insert(id, errand.clone());
         let (largest_bytes, frozen_for) = (transfer.source.largest_bytes(), since.elapsed());
         let release = Release {
             record,
@@ -195,14 +196,14 @@ impl Lane<'_> {
             frozen_at,
             frozen_for,
         };
-        self.writer.send(&Shipment::Release(errand.key.thread, Box::new(release)))?;
+        self.writer.send(&Shipment::Release(id, Box::new(release)))?;
         self.writer.flush()?;
         reach(CrashPoint::ReleaseSent);
         Ok(())
     }
 
     /// Sends the thread's mail while it still runs, if it may have much.
-    fn send_luggage(&mut self, errand: &Errand) -> Result<u64, Halt> {
+    fn send_luggage(&mut self, id: OfferId, errand: &Errand) -> Result<u64, Halt> {
         if !errand.query(Session::needs_luggage)? {
             return Ok(0);
         }
@@ -210,33 +211,33 @@ impl Lane<'_> {
         errand.post(Session::thaw);
         let bytes = record.len() as u64 + rest_bytes;
         let last_part = errand.stream_record(record, rest_bytes, |part| {
-            self.send_part(errand, part)?;
+            self.send_part(id, part)?;
             self.catch_up()?;
-            if self.offered.contains_key(&errand.key.thread) { Ok(()) } else { Err(Halt::Thread) }
+            if self.offered.contains_key(&id) { Ok(()) } else { Err(Halt::Thread) }
         })?;
-        self.send_part(errand, last_part)?;
-        self.send_part(errand, Bytes::new())?;
+        self.send_part(id, last_part)?;
+        self.send_part(id, Bytes::new())?;
         Ok(bytes)
     }
 
-    fn send_part(&mut self, errand: &Errand, part: Bytes) -> Result<(), Halt> {
-        Ok(self.writer.send(&Shipment::Luggage(errand.key.thread, part))?)
+    fn send_part(&mut self, id: OfferId, part: Bytes) -> Result<(), Halt> {
+        Ok(self.writer.send(&Shipment::Luggage(id, part))?)
     }
 
-    fn copy(&mut self, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
+    fn copy(&mut self, id: OfferId, errand: &Errand, pages: &PageSet) -> Result<(), Halt> {
         for pages in pages.chunks(CHUNK_BYTES) {
             errand.read(&pages, &mut self.buffer)?;
-            self.send_buffer(errand.key.thread, pages)?;
+            self.send_buffer(id, pages)?;
         }
         Ok(())
     }
 
     /// The front of the buffer holds these pages.
-    pub(super) fn send_buffer(&mut self, thread: ThreadId, pages: PageSet) -> io::Result<()> {
+    pub(super) fn send_buffer(&mut self, id: OfferId, pages: PageSet) -> io::Result<()> {
         let bytes = pages.bytes();
         self.urge.backlog_bytes = self.urge.backlog_bytes.saturating_sub(bytes);
         self.writer.set_urge(self.urge);
-        self.writer.send(&Shipment::Pages(thread, pages))?;
+        self.writer.send(&Shipment::Pages(id, pages))?;
         self.writer.write_all(&self.buffer[..bytes as usize])?;
         self.sent_bytes.fetch_add(bytes, Relaxed);
         Ok(())
