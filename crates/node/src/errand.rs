@@ -294,13 +294,27 @@ impl Errand {
         })
     }
 
+    /// For a thread that is prepared, and has not landed.
     pub fn fill(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
+        self.access_own(pages, |memory| memory.fill(pages, bytes))
+    }
+
+    /// For a thread that has landed without these pages.
+    pub fn fill_missing(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
+        self.access_own(pages, |memory| memory.fill_missing(pages, bytes))
+    }
+
+    fn access_own(
+        &self,
+        pages: &PageSet,
+        access: impl FnOnce(&Memory) -> std::io::Result<()>,
+    ) -> Result<(), CalledOff> {
         self.access(|tracker, memory| {
             let own: PageSet = tracker.extents.iter().map(|extent| extent.range()).collect();
             if !pages.difference(&own).is_empty() {
                 return Err(std::io::Error::other("pages lie outside its extents"));
             }
-            memory.fill(pages, bytes)
+            access(memory)
         })
     }
 }

@@ -217,7 +217,7 @@ impl Destination {
             Some(lacking) => *lacking = lacking.saturating_sub(pages.bytes()),
             None => self.received.extend_from_slice(pages.runs()),
         }
-        self.lacking_bytes.is_some()
+        self.is_released()
     }
 
     /// Returns those of the pages `held` on the disk that the thread must load from there. On an error
@@ -235,6 +235,10 @@ impl Destination {
             0 => Ok(unsent),
             bytes => Err(Unaccounted { bytes }),
         }
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.lacking_bytes.is_some()
     }
 
     /// Whether the source has nothing more to send.

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Three hundred threads of under 1 MB each should run on a node of 256 MiB.
-Where the kernel hands out transparent huge pages, each takes 2 MiB that it is not charged for,
-so their worker passes the node's memory, and is often killed."""
+"""Three hundred threads of under 1 MB each run on a node of 256 MiB,
+even where the kernel hands out transparent huge pages."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 from huge_pages import as_if_always
 

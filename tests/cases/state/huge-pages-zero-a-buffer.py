@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A buffer should keep its contents through realloc, however recently its thread has moved.
-Where the kernel hands out transparent huge pages (the default on Debian and RHEL), a realloc just after a warm move or
-a restore puts the buffer on pages that are still to be loaded from the checkpoint, and the loader then zeroes it. The job succeeds."""
+"""A buffer keeps its contents through realloc, however recently its thread has moved,
+even where the kernel hands out transparent huge pages (the default on Debian and RHEL)."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 from huge_pages import as_if_always
 

@@ -93,7 +93,8 @@ impl Target {
             let run_bytes = rest.split_off(..(run.end - run.start) as usize).expect("it was read");
             for part in PageSet::from_iter([run.clone()]).intersection(&unloaded.pages).runs() {
                 let within = (part.start - run.start) as usize..(part.end - run.start) as usize;
-                let filled = memory.fill(&PageSet::from_iter([part.clone()]), &run_bytes[within]);
+                let filled =
+                    memory.fill_missing(&PageSet::from_iter([part.clone()]), &run_bytes[within]);
                 filled.map_err(|_| CalledOff)?;
             }
         }

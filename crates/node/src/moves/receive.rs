@@ -232,7 +232,10 @@ impl Lane<'_> {
     fn on_pages(&mut self, id: OfferId, pages: PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
         let Arriving { errand, pages: destination, .. } =
             self.arriving.get_mut(&id).ok_or(CalledOff)?;
-        errand.fill(&pages, bytes)?;
+        match destination.is_released() {
+            true => errand.fill_missing(&pages, bytes)?,
+            false => errand.fill(&pages, bytes)?,
+        }
         reach(Step::PagesFilled);
         if destination.on_pages(&pages) {
             let is_last = destination.is_complete();

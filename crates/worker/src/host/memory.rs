@@ -96,14 +96,28 @@ impl Memory {
         handles.pagemap.check_alive()
     }
 
-    /// Puts `bytes` at `pages` of a prepared thread, or at missing pages of a landed one. They do not
-    /// count as written.
-    pub fn fill(&self, pages: &PageSet, mut bytes: &[u8]) -> io::Result<()> {
+    /// Puts `bytes` at `pages` of a prepared thread, over whatever is there. They do not count as written.
+    pub fn fill(&self, pages: &PageSet, bytes: &[u8]) -> io::Result<()> {
+        self.put(pages, bytes, Handles::fill)
+    }
+
+    /// The same for missing pages of a thread that has landed. It fails rather than overwrite a page,
+    /// since the thread may have written it.
+    pub fn fill_missing(&self, pages: &PageSet, bytes: &[u8]) -> io::Result<()> {
+        self.put(pages, bytes, Handles::create)
+    }
+
+    fn put(
+        &self,
+        pages: &PageSet,
+        mut bytes: &[u8],
+        put_run: fn(&Handles, u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let handles = self.handles()?;
         check_shape(pages, bytes.len())?;
         pages.runs().iter().try_for_each(|run| {
-            handles
-                .fill(run.start, bytes.split_off(..run_bytes(run)).expect("the shape was checked"))
+            let bytes = bytes.split_off(..run_bytes(run)).expect("the shape was checked");
+            put_run(handles, run.start, bytes)
         })
     }
 
@@ -153,6 +167,19 @@ impl Handles {
             };
             at += done as u64;
             into = &mut into[done..];
+        }
+        Ok(())
+    }
+
+    fn create(&self, mut at: u64, mut bytes: &[u8]) -> io::Result<()> {
+        let tracker = self.tracker.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        while !bytes.is_empty() {
+            let done = tracker.create_pages(at, bytes);
+            if done == 0 {
+                return Err(io::Error::other(format!("the page at {at:#x} is not missing")));
+            }
+            at += done as u64;
+            bytes = &bytes[done..];
         }
         Ok(())
     }

@@ -92,6 +92,8 @@ impl Userfault {
                 Err(error) if error.kind() == io::ErrorKind::NotFound && len > PAGE_BYTES => {
                     len = (len / 2).next_multiple_of(PAGE_BYTES);
                 }
+                // Its page table was freed just then.
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && copy[4] as i64 <= 0 => {}
                 _ => return (copy[4] as i64).max(0) as usize,
             }
         }

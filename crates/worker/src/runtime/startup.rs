@@ -119,6 +119,8 @@ fn read_greeting(socket: &mut UnixStream) -> Result<Greeting> {
 fn tune_process() -> Result<()> {
     // A core file would put a tenant's memory on the node's disk.
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    // A huge page would bring memory that no thread is charged for, and fill free addresses.
+    rustix::thread::disable_transparent_huge_pages(true)?;
     // If the machine runs out of memory, a worker's death costs less than its node's. Where this
     // is not allowed, the kernel's own choice stands.
     let _ = std::fs::write("/proc/self/oom_score_adj", "500");

@@ -18,6 +18,8 @@ pub struct Missing {
     pages: Regions,
     /// Where the thread's written files had pages missing when it landed.
     files: Vec<Range<u64>>,
+    /// Free addresses that had pages missing then, because the thread had strayed onto them.
+    strays: Vec<Range<u64>>,
     /// Whether absent pages raise SIGBUS.
     is_faulting: bool,
 }
@@ -30,8 +32,8 @@ impl Space {
         let all: PageSet = self.layout.extents.iter().map(|extent| extent.range()).collect();
         let mapped = regions().map(|(range, _)| range).chain([stack.clone()]).collect();
         let image = self.layout.extents[0].base..self.image_base() + self.files.image.private_from;
-        let files =
-            all.difference(&mapped).difference(&self.layout.gaps.all().chain([image]).collect());
+        let free: PageSet = self.layout.gaps.all().collect();
+        let files = all.difference(&mapped).difference(&free.union(&PageSet::from_iter([image])));
         let zeros = readable.chain([stack]).collect::<PageSet>().union(&files).difference(present);
         for extent in self.layout.extents.clone() {
             self.backing.fault_on_absent(extent.range())?;
@@ -41,6 +43,7 @@ impl Space {
             self.missing.pages.insert(run.clone(), Access::PLAIN);
         }
         self.missing.files = files.runs().to_vec();
+        self.missing.strays = free.intersection(missing).runs().to_vec();
         self.missing.is_faulting = true;
         Ok(())
     }
@@ -74,13 +77,12 @@ impl Space {
 
     /// Some of the pages that the thread's written files lack, if they lack any.
     pub fn missing_in_files(&mut self) -> Option<Range<u64>> {
-        while let Some(range) = self.missing.files.last() {
-            if let missing @ Some(_) = self.missing_in(range.clone()) {
-                return missing;
-            }
-            self.missing.files.pop();
-        }
-        None
+        missing_in_any(&self.missing.pages, &mut self.missing.files)
+    }
+
+    /// Some of the missing pages that lie at free addresses, if any do.
+    pub fn missing_in_free(&mut self) -> Option<Range<u64>> {
+        missing_in_any(&self.missing.pages, &mut self.missing.strays)
     }
 
     /// The node has put these pages in place.
@@ -101,4 +103,15 @@ impl Space {
             [self.stack(), heap].into_iter().chain(others.iter().map(|extent| extent.range()));
         anonymous.try_for_each(|range| self.backing.stop_faulting(range))
     }
+}
+
+/// From the first missing byte of one of `ranges` to its end. Forgets those that it finds whole.
+fn missing_in_any(pages: &Regions, ranges: &mut Vec<Range<u64>>) -> Option<Range<u64>> {
+    while let Some(range) = ranges.last() {
+        if let Some((part, _)) = pages.within(range.clone()).next() {
+            return Some(part.start..range.end);
+        }
+        ranges.pop();
+    }
+    None
 }

@@ -38,6 +38,11 @@ impl Thread {
         self.space.missing_in_files().map_or(Ok(()), |wanted| Err(Stop::Missing(wanted)))
     }
 
+    /// Stops a call unless every page that the thread had left at a free address has arrived.
+    pub(super) fn require_free_addresses(&mut self) -> Outcome<()> {
+        self.space.missing_in_free().map_or(Ok(()), |wanted| Err(Stop::Missing(wanted)))
+    }
+
     pub fn deliver(&mut self, pages: &PageSet, is_frozen: bool, fx: &mut Effects) {
         if self.space.is_whole() {
             return;

@@ -13,6 +13,8 @@ const POINTEE_BYTES: u64 = libc::PATH_MAX as u64 + 1;
 
 impl Thread {
     pub(super) fn require_pages_for(&mut self, call: Sysno, args: Args) -> Outcome<()> {
+        // Many calls put something at free addresses, or give up an extent that has only those.
+        self.require_free_addresses()?;
         let [a, b, c, d, ..] = args;
         // Mappings change by whole pages.
         let pages_of = |len: u64| len.saturating_add(PAGE_BYTES - 1) & !(PAGE_BYTES - 1);
