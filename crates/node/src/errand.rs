@@ -222,6 +222,10 @@ impl Errand {
         parking_lot::MutexGuard::unlock_fair(tracker);
         result.map_err(|error| {
             tracing::warn!("cannot reach the memory of thread {}: {error}", self.key);
+            // A page is destroyed, so this copy can never be saved or moved. It is restored instead.
+            if error.kind() == std::io::ErrorKind::InvalidData {
+                self.post(Session::lose);
+            }
             CalledOff
         })
     }

@@ -1,7 +1,9 @@
 //! Finds out what this processor and this kernel can do.
 
 use crate::kernel::tracker::Tracker;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 use std::arch::x86_64::{__cpuid, __cpuid_count};
+use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use tidewater_model::Cpu;
 
@@ -31,7 +33,11 @@ pub fn probe() -> Features {
             dirty_tracking: tracks,
             post_copy: tracks,
             landlock: has_landlock(),
-            missing: missing(),
+            missing: missing().or_else(|| {
+                hides_protected_pages().then_some(
+                    "a /proc/PID/mem that reads protected pages; boot with proc_mem.force_override=always",
+                )
+            }),
         }
     })
 }
@@ -49,6 +55,19 @@ pub(crate) fn missing() -> Option<&'static str> {
     } else {
         None
     }
+}
+
+/// On such a kernel, a thread that has protected a page could be neither saved nor moved.
+fn hides_protected_pages() -> bool {
+    let Ok(memory) = std::fs::File::open("/proc/self/mem") else { return false };
+    // SAFETY: replaces nothing.
+    let page =
+        unsafe { mmap_anonymous(std::ptr::null_mut(), 1, ProtFlags::empty(), MapFlags::PRIVATE) };
+    let Ok(page) = page else { return false };
+    let read = memory.read_at(&mut [0], page as u64);
+    // SAFETY: it was mapped just now, and nothing refers to it.
+    let _ = unsafe { munmap(page, 1) };
+    read.is_err_and(|error| error.raw_os_error() == Some(libc::EIO))
 }
 
 fn has_landlock() -> bool {

@@ -76,7 +76,7 @@ impl Memory {
     }
 
     /// Copies `pages`, in order, into `bytes`. The thread may be running: a page that it has
-    /// given up reads as zeros.
+    /// given up reads as zeros. One that it has, and that cannot be read, gives `InvalidData`.
     pub fn read(&self, pages: &PageSet, mut bytes: &mut [u8]) -> io::Result<()> {
         const MOST_RUNS: usize = libc::UIO_MAXIOV as usize;
         let handles = self.handles()?;
@@ -154,18 +154,29 @@ impl Memory {
 impl Handles {
     /// Reads through any protection.
     fn read_forcibly(&self, mut at: u64, mut into: &mut [u8]) -> io::Result<()> {
+        /// A running thread may touch a page anew between a read that fails and the look at it.
+        const TRIES: u32 = 100;
+        let mut failures = 0;
         while !into.is_empty() {
             let done = match self.mem.read_at(into, at) {
                 Ok(0) => return Err(io::Error::other("the worker has died")),
                 Ok(done) => done,
                 Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                    if self.pagemap.has_page(at)? {
+                        failures += 1;
+                        if failures < TRIES {
+                            continue;
+                        }
+                        let reason = format!("the page at {at:#x} cannot be read");
+                        return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+                    }
                     let unmapped = PAGE.min(into.len());
                     into[..unmapped].fill(0);
                     unmapped
                 }
                 Err(error) => return Err(error),
             };
-            at += done as u64;
+            (at, failures) = (at + done as u64, 0);
             into = &mut into[done..];
         }
         Ok(())

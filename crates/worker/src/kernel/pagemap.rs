@@ -16,6 +16,9 @@ const PRESENT: u64 = 1 << 3;
 const SWAPPED: u64 = 1 << 4;
 const ZERO_PAGE: u64 = 1 << 5;
 
+/// In one of the file's own entries.
+const PRESENT_OR_SWAPPED: u64 = 3 << 62;
+
 /// The kernel's `pm_scan_arg`.
 #[repr(C)]
 #[derive(Default)]
@@ -88,7 +91,6 @@ impl Pagemap {
     /// Reports each private page in `range`, slowly, on any kernel.
     pub fn walk(&self, range: Range<u64>, mut found: impl FnMut(Range<u64>)) -> io::Result<()> {
         const BATCH_PAGES: u64 = 8192;
-        const PRESENT_OR_SWAPPED: u64 = 3 << 62;
         const FILE_BACKED: u64 = 1 << 61;
         let mut entries = vec![0; BATCH_PAGES as usize * 8];
         for start in range.clone().step_by((BATCH_PAGES * PAGE_BYTES) as usize) {
@@ -103,6 +105,13 @@ impl Pagemap {
             }
         }
         Ok(())
+    }
+
+    /// Whether there is a page at `address`. One that a memory or swap error has destroyed counts.
+    pub fn has_page(&self, address: u64) -> io::Result<bool> {
+        let mut entry = [0; 8];
+        self.0.read_exact_at(&mut entry, address / PAGE_BYTES * 8)?;
+        Ok(u64::from_ne_bytes(entry) & PRESENT_OR_SWAPPED != 0)
     }
 
     /// Fails once the process has begun to lose its memory. A scan would just find nothing.
