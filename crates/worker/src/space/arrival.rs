@@ -2,7 +2,8 @@
 //!
 //! While any is missing, the thread's extents are in a mode where touching an absent page raises
 //! SIGBUS, and the node's `fill` makes a page appear all at once. Pages that are absent because they
-//! are zeros get the kernel's zero page, so only a missing one can fault.
+//! are zeros get the kernel's zero page, so only a missing one can fault. Regions that are not charged may
+//! be vast, so they and free addresses get it only where they are touched.
 //!
 //! Invariant: a missing page is not read, written, discarded or unmapped. So the node can fill it at
 //! any moment.
@@ -28,7 +29,7 @@ impl Space {
     /// Called on extents that are still plain, and that hold nothing outside `present`.
     pub(super) fn expect(&mut self, present: &PageSet, missing: &PageSet) -> io::Result<()> {
         let (regions, stack) = (|| self.layout.regions.within(0..u64::MAX), self.stack());
-        let readable = regions().filter(|part| part.1.protection != 0).map(|(range, _)| range);
+        let readable = regions().filter(|part| part.1.has_pages()).map(|(range, _)| range);
         let all: PageSet = self.layout.extents.iter().map(|extent| extent.range()).collect();
         let mapped = regions().map(|(range, _)| range).chain([stack.clone()]).collect();
         let image = self.layout.extents[0].base..self.image_base() + self.files.image.private_from;
@@ -49,7 +50,7 @@ impl Space {
     }
 
     /// Keeps absent pages in `range`, which is about to be usable, from being taken for missing ones.
-    pub(super) fn make_zeros(&mut self, range: Range<u64>) -> io::Result<()> {
+    pub(super) fn make_zeros(&self, range: Range<u64>) -> io::Result<()> {
         if !self.missing.is_faulting {
             return Ok(());
         }
@@ -58,11 +59,22 @@ impl Space {
         zeros.runs().iter().try_for_each(|run| self.backing.create_zeros(run.clone()))
     }
 
+    /// Lets the worker read whatever parts of `range` are not charged.
+    pub(super) fn make_uncharged_zeros(&self, range: Range<u64>) -> io::Result<()> {
+        if !self.missing.is_faulting {
+            return Ok(());
+        }
+        let mut uncharged = self.layout.regions.within(range).filter(|part| !part.1.charged);
+        uncharged.try_for_each(|(part, _)| self.make_zeros(part))
+    }
+
     /// The thread has touched an absent page that is not missing. Says whether it may try again, as it
-    /// may at a free address, which would not have faulted had the thread been whole.
+    /// may at a free or uncharged address, which would not have faulted had the thread been whole.
     pub fn excuse_stray(&mut self, address: u64) -> bool {
         let page = address..address.saturating_add(1);
-        self.missing.is_faulting && self.layout.is_free(&page) && self.make_zeros(page).is_ok()
+        let is_uncharged = self.layout.access(page.clone()).is_some_and(|access| !access.charged);
+        let has_no_page = is_uncharged || self.layout.is_free(&page);
+        self.missing.is_faulting && has_no_page && self.make_zeros(page).is_ok()
     }
 
     pub fn is_whole(&self) -> bool {

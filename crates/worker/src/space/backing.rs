@@ -87,7 +87,7 @@ impl Backing {
     }
 
     /// Puts the kernel's page of zeros wherever `range` has no page.
-    pub fn create_zeros(&mut self, range: Range<u64>) -> io::Result<()> {
+    pub fn create_zeros(&self, range: Range<u64>) -> io::Result<()> {
         self.own(&range);
         self.tracker.ok_or(io::ErrorKind::Unsupported)?.faults.create_zeros(range)
     }

@@ -96,10 +96,14 @@ impl Space {
         let allowed = fixed == len
             || fixed + self.layout.mapped_bytes(range.clone(), |a| a.protection & need != 0) == len
             || need == libc::PROT_READ && self.files.inputs.hold(&range);
-        match self.missing_in(range) {
+        match self.missing_in(range.clone()) {
             _ if !allowed => Err(BadAddress::Forbidden),
             Some(wanted) => Err(BadAddress::Missing(wanted)),
-            None => Ok(()),
+            None => {
+                self.make_uncharged_zeros(range)
+                    .expect("the worker is out of memory for page tables");
+                Ok(())
+            }
         }
     }
 }

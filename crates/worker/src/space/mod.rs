@@ -209,7 +209,7 @@ impl Space {
         let parts = self.layout.regions.within(range).filter(|(_, access)| !access.lasting);
         for (part, access) in Vec::from_iter(parts) {
             self.backing.discard(part.clone())?;
-            if access.protection != 0 {
+            if access.has_pages() {
                 self.make_zeros(part)?;
             }
         }
@@ -231,7 +231,7 @@ impl Space {
         if access.protection != was.protection {
             self.backing.protect(range.clone(), access.protection)?;
         }
-        if access.protection != 0 {
+        if access.has_pages() {
             self.make_zeros(range.clone())?;
         }
         self.layout.used_bytes += u64::from(access.charged) * (range.end - range.start);

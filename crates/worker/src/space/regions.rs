@@ -35,6 +35,11 @@ impl Access {
         }
     }
 
+    /// Whether the thread can reach pages here, and pays for them.
+    pub fn has_pages(self) -> bool {
+        self.charged && self.protection != 0
+    }
+
     /// Whether the kernel's mapping can be left as extents are made.
     pub fn is_plain(self) -> bool {
         self.protection == Self::PLAIN.protection
