@@ -20,7 +20,7 @@ const POKE_EVERY: Duration = Duration::from_millis(50);
 
 pub async fn check(leader: &Leader, catalog: &Catalog) -> Result<Health> {
     let (survey, members, silent) =
-        tokio::join!(survey_stores(leader), catalog.members(PATIENCE), silent_nodes(leader));
+        tokio::join!(survey_stores(leader), catalog.members(PATIENCE), silent_nodes(leader, None));
     let survey = survey?;
     let judge = |state: &mut State| (state.thread_health(&silent), state.store_health(&survey));
     let (threads, (output, uploads)) = leader.decide(judge).await?;
@@ -37,9 +37,10 @@ pub async fn survey_stores(leader: &Leader) -> Result<Survey> {
     Ok(survey)
 }
 
-async fn silent_nodes(leader: &Leader) -> BTreeSet<NodeId> {
+/// Asks one node, or all, for a fresh report. Returns those that give none.
+pub async fn silent_nodes(leader: &Leader, only: Option<NodeId>) -> BTreeSet<NodeId> {
     let deadline = Instant::now() + PATIENCE;
-    let mut roll_call = leader.decide_at_once(|state| state.begin_roll_call());
+    let mut roll_call = leader.decide_at_once(|state| state.begin_roll_call(only));
     loop {
         leader.decide_at_once(|state| state.continue_roll_call(&mut roll_call));
         if roll_call.is_empty() || Instant::now() >= deadline {

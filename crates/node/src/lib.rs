@@ -89,6 +89,7 @@ struct Node {
     /// Whether departing threads may be put on the disk to make room.
     parks: bool,
     turns: moves::Turns,
+    lanes: moves::OpenLanes,
     loader: lazy::Loader,
     single_machine: bool,
     /// Whether a thread can run here before all its pages have come.
@@ -156,6 +157,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         dir: args.dir.clone(),
         parks: !args.no_parking,
         turns: Default::default(),
+        lanes: Default::default(),
         single_machine: args.single_machine,
         post_copy: features.post_copy,
         controllers: Controllers::new(endpoint.clone(), args.controllers, affiliation),

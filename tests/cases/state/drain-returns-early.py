@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""`tidewater drain NODE` should return only when the node can be stopped with no thread restarted.
-It returns as soon as a large thread has been released, while the node still has the only copy of the pages that follow.
-Stopping the node then throws the thread back to its last checkpoint."""
+"""`tidewater drain NODE` returns only when the node can be stopped with no thread restarted.
+A large thread is released before its pages have crossed, and until then the node has the only copy of them."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("hot.c"))
@@ -16,10 +14,9 @@ with cluster:
     began = time.time()
     status, out, err = cluster.call("drain", source, limit=90)
     if status != 0:
-        cannot_tell(f"the drain failed: {err}")
-    print(f"the drain returned after {time.time() - began:.1f} s, and `health` exits {cluster.call('health')[0]}")
-    time.sleep(float(os.environ.get("LINGER", 0)))  # LINGER=20 is the control.
+        verdict(False, f"the drain failed: {err}")
     cluster.running[source].terminate()
+    print(f"the drain returned after {time.time() - began:.1f} s")
     time.sleep(8)
     restored = sum(node["counters"]["threads_restored"] for node in cluster.listing("nodes"))
     verdict(restored == 0, f"{restored} threads were restarted when the drained node was stopped")

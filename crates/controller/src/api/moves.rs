@@ -1,9 +1,11 @@
-//! Moves asked for by hand, and drains. Both are done when the directory says so, and not before.
+//! Moves asked for by hand, and drains. Neither is done before the directory says so, and a drain
+//! also waits for the pages that follow its threads.
 
 use super::limits::Turn;
 use super::{Admin, Caller, Patience};
 use crate::clock;
 use crate::error::{Error, Result};
+use crate::health::silent_nodes;
 use crate::state::PendingMove;
 use axum::Json;
 use axum::extract::{Path, Query};
@@ -85,7 +87,14 @@ pub async fn drain(
     let deadline = patience.deadline();
     leader.decide(|state| state.set_draining(&name, true)).await??;
     loop {
-        let progress = leader.decide(|state| state.drain_progress(&name)).await??;
+        let mut progress = leader.decide(|state| state.drain_progress(&name)).await??;
+        if progress.threads_left == 0 {
+            // Only a report made since the last thread left can show that all its pages have too.
+            let node = leader.decide(|state| state.node_id(&name)).await??;
+            let silent = silent_nodes(&leader, Some(node)).await;
+            progress = leader.decide(|state| state.drain_progress(&name)).await??;
+            progress.threads_left = progress.threads_left.max(silent.len() as u64);
+        }
         if progress.threads_left == 0 || progress.stuck.is_some() || Instant::now() >= deadline {
             return Ok(Json(progress));
         }

@@ -1,6 +1,6 @@
 //! Judges what could be lost with one more machine, and what is lost already.
 
-use super::State;
+use super::{Node, State};
 use crate::store::{Item, Standing, Survey};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::NodeId;
@@ -18,8 +18,10 @@ pub(super) const OUTPUT_LOST: &str =
 pub type RollCall = BTreeMap<NodeId, u64>;
 
 impl State {
-    pub fn begin_roll_call(&self) -> RollCall {
-        self.sessions.values().map(|id| (*id, self.nodes[id].reports)).collect()
+    /// Of one node, or of all. One that has no session is not asked.
+    pub fn begin_roll_call(&self, only: Option<NodeId>) -> RollCall {
+        let asked = self.sessions.values().filter(|id| only.is_none_or(|only| only == **id));
+        asked.map(|id| (*id, self.nodes[id].reports)).collect()
     }
 
     /// Strikes off the nodes that have answered, and pokes the rest. It takes two reports, because
@@ -53,6 +55,14 @@ impl State {
         if !silent.is_empty() {
             let names = name_some(silent.iter().map(|&id| self.name_of(id)));
             part.risks.push(format!("these nodes hold a lease, and do not answer: {names}"));
+        }
+        let is_sending = |node: &&Node| node.member.draining && node.report.outgoing_lanes > 0;
+        let sending = self.nodes.values().filter(is_sending).map(|node| &node.member.spec.name);
+        let sending = Vec::from_iter(sending);
+        if !sending.is_empty() {
+            let names = name_some(sending.into_iter());
+            part.risks
+                .push(format!("these draining nodes are still sending threads' pages: {names}"));
         }
         if part.at_risk > 0 {
             part.risks.push(format!(

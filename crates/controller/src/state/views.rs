@@ -95,9 +95,9 @@ impl State {
 
     pub fn drain_progress(&self, name: &str) -> Result<Drained> {
         let node = self.node_named(name)?;
-        let threads_left = self.living_on(node);
+        let living = self.living_on(node);
         let others = || self.nodes.values().filter(|other| other.is_usable());
-        let stuck = if threads_left == 0 {
+        let stuck = if living == 0 {
             None
         } else if !node.member.draining {
             Some(format!("node {name} has been undrained"))
@@ -114,7 +114,8 @@ impl State {
         } else {
             None
         };
-        Ok(Drained { threads_left, stuck })
+        // Each lane that is open may owe pages to a thread that has left.
+        Ok(Drained { threads_left: living.max(node.report.outgoing_lanes), stuck })
     }
 
     pub fn shares(&self, scope: Scope) -> Vec<ShareInfo> {
@@ -204,7 +205,7 @@ impl State {
         let state = match (node.member.session, node.member.draining) {
             (None, _) => NodeState::Down,
             (_, false) => NodeState::Up,
-            (_, true) if threads > 0 => NodeState::Draining,
+            (_, true) if threads > 0 || node.report.outgoing_lanes > 0 => NodeState::Draining,
             (_, true) => NodeState::Drained,
         };
         (state, threads)

@@ -235,7 +235,9 @@ impl Session {
         let lane = Lane { signals: signals.clone(), sent_bytes: sent_bytes.clone() };
         self.moves.outgoing.lanes.insert(id, lane);
         let (node, handle) = (self.node.clone(), self.handle.clone());
+        let counted = node.lanes.count_outgoing();
         tokio::task::spawn_blocking(move || {
+            let _counted = counted;
             if let Err(error) = node
                 .endpoint
                 .open(&address, flow)

@@ -13,6 +13,7 @@ mod arrival;
 mod departure;
 mod dispatch;
 mod method;
+mod open_lanes;
 mod parking;
 mod receive;
 mod send;
@@ -21,6 +22,7 @@ mod turns;
 
 pub use arrival::Landing;
 pub use method::Method;
+pub use open_lanes::OpenLanes;
 pub use receive::receive;
 pub use turns::Turns;
 
