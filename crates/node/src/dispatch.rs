@@ -112,10 +112,12 @@ fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
     }
 }
 
-fn on_stream(node: &Node, stream: BulkStream) -> io::Result<()> {
+fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
     let (writer, mut reader) = stream.split();
     match reader.recv()? {
-        Opening::Move { job, from, to } => moves::receive(node, *job, from, to, writer, reader),
+        Opening::Move { job, from, to } => {
+            moves::receive(node.clone(), *job, from, to, writer, reader)
+        }
         Opening::Save { holder, tenant, keys } => {
             let bytes = holder::take_saves(node, holder, &keys, writer, reader)?;
             post(node, move |session| session.cpu.spending.count(tenant, Work::Checkpoint, bytes));

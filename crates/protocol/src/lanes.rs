@@ -12,6 +12,13 @@ const USUAL_LANES: usize = 4;
 const SLOW_LINK_BITS_PER_S: u64 = 1_000_000_000;
 pub const MAX_LANES: usize = 8;
 
+/// A node's batches share this many lanes, and the rest wait for one. A destination that is slow can
+/// keep only a part of them.
+pub const MOST_OUTGOING: usize = 48;
+pub const MOST_TO_ONE_NODE: usize = 16;
+/// A destination turns away any more than this. Their threads stay, and are sent again later.
+pub const MOST_INCOMING: usize = 64;
+
 const WINDOW_THREADS: usize = 64;
 const WINDOW_BYTES: u64 = 32 << 20;
 /// A warm thread's *bulk* is this much less than its size, since most of it comes from a disk.

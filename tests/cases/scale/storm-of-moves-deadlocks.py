@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Two nodes with 540 one-thread jobs, which share one input, are drained onto a new node. The drain should finish, and another tenant should go on taking checkpoints.
-Instead 512 move streams take all of the new node's kernel threads for blocking work and wait for the input, which needs one of those threads to be written.
-Nothing ever moves, and every checkpoint that needs that node hangs. It uses about 4,300 process ids while the bug shows.
+"""Two nodes with 540 one-thread jobs, which share one input, are drained onto a new node. The drain finishes, and another tenant goes on taking checkpoints.
+The moves all wait for the input, and must not take the kernel threads that it needs in order to be written.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 from concurrent.futures import ThreadPoolExecutor

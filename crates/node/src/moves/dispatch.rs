@@ -1,5 +1,6 @@
 //! Drives the [`Dispatcher`]: tells it of orders and of the threads, and opens the lanes that it asks for.
 
+use super::lane_thread;
 use super::send::{self, Signal};
 use crate::session::Session;
 use crate::streams::Opening;
@@ -44,6 +45,10 @@ impl Drop for Lane {
 }
 
 impl Outgoing {
+    fn close_lanes(&mut self, batch: BatchId) {
+        self.lanes.retain(|lane, _| lane.batch != batch);
+    }
+
     fn count_sent_bytes(&mut self) {
         for (id, lane) in &self.lanes {
             self.dispatcher.on_sent(id.batch, lane.sent_bytes.swap(0, Relaxed));
@@ -167,8 +172,9 @@ impl Session {
                     let signals = &self.moves.outgoing.lanes[&lane].signals;
                     let _ = signals.send(Signal::Cargo(cargo, backlog_bytes));
                 }
+                Action::Idle { batch } => self.moves.outgoing.close_lanes(batch),
                 Action::Finish { batch, refusal } => {
-                    self.moves.outgoing.lanes.retain(|lane, _| lane.batch != batch);
+                    self.moves.outgoing.close_lanes(batch);
                     match self.moves.outgoing.users.remove(&batch) {
                         Some(user) => user.reply(&Reply::Moved(refusal.map_or(Ok(()), Err))),
                         None => self.urge_heartbeat.notify_one(),
@@ -236,16 +242,19 @@ impl Session {
         self.moves.outgoing.lanes.insert(id, lane);
         let (node, handle) = (self.node.clone(), self.handle.clone());
         let counted = node.lanes.count_outgoing();
-        tokio::task::spawn_blocking(move || {
-            let _counted = counted;
-            if let Err(error) = node
-                .endpoint
-                .open(&address, flow)
-                .and_then(|stream| send::run(stream, &node, &opening, &sent_bytes, signals, inbox))
-            {
-                tracing::info!("moves to {address} broke off: {error}");
-                handle.post(move |session| session.halt_batch(id.batch));
-            }
-        });
+        let started =
+            lane_thread().spawn(move || {
+                let _counted = counted;
+                if let Err(error) = node.endpoint.open(&address, flow).and_then(|stream| {
+                    send::run(stream, &node, &opening, &sent_bytes, signals, inbox)
+                }) {
+                    tracing::info!("moves to {address} broke off: {error}");
+                    handle.post(move |session| session.halt_batch(id.batch));
+                }
+            });
+        if let Err(error) = started {
+            tracing::warn!("cannot start a kernel thread for moves: {error}");
+            self.handle.post(move |session| session.halt_batch(id.batch));
+        }
     }
 }

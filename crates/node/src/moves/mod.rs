@@ -38,6 +38,12 @@ const LULL: Duration = Duration::from_millis(500);
 /// Past this, a run of moves holds up no more checkpoints.
 const RIGHT_OF_WAY: Duration = Duration::from_secs(15);
 
+/// A lane may wait long for other work, such as the writing of a job's files. So it has kernel threads
+/// of its own, and takes none from the pool that does that work.
+fn lane_thread() -> std::thread::Builder {
+    std::thread::Builder::new().name("lane".into())
+}
+
 #[derive(Default)]
 pub struct State {
     outgoing: dispatch::Outgoing,

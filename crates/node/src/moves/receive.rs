@@ -4,6 +4,7 @@
 //! memory or on this disk, or is declined or given up to the directory. That is what lets a source that has released be sure.
 
 use super::arrival::Released;
+use super::lane_thread;
 use super::turns::{Turn, Way};
 use crate::cpu::Prompt;
 use crate::errand::{CHUNK_BYTES, CalledOff, Errand, Waiting};
@@ -61,7 +62,29 @@ struct Lane<'a> {
     arriving: HashMap<OfferId, Arriving>,
 }
 
+/// Serves the lane on kernel threads of its own, or turns it away.
 pub fn receive(
+    node: Arc<Node>,
+    job: Job,
+    from: NodeId,
+    to: Seat,
+    writer: BulkWriter,
+    reader: BulkReader,
+) -> io::Result<()> {
+    let counted = node
+        .lanes
+        .count_incoming()
+        .ok_or_else(|| io::Error::other("too many moves are arriving"))?;
+    let started = lane_thread().spawn(move || {
+        let _counted = counted;
+        if let Err(error) = run(&node, job, from, to, writer, reader) {
+            tracing::debug!("moves from {from} broke off: {error}");
+        }
+    });
+    started.map(drop)
+}
+
+fn run(
     node: &Node,
     job: Job,
     from: NodeId,
@@ -83,15 +106,18 @@ pub fn receive(
         receipts: receipts.clone(),
         arriving: HashMap::new(),
     };
+    let abort = reader.abort_handle();
     std::thread::scope(|scope| {
-        scope.spawn(|| answer(writer, to_send));
+        lane_thread().spawn_scoped(scope, || answer(writer, to_send))?;
         let result = std::thread::scope(|scope| {
             let ((to_prepare, admitted), (to_open, prepared)) = (mpsc::channel(), mpsc::channel());
-            scope.spawn(|| prepare_each(node, admitted, to_open, &receipts));
-            scope.spawn(|| open_each(node, prepared, &receipts));
-            let result = lane.serve(&mut reader, to_prepare);
+            let preparing = lane_thread()
+                .spawn_scoped(scope, || prepare_each(node, admitted, to_open, &receipts));
+            let opening =
+                lane_thread().spawn_scoped(scope, || open_each(node, prepared, &receipts));
+            let result = preparing.and(opening).and_then(|_| lane.serve(&mut reader, to_prepare));
             lane.arriving.drain().for_each(|(_, it)| it.errand.post(Session::lose));
-            result.inspect_err(|_| reader.abort_handle().abort())
+            result.inspect_err(|_| abort.abort())
         });
         receipts.send(Receipt::End);
         result

@@ -4,6 +4,7 @@
 //!
 //! Invariant: every frame names its offer, and one about an offer that has been withdrawn changes nothing.
 
+use super::lane_thread;
 use super::parking::{Parked, should_park};
 use crate::Node;
 use crate::cpu::Prompt;
@@ -131,7 +132,9 @@ pub fn run(
         shared: &shared,
     };
     std::thread::scope(|scope| {
-        let listener = scope.spawn(|| listen(reader, to.node, &shared, signals));
+        let listener =
+            lane_thread().spawn_scoped(scope, || listen(reader, to.node, &shared, signals));
+        let listener = listener.inspect_err(|_| abort.abort())?;
         let result = lane.serve().inspect_err(|_| abort.abort());
         listener.join().expect("listening does not panic");
         result.and_then(|()| lane.writer.finish())

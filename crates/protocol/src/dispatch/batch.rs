@@ -32,6 +32,19 @@ impl Batch {
         self.waiting.keys().chain(self.windows.iter().flat_map(BTreeMap::keys)).copied()
     }
 
+    pub fn lanes(&self) -> usize {
+        self.windows.len()
+    }
+
+    pub fn has_thread_in_lane(&self) -> bool {
+        self.windows.iter().any(|window| !window.is_empty())
+    }
+
+    /// None of them may have a thread.
+    pub fn close_lanes(&mut self) {
+        self.windows.clear();
+    }
+
     pub fn push(&mut self, thread: ThreadId, bulk_bytes: u64) {
         self.waiting.insert(thread, bulk_bytes);
         self.waiting_bytes += bulk_bytes;

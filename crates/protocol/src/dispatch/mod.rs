@@ -6,7 +6,8 @@
 //! and asks again. A destination that is slow loses its threads to the others, by [`stealing`].
 //!
 //! Invariants: a thread is in at most one batch, and in at most one lane of it. An order is done only
-//! when every thread that it took has left or stayed, wherever it was sent.
+//! when every thread that it took has left or stayed, wherever it was sent. The lanes are bounded
+//! however many batches there are, and the oldest batch that waits for one gets the next.
 
 mod batch;
 mod progress;
@@ -29,6 +30,10 @@ pub struct Dispatcher {
     /// Batches that may be able to take on another thread, or may have finished.
     dirty: BTreeSet<BatchId>,
     batches_made: u64,
+    /// How many lanes are open to each node that has any.
+    lanes: BTreeMap<NodeId, usize>,
+    /// Batches that might use another lane, if one were closed.
+    short_of_lanes: BTreeSet<BatchId>,
     /// Each order in the planner's last advice, and whether it is done.
     orders: BTreeMap<u64, bool>,
     progress: BTreeMap<JobId, Progress>,
@@ -76,6 +81,8 @@ pub enum Action {
     /// Begin the thread's move, and open the lane if it is new. The lane then has about
     /// `backlog_bytes` left to send. [`Dispatcher::remove`] must follow, however the move ends.
     Send { key: ThreadKey, to: Seat, lane: LaneId, backlog_bytes: u64 },
+    /// Close the batch's lanes, so that others can be opened. All its threads are busy for now.
+    Idle { batch: BatchId },
     /// Close the batch's lanes. `refusal` is why a thread stayed, if trying again would not help.
     Finish { batch: BatchId, refusal: Option<String> },
 }
@@ -176,18 +183,25 @@ impl Dispatcher {
         readiness: impl Fn(ThreadKey) -> Readiness,
     ) -> Option<Action> {
         while let Some(&id) = self.dirty.first() {
-            let most_lanes = lanes_for(self.batches.len());
+            let most_lanes = self.allow_lanes(id, lanes_for(self.batches.len()));
             let batch = self.batches.get_mut(&id).expect("a batch is dirty only while it lasts");
             let Some((thread, index)) = batch.next(most_lanes) else {
                 self.dirty.remove(&id);
                 if batch.is_empty() {
                     return Some(self.finish(id));
                 }
+                if batch.lanes() > 0 && !batch.has_thread_in_lane() {
+                    self.close_lanes(id);
+                    return Some(Action::Idle { batch: id });
+                }
                 continue;
             };
             let (key, to) = (ThreadKey { job: batch.route.job, thread }, batch.route.to);
             match readiness(key) {
                 Readiness::Ready => {
+                    if index == batch.lanes() {
+                        *self.lanes.entry(to.node).or_default() += 1;
+                    }
                     let backlog_bytes = batch.begin(thread, index, most_lanes);
                     let lane = LaneId { batch: id, index };
                     return Some(Action::Send { key, to, lane, backlog_bytes });
@@ -199,7 +213,31 @@ impl Dispatcher {
         None
     }
 
+    /// How many of the lanes that it wants the batch may have now.
+    fn allow_lanes(&mut self, id: BatchId, wanted: usize) -> usize {
+        let batch = &self.batches[&id];
+        let to_its_node = self.lanes.get(&batch.route.to.node).copied().unwrap_or(0);
+        let in_all: usize = self.lanes.values().sum();
+        let spare = (lanes::MOST_TO_ONE_NODE - to_its_node).min(lanes::MOST_OUTGOING - in_all);
+        if batch.lanes() + spare < wanted {
+            self.short_of_lanes.insert(id);
+        }
+        wanted.min(batch.lanes() + spare)
+    }
+
+    fn close_lanes(&mut self, id: BatchId) {
+        let batch = self.batches.get_mut(&id).expect("the caller has it");
+        self.short_of_lanes.remove(&id);
+        if batch.lanes() > 0 {
+            self.lanes.entry(batch.route.to.node).and_modify(|open| *open -= batch.lanes());
+            self.lanes.retain(|_, open| *open > 0);
+            batch.close_lanes();
+            self.dirty.append(&mut self.short_of_lanes);
+        }
+    }
+
     fn finish(&mut self, id: BatchId) -> Action {
+        self.close_lanes(id);
         let Batch { route, refusal, .. } = self.batches.remove(&id).expect("the caller has it");
         let planned = || self.batches.values().map(|it| it.route).filter(|it| it.order.is_some());
         if !planned().any(|other| other.job == route.job) {

@@ -146,3 +146,54 @@ fn a_busy_thread_is_passed_over_and_goes_first_once_it_is_free() {
     dispatcher.wake(first);
     assert!(is_of(dispatcher.poll(|_| 1, |_| Readiness::Ready), first));
 }
+
+/// Each of so many jobs has one thread, which is to go to the node that `to` gives.
+fn storm(jobs: u64, to: impl Fn(u64) -> u32) -> Dispatcher {
+    let mut dispatcher = Dispatcher::default();
+    for job in 0..jobs {
+        let to = Seat { node: NodeId(to(job)), session: Default::default() };
+        let migrant = Migrant { thread: ThreadId(0), bytes: MB, warm: Vec::new(), is_bound: false };
+        dispatcher.add(Route { job: JobId(job), to, order: Some(job) }, &[migrant]);
+    }
+    dispatcher
+}
+
+/// Those that begin to move now. Only each job's first thread is free to.
+fn begun(dispatcher: &mut Dispatcher) -> Vec<ThreadKey> {
+    let readiness =
+        |key: ThreadKey| if key.thread.0 == 0 { Readiness::Ready } else { Readiness::Busy };
+    let actions = std::iter::from_fn(|| dispatcher.poll(|_| 1, readiness));
+    actions
+        .filter_map(|it| if let Action::Send { key, .. } = it { Some(key) } else { None })
+        .collect()
+}
+
+#[test]
+fn a_storm_of_orders_opens_few_lanes_at_a_time_and_all_are_carried_out() {
+    for (nodes, most) in [(1, lanes::MOST_TO_ONE_NODE), (100, lanes::MOST_OUTGOING)] {
+        let mut dispatcher = storm(500, |job| job as u32 % nodes);
+        let mut moving = begun(&mut dispatcher);
+        while let Some(key) = moving.pop() {
+            assert!(moving.len() < most);
+            dispatcher.remove(key);
+            moving.extend(begun(&mut dispatcher));
+        }
+        assert_eq!(dispatcher.orders_done().len(), 500);
+    }
+}
+
+#[test]
+fn a_destination_that_takes_nothing_leaves_lanes_for_the_others() {
+    let mut dispatcher = storm(500, |job| u32::from(job == 499));
+    assert!(begun(&mut dispatcher).iter().any(|key| key.job == JobId(499)));
+}
+
+#[test]
+fn a_batch_whose_threads_are_all_busy_gives_up_its_lane() {
+    let mut dispatcher = storm(lanes::MOST_TO_ONE_NODE as u64 + 1, |_| 0);
+    let first = begun(&mut dispatcher)[0];
+    let migrant = Migrant { thread: ThreadId(1), bytes: MB, warm: Vec::new(), is_bound: false };
+    dispatcher.reroute(Reroute { migrant, route: dispatcher.route(first).unwrap() });
+    dispatcher.remove(first);
+    assert_eq!(begun(&mut dispatcher).len(), 1);
+}
