@@ -15,7 +15,7 @@
 //! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
-//! | limits | [`cpu`], [`headroom`], [`quota`], [`warden`] |
+//! | limits | [`cpu`], [`headroom`], [`quota`], [`warden`], [`pool`] |
 //! | the disk | [`holder`], [`tending`] |
 //!
 //! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
@@ -46,6 +46,7 @@ mod mappings;
 mod moves;
 mod output;
 mod overhead;
+mod pool;
 mod quota;
 mod record;
 mod recoveries;
@@ -104,6 +105,12 @@ struct Node {
 
 /// Runs a node until SIGINT or SIGTERM.
 pub fn main(args: Args) -> anyhow::Result<()> {
+    // A task that panicked unseen would leave a node that holds its lease and does not do its work.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
     // Each worker and each peer takes descriptors, and the usual soft limit is low.
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
@@ -167,6 +174,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         library: blobs::Library::new(blobs),
         session: Default::default(),
     });
+    tokio::spawn(pool::keep_alive());
     tokio::spawn(dispatch::serve(node.clone(), incoming));
     tokio::spawn(affiliation::keep_saving(node.clone()));
     tokio::spawn(link::keep_measuring(node.clone()));

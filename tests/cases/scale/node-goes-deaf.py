@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""An idle node can start no kernel thread for a moment, as when its machine runs out of process ids in a storm of moves, and a checkpoint reaches it just then.
-It should carry on afterwards, or exit so that it can be restarted. Instead the task that takes all its incoming messages panics, and the process lives on:
-it is `up` and is given threads, but never hears another node again, so a later job hangs. It needs root, since `RLIMIT_NPROC` does not bind root.
+"""Two idle nodes can start no kernel thread for four seconds, as when their machines run out of process ids, and checkpoints reach one of them meanwhile.
+They neither panic nor exit, and afterwards they run a job. It needs root, since `RLIMIT_NPROC` does not bind root.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -32,20 +30,14 @@ with cluster:
     idle = [name for name in cluster.nodes if name != owner]
     time.sleep(1)
     allow_tasks(idle, 1)
-    # The shortage ends as soon as a node has met it. A longer one would also end the process, at lease.rs's `spawn_blocking`.
-    end = time.time() + 4
-    while time.time() < end and not any("panicked" in cluster.log(name) for name in idle):
-        time.sleep(0.002)
+    time.sleep(4)
     allow_tasks(idle, 1000)
     cluster.call("cancel", first)
     time.sleep(3)
     exited = [name for name in idle if cluster.running[name].poll() is not None]
-    cluster.kill(*exited)
-    cluster.start(*exited)
-    time.sleep(5)
 
     status, out, _ = cluster.call("run", "-n", 6, "--recovery", "thread", program, "--", 3, 10, limit=60)
     states = [node["state"] for node in cluster.listing("nodes")]
     panics = [name for name in cluster.nodes if "panicked" in cluster.log(name)]
-    verdict(status == 0 and out.endswith("token 18\n"),
+    verdict(status == 0 and out.endswith("token 18\n") and not panics and not exited,
             f"a job begun after the shortage has status {status} and printed {out!r}; the nodes are {states}; {panics} panicked and {exited} exited")

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A node is short of process ids for three seconds, as when another tenant has many jobs there, and a move begins in that time.
-The move should fail or be tried again. Instead the node's errand panics, and the thread stays `moving` for ever: it never
-checkpoints or moves again, even once the shortage is over. It needs root, to run the nodes as users of their own.
+The move fails or is tried again, and the thread goes on to its checkpoint. It needs root, to run the nodes as users of their own.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -39,5 +37,5 @@ with cluster:
 
     status = cluster.call("wait", job, limit=60)[0]
     states = [it["state"] for it in cluster.listing("threads", job)]
-    verdict(status == 0, f"a minute after the shortage the job's status is {status}, its threads are {states}, "
+    verdict(status == 0 and "panicked" not in cluster.log(source), f"a minute after the shortage the job's status is {status}, its threads are {states}, "
                          f"and the node has panicked {cluster.log(source).count('panicked')} times")

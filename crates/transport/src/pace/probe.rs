@@ -37,13 +37,17 @@ pub fn measure_link(writers: Vec<BulkWriter>) -> io::Result<Option<u64>> {
         writer.finish()
     };
     let halves = scope(|scope| {
-        writers.into_iter().for_each(|writer| drop(scope.spawn(move || flood(writer))));
-        sleep(WARM_UP);
-        let halves = [(); 2].map(|()| watch(&sockets));
+        let start = |writer| {
+            std::thread::Builder::new().spawn_scoped(scope, move || flood(writer)).map(drop)
+        };
+        let halves = writers.into_iter().try_for_each(start).map(|()| {
+            sleep(WARM_UP);
+            [(); 2].map(|()| watch(&sockets))
+        });
         is_over.store(true, Relaxed);
         halves
     });
-    let [first, second] = halves;
+    let [first, second] = halves?;
     let rates = first?.zip(second?).filter(|(a, b)| (a - b).abs() <= STEADY * a.max(*b));
     Ok(rates.map(|(a, b)| ((a + b) / 2.0 * 8.0 * (1.0 - MARGIN)) as u64).filter(|bits| *bits > 0))
 }

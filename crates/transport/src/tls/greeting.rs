@@ -170,9 +170,20 @@ fn check_version(ours: u32, greeting: &[u8]) -> io::Result<&[u8]> {
     Ok(rest)
 }
 
+/// Tokio's own look-up panics if the kernel refuses it a thread.
+async fn resolve(to: &str) -> io::Result<Vec<std::net::SocketAddr>> {
+    if let Ok(address) = to.parse() {
+        return Ok(vec![address]);
+    }
+    let (to, (answer, answered)) = (to.to_owned(), tokio::sync::oneshot::channel());
+    let look_up = move || answer.send(std::net::ToSocketAddrs::to_socket_addrs(&to));
+    std::thread::Builder::new().name("resolver".into()).spawn(look_up)?;
+    Ok(answered.await.map_err(io::Error::other)??.collect())
+}
+
 /// Starts a fresh attempt at intervals, and takes the first to end.
 async fn connect(to: &str) -> io::Result<TcpStream> {
-    let addresses: Vec<_> = tokio::net::lookup_host(to).await?.collect();
+    let addresses = resolve(to).await?;
     let mut attempts = FuturesUnordered::new();
     let mut again = interval(CONNECT_AGAIN);
     again.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
