@@ -12,7 +12,7 @@
 //! |---|---|
 //! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader, and [`affiliation`] remembers its catalog |
 //! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages; [`link`] measures the link |
-//! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`]; [`events`] checks what its worker says |
+//! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`], [`unfit`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
 //! | limits | [`cpu`], [`headroom`], [`quota`], [`warden`], [`pool`] |
@@ -59,6 +59,7 @@ mod spending;
 mod streams;
 mod sync;
 mod tending;
+mod unfit;
 mod vigil;
 mod warden;
 mod wishes;

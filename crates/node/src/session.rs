@@ -53,6 +53,7 @@ pub struct Session {
     pub restores: restore::State,
     pub saves: saves::State,
     pub sync: sync::State,
+    pub unfit: crate::unfit::Unfit,
     pub warden: warden::State,
     pub overhead: crate::overhead::State,
 }
@@ -122,6 +123,7 @@ impl Session {
             past_progress: Default::default(),
             jobs: Default::default(),
             ended_jobs: Default::default(),
+            unfit: Default::default(),
             threads: Default::default(),
             locations: Default::default(),
             stirred: Default::default(),

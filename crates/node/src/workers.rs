@@ -32,7 +32,7 @@ pub struct Running {
 
 impl Session {
     /// Puts a thread into its job's worker with `command`, starting the worker if need be.
-    /// If that cannot be done, the thread is lost or turned away.
+    /// If that cannot be done, the thread is turned away or given back.
     pub fn enter_worker(&mut self, key: ThreadKey, extents: Vec<Extent>, command: Command) -> bool {
         if self.worker(key.job).is_some_and(Running::is_full) {
             self.turn_away(key);
@@ -42,8 +42,7 @@ impl Session {
         if self.hosted(key.job).worker.is_none()
             && let Err(error) = self.start_worker(key.job)
         {
-            tracing::error!("cannot start a worker for job {}: {error}", key.job);
-            self.lose(key);
+            self.give_job_back(key.job, format!("cannot start a worker: {error}"));
             return false;
         }
         self.hosted(key.job).worker.as_mut().expect("just started").threads += 1;
@@ -97,6 +96,16 @@ impl Session {
 
     pub fn worker(&self, job: JobId) -> Option<&Running> {
         self.jobs.get(&job)?.worker.as_ref()
+    }
+
+    fn on_worker_died(&mut self, job: JobId) {
+        let has_run = self.keys_of(job).iter().any(|key| self.threads[key].copy.started);
+        if !has_run && self.worker(job).is_some_and(|worker| worker.process.lacked_runners()) {
+            let what = "cannot start a worker's kernel threads; raise its `ulimit -u` or TasksMax";
+            self.give_job_back(job, what.into());
+        } else {
+            self.kill_worker(job, "died");
+        }
     }
 
     /// Ends a worker that has failed. Its threads are recovered like a dead node's.
@@ -160,7 +169,7 @@ async fn listen(session: Handle, job: JobId, serial: u64, mut worker: Receiver, 
     }
     session.post(move |session| {
         if session.is_current_worker(job, serial) {
-            session.kill_worker(job, "died");
+            session.on_worker_died(job);
         }
         // The kernel frees a process's memory before it closes its sockets.
         session.overhead.dying.remove(&serial);

@@ -183,6 +183,12 @@ impl Custody {
         (from, Op::Commit)
     }
 
+    /// As [`Custody::lose_copy`], when the node is at fault and the copy has never run.
+    pub fn give_back(&mut self) -> Option<Petition> {
+        let (epoch, op) = self.lose_copy()?;
+        Some((epoch, if matches!(op, Op::Lost) { Op::Unstarted } else { op }))
+    }
+
     /// Whatever was here is gone, or is being thrown away: the worker died, an arrival broke off,
     /// or a released copy is no longer needed.
     pub fn lose_copy(&mut self) -> Option<Petition> {

@@ -24,6 +24,8 @@ pub struct Fields {
     mail_room_bytes: AtomicU64,
     /// Another worker would use any CPU that this one leaves.
     pub is_contended: AtomicBool,
+    /// The worker is exiting because the kernel refused it a runner.
+    pub lacks_runners: AtomicBool,
     /// Counts changes of the limits. Runners that are held back sleep on it.
     pub changes: AtomicU32,
     /// Odd while the next three fields are being changed.

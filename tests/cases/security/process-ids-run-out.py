@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Each node may have 200 processes and threads, as `TasksMax` or `ulimit -u` would have it, and a tenant within its quota starts 60 small jobs.
-Jobs for which a node has no process ids should wait or be refused. Instead each takes nine, another tenant's next worker cannot start,
-and its job fails at once with the advice that its program writes over memory. It needs root, to run the nodes as users of their own.
+Another tenant's jobs, for whose workers no process ids are left, wait and say why, and finish once there are some. It needs root, to run the nodes as users of their own.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -35,9 +33,13 @@ with cluster:
     for _ in range(60):
         cluster.call("run", "--detach", program, "--", "rest", config=small)
     time.sleep(3)
-    for _ in range(4):
-        cluster.call("run", "--detach", program, "--", "rest", config=other)
+    jobs = [cluster.detach(program, "--", "sleep", 1, config=other) for _ in range(4)]
+    theirs = lambda: [it for it in cluster.listing("jobs") if it["id"] in jobs]
+    told = until(lambda: any("cannot start a worker" in (it["waiting"] or "") for it in theirs()), 60)
     time.sleep(5)
-    # Running, waiting and a refusal are all sensible.
-    reasons = [it["reason"] for it in cluster.listing("jobs") if it["tenant"] == "other" and it["state"] == "failed"]
-    verdict(not reasons, f"{len(reasons)} of the other tenant's 4 jobs failed" + "".join(f": {it}" for it in reasons[:1]))
+    for it in cluster.listing("jobs"):
+        if it["tenant"] == "small":
+            cluster.call("cancel", it["id"])
+    until(lambda: all(it["ended_at"] for it in theirs()), 90)
+    ends = [(it["state"], it["reason"]) for it in theirs()]
+    verdict(told and [state for state, _ in ends] == ["succeeded"] * 4, f"the other tenant was {'' if told else 'not '}told why it waited, and its jobs are {ends}")

@@ -183,6 +183,7 @@ impl State {
                 let awaited = (tally.restoring > 0).then(|| self.awaited_nodes(id)).flatten();
                 self.lost_upload(job)
                     .or(awaited)
+                    .or_else(|| self.why_unfit(id, tally.unplaced))
                     .or_else(|| self.awaited_room(id))
                     .or_else(|| why_waiting(job, tally, load.unsaved_threads))
             }),
@@ -192,6 +193,16 @@ impl State {
             submitted_at: submission.submitted_at,
             ended_at: history.end.as_ref().map(|end| end.1),
         }
+    }
+
+    /// What keeps some node from starting the job's threads, if any of them have no node.
+    fn why_unfit(&self, job: JobId, unplaced: u64) -> Option<String> {
+        if unplaced == 0 {
+            return None;
+        }
+        let mut reported = self.nodes.values().flat_map(|node| &node.report.unfit_for);
+        let (_, why) = reported.find(|(id, _)| *id == job)?;
+        Some(format!("{unplaced} threads have no node, and {why}"))
     }
 
     fn living_on(&self, node: &Node) -> u64 {

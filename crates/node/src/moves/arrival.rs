@@ -87,6 +87,9 @@ impl Session {
                 job.id
             )));
         }
+        if let Some(why) = self.unfit.why(job.id) {
+            return Err(Some(format!("{why}; choose another node")));
+        }
         if offer.charge_bytes > self.soon_free_bytes() {
             let (free, wanted) = (Size(self.soon_free_bytes()), Size(offer.charge_bytes));
             return Err(Some(format!(

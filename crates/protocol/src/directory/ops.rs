@@ -91,6 +91,10 @@ impl Directory {
                 return self.call_off_joining(key.job);
             }
             Op::Lost => return self.lose(key, asker),
+            Op::Unstarted => {
+                self.give_up(key, asker);
+                return self.roll_back(key.job);
+            }
             Op::Unhoused { bytes } => {
                 self.sizes.insert(key, *bytes);
                 return self.give_up(key, asker);

@@ -150,6 +150,11 @@ impl Worker {
         descriptors::send(&self.link_hatch, &Vec::from_iter(parts))
     }
 
+    /// Whether it says that it died for want of kernel threads, before it ran anything.
+    pub fn lacked_runners(&self) -> bool {
+        self.page.lacks_runners.load(Relaxed)
+    }
+
     /// Says which machine this is, for threads that ask where they are.
     pub fn set_machine(&self, name: &str) {
         let hash = blake3::hash(name.as_bytes());

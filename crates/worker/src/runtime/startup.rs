@@ -15,6 +15,7 @@ use crate::{Slice, cpu, probe, set_slice};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use std::os::fd::{AsFd, FromRawFd, OwnedFd};
 use std::os::unix::{net::UnixStream, process::CommandExt};
+use std::sync::atomic::Ordering::Relaxed;
 use std::{convert::Infallible, error::Error, fs::File, io::Read, sync::mpsc};
 use tidewater_protocol::wire::worker::MOST_LINKS;
 
@@ -75,7 +76,8 @@ fn start() -> Result<Infallible> {
     }));
     cpu::install_gate_and_handlers()?;
     sandbox::close_file_system()?;
-    start_runners(world, greeting.runners)?;
+    start_runners(world, greeting.runners)
+        .inspect_err(|_| page.lacks_runners.store(true, Relaxed))?;
     // Or it could hoard the sockets of links that have been closed.
     let descriptors = Some(4 * MOST_LINKS as u64);
     setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })?;
