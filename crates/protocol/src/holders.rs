@@ -27,7 +27,8 @@ impl Roster {
 
     pub fn update(&mut self, changed: impl IntoIterator<Item = Member>) {
         self.members.extend(changed.into_iter().map(|member| (member.id, member)));
-        let mut machines = self.members.values().map(|member| &member.spec.machine);
+        let remembered = self.members.values().filter(|member| !member.forgotten);
+        let mut machines = remembered.map(|member| &member.spec.machine);
         let first = machines.next();
         self.several_machines = machines.any(|machine| Some(machine) != first);
     }

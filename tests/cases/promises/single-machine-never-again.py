@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A cluster of one machine, with --single-machine, borrows a second, which is then drained, stopped and forgotten as docs/OPERATIONS.md says.
-It should keep one copy again, as `tidewater nodes` says it does. Every checkpoint hangs instead, even after all is restarted, and the advice is to use the flag that it has."""
+It keeps one copy of each checkpoint again, as `tidewater nodes` says it does."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("work.c"))
