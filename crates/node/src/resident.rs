@@ -127,11 +127,21 @@ impl Resident {
 
     /// Whether it counts as one of its job's threads here.
     pub fn is_living(&self) -> bool {
+        self.is_here() && self.copy.wishes.exit.is_none()
+    }
+
+    /// Whether it can be moved, and must be before this node is stopped. So must a rank that has
+    /// exited, if its job recovers as a whole: a rollback may revive it, and its loss would cause one.
+    pub fn is_movable(&self) -> bool {
+        let is_coupled = self.entry.as_ref().is_some_and(|entry| entry.committed().is_some());
+        self.is_living() || self.is_here() && is_coupled
+    }
+
+    fn is_here(&self) -> bool {
         let here = self.custody.is_live()
             || self.custody.phase() == Phase::Starting
             || (self.custody.phase() == Phase::Released && self.copy.in_worker);
-        here && self.copy.wishes.exit.is_none()
-            && !self.entry.as_ref().is_some_and(|entry| entry.exited)
+        here && !self.entry.as_ref().is_some_and(|entry| entry.exited)
     }
 }
 

@@ -70,13 +70,20 @@ impl Session {
         }
         for (job, orders) in new {
             let thread_cpus = self.jobs.get(&job).map(|it| it.thread_cpus()).unwrap_or_default();
-            let candidate = |key: ThreadKey| {
-                let is_free = self.moves.outgoing.dispatcher.route(key).is_none();
-                (is_free && self.threads[&key].is_living() && !self.waits_to_start(key))
-                    .then(|| Candidate::new(self.thread_load(key, &thread_cpus), &self.node.spec))
+            let is_free = |key: &ThreadKey| {
+                self.moves.outgoing.dispatcher.route(*key).is_none()
+                    && self.threads[key].is_movable()
+                    && !self.waits_to_start(*key)
             };
-            let hands =
-                deal(self.keys_of(job).into_iter().filter_map(candidate).collect(), &orders);
+            let free = self.keys_of(job).into_iter().filter(is_free);
+            let (mut keys, finished): (Vec<_>, Vec<_>) =
+                free.partition(|key| self.threads[key].is_living());
+            // Moving a finished rank relieves nothing, so those go only when no other is left.
+            let wanted = orders.iter().map(|order| order.threads as usize).sum::<usize>();
+            keys.extend(finished.into_iter().take(wanted.saturating_sub(keys.len())));
+            let candidate =
+                |key| Candidate::new(self.thread_load(key, &thread_cpus), &self.node.spec);
+            let hands = deal(keys.into_iter().map(candidate).collect(), &orders);
             for (order, threads) in orders.iter().zip(hands) {
                 self.add_batch(job, threads, order.to, Some(order.id));
             }
@@ -95,7 +102,8 @@ impl Session {
     ) {
         let mut seen = BTreeSet::new();
         threads.retain(|&thread| {
-            let resident = self.threads.get(&ThreadKey { job, thread }).filter(|it| it.is_living());
+            let resident =
+                self.threads.get(&ThreadKey { job, thread }).filter(|it| it.is_movable());
             let is_free = resident.is_some_and(|it| {
                 !matches!(it.custody.phase(), Phase::Leaving { .. } | Phase::Released)
             });
@@ -195,7 +203,7 @@ impl Session {
                 || copy.is_packed()
                 || copy.is_owed_a_write()
                 || copy.wishes.extents.in_flux();
-            match (resident.is_living(), is_busy) {
+            match (resident.is_movable(), is_busy) {
                 (false, _) => Readiness::Ended,
                 (true, true) => Readiness::Busy,
                 (true, false) => Readiness::Ready,
@@ -215,7 +223,7 @@ impl Session {
             let cpus = self.jobs.get(&job).map(|it| it.thread_cpus()).unwrap_or_default();
             let unreleased = self.keys_of(job).into_iter().filter(|key| {
                 let thread = &self.threads[key];
-                thread.is_living() && thread.custody.phase() != Phase::Released
+                thread.is_movable() && thread.custody.phase() != Phase::Released
             });
             let migrant =
                 |key: ThreadKey| self.migrant(key, *cpus.get(&key.thread).unwrap_or(&0.0));
