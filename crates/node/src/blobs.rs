@@ -121,8 +121,17 @@ impl Library {
             return;
         }
         while let Err(error) = self.copy_from_controllers(node, digest).await {
-            tracing::warn!("cannot store {digest}, and will try again: {error}");
+            self.on_failed_copy(node, digest, error);
             tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn on_failed_copy(&self, node: &Node, digest: Digest, error: io::Error) {
+        tracing::warn!("cannot store {digest}, and will try again: {error}");
+        if !self.make_room()
+            && let Some(session) = &*node.session.lock()
+        {
+            session.post(move |session| session.on_unstorable_file(digest, &error));
         }
     }
 
@@ -219,15 +228,28 @@ impl Library {
 
     /// Removes the blobs that have long been unused.
     pub fn sweep(&self) {
-        self.loans.lock().retain(|digest, (loan, used)| {
+        self.remove_unused(KEPT_FOR);
+    }
+
+    /// Removes all the blobs that are unused, for the sake of a write that has failed. Says whether there were any.
+    pub fn make_room(&self) -> bool {
+        self.remove_unused(Duration::ZERO) > 0
+    }
+
+    fn remove_unused(&self, kept_for: Duration) -> usize {
+        let mut loans = self.loans.lock();
+        let before = loans.len();
+        loans.retain(|digest, (loan, used)| {
             if Arc::strong_count(loan) > 1 {
                 *used = Instant::now();
+                return true;
             }
-            used.elapsed() < KEPT_FOR
+            used.elapsed() < kept_for
                 || self
                     .blobs
                     .remove(*digest)
                     .is_err_and(|error| error.kind() != io::ErrorKind::NotFound)
         });
+        before - loans.len()
     }
 }

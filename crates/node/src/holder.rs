@@ -25,11 +25,22 @@ fn check(node: &Node, holder: Holder) -> Result<(), Refusal> {
     }
 }
 
+/// Cached files give way, so that the write may succeed when it is tried again.
+fn make_room_if_refused<'a>(
+    node: &Node,
+    answers: impl IntoIterator<Item = &'a Result<(), Refusal>>,
+) {
+    if answers.into_iter().any(|answer| matches!(answer, Err(Refusal::Disk(_)))) {
+        node.library.make_room();
+    }
+}
+
 pub fn append(node: &Node, holder: Holder, appends: Vec<(ThreadKey, Append)>) -> Reply {
     let answers = match check(node, holder) {
         Ok(()) => node.chains.append(appends),
         Err(refusal) => vec![Err(refusal); appends.len()],
     };
+    make_room_if_refused(node, &answers);
     reach(Step::HolderAppended);
     Reply::Appended(answers)
 }
@@ -88,9 +99,12 @@ impl Intake {
         }
     }
 
-    pub fn commit(self) -> Committed {
+    pub fn commit(self, node: &Node) -> Committed {
         let (keys, finished): (Vec<_>, Vec<_>) = self.finished.into_iter().unzip();
-        keys.into_iter().zip(self.chains.commit(finished)).chain(self.refused).collect()
+        let committed = keys.into_iter().zip(self.chains.commit(finished)).chain(self.refused);
+        let committed = Committed::from_iter(committed);
+        make_room_if_refused(node, committed.iter().map(|(_, answer)| answer));
+        committed
     }
 }
 
@@ -120,7 +134,7 @@ pub fn take_saves(
         }
     }
     reach(Step::HolderTookPages);
-    let committed = intake.commit();
+    let committed = intake.commit(node);
     reach(Step::HolderSynced);
     writer.send(&committed)?;
     writer.finish().map(|()| bytes)

@@ -6,7 +6,7 @@
 use crate::session::Session;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tidewater_model::JobId;
+use tidewater_model::{Digest, JobId};
 
 const UNFIT_FOR: Duration = Duration::from_secs(5);
 /// Time for the report to reach the planner, which would otherwise choose this node again.
@@ -28,6 +28,18 @@ impl Unfit {
 }
 
 impl Session {
+    /// Gives back the jobs that wait for this program or input.
+    pub fn on_unstorable_file(&mut self, digest: Digest, error: &std::io::Error) {
+        let waiting = self.jobs.values().filter(|it| it.files.is_none() && it.worker.is_none());
+        let troubles = Vec::from_iter(waiting.filter_map(|hosted| {
+            let spec = &hosted.job.spec;
+            let inputs = spec.inputs.iter().map(|input| (&input.name, input.digest));
+            let (name, _) = inputs.chain([(&spec.name, spec.program)]).find(|it| it.1 == digest)?;
+            Some((hosted.job.id, format!("cannot store {name}: {error}")))
+        }));
+        troubles.into_iter().for_each(|(job, what)| self.give_job_back(job, what));
+    }
+
     /// No thread of the job may have run in its present worker. `what` follows the node's name in a sentence.
     pub fn give_job_back(&mut self, job: JobId, what: String) {
         tracing::warn!(%job, "this node {what}; it gives back the threads of job {job}");

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One node of four has no room on its disk for a job's input. Its rank should start on another node, or the job should fail and say why.
-Instead the job shows as running for ever with no reason given, and `drain` of that node hangs too. (Needs root, for a tmpfs.)"""
+"""One node of four has no room on its disk for a job's input. Its rank starts on another node, and the job succeeds. (Needs root, for a tmpfs.)"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -17,7 +15,7 @@ try:
         job = cluster.detach("-n", 4, "--input", data, program, "--", "sum", "data.bin")
         status, _, err = cluster.call("wait", job, limit=60)
         if status is not None:
-            verdict(True, f"the job ended with status {status} {err.strip()}")
+            verdict(status == 0, f"the job ended with status {status} {err.strip()}")
         info, threads = cluster.listing("jobs")[0], cluster.listing("threads", job)
         drained = cluster.call("drain", "node0", limit=25)[0]
         verdict(False, f"after 60 s the job is {info['state']}, waiting: {info['waiting']}, with threads "

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A tenant within all its quotas runs a job with a large input, and the job ends. Its input should give way when another tenant needs the nodes' disks.
-Instead each node keeps it for half an hour whatever happens, and the other tenant's checkpoint cannot be written until then.
+"""A tenant within all its quotas runs a job with a large input, and the job ends. Its input gives way when another tenant's checkpoint needs the nodes' disks.
 The nodes' folders are small file systems in mount namespaces of their own.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

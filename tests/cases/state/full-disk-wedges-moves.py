@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One node with a full disk should not stop a job that runs on healthy nodes.
-That node cannot store the program, and tries for ever without refusing anything. A thread that is sent there stays `moving`, and
-while it does, its checkpoint() never returns. Threads that are placed there never start. `jobs` and `health` show nothing."""
+"""One node with a full disk does not stop jobs that can run on healthy nodes.
+It cannot store the program, so it declines a thread that is sent to it, and gives back those that are placed on it."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("saver.c"))
@@ -18,9 +16,12 @@ with cluster:
     until(lambda: "saved 2" in cluster.call("logs", moved)[1], 30) or cannot_tell("the job did not start")
     cluster.call("undrain", "node2")
     cluster.call("move", moved, "--to", "node2", limit=2)  # The planner does the same to busy threads, unasked.
-    placed = cluster.detach("-n", 6, program, "--", 5)
+    for recovery in "thread", "job":
+        cluster.detach("-n", 6, "--recovery", recovery, program, "--", 5)
 
     unfinished = lambda: [job for job in cluster.listing("jobs") if not job["ended_at"]]
     until(lambda: not unfinished(), 90)
     stuck = [(job["id"], job["waiting"], [(it["node"], it["state"]) for it in cluster.listing("threads", job["id"])]) for job in unfinished()]
-    verdict(not stuck, f"after 90 s, {len(stuck)} of two jobs of five seconds have not ended: {stuck}")
+    if failed := [job["reason"] for job in cluster.listing("jobs") if job["ended_at"] and job["state"] != "succeeded"]:
+        verdict(False, f"jobs failed: {failed}")
+    verdict(not stuck, f"within 90 s, {len(stuck)} of three jobs of five seconds have not ended: {stuck}")

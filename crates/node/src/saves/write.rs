@@ -153,7 +153,7 @@ impl Crew {
         // This disk syncs first, while the other holder is doing the same.
         self.sinks.sort_by_key(|(_, sink)| matches!(sink, Sink::There(..)));
         let commit = |(holder, sink)| match sink {
-            Sink::Here(intake) => Ok((holder, intake.commit())),
+            Sink::Here(intake) => Ok((holder, intake.commit(node))),
             Sink::There(writer, mut reader) => {
                 let committed = reader.recv().map_err(|error| (holder, error))?;
                 let _ = writer.finish();
