@@ -119,7 +119,15 @@ fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
             moves::receive(node.clone(), *job, from, to, writer, reader)
         }
         Opening::Save { holder, tenant, keys } => {
-            let bytes = holder::take_saves(node, holder, &keys, writer, reader)?;
+            // The owner would wait for as long as the stream lasts.
+            let (watched, abort) = (node.clone(), reader.abort_handle());
+            let watch = tokio::spawn(async move {
+                watched.disk.hung().await;
+                abort.abort();
+            });
+            let bytes = holder::take_saves(node, holder, &keys, writer, reader);
+            watch.abort();
+            let bytes = bytes?;
             post(node, move |session| session.cpu.spending.count(tenant, Work::Checkpoint, bytes));
             Ok(())
         }

@@ -14,14 +14,16 @@ use tidewater_protocol::chain::{Append, Refusal, Stamp};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::peer::Reply;
 use tidewater_sabotage::{Step, reach};
-use tidewater_storage::{Chains, Checkpoint, Finished, Saving};
+use tidewater_storage::{Checkpoint, Finished, Saving};
 use tidewater_transport::{BulkReader, BulkWriter};
 
 fn check(node: &Node, holder: Holder) -> Result<(), Refusal> {
-    if (holder.disk, holder.boot) == (node.chains.disk_id(), node.spec.boot) {
-        Ok(())
-    } else {
+    if (holder.disk, holder.boot) != (node.chains.disk_id(), node.spec.boot) {
         Err(Refusal::Restarted)
+    } else if node.disk.is_hung() {
+        Err(Refusal::Disk("the disk does not answer".into()))
+    } else {
+        Ok(())
     }
 }
 
@@ -30,14 +32,15 @@ fn make_room_if_refused<'a>(
     node: &Node,
     answers: impl IntoIterator<Item = &'a Result<(), Refusal>>,
 ) {
-    if answers.into_iter().any(|answer| matches!(answer, Err(Refusal::Disk(_)))) {
+    let is_refused = answers.into_iter().any(|answer| matches!(answer, Err(Refusal::Disk(_))));
+    if is_refused && !node.disk.is_hung() {
         node.library.make_room();
     }
 }
 
 pub fn append(node: &Node, holder: Holder, appends: Vec<(ThreadKey, Append)>) -> Reply {
     let answers = match check(node, holder) {
-        Ok(()) => node.chains.append(appends),
+        Ok(()) => node.disk.time(|| node.chains.append(appends)),
         Err(refusal) => vec![Err(refusal); appends.len()],
     };
     make_room_if_refused(node, &answers);
@@ -61,22 +64,23 @@ pub fn stamps(
 }
 
 /// Takes a batch of checkpoints, and syncs them together.
-pub struct Intake {
-    chains: Chains,
+pub struct Intake<'a> {
+    node: &'a Node,
     open: Option<(ThreadKey, Result<Saving, Refusal>)>,
     finished: Vec<(ThreadKey, Finished)>,
     refused: Committed,
 }
 
-impl Intake {
-    pub fn new(chains: Chains) -> Self {
-        Self { chains, open: None, finished: Vec::new(), refused: Vec::new() }
+impl<'a> Intake<'a> {
+    pub fn new(node: &'a Node) -> Self {
+        Self { node, open: None, finished: Vec::new(), refused: Vec::new() }
     }
 
     /// `bytes` are those of `Deposit::Pages`.
     pub fn take(&mut self, deposit: &Deposit, bytes: &[u8]) {
-        match deposit {
-            Deposit::Begin(key, save) => self.open = Some((*key, self.chains.begin(*key, *save))),
+        let node = self.node;
+        node.disk.time(|| match deposit {
+            Deposit::Begin(key, save) => self.open = Some((*key, node.chains.begin(*key, *save))),
             Deposit::Pages(pages) => self.write(|saving| saving.write(pages, bytes)),
             Deposit::Part(part) => self.write(|saving| saving.write_record(part)),
             Deposit::Finish { record, present, log_from } => match self.open.take() {
@@ -87,7 +91,7 @@ impl Intake {
                 None => {}
             },
             Deposit::Commit => self.open = None,
-        }
+        })
     }
 
     fn write(&mut self, write: impl FnOnce(&mut Saving) -> Result<(), Refusal>) {
@@ -99,9 +103,11 @@ impl Intake {
         }
     }
 
-    pub fn commit(self, node: &Node) -> Committed {
+    pub fn commit(self) -> Committed {
+        let node = self.node;
         let (keys, finished): (Vec<_>, Vec<_>) = self.finished.into_iter().unzip();
-        let committed = keys.into_iter().zip(self.chains.commit(finished)).chain(self.refused);
+        let answers = node.disk.time(|| node.chains.commit(finished));
+        let committed = keys.into_iter().zip(answers).chain(self.refused);
         let committed = Committed::from_iter(committed);
         make_room_if_refused(node, committed.iter().map(|(_, answer)| answer));
         committed
@@ -120,7 +126,7 @@ pub fn take_saves(
     writer.send(&stamps)?;
     writer.flush()?;
     stamps.map_err(io::Error::other)?;
-    let (mut intake, mut buffer) = (Intake::new(node.chains.clone()), chunk_buffer());
+    let (mut intake, mut buffer) = (Intake::new(node), chunk_buffer());
     let mut bytes = 0;
     loop {
         let deposit = reader.recv()?;
@@ -134,7 +140,7 @@ pub fn take_saves(
         }
     }
     reach(Step::HolderTookPages);
-    let committed = intake.commit(node);
+    let committed = intake.commit();
     reach(Step::HolderSynced);
     writer.send(&committed)?;
     writer.finish().map(|()| bytes)

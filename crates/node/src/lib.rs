@@ -16,7 +16,7 @@
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
 //! | limits | [`cpu`], [`headroom`], [`quota`], [`warden`], [`pool`] |
-//! | the disk | [`holder`], [`tending`] |
+//! | the disk | [`holder`], [`tending`], [`disk_watch`] |
 //!
 //! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
 //! words.
@@ -29,6 +29,7 @@ mod clock;
 mod controllers;
 mod cpu;
 mod direct;
+mod disk_watch;
 mod dispatch;
 mod errand;
 mod events;
@@ -100,6 +101,7 @@ struct Node {
     controllers: Controllers,
     joined: tokio::sync::Notify,
     chains: Chains,
+    disk: disk_watch::DiskWatch,
     library: blobs::Library,
     session: parking_lot::Mutex<Option<session::Handle>>,
 }
@@ -172,12 +174,14 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         joined: Default::default(),
         endpoint,
         chains,
+        disk: Default::default(),
         library: blobs::Library::new(blobs),
         session: Default::default(),
     });
     tokio::spawn(pool::keep_alive());
     tokio::spawn(dispatch::serve(node.clone(), incoming));
     tokio::spawn(affiliation::keep_saving(node.clone()));
+    tokio::spawn(disk_watch::keep_watching(node.clone()));
     tokio::spawn(link::keep_measuring(node.clone()));
     tokio::spawn(tending::tend(node.clone()));
 

@@ -40,6 +40,7 @@ impl Session {
                 .saturating_add(mail_bytes.saturating_sub(self.soon_free_bytes())),
             exposed_threads: exposed.into_iter().sum(),
             unfit_for: self.unfit.report(),
+            is_disk_hung: self.node.disk.is_hung(),
             outgoing_lanes: self.node.lanes.outgoing() as u64,
             link_bits_per_s: self.node.link_bits_per_s(),
             unloaded_bytes: (self.threads.values())

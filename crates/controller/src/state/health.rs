@@ -56,6 +56,11 @@ impl State {
             let names = name_some(silent.iter().map(|&id| self.name_of(id)));
             part.risks.push(format!("these nodes hold a lease, and do not answer: {names}"));
         }
+        let hung = self.nodes.values().filter(|node| node.report.is_disk_hung);
+        part.risks.extend(
+            hung.take(MOST_NAMED)
+                .map(|node| format!("the disk of {} does not answer", node.member.spec.name)),
+        );
         let is_sending = |node: &&Node| node.member.draining && node.report.outgoing_lanes > 0;
         let sending = self.nodes.values().filter(is_sending).map(|node| &node.member.spec.name);
         let sending = Vec::from_iter(sending);

@@ -115,7 +115,12 @@ async fn send(
             node.endpoint.call(address, &Request::Append(holder, appends), TIMEOUT).await.ok()
         }
         None => {
-            tokio::task::spawn_blocking(move || holder::append(&node, holder, appends)).await.ok()
+            let writer = node.clone();
+            let append = move || holder::append(&writer, holder, appends);
+            tokio::select! {
+                reply = tokio::task::spawn_blocking(append) => reply.ok(),
+                () = node.disk.hung() => None,
+            }
         }
     };
     match reply {

@@ -40,8 +40,14 @@ pub struct Outcome {
     pub written_bytes: u64,
 }
 
-enum Sink {
-    Here(Intake),
+impl Outcome {
+    pub fn failed(threads: usize, at_fault: Vec<NodeId>) -> Self {
+        Self { fates: vec![Fate::Failed; threads], at_fault, sent_bytes: 0, written_bytes: 0 }
+    }
+}
+
+enum Sink<'a> {
+    Here(Intake<'a>),
     There(BulkWriter, BulkReader),
 }
 
@@ -56,8 +62,8 @@ impl From<CalledOff> for Halt {
     }
 }
 
-struct Crew {
-    sinks: Vec<(NodeId, Sink)>,
+struct Crew<'a> {
+    sinks: Vec<(NodeId, Sink<'a>)>,
     hurry: Hurry,
     sent_bytes: u64,
     written_bytes: u64,
@@ -71,12 +77,7 @@ pub fn write(
     batch: &[(Errand, Save)],
 ) -> Outcome {
     let mut crew = Crew { sinks: Vec::new(), hurry, sent_bytes: 0, written_bytes: 0 };
-    let mut outcome = Outcome {
-        fates: vec![Fate::Failed; batch.len()],
-        at_fault: Vec::new(),
-        sent_bytes: 0,
-        written_bytes: 0,
-    };
+    let mut outcome = Outcome::failed(batch.len(), Vec::new());
     match crew.run(node, flow, holders, batch) {
         Ok(answers) => {
             reach(Step::Synced);
@@ -110,10 +111,10 @@ pub fn write(
     outcome
 }
 
-impl Crew {
+impl<'a> Crew<'a> {
     fn run(
         &mut self,
-        node: &Node,
+        node: &'a Node,
         flow: Flow,
         holders: &[(Holder, Option<String>)],
         batch: &[(Errand, Save)],
@@ -153,7 +154,7 @@ impl Crew {
         // This disk syncs first, while the other holder is doing the same.
         self.sinks.sort_by_key(|(_, sink)| matches!(sink, Sink::There(..)));
         let commit = |(holder, sink)| match sink {
-            Sink::Here(intake) => Ok((holder, intake.commit(node))),
+            Sink::Here(intake) => Ok((holder, intake.commit())),
             Sink::There(writer, mut reader) => {
                 let committed = reader.recv().map_err(|error| (holder, error))?;
                 let _ = writer.finish();
@@ -243,15 +244,15 @@ impl Crew {
 }
 
 /// Reaches a holder, and learns which checkpoint it has of each thread.
-fn open(
-    node: &Node,
+fn open<'a>(
+    node: &'a Node,
     flow: Flow,
     holder: Holder,
     address: Option<&str>,
     keys: &[ThreadKey],
-) -> io::Result<(Sink, Vec<Option<Stamp>>)> {
+) -> io::Result<(Sink<'a>, Vec<Option<Stamp>>)> {
     let (sink, stamps) = match address {
-        None => (Sink::Here(Intake::new(node.chains.clone())), holder::stamps(node, holder, keys)),
+        None => (Sink::Here(Intake::new(node)), holder::stamps(node, holder, keys)),
         Some(address) => {
             let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
             writer.send(&Opening::Save { holder, tenant: flow.tenant, keys: keys.to_vec() })?;
