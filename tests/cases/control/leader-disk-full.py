@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
+# Needs root.
 """Of three controllers, the one that leads gets a full disk; the other two and etcd are sound. Another must take over, as it would if that
-machine had died, so that jobs which print can end. (Needs root, for a tmpfs.)"""
+machine had died, so that jobs which print can end. The disk is a tmpfs."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""One job writes more than the controller's disk holds. It must wait, and leave the catalog on the same disk room to commit, so that it can be cancelled. (Needs root, for a tmpfs.)"""
+# Needs root.
+"""One job writes more than the controller's disk holds. It must wait, and leave the catalog on the same disk room to commit, so that it can be cancelled. The disk is a tmpfs."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
