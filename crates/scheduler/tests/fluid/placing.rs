@@ -205,3 +205,23 @@ fn large_jobs_that_arrive_together_mostly_start_where_they_can_stay() {
     let moved = &world.threads_moved[2..];
     assert!(moved.iter().sum::<u64>() < 400, "{moved:?}\n{}", world.picture());
 }
+
+#[test]
+fn the_next_children_get_the_cpus_of_those_that_have_just_finished() {
+    let nodes = (0..).zip([2.25, 0.5, 0.25]).map(|(id, cpus)| Node::new(id, cpus, 1000 * MB));
+    let mut world = World::new(nodes, &[1.0, 4.0]);
+    world.submit(0, 24, MB, Habit::Busy);
+    let job = world.submit(1, 1, MB, Habit::Spawning { children: 2, cpu_s: 0.4 });
+    world.run(20.0);
+    for node in &world.nodes {
+        for thread in node.workers.get(&job).into_iter().flat_map(|worker| &worker.threads) {
+            world.planner.finish(ThreadKey { job, thread: thread.id }, node.member.id);
+        }
+    }
+    world.planner.plan(world.now);
+    for child in [u64::MAX, u64::MAX - 1] {
+        let node = world.planner.place_spawn(world.now, job, NodeId(0)).unwrap();
+        world.planner.locate(ThreadKey { job, thread: ThreadId(child) }, Some(node));
+        assert_eq!(node, NodeId(0));
+    }
+}
