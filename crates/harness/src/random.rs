@@ -190,4 +190,16 @@ mod tests {
         errors.sort_by(f64::total_cmp);
         assert!(errors[10] <= 0.25, "seeds from {first} had these errors: {errors:.3?}");
     }
+
+    /// Seeds 1, 5, 9, 10, 12, 18 and 20 miss. `cargo xtask random SEED --explain` shows one in detail.
+    #[test]
+    #[ignore = "expected to fail"]
+    fn known_issue_every_random_load_is_shared_fairly() {
+        let args = Args { seeds: None, toml: false, explain: false, fit: None, model: None };
+        let hardware =
+            model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
+        let is_missed = |&seed: &u64| !play(seed, &args, &hardware).unwrap().is_fair();
+        let misses = Vec::from_iter((0..21).filter(is_missed));
+        assert!(misses.is_empty(), "P4 was missed with the seeds {misses:?}");
+    }
 }

@@ -46,6 +46,12 @@ fn a_cold_handover_is_bound_by_the_links_or_else_by_the_cores() {
 }
 
 #[test]
+fn a_cold_handover_takes_under_eight_fifths_of_its_floor() {
+    let spike = figures(false, |_| ()).spike;
+    assert!(spike.packed_s.unwrap() < 1.6 * spike.floor_s.unwrap(), "{spike:?}");
+}
+
+#[test]
 fn a_warm_handover_sends_only_what_has_changed() {
     let warm = figures(true, |_| ()).spike;
     assert!(warm.packed_s.unwrap() < warm.floor_s.unwrap() / 2.0, "{warm:?}");

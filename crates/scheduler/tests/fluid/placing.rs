@@ -1,6 +1,7 @@
 //! Where threads start, and the moves that memory, drains and users call for.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use tidewater_fluid::{BIRTH_BYTES, Habit, MB, Node, Thread, World};
 use tidewater_model::{CpuNeed, NodeId, ThreadId, ThreadKey};
 use tidewater_scheduler::Wait;
@@ -19,6 +20,16 @@ fn a_small_job_stays_on_one_node_and_a_large_one_fills_the_cluster() {
 
 #[test]
 fn spawns_stay_with_their_parent_until_its_node_is_busy() {
+    spawn_four_hundred(85..=115);
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_spawns_are_spread_within_a_tenth_of_even() {
+    spawn_four_hundred(90..=109);
+}
+
+fn spawn_four_hundred(each_node: RangeInclusive<usize>) {
     let mut world = World::uniform(4, 2.0, &[1.0]);
     let job = world.submit(0, 1, MB, Habit::Busy);
     let home = world.nodes_of(job)[0];
@@ -28,7 +39,7 @@ fn spawns_stay_with_their_parent_until_its_node_is_busy() {
         world.admit_to(node.0 as usize, job, Thread { id: ThreadId(nth), ..Thread::newborn(MB) });
         world.run(if nth % 50 == 0 { 0.1 } else { 0.0 });
     }
-    assert!(world.counts(job).iter().all(|n| (85..=115).contains(n)), "{}", world.picture());
+    assert!(world.counts(job).iter().all(|n| each_node.contains(n)), "{}", world.picture());
 }
 
 #[test]
@@ -60,6 +71,16 @@ fn a_job_waits_until_there_is_memory_to_be_born_in() {
 
 #[test]
 fn no_node_is_given_more_of_a_job_than_one_worker_holds() {
+    push_back_a_huge_job(2);
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_huge_job_retreats_to_three_nodes_or_more() {
+    push_back_a_huge_job(3);
+}
+
+fn push_back_a_huge_job(fewest_destinations: usize) {
     let mut world = World::uniform(8, 1.0, &[1.0, 15.0]);
     let wait = world.try_submit(0, 120_001, 0, Habit::Asleep, CpuNeed::Level(1)).unwrap_err();
     assert!(matches!(wait, Wait::NoMemory { fit: 120_000, .. }), "{wait}");
@@ -71,7 +92,7 @@ fn no_node_is_given_more_of_a_job_than_one_worker_holds() {
     for issued in world.issued.iter().filter(|issued| issued.order.job == job) {
         *threads.entry(issued.order.to).or_default() += issued.order.threads;
     }
-    assert!((2..=4).contains(&threads.len()), "{threads:?}");
+    assert!((fewest_destinations..=4).contains(&threads.len()), "{threads:?}");
     assert!(threads.values().all(|&more| 5000 + more <= 15_000), "{threads:?}");
 }
 
@@ -195,6 +216,16 @@ fn a_small_job_in_lockstep_spreads_out_again_after_rolling_drains() {
 
 #[test]
 fn large_jobs_that_arrive_together_mostly_start_where_they_can_stay() {
+    arrive_together(|moved| moved.iter().sum::<u64>() < 400);
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_of_large_jobs_that_arrive_together_only_the_first_is_placed_too_widely() {
+    arrive_together(|moved| moved.iter().all(|&threads| threads < 50));
+}
+
+fn arrive_together(are_few: fn(&[u64]) -> bool) {
     let mut world = World::uniform(60, 1.0, &[1.0; 6]);
     world.submit(0, 1000, MB, Habit::Busy);
     world.run(5.0);
@@ -203,7 +234,7 @@ fn large_jobs_that_arrive_together_mostly_start_where_they_can_stay() {
     assert!((world.now - start).as_secs_f64() < 0.2);
     world.run(10.0);
     let moved = &world.threads_moved[2..];
-    assert!(moved.iter().sum::<u64>() < 400, "{moved:?}\n{}", world.picture());
+    assert!(are_few(moved), "{moved:?}\n{}", world.picture());
 }
 
 #[test]

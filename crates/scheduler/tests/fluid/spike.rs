@@ -1,5 +1,7 @@
 //! The main job: a borrower is shrunk for a tenant that spikes, and grown back.
 
+mod first_bounds;
+
 use crate::fairness::assert_fair;
 use tidewater_fluid::{Habit, MB, Node, World};
 use tidewater_model::JobId;
@@ -136,8 +138,15 @@ fn a_warm_handover_beats_the_wire() {
     assert!(handover_s <= 0.35 * floor_s + 0.5 && regrow_s <= 1.5 * floor_s);
 }
 
-/// Each job runs for `cpu_s` and, if `again`, is followed by another after a moment.
-fn keep_the_share(name: &str, jobs: usize, threads: u64, habit: Habit, cpu_s: f64, again: bool) {
+/// Each job runs for `cpu_s` and, if `again`, is followed by another after a moment. Returns when the
+/// first began, and the most machines that the borrower had once it should have shrunk.
+fn run_owner(
+    jobs: usize,
+    threads: u64,
+    habit: Habit,
+    cpu_s: f64,
+    again: bool,
+) -> (Story, f64, usize) {
     let mut story = Story::new(true);
     let shot = *story.world.jobs.iter().find(|(_, it)| it.habit == Habit::Lockstep).unwrap().0;
     let start_s = story.world.now.as_secs_f64();
@@ -165,6 +174,11 @@ fn keep_the_share(name: &str, jobs: usize, threads: u64, habit: Habit, cpu_s: f6
             }
         }
     }
+    (story, start_s, widest)
+}
+
+fn keep_the_share(name: &str, jobs: usize, threads: u64, habit: Habit, cpu_s: f64, again: bool) {
+    let (story, start_s, widest) = run_owner(jobs, threads, habit, cpu_s, again);
     let (worst, at_s) = story.world.ledger.worst_moment(SPIKER, start_s + 0.25);
     println!("{name}: {worst:.3} of its share after {at_s:.2} s, borrower on {widest}");
     assert_fair(name, &story.world);
@@ -241,6 +255,11 @@ fn small_bursty_tenants_neither_move_the_borrower_nor_change_its_retreat() {
 
 #[test]
 fn a_shrunk_borrower_stays_packed_while_small_jobs_crowd_it() {
+    // Fair share comes before packing, so it may take a machine for each that is crowded.
+    crowd_a_shrunk_borrower(9);
+}
+
+fn crowd_a_shrunk_borrower(most_machines: usize) {
     let mut story = Story::new(true);
     let brief = story.spike();
     story.run(0.6);
@@ -259,8 +278,7 @@ fn a_shrunk_borrower_stays_packed_while_small_jobs_crowd_it() {
     }
     for _ in 0..60 {
         story.run(1.0);
-        // Fair share comes before packing, so it may take a machine for each that is crowded.
-        assert!(story.machines() <= 9, "\n{}", story.world.picture());
+        assert!(story.machines() <= most_machines, "\n{}", story.world.picture());
     }
     assert_fair("lodgers", &story.world);
 }
@@ -282,6 +300,10 @@ fn a_spike_that_ends_halfway_calls_off_its_moves() {
 
 #[test]
 fn bursts_too_short_to_pay_for_a_move_soon_cause_few() {
+    burst_ten_times(499);
+}
+
+fn burst_ten_times(most_moves: u64) {
     let mut story = Story::new(false);
     let mut moved = Vec::new();
     for _ in 0..10 {
@@ -293,7 +315,10 @@ fn bursts_too_short_to_pay_for_a_move_soon_cause_few() {
         moved.push(story.world.threads_moved[BORROWER] - before);
     }
     println!("threads moved by each of ten bursts of 2 s: {moved:?}");
-    assert!(moved[1..].iter().sum::<u64>() < 500, "one whole shrink would move about 1,100");
+    assert!(
+        moved[1..].iter().sum::<u64>() <= most_moves,
+        "one whole shrink would move about 1,100"
+    );
     assert_fair("short bursts", &story.world);
 }
 
@@ -355,8 +380,8 @@ fn losing_a_destination_halfway_only_delays_the_handover() {
     story.run_until(|story| story.machines() <= 7);
 }
 
-#[test]
-fn a_large_cluster_shrinks_by_whole_machines_and_mostly_within_racks() {
+/// Returns the borrower and the spike, once the first orders are out.
+fn spike_on_racks() -> (World, JobId, JobId) {
     let node = |id| {
         Node::new(id, 1.0, 4000 * MB).with(|spec| {
             (spec.machine, spec.rack) = (format!("machine{}", id / 2), format!("rack{}", id / 40));
@@ -368,6 +393,12 @@ fn a_large_cluster_shrinks_by_whole_machines_and_mostly_within_racks() {
     world.run(4.0);
     let spike = world.submit(1, 1000, MB, Habit::Busy);
     world.run_until(2.0, |world| !world.issued.is_empty());
+    (world, borrower, spike)
+}
+
+#[test]
+fn a_large_cluster_shrinks_by_whole_machines_and_mostly_within_racks() {
+    let (mut world, borrower, spike) = spike_on_racks();
     world.run(6.0);
     let across = world.issued.iter().filter(|issued| issued.from.0 / 40 != issued.order.to.0 / 40);
     let across: u64 = across.map(|issued| issued.order.threads).sum();
@@ -383,13 +414,17 @@ fn a_large_cluster_shrinks_by_whole_machines_and_mostly_within_racks() {
 
 #[test]
 fn a_spike_that_takes_only_a_tenth_of_a_large_cluster_is_made_room_for() {
+    take_a_tenth_of_a_large_cluster(275);
+}
+
+fn take_a_tenth_of_a_large_cluster(most_nodes: usize) {
     let mut world = World::uniform(300, 1.0, &[9.0, 1.0]);
     let borrower = world.submit(0, 3000, MB, Habit::Busy);
     world.run(8.0);
     let spike = world.submit(1, 300, MB, Habit::Busy);
-    world.run_until(3.0, |world| world.nodes_of(borrower).len() <= 275);
+    world.run_until(3.0, |world| world.nodes_of(borrower).len() <= most_nodes);
     world.run(5.0);
-    assert!((264..=275).contains(&world.nodes_of(borrower).len()));
+    assert!((264..=most_nodes).contains(&world.nodes_of(borrower).len()));
     world.cancel(spike);
     world.run_until(15.0, |world| world.nodes_of(borrower).len() >= 295);
 }

@@ -31,6 +31,16 @@ fn no_threads_starve_on_the_nodes_that_tenants_share() {
 
 #[test]
 fn a_job_that_has_fallen_behind_on_one_node_still_grows_back_evenly() {
+    fall_behind_and_grow_back(460, 3600);
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_job_that_has_fallen_behind_grows_back_with_no_thread_moved_twice() {
+    fall_behind_and_grow_back(450, 2250);
+}
+
+fn fall_behind_and_grow_back(most_threads: usize, most_moves: u64) {
     let mut world = World::uniform(8, 0.5, &[1.0, 3.0]);
     let job = world.submit(0, 3000, MB / 10, Habit::Talking(2.5e-4));
     world.run(10.0);
@@ -42,7 +52,9 @@ fn a_job_that_has_fallen_behind_on_one_node_still_grows_back_evenly() {
     world.run(0.5);
     let moved = world.threads_moved[0];
     world.cancel(spike);
-    world.run_until(5.0, |world| world.counts(job).iter().all(|count| (300..=460).contains(count)));
+    world.run_until(5.0, |world| {
+        world.counts(job).iter().all(|count| (300..=most_threads).contains(count))
+    });
     let moved = world.threads_moved[0] - moved;
-    assert!(moved <= 3600, "{moved} threads moved, where 2,250 would do");
+    assert!(moved <= most_moves, "{moved} threads moved, where 2,250 would do");
 }
