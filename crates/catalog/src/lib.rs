@@ -16,7 +16,7 @@ mod term;
 
 pub use term::Term;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};
 
 /// A key, and its new value or `None` to delete it. The last change to a key wins.
 pub type Change = (Vec<u8>, Option<Vec<u8>>);
@@ -41,6 +41,8 @@ pub struct Members {
     pub count: usize,
     /// The addresses of those that are down, are catching up, or have no quorum.
     pub not_voting: Vec<String>,
+    /// The addresses of those that have found their own data damaged, and are not yet replaced.
+    pub damaged: BTreeSet<String>,
 }
 
 #[derive(Clone)]

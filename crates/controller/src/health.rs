@@ -51,15 +51,20 @@ pub async fn silent_nodes(leader: &Leader, only: Option<NodeId>) -> BTreeSet<Nod
 }
 
 fn catalog_health(members: Option<Members>) -> PartHealth {
-    let Some(Members { count, not_voting }) = members else {
+    let Some(Members { count, not_voting, damaged }) = members else {
         return PartHealth { total: 1, ..PartHealth::default() };
     };
     let mut risks = Vec::from_iter(
         not_voting.iter().map(|at| format!("the etcd member at {at} is down, or has no vote yet")),
     );
+    risks.extend(
+        damaged.iter().map(|at| {
+            format!("the etcd member at {at} has damaged data, and has yet to replace it")
+        }),
+    );
     if count < 3 {
         risks.push(format!("etcd needs three members to outlive one, and has {count}"));
     }
-    let (total, at_risk) = (count as u64, not_voting.len() as u64);
+    let (total, at_risk) = (count as u64, not_voting.len().max(damaged.len()) as u64);
     PartHealth { total, at_risk, risks, ..PartHealth::default() }
 }

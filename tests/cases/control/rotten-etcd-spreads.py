@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """One bit flips in the database of the etcd member that leads. The other two members are then restarted in turn, each after `health --wait`, as the guide says for a backup.
-The catalog should survive one bad disk. Instead each restarted member swaps its sound copy for the rotten one, and no controller can ever lead again."""
+The damage must not spread to them, the cluster must become healthy by itself, and the catalog must be whole."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import http.client, re, ssl
 
@@ -21,9 +20,9 @@ with Cluster(nodes=1, heads=3) as cluster:
         return b"\netcd_server_is_leader 1" in member.getresponse().read()
 
     def wait_for_health():
-        status, out, _ = cluster.call("health", "--wait", limit=45)
-        if status in (1, 2, None):
-            verdict(True, f"health did not let the operator go on: {out}")
+        status, out, _ = cluster.call("health", "--wait", limit=120)
+        if status != 0:
+            verdict(False, f"the cluster did not become healthy: {out}")
 
     if cluster.call("health", "--wait")[0] != 0:
         cannot_tell("the cluster is not healthy to begin with")
@@ -40,7 +39,7 @@ with Cluster(nodes=1, heads=3) as cluster:
     def database(index):
         return cluster.folder / f"etcd{index}/data/member/snap/db"
     flipped = bytes([NAME[0] ^ 1]) + NAME[1:]
-    for _ in range(0 if "--control" in sys.argv else 5):  # etcd may be just about to copy the page.
+    for _ in range(5):  # etcd may be just about to copy the page.
         with open(database(rotten), "r+b", buffering=0) as file:
             for found in re.finditer(NAME, file.read()):
                 os.pwrite(file.fileno(), flipped[:1], found.start())
@@ -54,7 +53,7 @@ with Cluster(nodes=1, heads=3) as cluster:
 
     cluster.kill("head0", "head1", "head2")
     cluster.start("head0", "head1", "head2")
-    tenants = until(lambda: cluster.listing("tenant", "list"), 25) or []
+    tenants = until(lambda: cluster.listing("tenant", "list"), 60) or []
     if any(tenant["name"] == NAME.decode() for tenant in tenants):
         verdict(True, "the catalog is whole")
     damaged = [index for index in range(3) if flipped in database(index).read_bytes()]

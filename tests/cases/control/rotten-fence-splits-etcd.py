@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One bit flips in one etcd member's record of the key that fences all writes. That member should be found out, or at least outvoted.
-Instead it alone now accepts the leader's writes, which are confirmed while `health` says that all is safe. When that member restarts, they are gone without a word."""
+"""One bit flips in one etcd member's record of the key that fences all writes, so that it judges every write differently from the others.
+That member must be outvoted and replaced. Work must go on meanwhile, and nothing that was confirmed may be lost when it restarts."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import re
 
@@ -21,25 +20,26 @@ with Cluster(nodes=2, heads=3) as cluster:
 
     cluster.call("health", "--wait")
     time.sleep(1)
-    # The flip shows only on the member that the leader talks to, so each is tried in turn, and then restarted.
+    # The leader talks mostly to one member, so each is tried in turn, and then restarted.
     for member in ["etcd0", "etcd1", "etcd2"]:
         sound, before = {}, terms()
-        for _ in range(0 if "--control" in sys.argv else 10):  # etcd may be just about to copy the page.
+        for _ in range(10):  # etcd may be just about to copy the page.
             if terms() == before:
                 flip(member)
             time.sleep(0.2)
-        time.sleep(3)
         tenant = f"added-beside-{member}"
-        added = cluster.call("tenant", "add", tenant)[0] == 0
-        status, job, _ = cluster.call("run", "--detach", program, "--", "file", 1)
-        succeeded = status == 0 and cluster.call("wait", job.strip(), limit=20)[0] == 0
-        health = cluster.call("health", "--wait", limit=20)[0]
+        added = cluster.call("tenant", "add", tenant)[0]
+        job = cluster.detach(program, "--", "file", 1)
+        succeeded = cluster.call("wait", job)[0]
+        # A new term rewrites the record, and may mend it before it has done harm.
+        found = until(lambda: "replace its damaged database" in cluster.log(member) or terms() != before, 60)
+        health = cluster.call("health", "--wait")[0]
         cluster.kill(member)
         cluster.start(member)
-        cluster.call("health", "--wait", limit=40)
-        tenants = until(lambda: cluster.listing("tenant", "list"), 30) or cannot_tell("the cluster did not come back")
-        fetched, _, err = cluster.call("fetch", "--output-dir", SCRATCH / member, job.strip())
-        if added and all(it["name"] != tenant for it in tenants) or succeeded and fetched != 0:
-            verdict(False, f"health had status {health}, and after a restart of {member} the tenants are {[it['name'] for it in tenants]}, "
-                           f"and fetch of the job had status {fetched} {err.strip()}")
+        cluster.call("health", "--wait")
+        tenants = [it["name"] for it in until(lambda: cluster.listing("tenant", "list"), 60) or []]
+        fetched, _, err = cluster.call("fetch", "--output-dir", SCRATCH / member, job)
+        if not found or tenant not in tenants or any(status != 0 for status in [added, succeeded, health, fetched]):
+            verdict(False, f"with {member} damaged (found: {found}), tenant add had status {added}, the job {succeeded} and health {health}; "
+                           f"after its restart the tenants are {tenants}, and fetch had status {fetched} {err.strip()}")
     verdict(True, "nothing that was confirmed was lost")

@@ -23,13 +23,15 @@ rpc! {
     Range => Ranged, "KV/Range";
     Txn => TxnReply, "KV/Txn";
     Compact => (), "KV/Compact";
+    Status => StatusReply, "Maintenance/Status";
+    MoveLeader => (), "Maintenance/MoveLeader";
     ListMembers => Members, "Cluster/MemberList";
     AddMember => Added, "Cluster/MemberAdd";
     RemoveMember => (), "Cluster/MemberRemove";
     PromoteMember => (), "Cluster/MemberPromote";
 }
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub struct KeyValue {
     #[prost(string, tag = "1")]
     pub key: String,
@@ -57,10 +59,21 @@ impl Range {
     pub fn key(key: &str) -> Self {
         Self { key: key.into(), ..Self::default() }
     }
+
+    /// Every key that starts with `prefix`, and goes on in ASCII.
+    pub fn under(prefix: &str) -> Self {
+        Self { end: format!("{prefix}\x7f"), ..Self::key(prefix) }
+    }
+
+    pub fn locally(self) -> Self {
+        Self { local: true, ..self }
+    }
 }
 
 #[derive(Clone, Message)]
 pub struct Ranged {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(message, repeated, tag = "2")]
     pub pairs: Vec<KeyValue>,
 }
@@ -143,6 +156,8 @@ pub struct TxnReply {
 
 #[derive(Clone, Message)]
 pub struct Header {
+    #[prost(uint64, tag = "2")]
+    pub member_id: u64,
     #[prost(int64, tag = "3")]
     pub revision: i64,
 }
@@ -158,6 +173,24 @@ pub struct OpReply {
 pub struct Compact {
     #[prost(int64, tag = "1")]
     pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct Status {}
+
+#[derive(Clone, Message)]
+pub struct StatusReply {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(uint64, tag = "4")]
+    pub leader: u64,
+}
+
+/// Only the member that leads etcd accepts it.
+#[derive(Clone, Message)]
+pub struct MoveLeader {
+    #[prost(uint64, tag = "1")]
+    pub to: u64,
 }
 
 #[derive(Clone, Message)]

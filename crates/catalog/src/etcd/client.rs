@@ -23,6 +23,8 @@ use tokio_rustls::TlsConnector;
 const FIRST_PATIENCE: Duration = Duration::from_millis(150);
 const MAX_PATIENCE: Duration = Duration::from_secs(1);
 const AFTER_REFUSAL: Duration = Duration::from_millis(30);
+const AFTER_NO_VERDICT: Duration = Duration::from_millis(5);
+const AFTER_FAILED_VOTE: Duration = Duration::from_millis(100);
 const ATTEMPT_DEADLINE: Duration = Duration::from_secs(20);
 const CONNECT_DEADLINE: Duration = Duration::from_secs(2);
 /// A connection is pinged this often, and dropped if an answer takes twice as long.
@@ -97,13 +99,55 @@ impl Client {
         }
     }
 
-    /// Asks every member once, and returns the addresses of those that gave no answer in time.
-    pub async fn members_that_fail<R: Rpc>(&self, request: &R, patience: Duration) -> Vec<String> {
+    /// Sends the request to every member, and returns the verdict on which a majority agree. Each
+    /// member judges by its own database, so one member's word is only as good as its disk.
+    ///
+    /// A member is asked again if it fails, or if `judge` gives no verdict. With no majority it never
+    /// returns. Later calls go first to a member of the majority.
+    pub async fn vote<R: Rpc<Reply: Send> + 'static>(
+        &self,
+        request: &R,
+        judge: impl Fn(R::Reply) -> Option<bool>,
+    ) -> bool {
+        let (body, judge) = (&frame(request), &judge);
+        let ask = |at: usize| async move {
+            loop {
+                // It runs on after the vote, or the slowest member would never finish connecting.
+                let (members, body) = (self.members.clone(), body.clone());
+                let reply = tokio::spawn(async move { members[at].call::<R>(body).await }).await;
+                match reply.ok().and_then(Result::ok).map(judge) {
+                    Some(Some(verdict)) => return (at, verdict),
+                    Some(None) => sleep(AFTER_NO_VERDICT).await,
+                    None => sleep(AFTER_FAILED_VOTE).await,
+                }
+            }
+        };
+        let mut votes = FuturesUnordered::from_iter((0..self.members.len()).map(ask));
+        let mut sides = [Vec::new(), Vec::new()];
+        while let Some((at, verdict)) = votes.next().await {
+            let side = &mut sides[usize::from(verdict)];
+            side.push(at);
+            if 2 * side.len() > self.members.len() {
+                if !side.contains(&self.preferred.load(Relaxed)) {
+                    self.preferred.store(side[0], Relaxed);
+                }
+                return verdict;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Asks every member once. Returns each one's address, and its reply if that came in time.
+    pub async fn ask_each<R: Rpc>(
+        &self,
+        request: &R,
+        patience: Duration,
+    ) -> Vec<(&str, Option<R::Reply>)> {
         let calls = self.members.iter().map(|member| async move {
             let reply = timeout(patience, member.call::<R>(frame(request))).await;
-            (!matches!(reply, Ok(Ok(_)))).then(|| member.address.clone())
+            (member.address.as_str(), reply.ok().and_then(Result::ok))
         });
-        futures::future::join_all(calls).await.into_iter().flatten().collect()
+        futures::future::join_all(calls).await
     }
 
     pub fn member_count(&self) -> usize {

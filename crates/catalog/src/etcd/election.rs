@@ -5,13 +5,17 @@
 //! The leader counts itself valid for the shorter [`VALIDITY`] from when it *sent* a beat, which is
 //! before any rival can have seen it. No clocks are compared.
 //!
+//! Each member judges a condition by its own database, which may have rotted. So a vacancy, a
+//! takeover and a beat count only when a majority of the members agree on them, and a commit only if
+//! the term is still valid after it.
+//!
 //! etcd's own leases are not used, because a new etcd leader starts them all afresh: losing the one
 //! machine that leads both etcd and the controllers would cost two timeouts in a row.
 
-use super::Client;
-use super::api::{Compact, Op, Range, Txn};
+use super::api::{Compact, Op, Range, Ranged, Txn};
 use super::fence::{Fence, LEADER};
 use super::log::Log;
+use super::{Client, DAMAGED};
 use crate::term::{Office, Order, Validity, answer, now};
 use crate::{Error, Members, Term};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -23,6 +27,7 @@ const BEAT: &str = "tidewater/beat";
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+const AWAIT_BEAT: Duration = Duration::from_millis(10);
 const TAKEOVER: Duration = Duration::from_millis(1400);
 /// Allows for clocks whose rates differ by 7%.
 const VALIDITY: Duration = Duration::from_millis(1300);
@@ -51,8 +56,14 @@ impl Election {
     /// A member answers a read that is not local only if it is a voter, is in touch with a quorum,
     /// and has applied all that was committed before the read.
     pub async fn members(&self, patience: Duration) -> Members {
-        let not_voting = self.client.members_that_fail(&Range::key(LEADER), patience).await;
-        Members { count: self.client.member_count(), not_voting }
+        let replies = self.client.ask_each(&Range::under(DAMAGED), patience).await;
+        let silent = replies.iter().filter(|(_, reply)| reply.is_none());
+        let marks = replies.iter().flat_map(|(_, reply)| reply).flat_map(|reply| &reply.pairs);
+        Members {
+            count: replies.len(),
+            not_voting: silent.map(|(address, _)| address.to_string()).collect(),
+            damaged: marks.map(|mark| String::from_utf8_lossy(&mark.value).into()).collect(),
+        }
     }
 
     pub async fn campaign(self: Arc<Self>, name: &str) -> Term {
@@ -62,7 +73,7 @@ impl Election {
             let ops = vec![Op::put(LEADER, name.to_owned()), Op::put(BEAT, self.mark.to_vec())];
             let sent = now();
             let reply = self.client.call(&Txn::if_written_at(BEAT, beat, ops)).await;
-            if reply.succeeded {
+            if reply.succeeded && self.is_elected(name, reply.header.revision).await {
                 let (term, office) = Term::begin(reply.header.revision as u64, sent + VALIDITY);
                 tokio::spawn(self.lead(reply.header.revision, office, candidacy));
                 return term;
@@ -70,21 +81,32 @@ impl Election {
         }
     }
 
+    /// Whether a majority of the members have applied this takeover too.
+    async fn is_elected(&self, name: &str, term: i64) -> bool {
+        let judge = |mut reply: Ranged| {
+            let leader = reply.pairs.pop().filter(|leader| leader.mod_revision >= term)?;
+            Some(leader.mod_revision == term && leader.value == name)
+        };
+        timeout(GIVE_UP, self.client.vote(&Range::key(LEADER).locally(), judge)).await == Ok(true)
+    }
+
     /// Returns the revision of a beat whose term is certainly not valid, unless it beats again.
     async fn await_vacancy(&self) -> i64 {
         // A stale answer only makes the takeover fail, and a local one comes even while etcd elects.
-        let look = Range { local: true, ..Range::key(BEAT) };
-        let mut first_seen = (0, now());
+        let look = Range::key(BEAT).locally();
+        let beat_in = |mut reply: Ranged| reply.pairs.pop().unwrap_or_default();
+        let mut first_seen = (Default::default(), now());
         loop {
-            let Some(beat) = self.client.call(&look).await.pairs.pop() else {
-                return 0;
-            };
-            if beat.mod_revision != first_seen.0 {
-                first_seen = (beat.mod_revision, now());
+            let beat = beat_in(self.client.call(&look).await);
+            if beat != first_seen.0 {
+                first_seen = (beat.clone(), now());
             }
             let resigned = beat.value.is_empty();
             if resigned || beat.value == self.mark[..] || now() - first_seen.1 >= TAKEOVER {
-                return beat.mod_revision;
+                let agreed = self.client.vote(&look, |reply| Some(beat_in(reply) == beat));
+                if timeout(VALIDITY, agreed).await == Ok(true) {
+                    return beat.mod_revision;
+                }
             }
             sleep(LOOK_EVERY).await;
         }
@@ -94,7 +116,7 @@ impl Election {
         let fence = Fence { client: &self.client, term };
         let log = Log::new(fence);
         tokio::select! {
-            () = serve(&log, &mut office.orders) => {}
+            () = serve(&log, &office.validity, &mut office.orders) => {}
             () = self.keep_beating(fence, &office.validity) => {}
             error = log.keep_folding() => tracing::warn!("giving up term {term}: {error}"),
             _ = keep_compacting(fence) => {}
@@ -106,7 +128,8 @@ impl Election {
 
     /// Returns when the term is lost.
     async fn keep_beating(&self, fence: Fence<'_>, validity: &Validity) {
-        let beat = async || (now(), fence.apply(vec![Op::put(BEAT, self.mark.to_vec())]).await);
+        let ops = || vec![Op::put(BEAT, self.mark.to_vec())];
+        let beat = async || (now(), fence.apply_on_a_majority(ops()).await);
         // Beats overlap, so that the first answer after a stall is to a recent one.
         let mut beats = FuturesUnordered::new();
         let mut ticks = tokio::time::interval(BEAT_EVERY);
@@ -125,11 +148,17 @@ impl Election {
 }
 
 /// Returns when the term is dropped, or an order fails.
-async fn serve(log: &Log<'_>, orders: &mut mpsc::Receiver<Order>) {
+async fn serve(log: &Log<'_>, validity: &Validity, orders: &mut mpsc::Receiver<Order>) {
     while let Some(order) = orders.recv().await {
         let succeeded = match order {
             Order::Load(done) => answer(done, log.load().await),
-            Order::Commit(changes, done) => answer(done, log.commit(changes).await),
+            Order::Commit(changes, done) => {
+                let (outcome, written) = (log.commit(changes).await, now());
+                while outcome.is_ok() && validity.until() <= written {
+                    sleep(AWAIT_BEAT).await;
+                }
+                answer(done, outcome)
+            }
         };
         if !succeeded {
             return;

@@ -16,7 +16,7 @@
 
 use super::Client;
 use super::api::{Op, Range};
-use super::fence::{Fence, LEADER};
+use super::fence::{Fence, Source};
 use super::seal;
 use crate::{Change, Contents, Error};
 use bytes::Bytes;
@@ -171,25 +171,10 @@ impl<'a> Log<'a> {
         // Until this term has written, one member's copy will do. On a slow disk each read through a
         // quorum waits for a sync, and leases are running out meanwhile.
         let local = self.tail.lock().is_none();
-        let (least_end, base, snapshot, log) = {
+        let Chunks { snapshot, log, next } = {
             let _no_deletions = self.reading.lock().await;
-            let least_end: u64 = read_last(fence, Range { local, ..Range::key(END) }).await?;
-            let bases = Range {
-                key: BASE.into(),
-                end: chunk_key(BASE, u64::MAX),
-                local,
-                ..Range::default()
-            };
-            let base: Base = read_last(fence, bases).await?;
-            let snapshot = read_run(fence, &base.prefix(), 0..base.chunks, local).await?;
-            let log = read_run(fence, LOG, base.log_from..end, local).await?;
-            (least_end, base, snapshot, log)
+            read_chunks(fence, end, local).await?
         };
-        let next = base.log_from + log.len() as u64;
-        let is_whole = if end == u64::MAX { next >= least_end } else { next == end };
-        if snapshot.len() as u64 != base.chunks || !is_whole {
-            return Err(damaged("the end of the snapshot or of the log is missing"));
-        }
         let tail =
             Tail { next, log_bytes: cost_bytes(&log), snapshot_bytes: cost_bytes(&snapshot) };
         let contents = off_the_runtime(move || replay(snapshot.iter().chain(&log))).await??;
@@ -197,18 +182,43 @@ impl<'a> Log<'a> {
     }
 }
 
-/// Reads all that a new leader would, from a member on which nobody is writing.
-pub(crate) async fn verify(client: &Client) -> Result<(), Error> {
-    let leader = client.call(&Range::key(LEADER)).await.pairs.pop();
-    let fence = Fence { client, term: leader.map_or(0, |it| it.mod_revision) };
-    Log::new(fence).read_through(fence, u64::MAX).await.map(drop)
+/// Reads all that a new leader would, from the own copy of the client's one member.
+pub(crate) async fn verify(member: &Client) -> Result<(), Error> {
+    loop {
+        let before = member.read(Range::under(BASE)).await?;
+        let outcome = read_chunks(member, u64::MAX, true).await.map(drop);
+        // Otherwise a fold may have deleted what seems to be missing.
+        if outcome.is_ok() || before == member.read(Range::under(BASE)).await? {
+            return outcome;
+        }
+    }
+}
+
+struct Chunks {
+    snapshot: Vec<Bytes>,
+    log: Vec<Bytes>,
+    /// The number of the chunk that follows.
+    next: u64,
+}
+
+async fn read_chunks(source: impl Source, end: u64, local: bool) -> Result<Chunks, Error> {
+    let least_end: u64 = read_last(source, Range { local, ..Range::key(END) }).await?;
+    let base: Base = read_last(source, Range { local, ..Range::under(BASE) }).await?;
+    let snapshot = read_run(source, &base.prefix(), 0..base.chunks, local).await?;
+    let log = read_run(source, LOG, base.log_from..end, local).await?;
+    let next = base.log_from + log.len() as u64;
+    let is_whole = if end == u64::MAX { next >= least_end } else { next == end };
+    if snapshot.len() as u64 != base.chunks || !is_whole {
+        return Err(damaged("the end of the snapshot or of the log is missing"));
+    }
+    Ok(Chunks { snapshot, log, next })
 }
 
 async fn read_last<T: Default + DeserializeOwned>(
-    fence: Fence<'_>,
+    source: impl Source,
     range: Range,
 ) -> Result<T, Error> {
-    match fence.read(range).await?.last() {
+    match source.read(range).await?.last() {
         Some(last) => postcard::from_bytes(&seal::open(last)?).map_err(damaged),
         None => Ok(T::default()),
     }
@@ -216,7 +226,7 @@ async fn read_last<T: Default + DeserializeOwned>(
 
 /// Reads the chunks from `first` up to `end`, which must have no gaps.
 async fn read_run(
-    fence: Fence<'_>,
+    source: impl Source,
     prefix: &str,
     ops::Range { start: first, end }: ops::Range<u64>,
     local: bool,
@@ -225,7 +235,7 @@ async fn read_run(
     loop {
         let next_key = |chunks: &[Bytes]| chunk_key(prefix, first + chunks.len() as u64);
         let (key, end) = (next_key(&chunks), chunk_key(prefix, end));
-        let page = fence.read(Range { key, end, limit: CHUNKS_PER_READ, local }).await?;
+        let page = source.read(Range { key, end, limit: CHUNKS_PER_READ, local }).await?;
         let last_page = (page.len() as i64) < CHUNKS_PER_READ;
         for pair in page {
             if pair.key != next_key(&chunks) {

@@ -6,6 +6,7 @@
 //! tidewater/base/AT               which snapshot is current, and where the log goes on from it
 //! tidewater/snapshot/TERM/AT/N    the contents as of one place in the log, in chunks
 //! tidewater/log/N                 the commits since, in chunks
+//! tidewater/damaged/N             member N has found its own data damaged, and will be replaced
 //! ```
 //!
 //! Every write is conditional on the revision of `leader`, and can be repeated or arrive late
@@ -21,3 +22,5 @@ mod seal;
 pub(crate) use client::Client;
 pub(crate) use election::Election;
 pub(crate) use log::verify;
+
+pub(crate) const DAMAGED: &str = "tidewater/damaged/";

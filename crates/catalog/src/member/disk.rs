@@ -3,6 +3,7 @@
 //! ```text
 //! data/        etcd's own
 //! data/alone   where the log ended before a rebuild, until another member has what came after
+//! data/unsound there once the database has been found damaged, so that nothing is rebuilt from it
 //! joining      there while the member may not resume: until it, or its successor, votes with others
 //! replaced/    the best of its former data, kept until then
 //! damaged/     data that etcd could not start from, kept for an operator
@@ -19,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io, io::Write, sync::Arc};
 
 const ALONE: &str = "alone";
+const UNSOUND: &str = "unsound";
 
 /// The lock keeps a report from missing a log that is being moved.
 #[derive(Clone)]
@@ -105,6 +107,22 @@ impl Disk {
         } else {
             unless_absent(fs::remove_dir_all(from))?;
         }
+        self.sync()
+    }
+
+    pub fn note_unsound(&self) -> io::Result<()> {
+        fs::File::create(self.data_dir().join(UNSOUND))?.sync_all()?;
+        fs::File::open(self.data_dir())?.sync_all()
+    }
+
+    pub fn is_unsound(&self) -> bool {
+        self.data_dir().join(UNSOUND).exists()
+    }
+
+    /// Only for a learner's data, on which no write was ever confirmed.
+    pub fn discard_data(&self) -> io::Result<()> {
+        let _moving = self.1.lock();
+        fs::remove_dir_all(self.data_dir())?;
         self.sync()
     }
 

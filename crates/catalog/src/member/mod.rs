@@ -10,6 +10,7 @@ mod admission;
 mod disk;
 mod process;
 mod rebuild;
+mod scrub;
 mod supervisor;
 mod wal;
 

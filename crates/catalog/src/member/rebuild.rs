@@ -7,10 +7,10 @@
 
 use super::admission::{Holding, Report};
 use super::process::{self, Cluster};
-use super::supervisor::{POLL, Supervisor, members, write};
+use super::supervisor::{POLL, QUORUM, Supervisor, members, write};
 use super::wal;
 use crate::Error;
-use crate::etcd::{self, Client};
+use crate::etcd::{self, Client, api::Range};
 use anyhow::{Context, Result, bail, ensure};
 use std::{io, net::TcpListener, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -47,6 +47,9 @@ impl Supervisor {
     }
 
     async fn attempt(&self) -> Result<Attempt> {
+        if self.disk.is_unsound() {
+            return Ok(Attempt::Refused);
+        }
         match wal::commit_everything(&self.disk.data_dir()) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 return Ok(Attempt::Refused);
@@ -58,9 +61,12 @@ impl Supervisor {
         let mut child = process::start(&self.args, &self.disk, alone)?;
         let rebuild = async {
             // The others will give up their databases for this one, which etcd itself never checks.
-            if let Ok(Err(Error::Damaged(why))) =
-                timeout(VERIFY_DEADLINE, etcd::verify(&etcd)).await
-            {
+            let verify = async {
+                // This returns once the whole log has been applied.
+                etcd.call(&Range::key(QUORUM)).await;
+                etcd::verify(&etcd).await
+            };
+            if let Ok(Err(Error::Damaged(why))) = timeout(VERIFY_DEADLINE, verify).await {
                 tracing::warn!("this member's database is damaged: {why}");
                 return Ok(Attempt::Refused);
             }

@@ -2,6 +2,7 @@
 
 use super::admission::{Admission, Holding, Report, decide, needs_rebuilding};
 use super::process::{self, Cluster};
+use super::scrub::BadCopy;
 use super::{Args, disk::Disk};
 use crate::etcd::Client;
 use crate::etcd::api::{
@@ -18,13 +19,13 @@ use tokio::process::Child;
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep, timeout};
 
-const QUORUM: &str = "tidewater/quorum";
+pub(super) const QUORUM: &str = "tidewater/quorum";
 pub(super) const POLL: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_millis(400);
-const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
+pub(super) const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
 const FREE_WITHIN: Duration = Duration::from_secs(10);
-const WATCH_EVERY: Duration = Duration::from_secs(1);
+pub(super) const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// With every machine there and no quorum for this long, resuming has failed.
 const STUCK_AFTER: Duration = Duration::from_secs(15);
 
@@ -35,8 +36,8 @@ pub(super) struct Supervisor {
     credentials: Credentials,
     endpoint: Endpoint,
     /// Every member. This one does not answer while it is stopped or learning.
-    etcd: Client,
-    own_etcd: Client,
+    pub etcd: Client,
+    pub own_etcd: Client,
     running: AtomicBool,
 }
 
@@ -187,11 +188,12 @@ impl Supervisor {
                 self.until_its_log_counts(member).await?;
             }
             if let Some(id) = learner {
+                self.check_copy(others).await?;
                 self.promote(others, id).await?;
             }
             self.own_etcd.call(&Range::key(QUORUM)).await;
             self.disk.note_voting(true)?;
-            std::future::pending().await
+            self.keep_checking().await
         };
         let outcome: Result<()> = tokio::select! {
             failure = come_to_vote => failure,
@@ -206,6 +208,9 @@ impl Supervisor {
             }
         };
         child.kill().await?;
+        if outcome.as_ref().is_err_and(|error| error.is::<BadCopy>()) {
+            self.disk.discard_data()?;
+        }
         outcome
     }
 
@@ -293,6 +298,7 @@ impl Supervisor {
                 // etcd saves that an entry is committed only along with a later one. Without this,
                 // a member that resumed could take us for a learner still.
                 write(&self.own_etcd).await;
+                self.withdraw_damage_report().await;
                 tracing::info!("etcd has caught up, and votes again");
                 return Ok(self.disk.end_joining()?);
             }

@@ -221,6 +221,19 @@ impl Cluster {
         self.signal(member, Signal::CONT);
     }
 
+    /// Flips a bit in a paused member's records of when `key` was last written.
+    pub fn rot_revision(&self, member: usize, key: &str) {
+        let file = fs::OpenOptions::new().write(true).open(self.database(member)).unwrap();
+        let database = fs::read(self.database(member)).unwrap();
+        // The record has the key, and then two tagged numbers: when it was made, and last written.
+        let start = [&[0x0a, key.len() as u8], key.as_bytes(), &[0x10]].concat();
+        for at in self.places_of(member, &start) {
+            let made = at as usize + start.len();
+            let written = made + database[made..].iter().position(|byte| *byte < 0x80).unwrap() + 2;
+            file.write_all_at(&[database[written] ^ 0x40], written as u64).unwrap();
+        }
+    }
+
     /// Returns how many bits it flipped.
     pub fn rot_while_dead(&self, member: usize, bytes: &[u8]) -> usize {
         let file = fs::OpenOptions::new().write(true).open(self.database(member)).unwrap();

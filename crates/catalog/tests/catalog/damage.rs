@@ -2,7 +2,8 @@
 
 use crate::cluster::Cluster;
 use crate::{contents, lead, pairs, save, set, soon};
-use std::fs;
+use rustix::process::Signal;
+use std::{fs, time::Duration};
 use tidewater_catalog::{Catalog, Contents, Error};
 
 #[tokio::test]
@@ -25,6 +26,30 @@ async fn rot_in_an_etcd_member_is_found_and_the_others_are_read_instead() {
         .await;
         assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "precious")]));
     }
+}
+
+/// The damaged member misses the takeover, and so goes on accepting what the old leader sends.
+#[tokio::test]
+async fn rot_in_one_etcd_members_beat_does_not_make_two_leaders() {
+    let cluster = Cluster::start(3).await;
+    let (paused, successor) = (cluster.catalog().await, cluster.catalog_through(&[1]).await);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime = runtime.unwrap();
+    let old = runtime.spawn(async move { lead(&paused, "paused").await }).await.unwrap();
+    let (wake, asleep) = std::sync::mpsc::channel::<()>();
+    runtime.spawn(async move { asleep.recv() });
+    // etcd writes its database a moment after its log.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.signal(0, Signal::STOP);
+    cluster.rot_revision(0, "tidewater/beat");
+    cluster.signal(0, Signal::CONT);
+
+    let _new = lead(&successor, "successor").await;
+    let (late, ()) = tokio::join!(soon(old.commit(vec![set("late", "")])), async { drop(wake) });
+
+    assert!(late.is_err() && !old.is_valid());
+    runtime.shutdown_background();
 }
 
 #[tokio::test]

@@ -1,0 +1,22 @@
+# One flipped bit in one etcd member lost confirmed writes, or the whole catalog
+
+**How it showed.** An independent audit flipped one bit in one member's record of when `tidewater/leader` was written. The next term, and all its commits, then succeeded on that member alone. They were
+confirmed, `health` was content, and they were gone when the member restarted. The same flip in `tidewater/beat` gave two leaders: the damaged member missed the takeover, and went on accepting the old leader's writes.
+A flip in a value, on the member that led etcd, was handed to each member that restarted, and after a rolling restart no controller could lead.
+
+**Cause.** Raft replicates a transaction, but each member judges its condition by its own database, and we believed whichever answered first. Only a rebuild ever checked a database.
+
+**Fix.**
+
+- A vacancy, a takeover and a beat count only when a majority of the members agree (`Client::vote`). A commit still goes to one member, and counts only if the term is valid after it, which proves that no sound member refused it.
+  A refusal ends a term only if a majority repeats it.
+- A member checks its own database (`member::scrub`): every value's checksum, and that its revision is not behind another member's. A learner does so before it votes, and asks for another copy if its own is bad.
+  A voter compares revisions each second, and reads its values each minute and whenever another member joins.
+- A damaged member gives up the lead of etcd, so that it hands its database to nobody, and nothing is rebuilt from it. It shows in `health`, and has itself replaced once all the others vote.
+
+**Tests.** `tests/cases/control/rotten-fence-splits-etcd.py`, `tests/cases/control/rotten-etcd-spreads.py`, and `rot_in_one_etcd_members_beat_does_not_make_two_leaders` in the catalog's tests.
+
+**Cost.** Each beat is sent to all three members, so an idle etcd takes 30 writes a second where it took 10. A takeover makes two more local reads. A controller that can reach only one member can no longer lead.
+While one member is damaged in this way and another is down, nobody leads. A restarted member votes later, by the time that it takes to read the catalog. etcd has new keys, `tidewater/damaged/N`.
+
+**What is left.** A member needs about three seconds to find that it has missed writes. If every head loses power within those, and that member alone has the longest log, the cluster is rebuilt from its database.
