@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""etcd's file touches its quota once (2 GiB, lowered here to 16 MiB), while the catalog itself is tiny: a tenant submits and cancels jobs with long arguments.
-The cluster should come back once the old revisions are dropped. Instead etcd's alarm stays raised, no controller can lead, and restarting everything does not help."""
+"""etcd's file reaches its quota (lowered here to 16 MiB), while the catalog itself is tiny: a tenant submits and cancels jobs with long arguments.
+The cluster must drop the old revisions and come back by itself, each time."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -12,19 +11,18 @@ wrapper.chmod(0o755)
 os.environ["TIDEWATER_ETCD"] = str(wrapper)
 
 with Cluster(nodes=2, heads=3) as cluster:
-    answers = lambda: cluster.call("jobs", limit=5)[0] == 0
-    for count in range(400):
-        status, job, _ = cluster.call("run", "--detach", program, "--", "tick", 1, "x" * 125_000, "y" * 125_000, limit=8)
-        if status != 0 or cluster.call("cancel", "--force", job.strip(), limit=8)[0] != 0:
+    def times_full():
+        return max(cluster.log(f"etcd{index}").count("reached its quota") for index in range(3))
+
+    for count in range(1000):
+        status, job, _ = cluster.call("run", "--detach", program, "--", "tick", 1, "x" * 125_000, "y" * 125_000, limit=20)
+        if status != 0 or cluster.call("cancel", "--force", job.strip(), limit=20)[0] != 0:
+            if not until(lambda: cluster.call("jobs", limit=5)[0] == 0, 60):
+                verdict(False, f"after {count} jobs no controller leads")
+        if times_full() >= 2:
             break
     else:
-        verdict(True, "the quota never stopped the cluster")
-    if until(answers, 30):
-        verdict(True, "the cluster came back by itself")
-    heads = [name for name in cluster.commands if not name.startswith("node")]
-    cluster.kill(*heads)
-    cluster.start(*heads)
-    if until(answers, 30):
-        verdict(False, "the cluster stood still until every head was restarted")
-    print(cluster.log("head0").splitlines()[-1])
-    verdict(False, f"after {count} jobs no controller leads, even after a restart of every head")
+        cannot_tell("the quota was not reached twice")
+    until(lambda: cluster.listing("jobs"), 60)
+    status, out, err = cluster.call("run", program, "--", "tick", 1)
+    verdict((status, out) == (0, "tick 0\n"), f"after etcd had twice been full, a job had status {status} {err.strip()}")

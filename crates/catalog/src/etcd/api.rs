@@ -23,6 +23,8 @@ rpc! {
     Range => Ranged, "KV/Range";
     Txn => TxnReply, "KV/Txn";
     Compact => (), "KV/Compact";
+    Alarm => Alarms, "Maintenance/Alarm";
+    Defragment => (), "Maintenance/Defragment";
     Status => StatusReply, "Maintenance/Status";
     MoveLeader => (), "Maintenance/MoveLeader";
     ListMembers => Members, "Cluster/MemberList";
@@ -173,6 +175,44 @@ pub struct OpReply {
 pub struct Compact {
     #[prost(int64, tag = "1")]
     pub revision: i64,
+    /// Waits until it is gone from the member's file.
+    #[prost(bool, tag = "2")]
+    pub physical: bool,
+}
+
+/// Shrinks one member's file to what is in use.
+#[derive(Clone, Message)]
+pub struct Defragment {}
+
+/// The default lists the alarms.
+#[derive(Clone, Message)]
+pub struct Alarm {
+    #[prost(int32, tag = "1")]
+    action: i32,
+    #[prost(uint64, tag = "2")]
+    member_id: u64,
+    #[prost(int32, tag = "3")]
+    kind: i32,
+}
+
+impl Alarm {
+    pub fn clear_no_space(member_id: u64) -> Self {
+        const DEACTIVATE: i32 = 2;
+        const NO_SPACE: i32 = 1;
+        Self { action: DEACTIVATE, member_id, kind: NO_SPACE }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct Alarms {
+    #[prost(message, repeated, tag = "2")]
+    pub raised: Vec<Raised>,
+}
+
+#[derive(Clone, Message)]
+pub struct Raised {
+    #[prost(uint64, tag = "1")]
+    pub member_id: u64,
 }
 
 #[derive(Clone, Message)]
@@ -184,6 +224,9 @@ pub struct StatusReply {
     pub header: Header,
     #[prost(uint64, tag = "4")]
     pub leader: u64,
+    /// The alarms that stand, among other things.
+    #[prost(string, repeated, tag = "8")]
+    pub errors: Vec<String>,
 }
 
 /// Only the member that leads etcd accepts it.

@@ -170,7 +170,7 @@ async fn serve(log: &Log<'_>, validity: &Validity, orders: &mut mpsc::Receiver<O
 async fn keep_compacting(fence: Fence<'_>) -> Result<(), Error> {
     loop {
         let revision = fence.apply(Vec::new()).await?.header.revision;
-        if let Err(error) = fence.client.call_once(&Compact { revision }).await {
+        if let Err(error) = fence.client.call_once(&Compact { revision, physical: false }).await {
             tracing::debug!("compaction is left for next time: {error:#}");
         }
         sleep(COMPACT_EVERY).await;

@@ -9,6 +9,7 @@ mod address;
 mod admission;
 mod disk;
 mod process;
+mod quota;
 mod rebuild;
 mod scrub;
 mod supervisor;

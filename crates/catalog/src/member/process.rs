@@ -12,12 +12,14 @@ use tidewater_transport::Credentials;
 use tokio::process::{Child, Command};
 
 /// An election starts 400 to 800 ms after the last word from a leader.
-const TUNING: [&str; 9] = [
+const TUNING: [&str; 10] = [
     "--heartbeat-interval=40",
     "--election-timeout=400",
     "--pre-vote",
     // etcd keeps this many entries in memory, and one of ours can be large.
     "--snapshot-count=2000",
+    // 8 GiB. A fold needs the old snapshot, the log and the new snapshot at once.
+    "--quota-backend-bytes=8589934592",
     // Files of 64 MB. Any that a restart would need are kept regardless.
     "--max-wals=2",
     // The supervisor has just seen a quorum; this would have it watched for five seconds first.

@@ -8,7 +8,7 @@
 use super::admission::{Holding, Report};
 use super::process::{self, Cluster};
 use super::supervisor::{POLL, QUORUM, Supervisor, members, write};
-use super::wal;
+use super::{quota, wal};
 use crate::Error;
 use crate::etcd::{self, Client, api::Range};
 use anyhow::{Context, Result, bail, ensure};
@@ -78,6 +78,7 @@ impl Supervisor {
         };
         let outcome = tokio::select! {
             outcome = rebuild => outcome,
+            never = quota::keep_room(&etcd) => match never {},
             status = child.wait() => {
                 let status = status?;
                 let rebuilt = matches!(self.disk.holding()?, Holding::Log(_));

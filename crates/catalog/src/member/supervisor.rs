@@ -3,7 +3,7 @@
 use super::admission::{Admission, Holding, Report, decide, needs_rebuilding};
 use super::process::{self, Cluster};
 use super::scrub::BadCopy;
-use super::{Args, disk::Disk};
+use super::{Args, disk::Disk, quota};
 use crate::etcd::Client;
 use crate::etcd::api::{
     AddMember, ListMembers, Member, Op, PromoteMember, Range, RemoveMember, Txn,
@@ -198,6 +198,7 @@ impl Supervisor {
         let outcome: Result<()> = tokio::select! {
             failure = come_to_vote => failure,
             failure = self.watch_for_a_dead_end(others) => failure,
+            never = quota::keep_room(&self.own_etcd) => match never {},
             status = child.wait() => {
                 let status = status?;
                 // It was not killed, so its data may be corrupt, or a former member's.

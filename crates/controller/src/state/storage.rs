@@ -15,6 +15,9 @@ use tidewater_protocol::directory::Outcome;
 /// The catalog is small, and every leader holds all of it in memory. So each tenant has this much of
 /// it, whatever its limit on the disks.
 const MOST_RECORD_BYTES: u64 = 128 << 20;
+/// Once all tenants together have this much, each may still have a little. It is far below etcd's quota.
+const CROWDED_RECORD_BYTES: u64 = 1 << 30;
+const MOST_RECORD_BYTES_IF_CROWDED: u64 = 1 << 20;
 /// What a job or an upload takes of that, apart from a running job's description.
 const RECORD_BYTES: u64 = 512;
 
@@ -116,17 +119,38 @@ impl State {
         if count == 0 {
             return Ok(());
         }
-        let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == tenant);
-        let used = theirs.map(|job| RECORD_BYTES + job.description_bytes).sum::<u64>()
-            + RECORD_BYTES * self.uploads.count_of(tenant);
-        if used + count * RECORD_BYTES + description_bytes <= MOST_RECORD_BYTES {
+        let limit = record_limit(self.record_bytes(|_| true));
+        let used = self.record_bytes(|owner| owner == tenant);
+        if used + count * RECORD_BYTES + description_bytes <= limit {
             return Ok(());
         }
         Err(Error::Refused(format!(
             "tenant {}'s jobs and uploads fill its {} of the catalog; pass long arguments in a file \
              with --input, do more work in each job, or wait for jobs to end and be forgotten",
             self.tenant_name(tenant),
-            Size(MOST_RECORD_BYTES)
+            Size(limit)
         )))
     }
+
+    fn record_bytes(&self, counts: impl Fn(TenantId) -> bool) -> u64 {
+        let jobs = self.jobs.values().filter(|job| counts(job.submission.job.tenant));
+        let tenants = self.tenants.keys().filter(|&&tenant| counts(tenant));
+        jobs.map(|job| RECORD_BYTES + job.description_bytes).sum::<u64>()
+            + RECORD_BYTES * tenants.map(|&tenant| self.uploads.count_of(tenant)).sum::<u64>()
+    }
+}
+
+/// How much of the catalog one tenant may have, while all together have `total_bytes`.
+fn record_limit(total_bytes: u64) -> u64 {
+    if total_bytes < CROWDED_RECORD_BYTES {
+        MOST_RECORD_BYTES
+    } else {
+        MOST_RECORD_BYTES_IF_CROWDED
+    }
+}
+
+#[test]
+fn a_thousand_tenants_that_each_take_all_they_may_stay_within_two_gib_of_the_catalog() {
+    let total = (0..1000).fold(0, |total, _| total + record_limit(total));
+    assert!(total <= 2 << 30 && record_limit(total) > 0, "{total}");
 }
