@@ -2,6 +2,7 @@
 
 use crate::session::Session;
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 use tidewater_protocol::time::{self, Reading};
 use tidewater_worker::lease_clock;
@@ -9,17 +10,23 @@ use tidewater_worker::lease_clock;
 pub struct Clock {
     /// The Unix time at which the lease clock read zero.
     origin: Mutex<Duration>,
+    confirmed: AtomicBool,
 }
 
 impl Clock {
     pub fn new() -> Self {
         // The process may be preempted in the middle of a reading, which can only lower the origin.
         let origin = [(); 3].map(|()| read_wall().origin()).into_iter().max();
-        Self { origin: Mutex::new(origin.expect("there are three")) }
+        Self { origin: Mutex::new(origin.expect("there are three")), confirmed: false.into() }
     }
 
     pub fn origin(&self) -> Duration {
         *self.origin.lock()
+    }
+
+    /// Whether threads may see this time. Once true, it stays so.
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed.load(Relaxed)
     }
 
     /// Since the Unix epoch.
@@ -34,7 +41,14 @@ pub fn read_wall() -> Reading {
 }
 
 impl Session {
-    pub fn on_agreed_time(&mut self, agreed: Reading) {
+    pub fn on_time_advice(&mut self, agreed: Option<Reading>, is_in_doubt: bool) {
+        agreed.into_iter().for_each(|agreed| self.on_agreed_time(agreed));
+        let clock = &self.node.clock;
+        let confirms = |agreed| time::is_confirmed(clock.origin(), read_wall(), agreed);
+        clock.confirmed.fetch_or(agreed.map_or(!is_in_doubt, confirms), Relaxed);
+    }
+
+    fn on_agreed_time(&mut self, agreed: Reading) {
         let kept = self.node.clock.origin();
         let Some(origin) = time::correct(kept, read_wall(), agreed) else { return };
         tracing::warn!(

@@ -146,7 +146,7 @@ impl Session {
         if advice.has_news {
             self.sync.request();
         }
-        advice.agreed_time.into_iter().for_each(|agreed| self.on_agreed_time(agreed));
+        self.on_time_advice(advice.agreed_time, advice.clock_is_in_doubt);
         self.members_version = advice.members_version;
         if !advice.members.is_empty() {
             self.roster.update(advice.members);

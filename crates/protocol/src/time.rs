@@ -4,6 +4,9 @@
 //! steady clock, which cannot jump. It changes its time only towards what most machines' wall clocks
 //! agree on. The leader works that out from the nodes' heartbeats.
 //!
+//! A thread's clock never goes back, so a wrong time would stay in it. A node that has just started
+//! therefore takes no thread until its time is *confirmed*, or there is no way to tell.
+//!
 //! Nothing that is promised depends on this. Leases are counted on steady clocks alone.
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +47,15 @@ pub fn correct(kept: Duration, wall: Reading, agreed: Reading) -> Option<Duratio
     } else {
         (error(kept) > TOLERANCE).then_some(agreed.origin())
     }
+}
+
+/// Whether the origin `kept` is as close to `agreed` as an answer that has come by `wall` can show.
+pub fn is_confirmed(kept: Duration, wall: Reading, agreed: Reading) -> bool {
+    kept.abs_diff(agreed.origin()) <= TOLERANCE + wall.steady.saturating_sub(agreed.steady)
+}
+
+pub fn agree(origin: Duration, other: Duration) -> bool {
+    origin.abs_diff(other) <= TOLERANCE
 }
 
 /// What most machines' wall clocks agree on, as the origin of the leader's steady clock.

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""After a power loss, one machine of four starts with its clock a day ahead. Threads should see "the time that most machines agree on" (docs/PROGRAMS.md).
-Those that are restored on it run before its time is corrected: a sleep of ten minutes ends at once, and their monotonic clock gains a day."""
+"""After a power loss, one machine of four starts with its clock a day ahead. Threads must see "the time that most machines agree on" (docs/PROGRAMS.md).
+All must be restored, and none may wake early from a sleep of ten minutes, in which its monotonic clock would gain a day."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program, shim = build(Path(__file__).with_name("work.c")), SCRATCH / "day-ahead.so"
@@ -11,10 +10,14 @@ with Cluster(nodes=4) as cluster:
     if not until(lambda: cluster.call("logs", job)[1].count("asleep") == 12, 30):
         cannot_tell("the job did not start")
     began = time.time()
-    cluster.env["node0"] = {} if sys.argv[1:] == ["control"] else {"LD_PRELOAD": str(shim)}
+    cluster.env["node0"] = {"LD_PRELOAD": str(shim)}
     for blackout in range(3):
         cluster.kill(*cluster.commands)
         cluster.start(*cluster.commands)
-        if woke := until(lambda: [line for line in cluster.call("logs", job)[1].splitlines() if "slept" in line], 15):
+        if woke := until(lambda: [line for line in cluster.call("logs", job)[1].splitlines() if "slept" in line], 10):
             verdict(False, f"{time.time() - began:.0f} s into a sleep of 600 s, {len(woke)} threads have woken: {woke[0]} s, by their clock")
-    verdict(True, "no thread woke early in three blackouts")
+    def states():
+        return [thread["state"] for thread in cluster.listing("threads", job)]
+
+    until(lambda: states() == 12 * ["running"], 60)
+    verdict(states() == 12 * ["running"] and "slept" not in cluster.call("logs", job)[1], f"after three blackouts the threads are {states()}")

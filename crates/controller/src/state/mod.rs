@@ -9,6 +9,7 @@
 mod absent;
 mod admission;
 mod backlog;
+mod clocks;
 mod gauges;
 mod health;
 mod jobs;
