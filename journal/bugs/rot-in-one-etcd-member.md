@@ -13,6 +13,7 @@ A flip in a value, on the member that led etcd, was handed to each member that r
 - A member checks its own database (`member::scrub`): every value's checksum, and that its revision is not behind another member's. A learner does so before it votes, and asks for another copy if its own is bad.
   A voter compares revisions each second, and reads its values each minute and whenever another member joins.
 - A damaged member gives up the lead of etcd, so that it hands its database to nobody, and nothing is rebuilt from it. It shows in `health`, and has itself replaced once all the others vote.
+- A learner whose announcement of itself comes back inside a snapshot serves no client for six seconds, and so could not be checked. The audit's `lose_each_head` found that. Such a learner is now restarted at once.
 
 **Tests.** `tests/cases/control/rotten-fence-splits-etcd.py`, `tests/cases/control/rotten-etcd-spreads.py`, and `rot_in_one_etcd_members_beat_does_not_make_two_leaders` in the catalog's tests.
 

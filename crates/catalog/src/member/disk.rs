@@ -110,6 +110,14 @@ impl Disk {
         self.sync()
     }
 
+    /// etcd keeps a database that it is sent beside its snapshot, until it has taken it up.
+    pub fn has_taken_up_a_snapshot(&self) -> bool {
+        let files = fs::read_dir(self.data_dir().join("member/snap")).into_iter().flatten();
+        let names = Vec::from_iter(files.flatten().map(|file| file.file_name()));
+        let has = |ending| names.iter().any(|name| name.to_string_lossy().ends_with(ending));
+        has(".snap") && !has(".snap.db")
+    }
+
     pub fn note_unsound(&self) -> io::Result<()> {
         fs::File::create(self.data_dir().join(UNSOUND))?.sync_all()?;
         fs::File::open(self.data_dir())?.sync_all()

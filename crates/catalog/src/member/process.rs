@@ -69,6 +69,7 @@ fn locate_etcd() -> Result<PathBuf> {
 }
 
 /// What etcd is told of its cluster. It listens only if it has no data yet.
+#[derive(Clone)]
 pub(super) enum Cluster {
     New,
     /// With the members that have these peer URLs.

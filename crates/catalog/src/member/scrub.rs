@@ -29,10 +29,9 @@ const CATCH_UP_WITHIN: Duration = Duration::from_secs(10);
 pub(super) struct BadCopy(String);
 
 impl Supervisor {
-    /// For a learner. It serves only once it has caught up, so this waits for that.
+    /// For a learner that serves, and so has caught up.
     pub(super) async fn check_copy(&self, others: &Client) -> Result<(), BadCopy> {
         let own = Range::key(QUORUM).locally();
-        self.own_etcd.call(&own).await;
         let newest = newest_revision(others).await;
         let catch_up = async {
             while self.own_etcd.call(&own).await.header.revision < newest {

@@ -24,6 +24,7 @@ pub(super) const POLL: Duration = Duration::from_millis(100);
 const QUORUM_DEADLINE: Duration = Duration::from_millis(400);
 pub(super) const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
 const AFTER_FAILURE: Duration = Duration::from_millis(500);
+const SERVES_WITHIN: Duration = Duration::from_millis(600);
 const FREE_WITHIN: Duration = Duration::from_secs(10);
 pub(super) const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// With every machine there and no quorum for this long, resuming has failed.
@@ -182,12 +183,40 @@ impl Supervisor {
             _ => (Cluster::New, None),
         };
         self.running.store(true, SeqCst);
-        let mut child: Child = process::start(&self.args, &self.disk, cluster)?;
+        let mut child = process::start(&self.args, &self.disk, cluster.clone())?;
+        let mut outcome = self.tend(&mut child, admission, others, learner, true).await;
+        if outcome.is_ok() {
+            child.kill().await?;
+            child = process::start(&self.args, &self.disk, cluster)?;
+            outcome = self.tend(&mut child, admission, others, learner, false).await;
+        }
+        // It may have ended already.
+        _ = child.kill().await;
+        if outcome.as_ref().is_err_and(|error| error.is::<BadCopy>()) {
+            self.disk.discard_data()?;
+        }
+        outcome
+    }
+
+    /// Brings etcd to vote, and fails when it has ended or must stop. It returns `Ok` only if
+    /// `may_restart`, for a learner that must be started again.
+    async fn tend(
+        &self,
+        child: &mut Child,
+        admission: Admission,
+        others: &Client,
+        learner: Option<u64>,
+        may_restart: bool,
+    ) -> Result<()> {
         let come_to_vote = async {
             if let Admission::Join { member, .. } = admission {
                 self.until_its_log_counts(member).await?;
             }
             if let Some(id) = learner {
+                tokio::select! {
+                    () = self.until_it_serves() => {}
+                    () = self.until_it_should_serve(), if may_restart => return Ok(()),
+                }
                 self.check_copy(others).await?;
                 self.promote(others, id).await?;
             }
@@ -195,7 +224,7 @@ impl Supervisor {
             self.disk.note_voting(true)?;
             self.keep_checking().await
         };
-        let outcome: Result<()> = tokio::select! {
+        tokio::select! {
             failure = come_to_vote => failure,
             failure = self.watch_for_a_dead_end(others) => failure,
             never = quota::keep_room(&self.own_etcd) => match never {},
@@ -207,12 +236,21 @@ impl Supervisor {
                 }
                 anyhow::bail!("etcd ended ({status})")
             }
-        };
-        child.kill().await?;
-        if outcome.as_ref().is_err_and(|error| error.is::<BadCopy>()) {
-            self.disk.discard_data()?;
         }
-        outcome
+    }
+
+    async fn until_it_serves(&self) {
+        self.own_etcd.call(&Range::key(QUORUM).locally()).await;
+    }
+
+    /// etcd serves clients once it has applied its own announcement. If that came within a snapshot
+    /// it waits six seconds to announce itself again, and a restart is quicker.
+    async fn until_it_should_serve(&self) {
+        while !self.disk.has_taken_up_a_snapshot() {
+            sleep(POLL).await;
+        }
+        sleep(SERVES_WITHIN).await;
+        tracing::info!("restarting etcd, which has its copy and does not serve yet");
     }
 
     /// A sole member has nothing else to try.
