@@ -17,7 +17,7 @@ A flip in a value, on the member that led etcd, was handed to each member that r
 
 **Tests.** `tests/cases/control/rotten-fence-splits-etcd.py`, `tests/cases/control/rotten-etcd-spreads.py`, and `rot_in_one_etcd_members_beat_does_not_make_two_leaders` in the catalog's tests.
 
-**Cost.** Each beat is sent to all three members, so an idle etcd takes 30 writes a second where it took 10. A takeover makes two more local reads. A controller that can reach only one member can no longer lead.
+**Cost.** Each beat is sent to all three members, so an idle etcd takes 30 writes a second where it took 10. A takeover waits for one more local read. A controller that can reach only one member can no longer lead.
 While one member is damaged in this way and another is down, nobody leads. A restarted member votes later, by the time that it takes to read the catalog. etcd has new keys, `tidewater/damaged/N`.
 
 **What is left.** A member needs about three seconds to find that it has missed writes. If every head loses power within those, and that member alone has the longest log, the cluster is rebuilt from its database.

@@ -102,15 +102,18 @@ impl Client {
     /// Sends the request to every member, and returns the verdict on which a majority agree. Each
     /// member judges by its own database, so one member's word is only as good as its disk.
     ///
-    /// A member is asked again if it fails, or if `judge` gives no verdict. With no majority it never
-    /// returns. Later calls go first to a member of the majority.
+    /// A member is asked again if it fails, if `judge` gives no verdict, or if the vote is split, since
+    /// one may only be behind. With no majority it never returns. Later calls go first to a member of the majority.
     pub async fn vote<R: Rpc<Reply: Send> + 'static>(
         &self,
         request: &R,
         judge: impl Fn(R::Reply) -> Option<bool>,
     ) -> bool {
         let (body, judge) = (&frame(request), &judge);
-        let ask = |at: usize| async move {
+        let ask = |at: usize, is_again: bool| async move {
+            if is_again {
+                sleep(AFTER_REFUSAL).await;
+            }
             loop {
                 // It runs on after the vote, or the slowest member would never finish connecting.
                 let (members, body) = (self.members.clone(), body.clone());
@@ -122,19 +125,23 @@ impl Client {
                 }
             }
         };
-        let mut votes = FuturesUnordered::from_iter((0..self.members.len()).map(ask));
-        let mut sides = [Vec::new(), Vec::new()];
-        while let Some((at, verdict)) = votes.next().await {
-            let side = &mut sides[usize::from(verdict)];
-            side.push(at);
-            if 2 * side.len() > self.members.len() {
-                if !side.contains(&self.preferred.load(Relaxed)) {
-                    self.preferred.store(side[0], Relaxed);
+        let count = self.members.len();
+        let mut votes = FuturesUnordered::from_iter((0..count).map(|at| ask(at, false)));
+        let (mut verdicts, mut answered) = (vec![None; count], Vec::new());
+        loop {
+            let (at, verdict) = votes.next().await.expect("a split vote is asked for again");
+            verdicts[at] = Some(verdict);
+            if 2 * verdicts.iter().filter(|it| **it == Some(verdict)).count() > count {
+                if verdicts[self.preferred.load(Relaxed)] != Some(verdict) {
+                    self.preferred.store(at, Relaxed);
                 }
                 return verdict;
             }
+            answered.push(at);
+            if verdicts.contains(&Some(!verdict)) {
+                votes.extend(answered.drain(..).map(|at| ask(at, true)));
+            }
         }
-        std::future::pending().await
     }
 
     /// Asks every member once. Returns each one's address, and its reply if that came in time.

@@ -95,18 +95,22 @@ impl Election {
         // A stale answer only makes the takeover fail, and a local one comes even while etcd elects.
         let look = Range::key(BEAT).locally();
         let beat_in = |mut reply: Ranged| reply.pairs.pop().unwrap_or_default();
-        let mut first_seen = (Default::default(), now());
+        let (mut seen, mut seen_at, mut is_agreed) = (Default::default(), now(), false);
         loop {
             let beat = beat_in(self.client.call(&look).await);
-            if beat != first_seen.0 {
-                first_seen = (beat.clone(), now());
+            if beat != seen {
+                (seen, seen_at, is_agreed) = (beat, now(), false);
             }
-            let resigned = beat.value.is_empty();
-            if resigned || beat.value == self.mark[..] || now() - first_seen.1 >= TAKEOVER {
-                let agreed = self.client.vote(&look, |reply| Some(beat_in(reply) == beat));
-                if timeout(VALIDITY, agreed).await == Ok(true) {
-                    return beat.mod_revision;
-                }
+            let resigned = seen.value.is_empty();
+            let wait =
+                if resigned || seen.value == self.mark[..] { Duration::ZERO } else { TAKEOVER };
+            // The vote is held ahead of time, so that it delays no takeover.
+            if !is_agreed && now() - seen_at >= wait / 2 {
+                let agreed = self.client.vote(&look, |reply| Some(beat_in(reply) == seen));
+                is_agreed = timeout(VALIDITY, agreed).await == Ok(true);
+            }
+            if is_agreed && now() - seen_at >= wait {
+                return seen.mod_revision;
             }
             sleep(LOOK_EVERY).await;
         }
