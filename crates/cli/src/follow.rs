@@ -116,6 +116,12 @@ impl Explainer {
 /// The status of a job that has ended. Says why, if it did not succeed.
 pub fn exit_status(job: &JobInfo) -> Result<u8> {
     let status = job.exit_status.context("the job has ended without an exit status")?;
+    if job.cut_short_threads > 0 {
+        show::note(format_args!(
+            "{} threads were lost or silent as the job ended, so their last output may be missing",
+            job.cut_short_threads
+        ));
+    }
     match (job.state, &job.reason) {
         (JobState::Succeeded, _) => {}
         (JobState::Cancelled, _) => show::note(format_args!("job {} was cancelled", job.id)),

@@ -114,7 +114,7 @@ impl Fetch {
 pub struct Cancel {
     #[command(flatten)]
     job: Job,
-    /// Give up the job's files, instead of waiting while its threads deliver them
+    /// Give up the job's files and last output, instead of waiting while its threads deliver them
     #[arg(long)]
     force: bool,
 }

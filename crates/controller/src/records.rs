@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::{Change, Contents};
 use tidewater_model::{Amount, Digest, Job, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
-use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::directory::{Outcome, Undelivered};
 
 /// Raised whenever a record changes shape.
 pub const FORMAT: u32 = 10;
@@ -100,10 +100,9 @@ pub struct History {
     pub progress: u64,
     /// The witness of how much output was confirmed, against which any disk is checked.
     pub output: Vec<Segment>,
-    /// How it will end, once its files are delivered.
+    /// How it will end, once its output and files are delivered.
     pub stopping: Option<Outcome>,
-    /// How many of its threads had files that were given up.
-    pub undelivered_threads: u64,
+    pub undelivered: Undelivered,
     /// How and when.
     pub end: Option<(Outcome, f64)>,
     /// The cluster's uptime when it ended. No wall clock has a say in when it is deleted.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
 use tidewater_protocol::entry::{Entry, Files, Op};
 use tidewater_protocol::job_recovery::Agent;
-use tidewater_protocol::wire::worker::{Command, Need};
+use tidewater_protocol::wire::worker::{Command, Need, Stop};
 
 /// For a child that has run longer than this, the wait for the directory is a small part of its life.
 const SHORT_REPLAY: Duration = Duration::from_millis(500);
@@ -35,7 +35,7 @@ pub struct Wishes {
     /// The worker has been told to let the parent know, since it last spoke of the exit.
     pub exit_told: bool,
     pub drained: bool,
-    /// The worker has been told to stop the thread, and has delivered its files.
+    /// The worker has been told to stop the thread, and has delivered its output and files.
     stop_told: bool,
     pub stopped: bool,
     pub broken: Option<String>,
@@ -103,6 +103,11 @@ impl Wishes {
 }
 
 impl Resident {
+    /// What to tell its worker, if its job is ending.
+    pub fn stop_order(&self) -> Option<Stop> {
+        self.entry().must_stop.then(|| Stop { deliver: self.entry().files == Files::Held })
+    }
+
     /// Whether it is a child that a crash could bring back, after its exit, at next to no cost.
     fn is_cheap_to_repeat(&self) -> bool {
         self.entry().parent.is_some()
@@ -142,23 +147,30 @@ impl Session {
         }
     }
 
-    /// Records that the thread has files, and stops it for them if its job ends early.
+    /// Records that the thread has files, and stops it if its job is ending.
     fn record_files(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        let (files, must_stop) = (thread.entry().files, thread.entry().must_stop);
+        let (files, stop) = (thread.entry().files, thread.stop_order());
         let (started, wishes) = (thread.copy.started, &mut thread.copy.wishes);
         let is_asking = matches!(wishes.need, Some((Need::Files, _)));
-        if must_stop {
-            if wishes.stopped && !replace(&mut wishes.stopped_sent, true) {
-                self.petition_now(key, Op::Stopped);
+        if let Some(stop) = stop {
+            let cannot_start = !started && wishes.broken.is_some();
+            if wishes.stopped || (cannot_start && !stop.deliver) {
+                self.record_stopped(key);
             } else if started && !replace(&mut wishes.stop_told, true) {
-                self.command(key, Command::Stop { deliver: files == Files::Held });
+                self.command(key, Command::Stop(stop));
             }
-        } else if is_asking && files == Files::Held {
+        } else if is_asking && files != Files::None {
             wishes.need = None;
             self.command(key, Command::FilesRecorded);
         } else if is_asking && !replace(&mut wishes.files_sent, true) {
             self.petition_now(key, Op::HoldFiles);
+        }
+    }
+
+    pub fn record_stopped(&mut self, key: ThreadKey) {
+        if !replace(&mut self.thread(key).copy.wishes.stopped_sent, true) {
+            self.petition_now(key, Op::Stopped);
         }
     }
 
@@ -222,7 +234,7 @@ impl Session {
 
     fn record_end(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        let Entry { exited: recorded, must_stop, .. } = *thread.entry();
+        let Entry { exited: recorded, files, .. } = *thread.entry();
         let is_coupled = thread.entry().committed().is_some();
         let wishes = &mut thread.copy.wishes;
         let mut ops = Vec::new();
@@ -234,8 +246,8 @@ impl Session {
             // Once the exit is recorded the thread cannot run again, so its mail must be safe
             // first, unless nobody will ever want it.
             let fails_job = exit.status != 0 && key.thread.rank().is_some();
-            // A rollback may revive a coupled rank, unless its job is stopping.
-            let is_final = if is_coupled { must_stop } else { wishes.drained || wishes.exit_saved };
+            // A rollback may revive a coupled rank.
+            let is_final = !is_coupled && (wishes.drained || wishes.exit_saved);
             if is_final || recorded || fails_job {
                 if wishes.end_sent < End::Exit {
                     wishes.end_sent = End::Exit;
@@ -245,7 +257,8 @@ impl Session {
                 if !is_coupled {
                     thread.copy.saving.want_exit_saved();
                 }
-                if wishes.end_sent < End::Finish && key.thread.rank().is_some() {
+                let is_news = key.thread.rank().is_some() || files == Files::Held;
+                if wishes.end_sent < End::Finish && is_news {
                     wishes.end_sent = End::Finish;
                     ops.push(Op::Finish);
                 }

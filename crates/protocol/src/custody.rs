@@ -223,6 +223,8 @@ mod tests {
             holders_version: 0,
             files: Default::default(),
             must_stop: false,
+            stopped: false,
+            cut_short: false,
             member: None,
             extents: Vec::new(),
             extents_version: 0,

@@ -41,8 +41,12 @@ pub struct Entry {
     /// nobody's lease. Quota is held back for it until the owner says `Restored`.
     pub restoring: bool,
     pub files: Files,
-    /// Its job has failed or been cancelled, and lasts only until its files are delivered.
+    /// Its job is ending, and lasts only until its threads' output and files are delivered.
     pub must_stop: bool,
+    /// It has obeyed `must_stop`, or never can.
+    pub stopped: bool,
+    /// It was lost before it had obeyed `must_stop`, so it delivers only what its checkpoint has.
+    pub cut_short: bool,
     /// Set if its job recovers as a whole, or one of its ranks has ever voted for that.
     pub member: Option<Box<Member>>,
 }
@@ -53,6 +57,22 @@ impl Entry {
     /// nor rolled the thread's job back.
     pub fn hides_a_loss(&self) -> bool {
         self.member_in_cuts().is_some() && self.unbroken_since.is_some()
+    }
+
+    /// Whether it may have output or files that are not stored.
+    pub fn may_have_more(&self) -> bool {
+        !self.exited && !self.stopped && matches!(self.files, Files::None | Files::Held)
+    }
+
+    /// Whether its job is ending, and a new copy would have nothing to deliver or to void.
+    pub fn has_nothing_to_restore(&self) -> bool {
+        self.must_stop && self.files != Files::Held && self.restored_from().is_empty()
+    }
+
+    /// Whether its job's end waits for it.
+    pub fn is_awaited(&self) -> bool {
+        let is_blank = self.owner.is_none() && self.has_nothing_to_restore();
+        self.must_stop && self.may_have_more() && !is_blank
     }
 
     /// Set while the thread is saved only for its job's cuts.
@@ -83,7 +103,7 @@ pub enum Files {
     None,
     /// They are in its memory.
     Held,
-    /// It was stopped, and they are stored.
+    /// It has finished or was stopped, and they are stored. No later copy may void them.
     Delivered,
     /// It cannot be restored.
     Lost,
@@ -147,9 +167,9 @@ pub enum Op {
     Shrink { version: u64, extents: Vec<Extent> },
     /// Gives birth to a child, if `ordinal` is `spawned`. Its quota was taken from the node's lease.
     Spawn { ordinal: u64, child: ThreadId },
-    /// A rank has exited with status 0, but cannot be recorded so until its mail is safe. If every
-    /// other has got as far, nobody will want that mail, and the job ends. This is not kept durably, so
-    /// it is repeated to each new leader.
+    /// The thread has exited, and its output and files are stored, but the exit cannot be recorded
+    /// until its mail is safe. If every rank has got as far, nobody will want that mail, and the job
+    /// ends. Only the delivery of the files is kept durably, so this is repeated to each new leader.
     Finish,
     /// Records the exit, once, and frees the extents. A rank's failure fails the job, and the
     /// last rank's exit ends it.
@@ -160,7 +180,7 @@ pub enum Op {
     FailJob { reason: String },
     /// The thread is about to make its first file.
     HoldFiles,
-    /// The thread has obeyed `must_stop`, and its files are stored.
+    /// The thread has obeyed `must_stop`, and its output and files are stored.
     Stopped,
     /// For a job that recovers as a whole.
     Report(Report),

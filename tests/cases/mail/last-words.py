@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Rank 0 prints three lines, and only then lets rank 1 exit with status 7. The job should fail with all three lines in its output.
-Instead some or all of them are dropped, under either kind of recovery, and nothing says so.
+"""Rank 0 prints three lines, and only then lets rank 1 exit with status 7. The job must fail with all three lines in its output,
+under either kind of recovery.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *

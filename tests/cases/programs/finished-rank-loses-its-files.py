@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """In a job that recovers as a whole, as MPI jobs do, rank 0 has exited and its file is stored: `fetch` gets it. Then the other rank's
-node is killed, and the job is cancelled soon after. The stored file should still be there.
-It has been voided: `fetch` finds nothing, says nothing and exits 0."""
+node is killed, and the job is cancelled soon after. The stored file must still be there."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent
@@ -26,4 +24,4 @@ with Cluster(nodes=3) as cluster:
     if cluster.call("cancel", job)[0] != 0:
         cannot_tell("the job could not be cancelled")
     found, status, err = fetches("after")
-verdict(found, "the file is still there" if found else f"the file that was fetched before is gone; fetch exits {status} and says {err!r}")
+verdict(found and status == 0, "the file is still there" if found else f"the file that was fetched before is gone; fetch exits {status} and says {err!r}")

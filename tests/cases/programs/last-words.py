@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Rank 1 prints and flushes 2,000 lines and then sends a message to rank 0, which exits with status 3. No machine fails.
-Those lines were written before the failure, and are what would explain it, so they should be shown. Most are thrown away, without a word."""
+Those lines were written before the failure, and are what would explain it, so they must be shown."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Each rank writes a file and checkpoints. The power fails, the job is cancelled, and one machine takes a little over two minutes longer than the others to boot.
-No disk is lost, so the files should arrive once it is back. They are given up for good, though they lie in checkpoints on two disks. (Takes 160 s.)"""
+No disk is lost, so the files must arrive once it is back. (Takes 160 s.)"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("work.c"))
@@ -18,4 +17,4 @@ with Cluster(nodes=3) as cluster:
     time.sleep(5)
     cluster.call("wait", job)
     status, out, err = cluster.call("fetch", job, "--output-dir", SCRATCH / "fetched")
-    verdict(len(out.split()) == 6, f"{len(out.split())} of 6 files were fetched, with status {status}. {err.strip()}")
+    verdict(status == 0 and len(out.split()) == 6, f"{len(out.split())} of 6 files were fetched, with status {status}. {err.strip()}")

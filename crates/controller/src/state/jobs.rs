@@ -88,7 +88,7 @@ impl State {
 
     pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
         tracing::info!(job = %id, ?outcome, "job ended");
-        self.stopping.remove(&id);
+        self.stopping.remove(id);
         self.ledger.remove_job(id);
         self.planner.remove_job(id);
         self.plan_soon();

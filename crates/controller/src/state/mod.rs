@@ -87,8 +87,7 @@ pub struct State {
     uploads: uploads::Uploads,
     /// What no controller held when all of them last answered.
     lost: BTreeSet<Item>,
-    /// Jobs that are delivering their files, and when each last stored any.
-    stopping: BTreeMap<JobId, Duration>,
+    stopping: stopping::Stops,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
@@ -206,8 +205,8 @@ impl State {
         }
         changes.tallies.into_iter().for_each(|(job, tally)| self.count_job(job, tally));
         changes.stopping.into_iter().for_each(|(job, outcome)| self.record_stop(job, outcome));
-        for (job, threads) in changes.undelivered {
-            self.job_mut(job).history.undelivered_threads = threads;
+        for (job, undelivered) in changes.undelivered {
+            self.job_mut(job).history.undelivered = undelivered;
         }
         changes.ended.into_iter().for_each(|(job, outcome)| self.record_end(job, outcome));
     }

@@ -1,15 +1,48 @@
-//! A job between its failure or cancellation and its end, while its threads deliver their files.
+//! A job that is ending, while its threads deliver their output and files.
+//!
+//! Invariant: files are given up only when a person says so, and so is any part of a success.
 
 use super::State;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::JobId;
 use tidewater_protocol::directory::Outcome;
 
-/// Files are given up when none has come for this long, which is ample to restore a lost thread.
-const STALL_TIMEOUT: Duration = Duration::from_secs(120);
+/// A job that has failed or been cancelled, and has no files left, stops waiting for its threads'
+/// last output when none has come for this long.
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A longer gap between ticks was the leader's own pause, in which no thread could have been heard.
+const LONGEST_TICK: Duration = Duration::from_millis(250);
+
+/// The jobs that have failed or been cancelled, and have yet to end.
+#[derive(Default)]
+pub(super) struct Stops {
+    /// For how long the leader has been awake since each last stored anything.
+    quiet_for: BTreeMap<JobId, Duration>,
+    ticked_at: Duration,
+}
+
+impl Stops {
+    pub fn note_output(&mut self, job: JobId) {
+        self.quiet_for.entry(job).and_modify(|quiet_for| *quiet_for = Duration::ZERO);
+    }
+
+    pub fn remove(&mut self, job: JobId) {
+        self.quiet_for.remove(&job);
+    }
+
+    /// Returns the jobs that have timed out.
+    fn tick(&mut self, now: Duration) -> Vec<JobId> {
+        let awake = now.saturating_sub(self.ticked_at).min(LONGEST_TICK);
+        self.ticked_at = now;
+        self.quiet_for.values_mut().for_each(|quiet_for| *quiet_for += awake);
+        let late = self.quiet_for.iter().filter(|(_, quiet_for)| **quiet_for > OUTPUT_TIMEOUT);
+        late.map(|(job, _)| *job).collect()
+    }
+}
 
 impl State {
-    /// With `force`, the job ends at once and without its files.
+    /// With `force`, the job ends at once, without what its threads still hold.
     pub fn cancel(&mut self, job: JobId, force: bool) {
         match force {
             true => self.directory.end_job(job, Outcome::Cancelled),
@@ -19,15 +52,31 @@ impl State {
     }
 
     pub(super) fn record_stop(&mut self, job: JobId, outcome: Outcome) {
-        self.stopping.insert(job, self.now);
+        if outcome != Outcome::Succeeded {
+            self.stopping.quiet_for.insert(job, Duration::ZERO);
+        }
         self.change_history(job, |history| history.stopping = Some(outcome));
     }
 
     pub(super) fn end_stalled_stops(&mut self) {
-        let now = self.now;
-        let stalled = self.stopping.extract_if(.., |_, stored_at| now > *stored_at + STALL_TIMEOUT);
-        for (job, _) in Vec::from_iter(stalled) {
-            self.cancel(job, true);
+        for job in self.stopping.tick(self.now) {
+            if self.directory.tally(job).is_some_and(|tally| tally.with_files == 0) {
+                self.cancel(job, true);
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_leaders_own_pause_is_not_held_against_a_job() {
+        let mut stops = Stops::default();
+        stops.quiet_for.insert(JobId(1), Duration::ZERO);
+        let woke_at = Duration::from_secs(3600);
+        let late = (0..).find(|&ticks| !stops.tick(woke_at + LONGEST_TICK * ticks).is_empty());
+        assert_eq!(LONGEST_TICK * late.unwrap(), OUTPUT_TIMEOUT);
     }
 }

@@ -33,7 +33,7 @@ impl State {
         let job = self.jobs.get_mut(&id).filter(|job| job.history.end.is_none());
         let job = job.ok_or_else(|| Error::Refused(format!("job {id} has ended")))?;
         job.ring();
-        self.stopping.entry(id).and_modify(|stored_at| *stored_at = self.now);
+        self.stopping.note_output(id);
         self.change_history(id, |history| {
             history.output.pop_if(|last| last.id == segment.id);
             history.output.push(segment);

@@ -189,7 +189,8 @@ impl State {
             }),
             exit_status,
             reason,
-            undelivered_threads: history.undelivered_threads,
+            undelivered_threads: history.undelivered.files,
+            cut_short_threads: history.undelivered.output,
             submitted_at: submission.submitted_at,
             ended_at: history.end.as_ref().map(|end| end.1),
         }
@@ -278,14 +279,13 @@ fn counters(counted: Counters) -> NodeCounters {
 
 fn why_waiting(
     job: &JobState,
-    Tally { unplaced, restoring, with_files, .. }: Tally,
+    Tally { unplaced, restoring, awaited, .. }: Tally,
     unsaved: u64,
 ) -> Option<String> {
     if job.history.stopping.is_some() {
         return Some(format!(
-            "it is ending, and {} threads have yet to deliver their files; `tidewater cancel \
-             --force` gives them up",
-            with_files
+            "it is ending, and {awaited} threads have yet to deliver their output and files; \
+             `tidewater cancel --force` gives them up"
         ));
     }
     if unplaced > 0 {

@@ -74,6 +74,9 @@ pub struct JobInfo {
     /// How many of its threads had files that could not be delivered, or only in part.
     #[serde(default)]
     pub undelivered_threads: u64,
+    /// How many were lost or silent as it ended, so that their last output may be missing.
+    #[serde(default)]
+    pub cut_short_threads: u64,
     pub submitted_at: f64,
     pub ended_at: Option<f64>,
 }

@@ -206,7 +206,8 @@ impl Session {
             missing = missing.union(&pages);
             self.leave_unloaded(key, checkpoint, pages);
         }
-        self.command(key, Command::Land { epoch, extents, record, present, missing, replay: None });
+        let (replay, stop) = (None, None);
+        self.command(key, Command::Land { epoch, extents, record, present, missing, replay, stop });
         self.petition(key, commit);
     }
 

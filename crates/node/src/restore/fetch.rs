@@ -246,9 +246,10 @@ impl Plan {
                 missing = present.clone();
                 session.leave_unloaded(key, checkpoint, present.clone());
             }
+            let (replay, stop) = (Some(log), session.thread(key).stop_order());
             session.command(
                 key,
-                Command::Land { epoch, extents, record, present, missing, replay: Some(log) },
+                Command::Land { epoch, extents, record, present, missing, replay, stop },
             );
             session.begin_life(key, History::restored(epoch, stamp));
             reach(Step::Restored);

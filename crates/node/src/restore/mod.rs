@@ -69,6 +69,9 @@ type Addresses = BTreeMap<NodeId, Option<String>>;
 
 impl Session {
     pub fn start(&mut self, key: ThreadKey) {
+        if self.thread(key).entry().has_nothing_to_restore() {
+            return self.record_stopped(key);
+        }
         let hosted = self.hosted(key.job);
         let (flow, birth_bytes, has_files) =
             (hosted.flow(Class::Recovery), hosted.job.birth_bytes, hosted.files.is_some());
@@ -124,6 +127,7 @@ impl Session {
             extents: entry.extents.clone(),
             parent: entry.parent,
             replay,
+            stop: self.thread(key).stop_order(),
         };
         if self.enter_worker(key, entry.extents, birth) {
             self.begin_life(key, history);

@@ -14,6 +14,8 @@ mod stopping;
 #[cfg(test)]
 mod tests;
 
+pub use stopping::Undelivered;
+
 use crate::entry::{Entry, Files, Op, Seat};
 use crate::wire::control::Location;
 use serde::{Deserialize, Serialize};
@@ -37,7 +39,7 @@ pub struct Directory {
     changed_entries: BTreeSet<ThreadKey>,
     changed_jobs: BTreeSet<JobId>,
     stopping: Vec<(JobId, Outcome)>,
-    undelivered: Vec<(JobId, u64)>,
+    undelivered: Vec<(JobId, Undelivered)>,
     ended: Vec<(JobId, Outcome)>,
 }
 
@@ -50,7 +52,7 @@ struct Threads {
     tally: Tally,
     /// Living ranks whose present copies have sent [`Op::Finish`].
     finished: BTreeSet<ThreadId>,
-    /// How the job will end, once its files are delivered.
+    /// How the job will end, once its output and files are delivered.
     stopping: Option<Outcome>,
 }
 
@@ -65,6 +67,8 @@ pub struct Tally {
     pub unplaced: u64,
     /// Living threads that hold files.
     pub with_files: u64,
+    /// Threads that the job's end waits for, once it is stopping.
+    pub awaited: u64,
     pub recoveries: u64,
 }
 
@@ -99,8 +103,8 @@ pub struct Changes {
     pub tallies: Vec<(JobId, Tally)>,
     /// Jobs that have begun to stop. After a load, tell the directory again.
     pub stopping: Vec<(JobId, Outcome)>,
-    /// For jobs among `ended`, how many threads' files were given up, if any were.
-    pub undelivered: Vec<(JobId, u64)>,
+    /// For jobs among `ended`, what was given up, if anything was.
+    pub undelivered: Vec<(JobId, Undelivered)>,
     pub ended: Vec<(JobId, Outcome)>,
 }
 
@@ -157,25 +161,6 @@ impl Directory {
         Ok(())
     }
 
-    /// Removes all of a running job at once, with any files that its threads hold. Its first outcome
-    /// is its only one.
-    pub fn end_job(&mut self, job: JobId, outcome: Outcome) {
-        let Some(threads) = self.jobs.get(&job) else { return };
-        let outcome = threads.stopping.clone().unwrap_or(outcome);
-        let is_undelivered =
-            |it: &&Entry| !it.exited && matches!(it.files, Files::Held | Files::Lost);
-        let undelivered = threads.entries.values().filter(is_undelivered).count() as u64;
-        if undelivered > 0 && outcome != Outcome::Succeeded {
-            self.undelivered.push((job, undelivered));
-        }
-        for thread in Vec::from_iter(threads.entries.keys().copied()) {
-            self.put(ThreadKey { job, thread }, None);
-        }
-        self.jobs.remove(&job);
-        self.changed_jobs.remove(&job);
-        self.ended.push((job, outcome));
-    }
-
     pub fn open_session(&mut self, seat: Seat) {
         self.sessions.entry(seat).or_default();
     }
@@ -183,10 +168,12 @@ impl Directory {
     /// Gives up on a session whose lease is certainly over.
     pub fn end_session(&mut self, seat: Seat) {
         let Some(session) = self.sessions.get(&seat) else { return };
-        for key in session.named_in.clone() {
+        let keys = session.named_in.clone();
+        for &key in &keys {
             self.give_up(key, seat);
             self.roll_back(key.job);
         }
+        keys.iter().for_each(|key| self.end_if_stopped(key.job));
         self.sessions.remove(&seat);
         self.news.remove(&seat);
     }
@@ -325,6 +312,7 @@ impl Directory {
             epoch: entry.epoch.settled(),
             intent: None,
             unbroken_since: None,
+            cut_short: entry.cut_short || (entry.must_stop && entry.may_have_more()),
             restoring: !entry.exited && (owner.is_some() || !entry.restored_from().is_empty()),
             ..entry
         };
@@ -385,6 +373,7 @@ impl Tally {
             (&mut self.living_ranks, living && thread.rank().is_some()),
             (&mut self.restoring, entry.restoring),
             (&mut self.with_files, living && entry.files == Files::Held),
+            (&mut self.awaited, entry.is_awaited()),
             (&mut self.unplaced, living && entry.owner.is_none()),
         ] {
             *count = count.strict_add_signed(if applies { by } else { 0 });

@@ -82,10 +82,7 @@ impl Directory {
                 self.spawn(key, entry, *child);
                 return self.call_off_joining(key.job);
             }
-            Op::Finish if !entry.exited && key.thread.rank().is_some() => {
-                self.threads(key.job).finished.insert(key.thread);
-                return self.end_if_finished(key.job);
-            }
+            Op::Finish if !entry.exited => return self.finish(key, entry),
             Op::Exit(exit) if !entry.exited => {
                 self.exit(key, entry, exit);
                 return self.call_off_joining(key.job);
@@ -102,7 +99,7 @@ impl Directory {
             Op::Retire if entry.exited => return self.put(key, None),
             Op::FailJob { reason } => {
                 if entry.restoring {
-                    self.lose_files(key);
+                    self.write_off(key);
                 }
                 return self.stop_job(key.job, Outcome::Broken(reason.clone()));
             }
@@ -114,8 +111,11 @@ impl Directory {
             Op::HoldFiles if entry.files == Files::None && !entry.must_stop => {
                 entry.files = Files::Held;
             }
-            Op::Stopped if entry.files == Files::Held && entry.must_stop => {
-                entry.files = Files::Delivered;
+            Op::Stopped if entry.must_stop && !entry.stopped => {
+                entry.stopped = true;
+                if entry.files == Files::Held {
+                    entry.files = Files::Delivered;
+                }
             }
             // A repeat, or one that was overtaken.
             _ => return,
@@ -139,6 +139,16 @@ impl Directory {
         self.stop_job(key.job, Outcome::Broken(trouble));
     }
 
+    fn finish(&mut self, key: ThreadKey, entry: Entry) {
+        if entry.files == Files::Held {
+            self.put(key, Some(Entry { files: Files::Delivered, cut_short: false, ..entry }));
+        }
+        if key.thread.rank().is_some() {
+            self.threads(key.job).finished.insert(key.thread);
+            self.end_if_finished(key.job);
+        }
+    }
+
     fn exit(&mut self, key: ThreadKey, mut entry: Entry, exit: &Exit) {
         let addresses = &mut self.threads(key.job).addresses;
         entry.extents.drain(..).for_each(|extent| addresses.release(extent));
@@ -154,9 +164,8 @@ impl Directory {
 
     fn end_if_finished(&mut self, job: JobId) {
         let threads = self.threads(job);
-        if threads.stopping.is_none() && threads.tally.living_ranks == threads.finished.len() as u64
-        {
-            self.end_job(job, Outcome::Succeeded);
+        if threads.tally.living_ranks == threads.finished.len() as u64 {
+            self.stop_job(job, Outcome::Succeeded);
         }
     }
 
@@ -173,9 +182,9 @@ impl Directory {
         if losses < MOST_LOSSES {
             return;
         }
-        // It gets one more worker, in which it is stopped for its files.
+        // It gets one more worker, in which it is stopped for its output and files.
         if losses > MOST_LOSSES {
-            self.lose_files(key);
+            self.write_off(key);
         }
         let reason = format!(
             "the worker that ran thread {} has died {MOST_LOSSES} times; the program may be \
@@ -184,11 +193,5 @@ impl Directory {
             key.thread
         );
         self.stop_job(key.job, Outcome::Broken(reason));
-    }
-
-    fn lose_files(&mut self, key: ThreadKey) {
-        if let Some(entry) = self.entry(key).filter(|entry| entry.files == Files::Held) {
-            self.put(key, Some(Entry { files: Files::Lost, ..entry.clone() }));
-        }
     }
 }

@@ -131,6 +131,63 @@ fn a_job_ends_once_every_ranks_present_copy_has_finished() {
     assert_eq!(directory.take_changes().ended, [(JOB, Outcome::Succeeded)]);
 }
 
+/// A job whose one rank has exited, while its child on `B` still holds files.
+fn ending_with_a_child() -> (Directory, ThreadKey) {
+    let mut directory = directory(1);
+    let child = ThreadKey { thread: ThreadId::spawned(A.session, 0), ..KEY };
+    directory.apply(A, KEY, BORN, &Op::Spawn { ordinal: 0, child: child.thread });
+    directory.place(child, B);
+    directory.apply(B, child, BORN, &Op::HoldFiles);
+    directory.apply(A, KEY, BORN, &Op::Finish);
+    assert_eq!(directory.take_changes().stopping, [(JOB, Outcome::Succeeded)]);
+    (directory, child)
+}
+
+#[test]
+fn a_job_succeeds_only_once_its_children_have_delivered() {
+    let (mut directory, child) = ending_with_a_child();
+    directory.apply(B, child, BORN, &Op::Stopped);
+    let changes = directory.take_changes();
+    assert_eq!((changes.ended, changes.undelivered), (vec![(JOB, Outcome::Succeeded)], vec![]));
+}
+
+#[test]
+fn a_job_does_not_succeed_without_a_childs_files() {
+    let (mut directory, child) = ending_with_a_child();
+    let mut forced = directory.clone();
+    forced.end_job(JOB, Outcome::Cancelled);
+    assert_eq!(forced.take_changes().ended, [(JOB, Outcome::Cancelled)]);
+
+    directory.end_session(B);
+    directory.place(child, C);
+    directory.apply(C, child, directory.entry(child).unwrap().epoch, &Op::Stopped);
+    assert!(matches!(directory.take_changes().ended[..], [(JOB, Outcome::Broken(_))]));
+}
+
+#[test]
+fn a_failed_job_waits_for_the_output_of_its_other_ranks() {
+    let (mut directory, other) = (directory(2), ThreadKey { thread: ThreadId(1), ..KEY });
+    directory.apply(A, KEY, BORN, &exit(3));
+    assert_eq!(directory.take_changes().ended, []);
+    let mut crashed = directory.clone();
+    directory.apply(A, other, BORN, &Op::Stopped);
+    let changes = directory.take_changes();
+    assert_eq!((changes.ended.len(), changes.undelivered), (1, vec![]));
+
+    crashed.end_session(A);
+    assert_eq!(crashed.take_changes().undelivered, [(JOB, Undelivered { files: 0, output: 1 })]);
+}
+
+#[test]
+fn the_files_of_a_finished_rank_stay_delivered_when_a_crash_revives_it() {
+    let mut directory = directory(2);
+    directory.sync(A, &[(KEY, BORN, Op::HoldFiles), (KEY, BORN, Op::Finish)], false);
+    directory.end_session(A);
+    assert_eq!(directory.entry(KEY).unwrap().files, Files::Delivered);
+    directory.end_job(JOB, Outcome::Cancelled);
+    assert_eq!(directory.take_changes().undelivered[0].1.files, 0);
+}
+
 #[test]
 fn a_thread_that_keeps_killing_its_worker_fails_its_job() {
     let mut directory = directory(1);

@@ -4,7 +4,6 @@
 //! can be made again with the same arguments, here or after a move. It is worth making again when
 //! [`Effects::wake`] is set. Whether a call blocks is never logged, since the thread cannot tell.
 
-use super::exit::Life;
 use super::limits::{CRAMPED_DELAY, LARGEST_WRITE_BYTES, log_bytes};
 use super::log::Entry;
 use super::post::Key;
@@ -96,7 +95,7 @@ impl ThreadIo {
     /// Returns how many bytes were taken, which depends on their number alone.
     pub fn try_write(&mut self, stream: &Stream, bytes: &[u8], fx: &mut Effects) -> Poll<usize> {
         let bytes = &bytes[..bytes.len().min(LARGEST_WRITE_BYTES as usize)];
-        if self.life == Life::Stopped {
+        if self.is_stopped() {
             return self.write_after_stop(stream, bytes, fx);
         }
         self.call(fx, |io, fx| {

@@ -72,11 +72,6 @@ impl Coupling {
         history <= self.stable
     }
 
-    /// The job is ending and will not roll back, so nothing need wait for a round.
-    pub fn stabilise_all(&mut self) {
-        self.stable = u64::MAX;
-    }
-
     pub fn set_next_cut(&mut self, cut: u64) {
         self.next_cut = cut;
     }

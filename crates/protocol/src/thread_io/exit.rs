@@ -23,7 +23,9 @@ pub enum Life {
     Ended(Exit, Told),
     /// Going on could give a wrong answer, so nothing more leaves.
     Broken,
-    /// Its job is ending early, so nothing leaves but its files: see `stop`.
+    /// Its job is ending, so nothing leaves but its output and files: see `stop`.
+    Stopping,
+    /// And it has written all of them.
     Stopped,
 }
 
@@ -37,7 +39,7 @@ pub enum Told {
 
 impl Life {
     pub fn is_silent(&self) -> bool {
-        matches!(self, Self::Broken | Self::Stopped)
+        matches!(self, Self::Broken | Self::Stopping | Self::Stopped)
     }
 
     /// The node may have forgotten what it was told.
@@ -55,6 +57,9 @@ impl ThreadIo {
 
     /// The thread has ended, for whatever reason, and its memory is freed.
     pub fn exit(&mut self, exit: Exit, fx: &mut Effects) {
+        if self.is_stopped() {
+            return self.finish_stopping(fx);
+        }
         if self.life != Life::Running {
             return;
         }

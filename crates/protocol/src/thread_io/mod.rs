@@ -290,8 +290,10 @@ impl ThreadIo {
 
     /// Takes the node's answers and confirmations, and ignores its other commands.
     pub fn command(&mut self, command: Command, fx: &mut Effects) {
-        if let (Life::Stopped, Command::Stored(mark)) = (&self.life, &command) {
-            return self.stored_after_stop(*mark, fx);
+        if let Command::Stored(mark) = command
+            && self.is_stopped()
+        {
+            return self.stored_after_stop(mark, fx);
         }
         self.step(fx, |io, fx| {
             match (command, io.need) {

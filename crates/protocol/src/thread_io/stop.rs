@@ -1,8 +1,11 @@
-//! A thread whose job has failed or been cancelled: all that is left to do is to deliver its files.
+//! A thread whose job is ending: all that is left to do is to deliver its output and its files.
+//!
+//! No copy of a stopped thread runs again, so nothing can contradict what this one has written, and
+//! it all leaves without waiting for a log or a round.
 //!
 //! A stop comes at a moment that no replay could find again, so the files cannot simply follow the
 //! thread's earlier output. They go in a part of its numbering that belongs to this copy's epoch,
-//! after a [`Stream::Restart`] which voids whatever an earlier copy had delivered.
+//! after a [`Stream::Restart`] which voids the files that an earlier copy had delivered.
 
 use super::exit::Life;
 use super::output::Output;
@@ -25,25 +28,42 @@ impl ThreadIo {
         })
     }
 
-    /// From now on nothing leaves but what is given to [`Self::try_write`].
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.life, Life::Stopping | Life::Stopped)
+    }
+
+    /// Whether a replay has strayed.
+    pub fn is_broken(&self) -> bool {
+        self.life == Life::Broken
+    }
+
+    /// From now on nothing leaves but output. It may be called again, as after a move.
     pub fn stop(&mut self, fx: &mut Effects) {
-        self.life = Life::Stopped;
-        self.output = Output::starting_at(Mark::restart(self.identity.epoch));
-        self.output.write(&Stream::Restart, &[0], 0, fx.now);
+        if self.is_broken() {
+            // It does not follow on from what has been shown.
+            self.output = Output::default();
+        }
+        if !self.is_stopped() {
+            self.life = if self.has_exited() { Life::Stopped } else { Life::Stopping };
+        }
+        self.flush_after_stop(fx);
         fx.wake = true;
     }
 
-    /// The job is stopping while this thread exits. The other ranks will take part in no more rounds.
-    pub fn exit_alone(&mut self, fx: &mut Effects) {
-        self.step(fx, |io, _| io.coupling.iter_mut().for_each(|it| it.stabilise_all()));
+    /// Blocks until all earlier output is stored, and then voids the thread's files so far.
+    pub fn try_restart_files(&mut self, fx: &mut Effects) -> Poll<()> {
+        if !self.output.is_stored() {
+            return Poll::Pending;
+        }
+        self.output = Output::starting_at(Mark::restart(self.identity.epoch));
+        self.output.write(&Stream::Restart, &[0], 0, fx.now);
+        Poll::Ready(())
     }
 
-    /// Says `Stopped` if all that was written since the stop is stored.
+    /// The thread will write no more. The node hears `Stopped` once all of it is stored.
     pub fn finish_stopping(&mut self, fx: &mut Effects) {
+        self.life = Life::Stopped;
         self.flush_after_stop(fx);
-        if self.output.is_stored() {
-            fx.events.push(Event::Stopped);
-        }
     }
 
     pub(super) fn write_after_stop(
@@ -62,14 +82,18 @@ impl ThreadIo {
 
     pub(super) fn stored_after_stop(&mut self, mark: Mark, fx: &mut Effects) {
         self.output.stored(mark);
+        self.flush_after_stop(fx);
         fx.wake = true;
     }
 
-    /// No replay will have to repeat this output, so it waits for no log.
     fn flush_after_stop(&mut self, fx: &mut Effects) {
+        self.output.finish_line();
         while self.output.first_held().is_some() {
             self.output.clear_first_held();
         }
         self.output.flush(&mut fx.events);
+        if self.life == Life::Stopped && self.output.is_stored() {
+            fx.events.push(Event::Stopped);
+        }
     }
 }

@@ -63,6 +63,8 @@ pub enum Command {
         extents: Vec<Extent>,
         parent: Option<ThreadId>,
         replay: Option<Bytes>,
+        /// Obeyed before the thread can run.
+        stop: Option<Stop>,
     },
     /// Makes the extents ready for the node to write pages into. Answered by `Prepared`.
     Prepare {
@@ -81,6 +83,8 @@ pub enum Command {
         /// show them until then.
         missing: PageSet,
         replay: Option<Bytes>,
+        /// Obeyed before the thread can run.
+        stop: Option<Stop>,
     },
     /// Stops the thread and every write to its memory. Answered by `Frozen`.
     Freeze(Purpose),
@@ -116,15 +120,19 @@ pub enum Command {
     TellParent,
     /// Answers `Need::Files`.
     FilesRecorded,
-    /// The job has failed or been cancelled, so the thread never runs again. With `deliver`, it sends
-    /// its files out as they are, and then says `Stopped`.
-    Stop {
-        deliver: bool,
-    },
+    Stop(Stop),
     /// The recovery of the thread's whole job has got this far. The first follows `Birth` or `Land`.
     Progress(Progress),
     /// The next capture for a checkpoint is for this cut.
     Cut(u64),
+}
+
+/// The job is ending, so the thread never runs again. It sends out what it has printed, and then
+/// says `Stopped`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    /// It sends its files too, as they are.
+    pub deliver: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -223,7 +231,7 @@ pub enum Event {
     Whole {
         stalled: Duration,
     },
-    /// After `Stop`: all of the thread's files are stored.
+    /// After `Stop`: all of the thread's output and files are stored.
     Stopped,
     /// The log is safe up to `log_end`, which is where it was when the thread heard of this round.
     Reached {

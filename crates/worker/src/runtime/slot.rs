@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::{io, mem, time::Duration};
 use tidewater_model::ThreadId;
 use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo};
-use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose};
+use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose, Stop};
 
 pub struct Slot {
     pub id: ThreadId,
@@ -173,13 +173,13 @@ impl Seat {
                     ),
                 );
             }
-            Command::Birth { epoch, extents, parent, replay } => {
+            Command::Birth { epoch, extents, parent, replay, stop } => {
                 let mut backing = self.vacate(world);
                 backing.keep_only(&[]);
                 let io = ThreadIo::new(id, program.job.spec.ranks, parent, epoch, replay, fx);
-                self.start(Thread::birth(program, backing, extents, io), world, fx);
+                self.start(Thread::birth(program, backing, extents, io), stop, world, fx);
             }
-            Command::Land { epoch, extents, record, present, missing, replay } => {
+            Command::Land { epoch, extents, record, present, missing, replay, stop } => {
                 self.arriving.push(&record);
                 let (luggage, record) =
                     (mem::take(&mut self.luggage), mem::take(&mut self.arriving));
@@ -194,7 +194,7 @@ impl Seat {
                     Err(error) if error.raw_os_error() == Some(libc::ENOMEM) => {
                         fx.events = vec![Event::OutOfMappings];
                     }
-                    landed => self.start(landed, world, fx),
+                    landed => self.start(landed, stop, world, fx),
                 }
             }
             Command::Part(part) if !part.is_empty() => self.arriving.push(&part),
@@ -232,7 +232,7 @@ impl Seat {
                     thread.io.set_epoch(epoch);
                 }
             }
-            Command::Stop { deliver } => {
+            Command::Stop(Stop { deliver }) => {
                 if let Some(thread) = self.thread() {
                     thread.stop(deliver, fx);
                 }
@@ -261,10 +261,19 @@ impl Seat {
         }
     }
 
-    fn start(&mut self, thread: io::Result<Thread>, world: &World, fx: &mut Effects) {
+    fn start(
+        &mut self,
+        thread: io::Result<Thread>,
+        stop: Option<Stop>,
+        world: &World,
+        fx: &mut Effects,
+    ) {
         match thread {
             Ok(mut thread) => {
                 thread.io.recoveries(world.recoveries.load(SeqCst), fx);
+                if let Some(Stop { deliver }) = stop {
+                    thread.stop(deliver, fx);
+                }
                 // The node must hear of the thread before it hears what the thread wants.
                 let (charge_bytes, children) =
                     (thread.charge_bytes(), thread.io.promised_children());

@@ -83,10 +83,11 @@ enum Next {
     /// Hand over the written files, and end.
     Exit(Exit),
     Nothing,
-    /// Its job is ending early. It hands over its files if they are wanted, and never runs again.
-    Stop {
-        deliver: bool,
-    },
+    /// Its job is ending, so it never runs again. Its files are to follow its output.
+    Stop,
+    /// Hand over the written files as they stand.
+    Deliver,
+    Stopped,
 }
 
 /// Where a thread stands once its calls have been answered as far as they can be.
@@ -211,22 +212,24 @@ impl Thread {
         !matches!(self.state.next, Next::Nothing)
     }
 
-    /// Its job has failed or been cancelled. A thread that is exiting delivers its files anyway.
+    /// Its job is ending. A thread that is exiting delivers its files anyway.
     pub fn stop(&mut self, deliver: bool, fx: &mut Effects) {
-        let is_under_way = matches!(self.state.next, Next::Exit(_) | Next::Stop { .. });
-        if !is_under_way && !self.io.has_exited() {
-            self.state.next = Next::Stop { deliver };
-            self.state.notices.clear();
-            self.io.stop(fx);
-        } else {
-            self.io.exit_alone(fx);
+        let is_exiting = matches!(self.state.next, Next::Exit(_)) && !self.io.is_broken();
+        let is_under_way = is_exiting || self.io.has_exited() || self.io.is_stopped();
+        self.io.stop(fx);
+        if is_under_way {
+            return;
+        }
+        self.state.notices.clear();
+        self.state.next = if deliver { Next::Stop } else { Next::Stopped };
+        if !deliver {
+            self.io.finish_stopping(fx);
         }
     }
 
     /// How long it has left to sleep, if it is asleep.
     pub fn alarm(&self) -> Option<Duration> {
-        let is_stopped = matches!(self.state.next, Next::Stop { .. });
-        self.sleep_left().filter(|_| !self.is_parked() && !is_stopped)
+        self.sleep_left().filter(|_| !self.is_parked() && !self.io.is_stopped())
     }
 
     pub fn add_cpu_time(&mut self, time: Duration) {
@@ -282,12 +285,16 @@ impl Thread {
                 self.state.next = Next::Resume;
                 self.require(address, 1)?;
             }
-            Next::Nothing | Next::Stop { deliver: false } => return Err(Stop::Blocked),
-            Next::Stop { deliver: true } => {
+            Next::Nothing | Next::Stopped => return Err(Stop::Blocked),
+            Next::Stop => {
+                ready(self.io.try_restart_files(fx))?;
+                self.state.next = Next::Deliver;
+            }
+            Next::Deliver => {
                 self.require_files()?;
                 self.hand_over_files(fx)?;
                 self.io.finish_stopping(fx);
-                return Err(Stop::Blocked);
+                self.state.next = Next::Stopped;
             }
             Next::Gate => {
                 let result = self.gate_call(fx)?;

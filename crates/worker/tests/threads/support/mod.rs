@@ -190,7 +190,7 @@ impl Rig {
         self.tell(
             place,
             id,
-            Command::Birth { epoch: Epoch(0), extents, parent: None, replay: None },
+            Command::Birth { epoch: Epoch(0), extents, parent: None, replay: None, stop: None },
         );
     }
 
@@ -410,6 +410,7 @@ impl Rig {
                 present,
                 missing: missing.clone(),
                 replay: None,
+                stop: None,
             },
         )
         .await;
@@ -433,7 +434,15 @@ impl Rig {
         self.ask(
             place,
             id,
-            Command::Land { epoch, extents, record, present, missing: PageSet::default(), replay },
+            Command::Land {
+                epoch,
+                extents,
+                record,
+                present,
+                missing: PageSet::default(),
+                replay,
+                stop: None,
+            },
         )
         .await;
     }
@@ -458,7 +467,8 @@ impl Rig {
     pub async fn restore_from_birth(&mut self, id: ThreadId) {
         let replay = self.crash(id, 0);
         let (place, epoch, extents) = self.reseat(id).await;
-        self.ask(place, id, Command::Birth { epoch, extents, parent: None, replay }).await;
+        self.ask(place, id, Command::Birth { epoch, extents, parent: None, replay, stop: None })
+            .await;
     }
 
     /// Checkpoints a thread into `pages`, lets it run on, and then rolls it back.
