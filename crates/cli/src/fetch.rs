@@ -1,50 +1,129 @@
 //! Copies a job's files to this machine.
 //!
-//! Invariant: a local file is replaced only if the user asked for that, and then only by a whole one.
+//! Invariants: a local file is replaced only if the user asked for that, and then only by a whole one.
+//! No link inside the output folder is followed. A file that cannot be copied costs no other.
 
+use crate::local_names::{LocalNames, with_suffix};
 use crate::show;
 use anyhow::{Context, Result, ensure};
-use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use tempfile::TempPath;
-use tidewater_client::Client;
-use tidewater_model::{JobId, api::JobInfo};
+use tidewater_client::{Client, Error};
+use tidewater_model::JobId;
+use tidewater_model::api::{JobInfo, OutputFile};
 
-/// Copies the job's files into `dir`, and returns their paths. Where threads chose the same name,
-/// the lowest keeps it and the others get `NAME.thread-ID`.
-pub fn files(client: &Client, job: JobId, dir: &Path, overwrite: bool) -> Result<Vec<PathBuf>> {
+/// Copies the job's files into `dir`, and adds each one's path to `paths`. Where threads chose the
+/// same name, the lowest keeps it and the others get `NAME.thread-ID`.
+pub fn files(
+    client: &Client,
+    job: JobId,
+    dir: &Path,
+    overwrite: bool,
+    paths: &mut Vec<PathBuf>,
+) -> Result<()> {
     let mut files = client.files(job)?;
     files.sort_by_key(|file| file.thread);
-    let (mut taken, mut paths) = (BTreeSet::new(), Vec::new());
+    let mut fetch = Fetch { client, job, dir, overwrite, names: LocalNames::default() };
+    let (mut renamed, mut failures) = (Vec::new(), 0);
     for file in &files {
-        ensure!(stays_inside(&file.name), "the job's file {:?} leads out of the folder", file.name);
-        let mut path = dir.join(&file.name);
-        while !taken.insert(path.clone()) {
-            path.as_mut_os_string().push(format!(".thread-{}", file.thread));
+        match fetch.file(file) {
+            Ok(Placed { path, is_renamed }) => {
+                renamed.extend(is_renamed.then(|| path.clone()));
+                paths.push(path);
+            }
+            // Every other file would wait as long.
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Unreachable { .. })) => {
+                return Err(error);
+            }
+            Err(error) => {
+                failures += 1;
+                show::note(format_args!("{:?} of thread {}: {error:#}", file.name, file.thread));
+            }
         }
-        let parent = path.parent().unwrap_or(dir);
-        let draft = draft_in(parent).with_context(|| parent.display().to_string())?;
-        client.download(job, file, &draft)?;
-        let placed = match overwrite {
-            true => draft.persist(&path).map(|()| path.clone()).map_err(io::Error::from),
-            false => place_without_replacing(draft, path.clone(), job),
-        };
-        let placed = placed.with_context(|| path.display().to_string())?;
-        if placed != path {
-            show::note(format_args!(
-                "{} exists and was kept, so the job's is {}; --overwrite replaces files",
-                path.display(),
-                placed.display()
-            ));
-        }
-        taken.insert(placed.clone());
-        paths.push(placed);
     }
-    paths.sort();
-    Ok(paths)
+    if let Some(example) = renamed.first() {
+        show::note(format_args!(
+            "{} files had names that were taken or unusable, and got others, such as {}",
+            renamed.len(),
+            example.display()
+        ));
+    }
+    ensure!(failures == 0, "{failures} of the job's {} files could not be copied", files.len());
+    Ok(())
+}
+
+struct Fetch<'a> {
+    client: &'a Client,
+    job: JobId,
+    dir: &'a Path,
+    overwrite: bool,
+    names: LocalNames,
+}
+
+struct Placed {
+    path: PathBuf,
+    /// It could not have its own name among the job's files.
+    is_renamed: bool,
+}
+
+impl Fetch<'_> {
+    fn file(&mut self, file: &OutputFile) -> Result<Placed> {
+        let parts = self.names.choose(&file.name, file.thread);
+        let parts = parts.context("its name leads out of the folder")?;
+        let (name, folders) = parts.split_last().expect("a path has a part");
+        let wanted = self.dir.join(parts.join("/"));
+        fs::create_dir_all(self.dir).with_context(|| self.dir.display().to_string())?;
+        let folder = folders.iter().try_fold(self.dir.to_owned(), |parent, name| {
+            self.enter(&parent, name).with_context(|| parent.join(name).display().to_string())
+        })?;
+        let draft = draft_in(&folder).with_context(|| folder.display().to_string())?;
+        self.client.download(self.job, file, &draft)?;
+        let path =
+            self.place(draft, &folder, name).with_context(|| wanted.display().to_string())?;
+        if path != wanted {
+            let advice = if self.overwrite { "" } else { "; --overwrite replaces files" };
+            show::note(format_args!(
+                "something else is in the way of {} and was kept, so the job's is {}{advice}",
+                wanted.display(),
+                path.display()
+            ));
+            self.names.take(path.strip_prefix(self.dir)?);
+        }
+        Ok(Placed { path, is_renamed: wanted != self.dir.join(&file.name) })
+    }
+
+    /// Finds or makes a folder, under the first name that no file or link has.
+    fn enter(&self, parent: &Path, name: &str) -> io::Result<PathBuf> {
+        let path = parent.join(name);
+        match fs::create_dir(&path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ if fs::symlink_metadata(&path)?.is_dir() => Ok(path),
+            _ => self.enter(parent, &self.beside(name)),
+        }
+    }
+
+    /// Gives the draft the first name that is free, has the same contents, or may be replaced.
+    fn place(&self, draft: TempPath, folder: &Path, name: &str) -> io::Result<PathBuf> {
+        let path = folder.join(name);
+        let draft = match draft.persist_noclobber(&path) {
+            Ok(()) => return Ok(path),
+            Err(failed) if failed.error.kind() == ErrorKind::AlreadyExists => failed.path,
+            Err(failed) => return Err(failed.error),
+        };
+        if self.overwrite && !fs::symlink_metadata(&path)?.is_dir() {
+            draft.persist(&path)?;
+        } else if !(path.is_file() && are_equal(&draft, &path).unwrap_or(false)) {
+            return self.place(draft, folder, &self.beside(name));
+        }
+        Ok(path)
+    }
+
+    fn beside(&self, name: &str) -> String {
+        with_suffix(name, &format!(".job-{}", self.job))
+    }
 }
 
 pub fn check_complete(job: &JobInfo) -> Result<()> {
@@ -58,29 +137,9 @@ pub fn check_complete(job: &JobInfo) -> Result<()> {
 }
 
 fn draft_in(folder: &Path) -> io::Result<TempPath> {
-    fs::create_dir_all(folder)?;
     let mut builder = tempfile::Builder::new();
     builder.prefix(".tidewater-").permissions(Permissions::from_mode(0o666));
     Ok(builder.tempfile_in(folder)?.into_temp_path())
-}
-
-/// Gives the draft the first name that is free, or that has the same contents already.
-fn place_without_replacing(
-    mut draft: TempPath,
-    mut path: PathBuf,
-    job: JobId,
-) -> io::Result<PathBuf> {
-    loop {
-        match draft.persist_noclobber(&path) {
-            Ok(()) => return Ok(path),
-            Err(failed) if failed.error.kind() == ErrorKind::AlreadyExists => draft = failed.path,
-            Err(failed) => return Err(failed.error),
-        }
-        if path.is_file() && are_equal(&draft, &path).unwrap_or(false) {
-            return Ok(path);
-        }
-        path.as_mut_os_string().push(format!(".job-{job}"));
-    }
 }
 
 fn are_equal(one: &Path, other: &Path) -> io::Result<bool> {
@@ -94,22 +153,5 @@ fn are_equal(one: &Path, other: &Path) -> io::Result<bool> {
         }
         one.consume(len);
         other.consume(len);
-    }
-}
-
-fn stays_inside(name: &str) -> bool {
-    let name = Path::new(name);
-    name.file_name().is_some()
-        && name.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_job_cannot_name_a_file_outside_the_folder() {
-        assert!(["out.sam", "./a/b.png"].into_iter().all(stays_inside));
-        assert!(!["", ".", "/etc/passwd", "../x", "a/../../x"].into_iter().any(stays_inside));
     }
 }

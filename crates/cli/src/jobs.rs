@@ -103,8 +103,11 @@ impl Fetch {
         if !job.state.has_ended() {
             show::note(format_args!("job {} has not ended, so its files may be partial", job.id));
         }
-        let paths = fetch::files(&client, job.id, &self.output_dir, self.overwrite)?;
+        let mut paths = Vec::new();
+        let fetched = fetch::files(&client, job.id, &self.output_dir, self.overwrite, &mut paths);
+        paths.sort();
         paths.iter().try_for_each(|path| show::line(path.display()))?;
+        fetched?;
         fetch::check_complete(&job)
     }
 }

@@ -13,6 +13,7 @@ mod fetch;
 mod follow;
 mod health;
 mod jobs;
+mod local_names;
 mod run;
 mod show;
 mod status_line;

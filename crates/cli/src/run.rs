@@ -140,9 +140,10 @@ impl Args {
             return Err(error.context(lost()));
         }
         let ended = attached.wait(job).with_context(lost)?;
-        fetch::files(&attached, job, &self.output_dir, self.overwrite).with_context(|| {
-            format!("cannot fetch the job's files; try `tidewater fetch {job}`")
-        })?;
+        fetch::files(&attached, job, &self.output_dir, self.overwrite, &mut Vec::new())
+            .with_context(|| {
+                format!("cannot fetch the job's files; try `tidewater fetch {job}`")
+            })?;
         if let Err(missing) = fetch::check_complete(&ended) {
             show::note(missing);
         }

@@ -51,6 +51,8 @@ pub fn line(text: impl Display) -> Result<()> {
 
 /// A remark of Tidewater's own, marked as such, on stderr.
 pub fn note(text: impl Display) {
+    // Tenants choose some of these words, such as why a job failed.
+    let text = text.to_string().replace(|it: char| it.is_control() && it != '\n', "?");
     // There is nowhere left to report a failure.
     let _ = writeln!(io::stderr(), "tidewater: {text}");
 }

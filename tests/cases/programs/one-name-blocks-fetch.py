@@ -1,19 +1,19 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A job leaves a file `result`, and another that cannot be made on the user's disk: its name has 300 bytes, which Linux would have refused,
-or it is in a folder `log` while another rank has a file `log`. That should cost at most that one file.
-`run` and `fetch` stop at it every time, so `result` can never be fetched."""
+"""A job leaves a file `result`, and others that cannot have their own names on the user's disk: a name has 300 bytes, or a file is in a folder `log`
+while another rank has a file `log`, or two ranks write one name of 250 bytes. `fetch` must succeed, and get every file that the job made."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 HERE = pathlib.Path(__file__).resolve().parent
 program = build(HERE / "names.c")
 blocked = []
 with Cluster(nodes=2) as cluster:
-    for how, ranks in (("long", 1), ("clash", 2)):
+    for how, ranks, least in (("long", 1, 1), ("clash", 2, 3), ("shared", 2, 3)):
         job = cluster.detach("-n", ranks, program, "--", how)
         if cluster.call("wait", job)[0] != 0:
             cannot_tell("the job did not succeed")
-        _, _, err = cluster.call("fetch", job, "--output-dir", how)
-        if not (SCRATCH / how / "result").exists():
-            blocked.append(f"{how}: ...{err.strip()[-50:]}")
-verdict(not blocked, f"`result` was not fetched: {blocked}" if blocked else "`result` was fetched both times")
+        for flags in ([], ["--overwrite"]):
+            status, _, err = cluster.call("fetch", job, "--output-dir", how, *flags)
+            files = [path for path in (SCRATCH / how).rglob("*") if path.is_file()]
+            if status != 0 or len(files) < least or not (SCRATCH / how / "result").exists():
+                blocked.append(f"{how}: ...{err.strip()[-50:]}")
+verdict(not blocked, f"not every file was fetched: {blocked}" if blocked else "every file was fetched")

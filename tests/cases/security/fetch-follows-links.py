@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A tenant's job writes `data/config`, and the administrator fetches it into a folder where `data` is a link to somewhere else.
-Nothing should be written outside the folder. Instead `fetch` follows the link, and with --overwrite it replaces a file there.
+The file must be fetched, and nothing written outside the folder, even with --overwrite.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -26,4 +25,4 @@ with Cluster(nodes=2) as cluster:
     cluster.call("fetch", job, "--output-dir", results)
     cluster.call("fetch", job, "--output-dir", results, "--overwrite")
     written = sorted(path.name for path in elsewhere.iterdir() if "the job" in path.read_text())
-    verdict(not written, f"outside the folder, the job wrote {written}")
+    verdict(not written and (results / f"data.job-{job}/config").exists(), f"outside the folder, the job wrote {written}")

@@ -1,0 +1,92 @@
+//! Chooses where each of a job's files goes in the output folder.
+//!
+//! Invariant: whatever names a job chose, no two files get the same path, no file's path is another's
+//! folder, and every part of a path is short enough for a disk and safe to print.
+
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::{Path, PathBuf};
+
+const LONGEST_NAME_BYTES: usize = 255;
+
+/// The paths that have been given out, relative to the output folder.
+#[derive(Default)]
+pub struct LocalNames {
+    files: BTreeSet<PathBuf>,
+    folders: BTreeSet<PathBuf>,
+}
+
+impl LocalNames {
+    /// The parts of a file's path. One that is taken becomes `NAME.thread-ID`. Returns `None` if the
+    /// name leads out of the folder.
+    pub fn choose(&mut self, name: &str, thread: u64) -> Option<Vec<String>> {
+        let parts = Vec::from_iter(name.split('/').filter(|part| *part != "."));
+        if parts.is_empty() || parts.iter().any(|part| ["", ".."].contains(part)) {
+            return None;
+        }
+        let (mut path, mut chosen) = (PathBuf::new(), Vec::new());
+        for (index, part) in parts.iter().enumerate() {
+            let is_file = index + 1 == parts.len();
+            let mut part = with_suffix(&part.replace(char::is_control, "_"), "");
+            while self.is_taken(&path.join(&part), is_file) {
+                part = with_suffix(&part, &format!(".thread-{thread}"));
+            }
+            path.push(&part);
+            chosen.push(part);
+            if is_file { &mut self.files } else { &mut self.folders }.insert(path.clone());
+        }
+        Some(chosen)
+    }
+
+    /// Notes a file that had to go elsewhere than was chosen.
+    pub fn take(&mut self, path: &Path) {
+        self.files.insert(path.into());
+    }
+
+    fn is_taken(&self, path: &Path, for_file: bool) -> bool {
+        self.files.contains(path) || (for_file && self.folders.contains(path))
+    }
+}
+
+/// If the result would be too long, a hash stands for the end of `name`.
+pub fn with_suffix(name: &str, suffix: &str) -> String {
+    if name.len() + suffix.len() <= LONGEST_NAME_BYTES {
+        return format!("{name}{suffix}");
+    }
+    let mut hasher = DefaultHasher::new();
+    name.hash(&mut hasher);
+    let end = format!("~{:08x}{suffix}", hasher.finish() as u32);
+    format!("{}{end}", &name[..name.floor_char_boundary(LONGEST_NAME_BYTES - end.len())])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chosen(names: &[&str]) -> Vec<String> {
+        let mut local = LocalNames::default();
+        let choose = |(name, thread): (&&str, _)| local.choose(name, thread).unwrap().join("/");
+        names.iter().zip(0..).map(choose).collect()
+    }
+
+    #[test]
+    fn a_job_cannot_name_a_file_outside_the_folder() {
+        let stays_inside = |name| LocalNames::default().choose(name, 0).is_some();
+        assert!(["out.sam", "./a/b.png"].into_iter().all(stays_inside));
+        assert!(!["", ".", "/etc/passwd", "../x", "a/../../x"].into_iter().any(stays_inside));
+    }
+
+    #[test]
+    fn files_and_folders_of_one_name_are_kept_apart() {
+        assert_eq!(chosen(&["a", "a/b", "a"]), ["a", "a.thread-1/b", "a.thread-2"]);
+        assert_eq!(chosen(&["a/b", "a", "a/c"]), ["a/b", "a.thread-1", "a/c"]);
+    }
+
+    #[test]
+    fn every_name_fits_on_a_disk_and_is_safe_to_print() {
+        let (long, longer) = ("é".repeat(127), "x".repeat(300));
+        let names = chosen(&[&long, &long, &longer, &longer, "\x1b\n", "__"]);
+        assert_eq!(BTreeSet::from_iter(&names).len(), names.len());
+        assert!(names.iter().all(|name| name.len() <= 255 && !name.contains(char::is_control)));
+    }
+}
