@@ -126,6 +126,15 @@ impl Fetch<'_> {
     }
 }
 
+/// Catches a folder that can never be made, before a job is run for nothing. One that is only
+/// read-only passes, since the job may write no file.
+pub fn check_folder(dir: &Path) -> Result<()> {
+    if let Some(found) = dir.ancestors().find(|path| path.exists()) {
+        ensure!(found.is_dir(), "{} is not a folder; give another --output-dir", found.display());
+    }
+    Ok(())
+}
+
 pub fn check_complete(job: &JobInfo) -> Result<()> {
     ensure!(
         job.undelivered_threads == 0,

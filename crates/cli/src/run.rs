@@ -9,13 +9,18 @@ use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
 };
-use std::{env, path::PathBuf, process, thread, time::Duration};
+use std::{
+    env,
+    path::{Path, PathBuf},
+    process, thread,
+    time::Duration,
+};
 use tempfile::TempDir;
 use tidewater_client::{CONFIG_VARIABLE, Client, Launch};
 use tidewater_local::{Cluster, Layout};
 use tidewater_model::{
     JobId, Recovery, STDIN_VARIABLE,
-    api::STATUS_CANCELLED,
+    api::{JobInfo, STATUS_CANCELLED},
     units::{ParseUnitError, parse_duration, parse_size},
 };
 
@@ -94,6 +99,9 @@ impl Args {
                 self.inputs.push(file);
             }
         }
+        if !self.detach {
+            fetch::check_folder(&self.output_dir)?;
+        }
         let private = (!self.detach && env::var_os(CONFIG_VARIABLE).is_none())
             .then(private_cluster)
             .transpose()?;
@@ -130,25 +138,52 @@ impl Args {
         cancel_on(interrupts, client.clone(), job);
 
         let attached = client.with_patience(follow::PATIENCE);
-        let lost =
-            || format!("lost touch with job {job}, which carries on; try `tidewater wait {job}`");
         let printer = follow::Printer::new(self.label, None);
-        if let Err(error) = follow::stream(&attached, job, printer) {
-            if is_broken_pipe(&error) {
+        let ended = match collect(&attached, job, printer, &self.output_dir, self.overwrite) {
+            Ok(ended) => ended,
+            Err(error) if is_broken_pipe(&error) => {
                 client.begin_cancel(job, false)?;
+                return Err(error);
             }
-            return Err(error.context(lost()));
-        }
-        let ended = attached.wait(job).with_context(lost)?;
-        fetch::files(&attached, job, &self.output_dir, self.overwrite, &mut Vec::new())
-            .with_context(|| {
-                format!("cannot fetch the job's files; try `tidewater fetch {job}`")
-            })?;
+            Err(error) => {
+                if let Some((_cluster, dir)) = private {
+                    keep_private_cluster(dir);
+                }
+                return Err(error);
+            }
+        };
         if let Err(missing) = fetch::check_complete(&ended) {
             show::note(missing);
         }
         follow::exit_status(&ended)
     }
+}
+
+/// Prints the job's output until it ends, and then fetches its files.
+fn collect(
+    client: &Client,
+    job: JobId,
+    printer: follow::Printer,
+    dir: &Path,
+    overwrite: bool,
+) -> Result<JobInfo> {
+    let lost =
+        || format!("lost touch with job {job}, which carries on; try `tidewater wait {job}`");
+    follow::stream(client, job, printer).with_context(lost)?;
+    let ended = client.wait(job).with_context(lost)?;
+    fetch::files(client, job, dir, overwrite, &mut Vec::new())
+        .with_context(|| format!("cannot fetch the job's files; try `tidewater fetch {job}`"))?;
+    Ok(ended)
+}
+
+/// Its folder has the only copy of the job's results.
+fn keep_private_cluster(dir: TempDir) {
+    let dir = dir.keep();
+    show::note(format_args!(
+        "the job is kept in its cluster's folder; to reach it, start `tidewater dev --nodes 1 --dir \
+         {0}`, and set {CONFIG_VARIABLE}={0}/admin.toml",
+        dir.display()
+    ));
 }
 
 /// The cluster comes first, so that it is stopped before its folder is removed.
