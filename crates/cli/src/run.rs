@@ -12,15 +12,17 @@ use signal_hook::{
 use std::{
     env,
     path::{Path, PathBuf},
-    process, thread,
+    process,
+    sync::mpsc::{self, Receiver},
+    thread,
     time::Duration,
 };
 use tempfile::TempDir;
-use tidewater_client::{CONFIG_VARIABLE, Client, Launch};
+use tidewater_client::{CONFIG_VARIABLE, Client, Error, Launch};
 use tidewater_local::{Cluster, Layout};
 use tidewater_model::{
     JobId, Recovery, STDIN_VARIABLE,
-    api::{JobInfo, STATUS_CANCELLED},
+    api::{JobInfo, STATUS_CANCELLED, Submit},
     units::{ParseUnitError, parse_duration, parse_size},
 };
 
@@ -129,13 +131,14 @@ impl Args {
         })?;
         drop(bar);
 
-        let interrupts = Signals::new([SIGINT, SIGTERM])?;
-        let job = client.start_prepared(&launch, prepared)?.id;
+        let (admitted, to_cancel) = mpsc::channel();
+        cancel_on(Signals::new([SIGINT, SIGTERM])?, client.clone(), to_cancel);
+        let job = submit(&client, &launch, prepared)?.id;
         drop(scratch);
         if self.detach {
             return show::line(job).map(|()| 0);
         }
-        cancel_on(interrupts, client.clone(), job);
+        admitted.send(job)?;
 
         let attached = client.with_patience(follow::PATIENCE);
         let printer = follow::Printer::new(self.label, None);
@@ -156,6 +159,23 @@ impl Args {
             show::note(missing);
         }
         follow::exit_status(&ended)
+    }
+}
+
+/// A request that went unanswered may have been admitted, so it is repeated under the same key once
+/// a controller answers. Giving up sooner would have a script start the job twice.
+fn submit(client: &Client, launch: &Launch, prepared: Submit) -> Result<JobInfo> {
+    let mut submitted = client.start_prepared(launch, prepared.clone());
+    if let Err(Error::Unreachable { .. }) = submitted {
+        show::note("waiting to learn whether the job was admitted");
+        let answered = client.with_patience(follow::PATIENCE).cluster();
+        submitted = answered.and_then(|_| client.start_prepared(launch, prepared));
+    }
+    match submitted {
+        Err(error @ Error::Unreachable { .. }) => {
+            Err(error).context("the job may exist, so see `tidewater jobs` before you try again")
+        }
+        submitted => Ok(submitted?),
     }
 }
 
@@ -193,18 +213,21 @@ fn private_cluster() -> Result<(Cluster, TempDir)> {
     Ok((Cluster::start(Layout::new(env::current_exe()?, dir.path(), 1))?, dir))
 }
 
-fn cancel_on(mut interrupts: Signals, client: Client, job: JobId) {
+/// The first interrupt cancels the job, as soon as its id is known.
+fn cancel_on(mut interrupts: Signals, client: Client, admitted: Receiver<JobId>) {
     thread::spawn(move || {
         let mut interrupts = interrupts.forever();
         interrupts.next();
-        show::note(format_args!("cancelling job {job}; interrupt again to leave without waiting"));
+        show::note("interrupt again to leave without waiting");
         thread::spawn(move || {
+            let Ok(job) = admitted.recv() else { return };
+            show::note(format_args!("cancelling job {job}"));
             if let Err(error) = client.with_patience(follow::PATIENCE).cancel(job) {
                 show::note(format_args!("cannot cancel job {job}: {error}"));
             }
         });
         interrupts.next();
-        show::note(format_args!("job {job} may still be running; see `tidewater jobs`"));
+        show::note("the job may still be running; see `tidewater jobs`");
         process::exit(STATUS_CANCELLED.into());
     });
 }

@@ -1,26 +1,21 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""The only controller stalls for a minute while it saves a submission. `run` should wait, or name the job that may exist, or see to it that none does.
-Instead it exits 125, "no controller answered", with no id; the job then runs unwatched, and a script that tries again has started it twice."""
+"""The controller admits a job, and then no reply of its gets through for 25 s. `run` must wait, and name the job.
+If it failed, the job would run unwatched, and a script that tried again would have started it twice."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
-import threading
+from relay import relayed
 
-program = build(Path(__file__).with_name("jobs.c"))
+program, admitted_at = build(Path(__file__).with_name("jobs.c")), []
+
+
+def is_cut_off():
+    if not admitted_at and "job admitted" in cluster.log("head0"):
+        admitted_at.append(time.time())
+    return admitted_at and time.time() < admitted_at[0] + 25
+
+
 with Cluster(nodes=2) as cluster:
-    stalled = threading.Event()
-    def stall_at_admission():
-        with open(cluster.folder / "head0.log") as log:
-            deadline = time.time() + 30
-            while time.time() < deadline and "job admitted" not in log.read():
-                pass
-        os.kill(cluster.running["head0"].pid, signal.SIGSTOP)
-        stalled.set()
-    threading.Thread(target=stall_at_admission, daemon=True).start()
-    status, out, err = cluster.call("run", "--detach", "-n", 1500, program, "--", "file-and-wait", 0, limit=70)
-    stalled.wait()
-    cluster.signal(signal.SIGCONT, "head0")
-    if status == 0:
-        cannot_tell("the stall came too late")
-    time.sleep(3)
-    jobs = [job for job in cluster.listing("jobs") if job["state"] in ("running", "waiting")]
-    verdict(status is None or all(job["id"] in out + err for job in jobs), f"run had status {status} ({err.strip()}), and {len(jobs)} job runs")
+    status, out, err = cluster.call("run", "--detach", program, "--", "file-and-wait", 0, config=relayed(cluster, is_cut_off), limit=120)
+    if not admitted_at:
+        cannot_tell("no reply was lost")
+    jobs = [job["id"] for job in cluster.listing("jobs")]
+    verdict(status == 0 and jobs == [out.strip()], f"run had status {status} ({err.strip()}), and the jobs are {jobs}")
