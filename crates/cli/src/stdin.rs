@@ -8,7 +8,7 @@ use crate::show;
 use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::fs::{self, File, Metadata};
-use std::io::{self, Seek};
+use std::io::{self, IsTerminal, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -39,7 +39,9 @@ pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<St
             let copied = file.and_then(|file| copy(file, scratch));
             copied.with_context(|| format!("--stdin {} is not a file", path.display()))
         }
-        None if about.file_type().is_char_device() || about.is_dir() => Ok(Stdin::Empty),
+        None if own.is_terminal() || is_null(&about) || about.is_dir() => Ok(Stdin::Empty),
+        // It may never end, as /dev/urandom does not.
+        None if about.file_type().is_char_device() => Ok(Stdin::Unsent),
         None if !is_inherited(&about) => copy(own, scratch),
         // The script may be reading its list of jobs from it.
         None if about.is_file() => {
@@ -54,6 +56,10 @@ pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<St
             _ => copy(own, scratch),
         },
     }
+}
+
+fn is_null(about: &Metadata) -> bool {
+    about.file_type().is_char_device() && about.rdev() == rustix::fs::makedev(1, 3)
 }
 
 /// Whether the parent process reads the same, so that it was not set up for this command alone.

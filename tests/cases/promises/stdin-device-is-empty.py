@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """docs/PROGRAMS.md says that rank 0 reads what is redirected into `run`, and that a terminal reads as empty.
-Every other character device reads as empty too, so a program that takes 16 bytes from `< /dev/urandom` gets none, and the job exits 0."""
+Another device may never end, so it cannot be uploaded. A program that takes 16 bytes from `< /dev/urandom` must get them or fail, and never read it as empty."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("work.c"))
