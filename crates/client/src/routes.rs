@@ -180,7 +180,8 @@ impl Client {
 
     /// Declares a node that is down gone for good. With `force`, even if jobs will fail for it.
     pub fn forget(&self, node: &str, force: bool) -> Result<(), Error> {
-        self.bytes(Method::POST, &format!("nodes/{}/forget?force={force}", escape(node))).map(drop)
+        let existed = self.nodes()?.iter().any(|it| it.name == node);
+        self.remove(existed, Method::POST, &format!("nodes/{}/forget?force={force}", escape(node)))
     }
 
     pub fn arrivals(&self, node: &str, from_serial: u64) -> Result<Vec<ArrivalInfo>, Error> {
@@ -208,7 +209,16 @@ impl Client {
     }
 
     pub fn remove_tenant(&self, name: &str) -> Result<(), Error> {
-        self.bytes(Method::DELETE, &format!("tenants/{}", escape(name))).map(drop)
+        let existed = self.tenants()?.iter().any(|it| it.name == name);
+        self.remove(existed, Method::DELETE, &format!("tenants/{}", escape(name)))
+    }
+
+    /// If the reply is lost, the repeated request finds nothing to remove.
+    fn remove(&self, existed: bool, method: Method, path: &str) -> Result<(), Error> {
+        match self.bytes(method, path) {
+            Err(error) if existed && error.is_not_found() => Ok(()),
+            outcome => outcome.map(drop),
+        }
     }
 
     pub fn new_token(&self, tenant: &str) -> Result<String, Error> {

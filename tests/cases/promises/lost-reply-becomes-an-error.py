@@ -1,45 +1,34 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """docs/API.md says that any request may be repeated after a lost reply, and the command line does repeat them.
-When the first reply to `tenant remove` or `forget` is lost, the thing is done, but the command exits 125 and says that there is no such tenant or node."""
+Each command here loses the first reply that follows its effect, and must succeed all the same. Removing what never existed must still fail."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
-import select, socket, threading
+from relay import relayed
 
-lose_next = threading.Event()
-
-
-def relay(client, loses):
-    """Passes bytes both ways. If it `loses`, nothing comes back once the handshake is over, and it hangs up."""
-    server, answered_bytes, shaken = socket.create_connection(("127.0.0.1", cluster.port + 1)), 0, False
-    with client, server:
-        while ready := select.select([client, server], [], [], 2)[0]:
-            if not (data := ready[0].recv(65536)):
-                return
-            if ready[0] is client:
-                shaken = answered_bytes > 500  # It has had the certificate.
-                server.sendall(data)
-            elif not (loses and shaken):
-                answered_bytes += len(data)
-                client.sendall(data)
+awaited = []
 
 
-def serve(listener):
-    while True:
-        client, loses = listener.accept()[0], lose_next.is_set()
-        lose_next.clear()
-        threading.Thread(target=relay, args=(client, loses), daemon=True).start()
+def has_taken_effect():
+    return awaited and awaited[0]() and awaited.pop()
+
+
+def names(*words):
+    return [it["name"] for it in cluster.listing(*words)]
 
 
 with Cluster(nodes=3) as cluster:
-    listener, config = socket.create_server(("127.0.0.1", cluster.port + 98)), SCRATCH / "relayed.toml"
-    threading.Thread(target=serve, args=(listener,), daemon=True).start()
-    config.write_bytes(cluster.certs("config", f"https://127.0.0.1:{cluster.port + 98}"))
+    config, failed = relayed(cluster, has_taken_effect), []
     cluster.kill("node2")
     until(lambda: any(node["state"] == "down" for node in cluster.listing("nodes")), 30)
-    failed = []
-    for command in ("tenant add guest", "tenant set guest --weight 2", "tenant revoke guest", "tenant remove guest", "undrain node0", "forget node2"):
-        lose_next.set()
+    effects = {
+        "tenant add guest": lambda: "guest" in names("tenant", "list"),
+        "tenant set guest --weight 2": lambda: any(it["weight"] == 2 for it in cluster.listing("tenant", "list")),
+        "tenant remove guest": lambda: names("tenant", "list") == ["default"],
+        "forget node2": lambda: sorted(names("nodes")) == ["node0", "node1"],
+    }
+    for command, effect in effects.items():
+        awaited[:] = [effect]
         status, _, err = cluster.call(*command.split(), config=config)
-        if status != 0:
+        if status != 0 or awaited:
             failed.append(f"`{command}` gave {status} ({err.strip().split(';')[0]})")
+    failed += [f"`{it}` succeeded" for it in ("tenant remove nobody", "forget nothing") if cluster.call(*it.split())[0] != 125]
     verdict(not failed, "; ".join(failed) or "every command outlived a lost reply")
