@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A job writes files that take the controller's disk more than 20 s to read: here 300 MiB at 20 MB/s, or a few GB on a hard disk. `logs` should print the line that follows them.
-Instead one request must skip all the files, the client gives it up after 20 s and asks again from the same offset, and after ten minutes it says that no controller answered."""
+"""A job writes files that take the controller's disk more than 20 s to read: here 300 MiB at 20 MB/s, or a few GB on a hard disk. `logs` must print the line that follows them."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 here = Path(__file__).resolve().parent

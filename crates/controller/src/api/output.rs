@@ -10,10 +10,14 @@ use axum::extract::{Path, Query};
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Deserialize;
+use std::time::Duration;
 use tidewater_model::ThreadId;
 use tidewater_model::api::{LogPage, LogRecord, LogStream, OutputFile};
 use tidewater_protocol::wire::control::Stream;
 use tokio::time::Instant;
+
+/// After this long among a job's files, a page is sent empty, before its client gives up on it.
+const SKIP_FILES_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 pub struct Position {
@@ -42,9 +46,9 @@ pub async fn log(
             caller.wait_for(bell.changed(), deadline - Instant::now()).await;
             continue;
         }
-        // A page is empty only at the end, however much of the output went to files.
-        let mut records = Vec::new();
+        let (mut records, skip_until) = (Vec::new(), Instant::now() + SKIP_FILES_FOR);
         while records.is_empty()
+            && (reader.offset == offset || Instant::now() < skip_until)
             && let Some(more) = reader.next(PIECE_BYTES).await?
         {
             records.extend(more.into_iter().filter_map(|(_, record)| in_log(record)));
