@@ -94,7 +94,10 @@ pub async fn file(
         Error::NotFound(format!("thread {thread} of job {job} has written no file named {name}"))
     })?;
 
-    let rest = (Reader::new(store.clone(), segments, 0), file.records.into_iter());
+    let mut reader = Reader::new(store.clone(), segments, 0);
+    // Once the header has gone, a client cannot tell lost output from a broken connection.
+    reader.check_readable(&file.records).await?;
+    let rest = (reader, file.records.into_iter());
     let pieces = futures::stream::try_unfold(rest, async |(mut reader, mut offsets)| {
         let Some(offset) = offsets.next() else { return Ok::<_, Error>(None) };
         reader.offset = offset;

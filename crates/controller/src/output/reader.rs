@@ -39,6 +39,21 @@ impl Reader {
         self.offset >= self.segments.iter().map(|segment| segment.len).sum()
     }
 
+    /// Reads the last of these records in each segment. A segment that is damaged anywhere fails
+    /// every read, once the damage has been met.
+    pub async fn check_readable(&mut self, records: &[u64]) -> Result<()> {
+        let (mut rest, mut end) = (records, 0);
+        for segment in self.segments.clone() {
+            end += segment.len;
+            let within = rest.split_off(..rest.partition_point(|&offset| offset < end));
+            if let Some(&last) = within.and_then(<[u64]>::last) {
+                self.offset = last;
+                self.next(0).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The next records with their offsets: one, and more up to `most_bytes`. `None` at the end.
     pub async fn next(&mut self, most_bytes: usize) -> Result<Option<Vec<(u64, Record)>>> {
         let mut start = 0;
