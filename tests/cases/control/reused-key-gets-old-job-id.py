@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A client of the API submits with the key "monthly", and again 15 days later, when the first job has been forgotten. The second job should run like any other.
-Instead it has the first one's id. Nodes remember that id as ended and never start it; after they restart, the leader lists the first job's files for it."""
+"""A client of the API submits with the key "monthly", and again 15 days later, when the first job has been forgotten. The second job must run like any other.
+With the first one's id, nodes would remember it as ended, and the leader would list the first job's files for it."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import http.client, ssl
 
@@ -22,7 +21,7 @@ with cluster:
         body = {"key": "monthly", "name": "report", "program": digest, "args": ["names", name, name], "ranks": 2}
         api.request("POST", "/v1/jobs", json.dumps(body), {"Authorization": f"Bearer {token}", "Content-Type": "application/json"})
         reply = json.loads(api.getresponse().read())
-        return reply.get("id") or verdict(name != "january.txt", f"the key was refused: {reply}")
+        return reply.get("id") or verdict(False, f"the key was refused: {reply}")
 
     def fetch(job, folder):
         status, out, err = cluster.call("fetch", "--output-dir", SCRATCH / folder, job)

@@ -32,7 +32,7 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
     check(&submit).map_err(Error::Invalid)?;
     let find = |state: &mut crate::state::State| {
         let tenant = state.tenant_for(caller.scope, submit.tenant.as_deref())?;
-        Ok((tenant, state.submitted(tenant, &submit.key)?.map(|job| state.job(job))))
+        Ok((tenant, state.submitted(tenant, &submit.key).map(|job| state.job(job))))
     };
     let tenant = match caller.decide(find).await?? {
         (_, Some(earlier)) => return Ok(Json(earlier)),
@@ -53,7 +53,7 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
     let deadline = Instant::now() + PATIENCE;
     loop {
         let admitted = caller.decide(|state| {
-            if caller.scope != Scope::Admin && state.submitted(tenant, &admission.key)?.is_none() {
+            if caller.scope != Scope::Admin && state.submitted(tenant, &admission.key).is_none() {
                 state.check_records(tenant, 1, admission.spec.description_bytes())?;
             }
             let job = state.admit(&admission)?;

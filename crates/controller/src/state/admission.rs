@@ -1,7 +1,8 @@
 //! Admits a job: checks it against its tenant's quota, and enters its ranks in the directory.
 //!
-//! Invariant: a job's id follows from its tenant and its client's key, so a request that is sent
-//! again, even to another leader, finds the job that the first one made.
+//! Invariant: a job is saved with its client's key, so a request that is sent again, even to another
+//! leader, finds the job that the first one made. Its id is random, so that a key which is used
+//! again after its job has been forgotten makes a job that nobody takes for the old one.
 
 use super::{JobState, State};
 use crate::clock;
@@ -9,7 +10,6 @@ use crate::error::{Error, Result};
 use crate::records::{Key, Submission};
 use std::collections::BTreeSet;
 use tidewater_model::{CpuNeed, Job, JobId, JobSpec, TenantId};
-use tidewater_protocol::lineage::ClusterId;
 use tidewater_protocol::wire::control::Grant;
 use tidewater_worker::program::Footprint;
 
@@ -25,23 +25,27 @@ pub struct Admission {
 
 impl State {
     /// The job that an earlier request with this key made.
-    pub fn submitted(&self, tenant: TenantId, key: &str) -> Result<Option<JobId>> {
-        let id = job_id(self.lineage.cluster(), tenant, key);
-        match self.jobs.get(&id).map(|job| &job.submission) {
-            Some(other) if other.key != key || other.job.tenant != tenant => Err(Error::Refused(
-                format!("the job id {id} happens to be taken; submit the job again"),
-            )),
-            found => Ok(found.map(|_| id)),
-        }
+    pub fn submitted(&self, tenant: TenantId, key: &str) -> Option<JobId> {
+        self.job_keys.get(&(tenant, key.into())).copied()
+    }
+
+    pub(super) fn insert_job(&mut self, submission: Submission) {
+        let Job { id, tenant, .. } = submission.job;
+        self.job_keys.insert((tenant, submission.key.clone()), id);
+        self.jobs.insert(id, JobState::new(submission));
     }
 
     /// `Unavailable` means that the answer is not known yet.
     pub fn admit(&mut self, admission: &Admission) -> Result<JobId> {
         let &Admission { tenant, ref key, ref spec, footprint, seed, one_cpu_kind } = admission;
-        if let Some(id) = self.submitted(tenant, key)? {
+        if let Some(id) = self.submitted(tenant, key) {
             return Ok(id);
         }
-        let (id, cpu) = (job_id(self.lineage.cluster(), tenant, key), self.cpu_need(one_cpu_kind)?);
+        let (id, cpu) = (job_id(&seed), self.cpu_need(one_cpu_kind)?);
+        if self.jobs.contains_key(&id) {
+            let why = format!("the job id {id} happens to be taken; submit the job again");
+            return Err(Error::Refused(why));
+        }
         let Footprint { birth_bytes, home_bytes, .. } = footprint;
         match self.ledger.admit(id, tenant, spec.ranks, birth_bytes, self.now) {
             Grant::Granted(_) => {}
@@ -66,7 +70,7 @@ impl State {
         tracing::info!(job = %id, tenant = tenant_name, ranks, program, "job admitted");
         let submission = Submission { job, key, tenant_name, submitted_at: clock::unix_s() };
         self.writes.put(Key::Submission(id), &submission);
-        self.jobs.insert(id, JobState::new(submission));
+        self.insert_job(submission);
         let quota = self.tenants[&tenant].quota();
         self.change_history(id, |history| history.ceiling = quota);
         Ok(id)
@@ -91,10 +95,7 @@ impl State {
     }
 }
 
-/// A node may still keep the checkpoints of another cluster's job that had the same key.
-fn job_id(cluster: ClusterId, tenant: TenantId, key: &str) -> JobId {
-    let hash = blake3::hash(
-        &[&cluster.0.to_le_bytes()[..], &tenant.0.to_le_bytes(), key.as_bytes()].concat(),
-    );
+fn job_id(seed: &[u8; 32]) -> JobId {
+    let hash = blake3::hash(seed);
     JobId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")) >> 16)
 }

@@ -126,7 +126,8 @@ impl State {
         let is_old = |JobState { history, .. }: &JobState| {
             history.end.is_some() && history.ended_at_uptime + KEPT_FOR < uptime
         };
-        for (id, _) in self.jobs.extract_if(.., |_, job| is_old(job)) {
+        for (id, job) in self.jobs.extract_if(.., |_, job| is_old(job)) {
+            self.job_keys.remove(&(job.submission.job.tenant, job.submission.key));
             self.writes.delete(Key::Submission(id));
             self.writes.delete(Key::History(id));
         }

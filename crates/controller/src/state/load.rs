@@ -3,7 +3,7 @@
 use super::published::Batch;
 use super::rounds::Route;
 use super::uploads::Uploads;
-use super::{HOUSEKEEPING_EVERY, JobState, Node, Settings, State};
+use super::{HOUSEKEEPING_EVERY, Node, Settings, State};
 use crate::records::{FORMAT, Key, LastIds, Membership};
 use anyhow::{Context, ensure};
 use postcard::from_bytes;
@@ -92,7 +92,7 @@ impl State {
                 self.node_names.insert(node.member.spec.name.clone(), id);
                 self.nodes.insert(id, node);
             }
-            Key::Submission(id) => _ = self.jobs.insert(id, JobState::new(from_bytes(value)?)),
+            Key::Submission(_) => self.insert_job(from_bytes(value)?),
             Key::History(id) => {
                 let job = self.jobs.get_mut(&id).context("the job was never submitted")?;
                 job.history = from_bytes(value)?;
@@ -133,6 +133,7 @@ impl State {
             uploads: Uploads::new(now),
             lost: Default::default(),
             stopping: Default::default(),
+            job_keys: Default::default(),
             gauges: Default::default(),
             gather_until: now,
             newly_waiting: Default::default(),

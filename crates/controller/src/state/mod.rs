@@ -84,6 +84,8 @@ pub struct State {
     node_names: BTreeMap<String, NodeId>,
     sessions: BTreeMap<SessionId, NodeId>,
     jobs: BTreeMap<JobId, JobState>,
+    /// Each of `jobs`, by the key that its client gave it.
+    job_keys: BTreeMap<(TenantId, String), JobId>,
     uploads: uploads::Uploads,
     /// What no controller held when all of them last answered.
     lost: BTreeSet<Item>,
