@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A tenant limited to 10 MiB uploads 8 MiB an hour, and now and then sends an empty PUT for each older file. The old files should be collected or go on counting.
-Instead the refused PUTs keep them on the leader's disk free of charge, so --max-storage bounds nothing. (The controller's clocks run 400 times as fast.)"""
+"""A tenant limited to 10 MiB uploads 8 MiB an hour, and now and then sends an empty PUT for each older file. The old files must be collected or go on counting,
+or --max-storage would bound nothing. (The controller's clocks run 400 times as fast.)"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import http.client, ssl
 

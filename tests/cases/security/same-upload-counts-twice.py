@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A tenant with 100 MiB of storage starts four jobs at once, all with the same input of 60 MiB, which is stored once.
-All should be accepted, as they are one after another. Instead each upload reserves the file's size again, and jobs within the quota are refused.
+All must be accepted, as they are one after another.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 from concurrent.futures import ThreadPoolExecutor

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One tenant pipes a short secret into a job. Another tenant should be unable to tell whether any file is stored, or to read it.
-Instead HEAD /v1/blobs confirms a guess at its contents, and a job that names the digest reads a file that its tenant never had.
+"""One tenant pipes a short secret into a job. Another tenant must be unable to tell whether any file is stored, or to read it,
+by HEAD /v1/blobs or by a job that names the digest.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import http.client, ssl, struct, tomllib

@@ -12,29 +12,42 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::time::Duration;
 use tidewater_model::{Digest, INPUT_SPACE, TenantId};
 use tokio::task::block_in_place;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const SILENCE: Duration = Duration::from_secs(120);
 /// No larger file could be mapped by a job.
 const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
 /// A file that could not be confirmed is garbage, and has been collected by then.
 const UNCONFIRMED_COUNTS_FOR: Duration = Duration::from_secs(3600);
+/// Less than a client waits for a reply.
+const WAIT_FOR_TWIN: Duration = Duration::from_secs(100);
+const ASK_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn has(caller: Caller, Path(digest): Path<String>) -> Result<()> {
-    match keep(&caller, caller.scope.tenant(), &[parse(&digest)?]).await {
+    match keep_again(&caller, caller.scope.tenant(), &[parse(&digest)?]).await {
         // A refusal has no body here, so it is left for the upload to make.
         Err(Error::Refused(why)) => Err(Error::NotFound(why)),
         outcome => outcome.map(drop),
     }
 }
 
-/// Returns the sizes of stored files, once a majority of the controllers hold them and the catalog
-/// has them as `owner`'s. Only then may the caller be told that they are stored.
-pub async fn keep(
+/// Like [`keep`], for files that the caller names without sending them. Another tenant's file is
+/// missing like any other, or a guess at its contents could be confirmed, and the file then read.
+pub async fn keep_again(
     caller: &Caller,
     owner: Option<TenantId>,
     digests: &[Digest],
 ) -> Result<Vec<u64>> {
+    let find = |state: &mut State| digests.iter().find(|&&it| !state.may_name(caller.scope, it));
+    if let Some(digest) = caller.decide(find).await? {
+        return Err(Error::NotFound(format!("there is no upload {digest}; upload it again")));
+    }
+    keep(caller, owner, digests).await
+}
+
+/// Returns the sizes of stored files, once a majority of the controllers hold them and the catalog
+/// has them as `owner`'s. Only then may the caller be told that they are stored.
+async fn keep(caller: &Caller, owner: Option<TenantId>, digests: &[Digest]) -> Result<Vec<u64>> {
     let store = &caller.leader.store;
     let size = |digest| std::fs::metadata(store.blobs().path(digest)).map(|file| file.len());
     // Asking for a file keeps it from being collected, so the room for it must come first.
@@ -56,13 +69,23 @@ pub async fn keep(
 pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> Result<StatusCode> {
     let digest = parse(&digest)?;
     let (store, declared) = (&caller.leader.store, body.size_hint().exact());
-    // A file that is here already is only checked. A second copy would need room of its own.
-    let is_here = block_in_place(|| store.has_sound_blob(digest)).map_err(store_error)?;
+    // Looking for a file keeps it from being collected, so only its owner may. One that is here
+    // already is only checked, since a second copy would need room of its own.
+    let is_here = caller.decide(|state| state.may_name(caller.scope, digest)).await?
+        && block_in_place(|| store.has_sound_blob(digest)).map_err(store_error)?;
     let reserve = |state: &mut State| state.reserve_upload(caller.scope, digest, declared);
     let room = if is_here { Ok(None) } else { caller.decide(reserve).await?.map(Some) };
     let room = match room {
         Ok(room) => room,
-        Err(refusal) => return receive(body, io::sink()).await.and(Err(refusal)),
+        Err(refusal) => {
+            let found = Digest(receive(body, blake3::Hasher::new()).await?.finalize().into());
+            if found != digest || !wait_for_twin(&caller, digest).await? {
+                return Err(refusal);
+            }
+            return keep(&caller, caller.scope.tenant(), &[digest])
+                .await
+                .map(|_| StatusCode::NO_CONTENT);
+        }
     };
     if is_here {
         let found = Digest(receive(body, blake3::Hasher::new()).await?.finalize().into());
@@ -86,6 +109,20 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
         kept
     });
     confirm.await.map_err(|_| Error::NotLeader)?.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Waits for the caller's other uploads of this file, which may hold the room that it lacked.
+/// Returns whether the caller has the file now.
+async fn wait_for_twin(caller: &Caller, digest: Digest) -> Result<bool> {
+    let (scope, deadline) = (caller.scope, Instant::now() + WAIT_FOR_TWIN);
+    loop {
+        let ask =
+            |state: &mut State| (state.may_name(scope, digest), state.is_arriving(scope, digest));
+        match caller.decide(ask).await? {
+            (false, true) if Instant::now() < deadline => sleep(ASK_EVERY).await,
+            (has_it, _) => return Ok(has_it),
+        }
+    }
 }
 
 /// Copies the body into `writer`. After a failure the rest is still read, or the client would never

@@ -1,7 +1,7 @@
 //! Checks a request for a job, makes its files safe, and has it admitted.
 
 use super::Caller;
-use super::blobs::{keep, store_error};
+use super::blobs::{keep_again, store_error};
 use crate::error::{Error, Result};
 use crate::state::{Admission, Scope};
 use crate::store::Store;
@@ -39,7 +39,7 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
         (tenant, None) => tenant,
     };
     let digests = [submit.program].into_iter().chain(submit.inputs.iter().map(|it| it.digest));
-    let sizes = keep(&caller, Some(tenant), &Vec::from_iter(digests)).await?;
+    let sizes = keep_again(&caller, Some(tenant), &Vec::from_iter(digests)).await?;
     let footprint = inspect(&caller.leader.store, &submit, sizes[0])?;
     let key = if planted(Bug::SkipSubmissionDedup) {
         rand::random::<u64>().to_string()

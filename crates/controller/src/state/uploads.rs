@@ -71,6 +71,16 @@ impl Uploads {
 }
 
 impl State {
+    /// Whether the caller may use a file by its digest alone.
+    pub fn may_name(&self, scope: Scope, digest: Digest) -> bool {
+        scope.tenant().is_none_or(|tenant| self.uploads.get(Some(tenant), digest).is_some())
+    }
+
+    /// Whether the caller has room set aside for this file.
+    pub fn is_arriving(&self, scope: Scope, digest: Digest) -> bool {
+        scope.tenant().is_some_and(|it| self.uploads.arriving(it).any(|it| it.digest == digest))
+    }
+
     /// Sets aside the caller's room for a file that it is about to send.
     pub fn reserve_upload(
         &mut self,
