@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A tenant with 2 MiB of storage runs 40 jobs that each print 900 KiB at the same moment. It should never store more than its limit.
-Instead each job's output is checked against what has been confirmed, and not against what other jobs are storing, so many pass at once.
+"""A tenant with 2 MiB of storage runs 40 jobs that each print 900 KiB at the same moment. It must never store more than its limit.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

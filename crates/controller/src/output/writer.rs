@@ -100,7 +100,8 @@ impl Writer {
             }
         }
         if !frames.is_empty() {
-            leader.decide_at_once(|state| state.make_room_for_output(job, frames.len() as u64))?;
+            let unconfirmed = open.segment.len - open.confirmed_len + frames.len() as u64;
+            leader.decide_at_once(|state| state.make_room_for_output(job, unconfirmed))?;
             match leader.store.extend(open.segment, &frames) {
                 Ok(longer) => open.segment = longer,
                 Err(error) => {

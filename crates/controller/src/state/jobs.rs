@@ -21,15 +21,25 @@ pub(super) struct JobState {
     pub unplaceable: Option<String>,
     /// Why its output last could not be stored.
     pub output_trouble: Option<String>,
+    /// Its output that is being stored, which counts against its tenant's limit already.
+    pub unconfirmed_bytes: u64,
     /// Rung when it has more output, and when it ends.
     bell: watch::Sender<()>,
 }
 
 impl JobState {
     pub fn new(submission: Submission) -> Self {
-        let (history, unplaceable, output_trouble, bell) = Default::default();
+        let (history, unplaceable, output_trouble, unconfirmed_bytes, bell) = Default::default();
         let description_bytes = submission.job.spec.description_bytes();
-        Self { submission, history, description_bytes, unplaceable, output_trouble, bell }
+        Self {
+            submission,
+            history,
+            description_bytes,
+            unplaceable,
+            output_trouble,
+            unconfirmed_bytes,
+            bell,
+        }
     }
 
     pub fn ring(&self) {

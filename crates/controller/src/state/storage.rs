@@ -33,6 +33,7 @@ impl State {
         let job = self.jobs.get_mut(&id).filter(|job| job.history.end.is_none());
         let job = job.ok_or_else(|| Error::Refused(format!("job {id} has ended")))?;
         job.ring();
+        job.unconfirmed_bytes = 0;
         self.stopping.note_output(id);
         self.change_history(id, |history| {
             history.output.pop_if(|last| last.id == segment.id);
@@ -71,10 +72,15 @@ impl State {
         })
     }
 
-    /// Fails the job unless its tenant has room for `bytes` more of output.
+    /// Reserves room for all of the job's output that is not yet confirmed, or else fails the job.
     pub fn make_room_for_output(&mut self, job: JobId, bytes: u64) -> Result<()> {
-        let tenant = self.jobs.get(&job).map(|job| job.submission.job.tenant);
-        let Some(Err(why)) = tenant.map(|it| self.check_storage(it, bytes)) else { return Ok(()) };
+        let Some(known) = self.jobs.get_mut(&job) else { return Ok(()) };
+        known.unconfirmed_bytes = 0;
+        let tenant = known.submission.job.tenant;
+        let Err(why) = self.check_storage(tenant, bytes) else {
+            self.job_mut(job).unconfirmed_bytes = bytes;
+            return Ok(());
+        };
         self.directory.end_job(job, Outcome::Broken(why.to_string()));
         self.absorb_directory();
         Err(why)
@@ -83,7 +89,10 @@ impl State {
     /// A running job's program and inputs are among its tenant's uploads.
     pub(super) fn storage_bytes(&self, tenant: TenantId) -> u64 {
         let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == tenant);
-        let output = theirs.flat_map(|job| &job.history.output).map(|segment| segment.len);
+        let output = theirs.map(|job| {
+            let reserved = if job.history.end.is_none() { job.unconfirmed_bytes } else { 0 };
+            reserved + job.history.output.iter().map(|segment| segment.len).sum::<u64>()
+        });
         output.fold(self.uploads.bytes_of(tenant), u64::saturating_add)
     }
 
