@@ -9,6 +9,7 @@ use crate::term::{Office, Order, answer};
 use crate::{Change, Contents, Error, Term};
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -83,7 +84,7 @@ impl Store {
 
 fn open(path: &Path) -> Result<Database, redb::Error> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    fs::create_dir_all(dir)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
     let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
     fs::File::open(dir)?.sync_all()?;
     Ok(database)

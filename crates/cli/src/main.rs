@@ -94,7 +94,7 @@ Examples:
     #[command(after_help = "Example: tidewater top --once > snapshot.txt")]
     Top(top::Args),
     /// Print a link to the dashboard, with your token in it
-    #[command(after_help = "Example: xdg-open $(tidewater dashboard)")]
+    #[command(after_help = "Example: tidewater dashboard | xclip -selection clipboard")]
     Dashboard,
     /// List the moves that the planner ordered lately, and why
     #[command(after_help = "Example: tidewater decisions | grep node-3")]

@@ -11,6 +11,9 @@ use signal_hook::{
 };
 use std::{
     env,
+    fs::Permissions,
+    io,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     process,
     sync::mpsc::{self, Receiver},
@@ -90,7 +93,7 @@ struct Every(Option<Duration>);
 
 impl Args {
     pub fn run(mut self) -> Result<u8> {
-        let scratch = TempDir::with_prefix("tidewater-")?;
+        let scratch = private_folder()?;
         match stdin::prepare(self.stdin.as_deref(), self.detach, scratch.path())? {
             Stdin::Empty => {}
             Stdin::Unsent => self.env.push((STDIN_VARIABLE.into(), String::new())),
@@ -206,10 +209,18 @@ fn keep_private_cluster(dir: TempDir) {
     ));
 }
 
+/// For the job's standard input or its results, which no other user may read.
+fn private_folder() -> io::Result<TempDir> {
+    tempfile::Builder::new()
+        .prefix("tidewater-")
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir()
+}
+
 /// The cluster comes first, so that it is stopped before its folder is removed.
 fn private_cluster() -> Result<(Cluster, TempDir)> {
     show::note(format_args!("{CONFIG_VARIABLE} is not set, so this job gets a cluster of its own"));
-    let dir = TempDir::with_prefix("tidewater-")?;
+    let dir = private_folder()?;
     Ok((Cluster::start(Layout::new(env::current_exe()?, dir.path(), 1))?, dir))
 }
 

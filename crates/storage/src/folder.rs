@@ -1,19 +1,21 @@
 //! Folder operations that survive a loss of power.
 
 use std::{
-    fs::{self, File},
+    fs::{self, DirBuilder, File},
     io,
+    os::unix::fs::DirBuilderExt,
     path::Path,
 };
 
-/// Creates `path` and any missing parents, and syncs the entry of each.
+/// Creates `path` and any missing parents, and syncs the entry of each. They will hold tenants' data,
+/// so no other user may enter them.
 pub fn create(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let Some(parent) = path.parent() else { return Ok(()) };
     if !parent.is_dir() {
         create(parent)?;
     }
-    fs::create_dir_all(&path)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     sync(parent)
 }
 

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A tenant runs a job with a secret in its input, its environment and its output, under the usual umask of 022.
-SECURITY.md trusts only Tidewater's own user, so no other user of the machine should be able to read those.
-Instead the controller's and nodes' folders, and the copy that `run` makes of its standard input, are readable by all.
+SECURITY.md trusts only Tidewater's own user, so no other user of the machine may be able to read those,
+in the controller's and nodes' folders, or in the copy that `run` makes of its standard input.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

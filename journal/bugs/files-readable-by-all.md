@@ -1,0 +1,11 @@
+# Tenants' data was readable by every user of the machine
+
+**How it showed.** Under a umask of 022, any user could read uploads, output and the embedded catalog, and the copy that `run` makes of its standard input.
+
+**Cause.** Folders were made with the default mode.
+
+**Fix.** Controllers and nodes make their folders with mode 700, and so does `run`. The help for `dashboard` no longer suggests putting the token on a command line.
+
+**Test.** `tests/cases/security/files-readable-by-all.py`.
+
+**Cost.** None. A folder that exists already keeps its mode.
