@@ -7,8 +7,8 @@ a join. With no fault, `run` exited 0 with files missing or cut short, and most 
 undelivered threads if the job had succeeded.
 
 **Fix.** A success now stops the job, like a failure, and the job ends when the threads that are left have delivered. No timer cuts that short.
-If a child with files is lost during the stop, it has only the files of its checkpoint, so the job fails and says why. So does a job whose
-delivery is ended by `cancel --force` or by the limit on storage.
+If files cannot be restored, or their delivery is ended by `cancel --force` or by the limit on storage, the job does not succeed.
+A child that is merely lost at that time has [a file of its own](lost-child-delivers-older-files.md).
 
 **Tests.** `tests/cases/programs/unjoined-children-files.py` and `unjoined-children-output.py`; in the directory's tests,
 `a_job_succeeds_only_once_its_children_have_delivered` and `a_job_does_not_succeed_without_a_childs_files`.

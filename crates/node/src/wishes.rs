@@ -38,10 +38,14 @@ pub struct Wishes {
     /// The worker has been told to stop the thread, and has delivered its output and files.
     stop_told: bool,
     pub stopped: bool,
+    /// The worker has been told to save the thread for its job's success, and has done so.
+    save_last_told: bool,
+    pub saved_last: bool,
     pub broken: Option<String>,
     end_sent: End,
     restored_sent: bool,
     files_sent: bool,
+    saved_last_sent: bool,
     stopped_sent: bool,
 }
 
@@ -80,7 +84,7 @@ impl Extents {
 impl Wishes {
     /// The worker will say again whatever it still wants.
     pub fn forget_requests(&mut self) {
-        (self.need, self.stop_told) = (None, false);
+        (self.need, self.stop_told, self.save_last_told) = (None, false, false);
         self.agent = Agent::default();
         self.children.clear();
         self.children_sent = 0;
@@ -99,6 +103,7 @@ impl Wishes {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
         self.agent.repeat();
         (self.restored_sent, self.files_sent, self.stopped_sent) = (false, false, false);
+        self.saved_last_sent = false;
     }
 }
 
@@ -130,6 +135,7 @@ impl Session {
             self.record_children(key);
             self.adjust_extents(key);
             self.record_files(key);
+            self.record_last_save(key);
             self.record_end(key);
         }
     }
@@ -165,6 +171,19 @@ impl Session {
             self.command(key, Command::FilesRecorded);
         } else if is_asking && !replace(&mut wishes.files_sent, true) {
             self.petition_now(key, Op::HoldFiles);
+        }
+    }
+
+    fn record_last_save(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        if !thread.copy.started || !thread.entry().owes_last_save() {
+            return;
+        }
+        let wishes = &mut thread.copy.wishes;
+        if wishes.saved_last && !replace(&mut wishes.saved_last_sent, true) {
+            self.petition_now(key, Op::SavedLast);
+        } else if !wishes.saved_last && !replace(&mut wishes.save_last_told, true) {
+            self.command(key, Command::SaveLast);
         }
     }
 

@@ -41,6 +41,7 @@ pub struct Entry {
     /// nobody's lease. Quota is held back for it until the owner says `Restored`.
     pub restoring: bool,
     pub files: Files,
+    pub last_save: LastSave,
     /// Its job is ending, and lasts only until its threads' output and files are delivered.
     pub must_stop: bool,
     /// It has obeyed `must_stop`, or never can.
@@ -67,6 +68,11 @@ impl Entry {
     /// Whether its job is ending, and a new copy would have nothing to deliver or to void.
     pub fn has_nothing_to_restore(&self) -> bool {
         self.must_stop && self.files != Files::Held && self.restored_from().is_empty()
+    }
+
+    /// Whether its job's success waits for a checkpoint of it.
+    pub fn owes_last_save(&self) -> bool {
+        !self.exited && self.files == Files::Held && self.last_save == LastSave::Asked
     }
 
     /// Whether its job's end waits for it.
@@ -107,6 +113,16 @@ pub enum Files {
     Delivered,
     /// It cannot be restored.
     Lost,
+}
+
+/// A stopped thread cannot replay. So before a job that has succeeded stops, each child that is left
+/// saves its files as the ranks knew them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LastSave {
+    #[default]
+    NotAsked,
+    Asked,
+    Confirmed,
 }
 
 impl Entry {
@@ -180,6 +196,8 @@ pub enum Op {
     FailJob { reason: String },
     /// The thread is about to make its first file.
     HoldFiles,
+    /// The checkpoint that `last_save` asked for is confirmed.
+    SavedLast,
     /// The thread has obeyed `must_stop`, and its output and files are stored.
     Stopped,
     /// For a job that recovers as a whole.

@@ -67,6 +67,8 @@ pub struct Tally {
     pub unplaced: u64,
     /// Living threads that hold files.
     pub with_files: u64,
+    /// Children whose last checkpoint the job's success waits for.
+    pub owing_saves: u64,
     /// Threads that the job's end waits for, once it is stopping.
     pub awaited: u64,
     pub recoveries: u64,
@@ -373,6 +375,7 @@ impl Tally {
             (&mut self.living_ranks, living && thread.rank().is_some()),
             (&mut self.restoring, entry.restoring),
             (&mut self.with_files, living && entry.files == Files::Held),
+            (&mut self.owing_saves, entry.owes_last_save()),
             (&mut self.awaited, entry.is_awaited()),
             (&mut self.unplaced, living && entry.owner.is_none()),
         ] {

@@ -1,8 +1,8 @@
 //! What each [`Op`] does to an entry.
 
 use super::{Directory, Outcome};
-use crate::entry::{Entry, Files, MOST_EXTENTS, Op, Seat};
-use tidewater_model::{Epoch, Exit, JobId, ThreadId, ThreadKey};
+use crate::entry::{Entry, Files, LastSave, MOST_EXTENTS, Op, Seat};
+use tidewater_model::{Epoch, Exit, ThreadId, ThreadKey};
 
 /// A thread whose worker has died this often, less what has been forgiven, fails its job.
 pub(super) const MOST_LOSSES: u32 = 25;
@@ -24,6 +24,7 @@ impl Directory {
         };
         if entitled {
             self.carry_out(asker, key, entry.clone(), op);
+            self.stop_if_succeeded(key.job);
             self.end_if_stopped(key.job);
         }
     }
@@ -111,6 +112,9 @@ impl Directory {
             Op::HoldFiles if entry.files == Files::None && !entry.must_stop => {
                 entry.files = Files::Held;
             }
+            Op::SavedLast if entry.last_save == LastSave::Asked => {
+                entry.last_save = LastSave::Confirmed;
+            }
             Op::Stopped if entry.must_stop && !entry.stopped => {
                 entry.stopped = true;
                 if entry.files == Files::Held {
@@ -145,7 +149,7 @@ impl Directory {
         }
         if key.thread.rank().is_some() {
             self.threads(key.job).finished.insert(key.thread);
-            self.end_if_finished(key.job);
+            self.ask_for_last_saves(key.job);
         }
     }
 
@@ -158,14 +162,7 @@ impl Directory {
         if exit.status != 0 {
             self.stop_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
         } else {
-            self.end_if_finished(key.job);
-        }
-    }
-
-    fn end_if_finished(&mut self, job: JobId) {
-        let threads = self.threads(job);
-        if threads.tally.living_ranks == threads.finished.len() as u64 {
-            self.stop_job(job, Outcome::Succeeded);
+            self.ask_for_last_saves(key.job);
         }
     }
 

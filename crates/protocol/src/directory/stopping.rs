@@ -1,10 +1,11 @@
 //! However a job ends, it keeps its entries until its threads have delivered their output and files.
 //!
 //! Invariant: a thread makes no file before its entry says [`Files::Held`], and a job succeeds only
-//! if all such files were delivered. Lost threads are restored as ever, but do not run again.
+//! if all such files were delivered. Lost threads are restored as ever, but do not run again. So a
+//! job that has succeeded stops only once its children's files are in checkpoints: see [`LastSave`].
 
 use super::{Directory, Outcome, Threads};
-use crate::entry::{Entry, Files};
+use crate::entry::{Entry, Files, LastSave};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
 
@@ -39,12 +40,11 @@ impl Directory {
     pub fn end_job(&mut self, job: JobId, outcome: Outcome) {
         let Some(threads) = self.jobs.get(&job) else { return };
         let first = threads.stopping.as_ref().unwrap_or(&outcome);
-        let undelivered = threads.undelivered(*first == Outcome::Succeeded);
+        let undelivered = threads.undelivered();
         let outcome = match first {
             Outcome::Succeeded if outcome != Outcome::Succeeded => outcome,
             Outcome::Succeeded if undelivered.files > 0 => Outcome::Broken(format!(
-                "{} spawned threads were lost before they had delivered their files; run the job \
-                 again, or have it join its children, which waits until their files are stored",
+                "{} spawned threads with files could not be restored; run the job again",
                 undelivered.files
             )),
             first => first.clone(),
@@ -58,6 +58,30 @@ impl Directory {
         self.jobs.remove(&job);
         self.changed_jobs.remove(&job);
         self.ended.push((job, outcome));
+    }
+
+    /// Does nothing until every rank has finished.
+    pub(super) fn ask_for_last_saves(&mut self, job: JobId) {
+        let Some(threads) = self.jobs.get(&job).filter(|it| it.have_ranks_finished()) else {
+            return;
+        };
+        let is_due = |(_, entry): &(_, &Entry)| {
+            !entry.exited && entry.files == Files::Held && entry.last_save == LastSave::NotAsked
+        };
+        let due = threads.entries.iter().filter(is_due).map(|(&thread, it)| (thread, it.clone()));
+        for (thread, entry) in Vec::from_iter(due) {
+            self.put(
+                ThreadKey { job, thread },
+                Some(Entry { last_save: LastSave::Asked, ..entry }),
+            );
+        }
+    }
+
+    pub(super) fn stop_if_succeeded(&mut self, job: JobId) {
+        let is_due = |it: &Threads| it.have_ranks_finished() && it.tally.owing_saves == 0;
+        if self.jobs.get(&job).is_some_and(is_due) {
+            self.stop_job(job, Outcome::Succeeded);
+        }
     }
 
     pub(super) fn end_if_stopped(&mut self, job: JobId) {
@@ -77,6 +101,10 @@ impl Directory {
 }
 
 impl Threads {
+    fn have_ranks_finished(&self) -> bool {
+        self.stopping.is_none() && self.tally.living_ranks == self.finished.len() as u64
+    }
+
     /// The entries as they are once the job is stopping.
     fn told_to_stop(&self) -> impl Iterator<Item = (ThreadId, Entry)> {
         self.entries.iter().map(|(&thread, entry)| {
@@ -88,16 +116,10 @@ impl Threads {
         })
     }
 
-    /// A job that succeeds must have its files as they were last written, not from a checkpoint.
-    fn undelivered(&self, has_succeeded: bool) -> Undelivered {
+    fn undelivered(&self) -> Undelivered {
         let mut count = Undelivered::default();
         for (_, entry) in self.told_to_stop().filter(|(_, entry)| !entry.exited) {
-            let lacks_files = match entry.files {
-                Files::None => false,
-                Files::Held | Files::Lost => true,
-                Files::Delivered => has_succeeded && entry.cut_short,
-            };
-            count.files += u64::from(lacks_files);
+            count.files += u64::from(matches!(entry.files, Files::Held | Files::Lost));
             count.output += u64::from(entry.cut_short || entry.is_awaited());
         }
         count

@@ -139,6 +139,8 @@ fn ending_with_a_child() -> (Directory, ThreadKey) {
     directory.place(child, B);
     directory.apply(B, child, BORN, &Op::HoldFiles);
     directory.apply(A, KEY, BORN, &Op::Finish);
+    assert_eq!(directory.take_changes().stopping, []);
+    directory.apply(B, child, BORN, &Op::SavedLast);
     assert_eq!(directory.take_changes().stopping, [(JOB, Outcome::Succeeded)]);
     (directory, child)
 }
@@ -158,9 +160,12 @@ fn a_job_does_not_succeed_without_a_childs_files() {
     forced.end_job(JOB, Outcome::Cancelled);
     assert_eq!(forced.take_changes().ended, [(JOB, Outcome::Cancelled)]);
 
+    let holders = vec![Holder { node: B.node, disk: 1, boot: 1 }];
+    directory.apply(B, child, BORN, &Op::Hold { version: 0, holders });
     directory.end_session(B);
     directory.place(child, C);
-    directory.apply(C, child, directory.entry(child).unwrap().epoch, &Op::Stopped);
+    let unrestorable = Op::FailJob { reason: "both copies are lost".into() };
+    directory.apply(C, child, directory.entry(child).unwrap().epoch, &unrestorable);
     assert!(matches!(directory.take_changes().ended[..], [(JOB, Outcome::Broken(_))]));
 }
 

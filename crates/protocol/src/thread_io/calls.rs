@@ -48,9 +48,22 @@ impl ThreadIo {
             if io.sending {
                 return Poll::Pending;
             }
+            ready!(io.log_send(fx));
             io.hold(key, bytes, fx);
             Poll::Ready(Ok(()))
         })
+    }
+
+    /// A message may tell a rank that this child's files are written, and the job may then succeed.
+    /// With the send in the log, a copy whose replay is over has written them too.
+    fn log_send(&mut self, fx: &mut Effects) -> Poll<()> {
+        if self.parent.is_none() || !self.files_recorded {
+            return Poll::Ready(());
+        }
+        match ready!(self.decide(Entry::Observed(0), fx)) {
+            Entry::Observed(0) => Poll::Ready(()),
+            _ => self.asked_otherwise(fx),
+        }
     }
 
     /// A child's id, without waiting for its birth. `None`: see [`Self::refusal`].

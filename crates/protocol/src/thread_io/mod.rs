@@ -78,6 +78,9 @@ pub struct ThreadIo {
     output: Output,
     /// The directory knows that the thread has files.
     files_recorded: bool,
+    /// Its job's success waits for a checkpoint of it. The node says so again after a move.
+    #[serde(skip)]
+    owes_last_save: bool,
     children: Children,
     /// Until when its log waits for more children, so that one write and one commit cover them all.
     #[serde(skip)]
@@ -181,6 +184,7 @@ impl ThreadIo {
             exit_message: None,
             output: Output::default(),
             files_recorded: false,
+            owes_last_save: false,
             children: Children::default(),
             gather_until: None,
             saves: Saves::default(),
@@ -240,7 +244,8 @@ impl ThreadIo {
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> u64 {
         self.captured_at = now;
         if purpose == Purpose::Checkpoint {
-            self.saves.capture(Captured { log_end: self.log.end(), exited: self.has_exited() });
+            let (exited, is_last) = (self.has_exited(), self.is_ready_for_last_save());
+            self.saves.capture(Captured { log_end: self.log.end(), exited, is_last });
             self.inbox.capture();
             self.coupling.iter_mut().for_each(Coupling::capture);
             if self.mode() == Mode::Job {
@@ -301,6 +306,7 @@ impl ThreadIo {
                 (Command::Cut(cut), _) => {
                     io.coupling.iter_mut().for_each(|it| it.set_next_cut(cut))
                 }
+                (Command::SaveLast, _) => io.owes_last_save = true,
                 (Command::TellParent, _) => io.tell_parent_of_exit(fx),
                 (Command::FilesRecorded, Some(Need::Files)) => {
                     (io.need, io.files_recorded, fx.wake) = (None, true, true);
@@ -424,6 +430,10 @@ impl ThreadIo {
         let is_awaited = self.saves.is_call_captured();
         let Some(captured) = self.saves.confirm() else { return };
         self.log.checkpointed(captured.log_end);
+        if captured.is_last {
+            self.owes_last_save = false;
+            fx.events.push(Event::SavedLast);
+        }
         fx.wake = true;
         self.coupling.iter_mut().for_each(|coupling| coupling.saved(is_awaited));
         if self.mode() == Mode::Job {
@@ -455,6 +465,7 @@ impl ThreadIo {
             self.children.flush(&self.log, &mut fx.events);
             self.flush_output(fx);
             self.advance_exit(fx);
+            self.ask_for_last_save(fx);
             self.report_to_job(fx);
             let is_spawning = self.wait.is_none() && !self.children.is_full();
             self.gather_until.take_if(|until| !is_spawning || *until <= fx.now);

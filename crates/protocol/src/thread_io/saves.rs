@@ -21,6 +21,8 @@ pub struct Saves {
 pub struct Captured {
     pub log_end: u64,
     pub exited: bool,
+    /// It is the one that its job's success waits for.
+    pub is_last: bool,
 }
 
 /// How far the thread's own `checkpoint()` has got.

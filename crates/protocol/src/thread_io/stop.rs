@@ -28,6 +28,17 @@ impl ThreadIo {
         })
     }
 
+    /// Only once any replay is over does the thread have all the files that others have heard of.
+    pub(super) fn is_ready_for_last_save(&self) -> bool {
+        self.owes_last_save && !self.log.is_replaying()
+    }
+
+    pub(super) fn ask_for_last_save(&mut self, fx: &mut Effects) {
+        if self.is_ready_for_last_save() && !self.saves.is_under_way() {
+            self.saves.ask(true, &mut fx.events);
+        }
+    }
+
     pub fn is_stopped(&self) -> bool {
         matches!(self.life, Life::Stopping | Life::Stopped)
     }

@@ -121,6 +121,8 @@ pub enum Command {
     /// Answers `Need::Files`.
     FilesRecorded,
     Stop(Stop),
+    /// Its job's ranks have finished. Once any replay is over, it asks for a checkpoint.
+    SaveLast,
     /// The recovery of the thread's whole job has got this far. The first follows `Birth` or `Land`.
     Progress(Progress),
     /// The next capture for a checkpoint is for this cut.
@@ -233,6 +235,8 @@ pub enum Event {
     },
     /// After `Stop`: all of the thread's output and files are stored.
     Stopped,
+    /// After `SaveLast`: that checkpoint is confirmed.
+    SavedLast,
     /// The log is safe up to `log_end`, which is where it was when the thread heard of this round.
     Reached {
         round: u64,

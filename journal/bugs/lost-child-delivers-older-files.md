@@ -1,0 +1,17 @@
+# A child that was lost as its job succeeded delivered older files
+
+**How it showed.** It was found while [unjoined children's results](unjoined-children-lose-their-results.md) were being fixed. A child wrote a file and told its
+parent, its node crashed, and the parent exited. The child was stopped before it had replayed, and delivered the file of its last checkpoint.
+
+**Cause.** A stopped thread does not replay. And a replay had no end to wait for, since a send that depends on no logged answer leaves no trace in the log.
+
+**Fix.** A child that has files logs each send. When the ranks have finished, the directory asks each such child for a last checkpoint, which it takes once
+any replay is over. Only then does the job stop. Until then all threads run, so a replay gets its mail as in any recovery.
+
+Output has no such guarantee. A child without files that is lost in those moments may lose its last lines. `run` and `wait` say so if the loss was still
+being made good when the job stopped.
+
+**Test.** `tests/cases/programs/lost-child-has-its-files.py`.
+
+**Cost.** Each send of a child with files waits for its log, and a job that leaves such children running takes a checkpoint of each before it ends.
+The entry, the directory's ops, the worker's commands and events, and the meaning of a child's log changed.
