@@ -6,7 +6,7 @@ use super::{Admin, Caller, Patience};
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::health::silent_nodes;
-use crate::state::PendingMove;
+use crate::state::{PendingMove, State};
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::StatusCode;
@@ -87,10 +87,12 @@ pub async fn drain(
     let deadline = patience.deadline();
     leader.decide(|state| state.set_draining(&name, true)).await??;
     loop {
-        let mut progress = leader.decide(|state| state.drain_progress(&name)).await??;
-        if progress.threads_left == 0 {
-            // Only a report made since the last thread left can show that all its pages have too.
-            let node = leader.decide(|state| state.node_id(&name)).await??;
+        let look =
+            |state: &mut State| (state.drain_progress(&name), state.node_to_ask_about_moves(&name));
+        let (progress, node) = leader.decide(look).await?;
+        let mut progress = progress?;
+        // Only a report made since the last move began can show that all its pages have left.
+        if let Some(node) = node.filter(|_| progress.threads_left == 0) {
             let silent = silent_nodes(&leader, Some(node)).await;
             progress = leader.decide(|state| state.drain_progress(&name)).await??;
             progress.threads_left = progress.threads_left.max(silent.len() as u64);

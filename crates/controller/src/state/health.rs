@@ -32,6 +32,12 @@ impl State {
         self.poke_to_heartbeat.extend(roll_call.keys());
     }
 
+    /// The node, unless its last report is sure to show any move from it that is under way.
+    pub fn node_to_ask_about_moves(&self, name: &str) -> Option<NodeId> {
+        let node = self.node_named(name).ok()?;
+        (node.reports < node.reports_before_move + 2).then_some(node.member.id)
+    }
+
     pub fn thread_health(&self, silent: &BTreeSet<NodeId>) -> PartHealth {
         let is_sound = |holder: &Holder| {
             let member = self.nodes.get(&holder.node).map(|node| &node.member);

@@ -34,6 +34,8 @@ pub(super) struct Node {
     pub last_heartbeat: u64,
     /// How many it has made in this session, under this leader.
     pub reports: u64,
+    /// How many of those it had made when it last began to move a thread away.
+    pub reports_before_move: u64,
     pub last_sync: Option<u64>,
     pub report: Report,
     pub reported_at: f64,
@@ -53,6 +55,7 @@ impl Node {
             route: Route::Direct,
             last_heartbeat: 0,
             reports: 0,
+            reports_before_move: 0,
             last_sync: None,
             report: Report::default(),
             reported_at: 0.0,
