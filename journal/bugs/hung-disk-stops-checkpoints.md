@@ -4,8 +4,8 @@
 
 **Cause.** Neither a save nor a local append had a deadline, and a stream never gives up on a peer that is alive.
 
-**Fix.** A node times its own writes of checkpoints and logs (`node::disk_watch`). When one has taken 30 s, it breaks the streams of the saves that it is taking, fails its own, refuses further writes, and tells `health`. Owners then replace it as they would a disk that gives errors. The timeout doubles, up to 16 minutes, whenever the disk answers after all, so a disk that is only slow still gets its work done.
+**Fix.** A node times its own writes of checkpoints, logs, programs and inputs (`node::disk_watch`). When one has taken 30 s, it breaks the streams of the saves that it is taking, fails its own, refuses further writes, gives back the jobs that wait for their files, and tells `health`. Owners then replace it as they would a disk that gives errors. The timeout doubles, up to 16 minutes, whenever the disk answers after all, so a disk that is only slow still gets its work done.
 
-**Test.** `tests/cases/state/hung-disk-wedges-checkpoints.py`, and the test in `node::disk_watch`.
+**Test.** `hung-disk-wedges-checkpoints.py` and `hung-disk-holds-new-threads.py` in `tests/cases/state`, and the test in `node::disk_watch`.
 
-**Cost.** Checkpoints wait for the timeout. The kernel threads of the hung writes stay until the disk answers. Reads, and the writes of programs and inputs, are not timed. A node's report has a new field.
+**Cost.** Checkpoints wait for the timeout. The kernel threads of the hung writes stay until the disk answers. Reads, and the last sync of a program or input, are not timed. A node's report has a new field.

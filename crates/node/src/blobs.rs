@@ -8,6 +8,7 @@
 
 use crate::Node;
 use crate::controllers::RETRY;
+use crate::disk_watch::DiskWatch;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -39,6 +40,7 @@ type Loan = Arc<tokio::sync::Mutex<Option<Instant>>>;
 
 pub struct Library {
     blobs: Blobs,
+    disk: Arc<DiskWatch>,
     /// Each blob, and when it was last seen in use.
     loans: Mutex<HashMap<Digest, (Loan, Instant)>>,
 }
@@ -57,13 +59,13 @@ impl Files {
 }
 
 impl Library {
-    pub fn new(blobs: Blobs) -> Self {
+    pub fn new(blobs: Blobs, disk: Arc<DiskWatch>) -> Self {
         let found = blobs
             .list()
             .unwrap_or_default()
             .into_iter()
             .map(|digest| (digest, (Loan::default(), Instant::now())));
-        Self { loans: Mutex::new(found.collect()), blobs }
+        Self { loans: Mutex::new(found.collect()), blobs, disk }
     }
 
     /// Keeps trying until it has them all.
@@ -188,7 +190,9 @@ impl Library {
             stream::iter([Ok(first)]).chain(stream::iter(rest).buffered(PIECES_IN_FLIGHT));
         let mut writer = self.blobs.writer(digest)?;
         while let Some((bytes, _)) = pieces.next().await.transpose()? {
-            writer = spawn_blocking(move || writer.write_all(&bytes).map(|()| writer)).await??;
+            let disk = self.disk.clone();
+            let write = move || disk.time(|| writer.write_all(&bytes)).map(|()| writer);
+            writer = spawn_blocking(write).await??;
         }
         spawn_blocking(|| writer.finish()).await?
     }

@@ -49,8 +49,20 @@ impl Drop for Hosted {
 
 fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>) -> AbortHandle {
     let fetch = async move {
-        let files = node.library.fetch(&node, &job.spec).await;
-        session.post(move |session| session.on_files(job.id, files));
+        let id = job.id;
+        let give_back_while_hung = async {
+            loop {
+                node.disk.hung().await;
+                session.post(move |session| session.on_hung_disk(id));
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            files = node.library.fetch(&node, &job.spec) => {
+                session.post(move |session| session.on_files(id, files))
+            }
+            () = give_back_while_hung => {}
+        }
     };
     tokio::spawn(fetch).abort_handle()
 }

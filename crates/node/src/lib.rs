@@ -101,7 +101,7 @@ struct Node {
     controllers: Controllers,
     joined: tokio::sync::Notify,
     chains: Chains,
-    disk: disk_watch::DiskWatch,
+    disk: Arc<disk_watch::DiskWatch>,
     library: blobs::Library,
     session: parking_lot::Mutex<Option<session::Handle>>,
 }
@@ -158,6 +158,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         );
     }
     let spec = args.spec(endpoint.local_addr(), features.cpu, chains.disk_id());
+    let disk = Arc::<disk_watch::DiskWatch>::default();
     let node = Arc::new(Node {
         loader: Default::default(),
         spec,
@@ -174,8 +175,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         joined: Default::default(),
         endpoint,
         chains,
-        disk: Default::default(),
-        library: blobs::Library::new(blobs),
+        library: blobs::Library::new(blobs, disk.clone()),
+        disk,
         session: Default::default(),
     });
     tokio::spawn(pool::keep_alive());

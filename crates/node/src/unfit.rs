@@ -40,6 +40,13 @@ impl Session {
         troubles.into_iter().for_each(|(job, what)| self.give_job_back(job, what));
     }
 
+    /// Gives the job back if it still waits for its files.
+    pub fn on_hung_disk(&mut self, job: JobId) {
+        if self.jobs.get(&job).is_some_and(|it| it.files.is_none() && it.worker.is_none()) {
+            self.give_job_back(job, "cannot store its files: the disk does not answer".into());
+        }
+    }
+
     /// No thread of the job may have run in its present worker. `what` follows the node's name in a sentence.
     pub fn give_job_back(&mut self, job: JobId, what: String) {
         tracing::warn!(%job, "this node {what}; it gives back the threads of job {job}");
