@@ -17,6 +17,8 @@ pub struct Custody {
     here: Seat,
     epoch: Epoch,
     phase: Phase,
+    /// The epoch at which this node last sent [`Op::Lost`].
+    lost_at: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -55,7 +57,7 @@ pub type Petition = (Epoch, Op);
 
 impl Custody {
     pub fn new(here: Seat) -> Self {
-        Self { here, epoch: Epoch(0), phase: Phase::Absent }
+        Self { here, epoch: Epoch(0), phase: Phase::Absent, lost_at: None }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -84,6 +86,15 @@ impl Custody {
             self.phase,
             Phase::Leaving { recorded: true, .. } | Phase::Arriving { recorded: true }
         )
+    }
+
+    /// Whether a node that is to start the thread under this entry must say [`Op::Lost`] instead.
+    ///
+    /// The epoch can change under a move, and the directory ignores a `Lost` that such a change has
+    /// overtaken. It has then not told the thread's senders, nor rolled its job back. A `Lost` that was
+    /// heard takes the thread away, so it cannot be this node's at the very next epoch.
+    pub fn hides_a_loss(&self, entry: &Entry) -> bool {
+        entry.unbroken_since.is_some() || self.lost_at.is_some_and(|at| entry.epoch <= at.settled())
     }
 
     /// Takes the directory's word. Entries must come in the order that the directory made them.
@@ -197,6 +208,7 @@ impl Custody {
             Phase::Released => None,
             Phase::Arriving { .. } => Some(Op::Decline),
             Phase::Starting | Phase::Settled | Phase::Unsettled { .. } | Phase::Leaving { .. } => {
+                self.lost_at = Some(self.epoch);
                 Some(Op::Lost)
             }
         };
@@ -253,6 +265,31 @@ mod tests {
         let declined = Entry { unbroken_since: Some(Epoch(4)), ..entry(SOURCE, 6) };
         assert_eq!(released().observe(Some(&declined)), Some(Verdict::Keep));
         assert_eq!(released().observe(Some(&entry(SOURCE, 6))), Some(Verdict::Start));
+    }
+
+    #[test]
+    fn a_loss_is_told_again_if_the_move_was_called_off_before_the_directory_heard_of_it() {
+        let mut custody = released();
+        assert_eq!(custody.lose_copy(), None);
+        let declined = Entry { unbroken_since: Some(Epoch(4)), ..entry(SOURCE, 6) };
+        assert_eq!(custody.observe(Some(&declined)), Some(Verdict::Start));
+        assert!(custody.hides_a_loss(&declined));
+    }
+
+    #[test]
+    fn a_loss_is_told_again_if_the_sources_death_overtook_it_and_then_no_more() {
+        let mut custody = Custody::new(TARGET);
+        assert!(custody.arrive(Epoch(4)).is_some());
+        custody.observe(Some(&Entry { intent: Some(TARGET), ..entry(SOURCE, 4) }));
+        custody.land();
+        assert_eq!(custody.lose_copy(), Some((Epoch(5), Op::Lost)));
+
+        assert_eq!(custody.observe(Some(&entry(TARGET, 6))), Some(Verdict::Start));
+        assert!(custody.hides_a_loss(&entry(TARGET, 6)));
+        assert_eq!(custody.lose_copy(), Some((Epoch(6), Op::Lost)));
+
+        assert_eq!(custody.observe(Some(&entry(TARGET, 10))), Some(Verdict::Start));
+        assert!(!custody.hides_a_loss(&entry(TARGET, 10)));
     }
 
     #[test]

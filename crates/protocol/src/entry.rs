@@ -53,13 +53,6 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Whether an owner that finds itself with no copy must say [`Op::Lost`] instead of starting one.
-    /// A copy can vanish while a move is called off, and then the directory has not heard of the loss,
-    /// nor rolled the thread's job back.
-    pub fn hides_a_loss(&self) -> bool {
-        self.member_in_cuts().is_some() && self.unbroken_since.is_some()
-    }
-
     /// Whether it may have output or files that are not stored.
     pub fn may_have_more(&self) -> bool {
         !self.exited && !self.stopped && matches!(self.files, Files::None | Files::Held)

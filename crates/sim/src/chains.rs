@@ -315,7 +315,7 @@ impl World {
         }
         let entry = resident.entry.clone().expect("it is the owner");
         let epoch = entry.epoch;
-        if entry.hides_a_loss() {
+        if resident.custody.hides_a_loss(&entry) {
             return self.session(at).lose(thread);
         }
         let point = entry.committed().cloned();

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Rank 0 has received a request and is being moved when its worker is killed. It should be restored, be sent the request again, and answer.
-Instead the directory never hears of the loss, the sender is never told to repeat anything, and the message is dropped for good.
+"""Rank 0 has received a request and is being moved when its worker is killed. It must be restored, be sent the request again, and answer.
+That takes the directory's hearing of the loss, though the move was called off first.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *

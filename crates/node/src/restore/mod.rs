@@ -79,7 +79,7 @@ impl Session {
             return;
         }
         let entry = self.thread(key).entry().clone();
-        if entry.hides_a_loss() {
+        if self.thread(key).custody.hides_a_loss(&entry) {
             return self.lose(key);
         }
         if entry.restored_from().is_empty() {
