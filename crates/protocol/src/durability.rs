@@ -149,6 +149,12 @@ impl Keeper {
     /// Takes more log from the thread. `false` if it does not follow on from what came before.
     #[must_use]
     pub fn log(&mut self, from: u64, bytes: &[u8]) -> bool {
+        // A piece may cross a checkpoint's confirmation. The thread then goes on from the checkpoint.
+        if self.tail_from.saturating_add(self.tail.len() as u64) < from
+            && from <= self.history.safe_log_end
+        {
+            self.tail.clear();
+        }
         if self.tail.is_empty() {
             self.tail_from = from;
         }
@@ -284,5 +290,26 @@ impl Keeper {
         }
         history.safe_log_end = history.safe_log_end.max(end);
         safe
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::NodeId;
+
+    #[test]
+    fn a_log_may_skip_what_a_checkpoint_has_made_needless_and_no_more() {
+        let holders = vec![Holder { node: NodeId(1), disk: 1, boot: 1 }];
+        let mut keeper = Keeper::new(History::newborn(Epoch(2)));
+        keeper.observe(&Entry { holders: holders.clone(), ..Entry::default() });
+        keeper.begin_save(Epoch(2), &holders);
+        keeper.saved(100);
+
+        assert!(keeper.log(10, b"late"));
+        assert!(!keeper.log(101, b"gap"));
+        assert!(keeper.log(100, b"next"));
+        let append = keeper.begin_append(Epoch(2), &holders);
+        assert_eq!((append.from, &append.bytes[..]), (100, &b"next"[..]));
     }
 }

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A program of 300 MiB that reads the clock four million times and then prints a line should print it. There is no fault here.
-Its worker hands the node 12 MB of log in one frame, the node takes any frame over 8 MiB for the worker's death, and the
-thread starts again, to the same end."""
+"""A program of 300 MiB that reads the clock four million times and then prints a line must print it, and its worker must not be killed.
+The line waits for 12 MB of log, which is more than a worker may hand its node at once.
+"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("timed.c"))

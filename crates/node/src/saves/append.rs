@@ -1,5 +1,6 @@
 //! Sends threads' logs to their holders. A thread's sends wait for this, so it goes at once, and
-//! batches only what became ready at the same moment.
+//! batches only what became ready at the same moment. Only large appends take turns: they share a
+//! connection with mail, and too many at once would all be late.
 
 use crate::errand::Tracker;
 use crate::session::Session;
@@ -7,6 +8,7 @@ use crate::spending::Work;
 use crate::{Node, holder};
 use futures::future::join_all;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tidewater_model::ThreadKey;
@@ -17,6 +19,32 @@ use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_sabotage::{Bug, planted};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// A call has longer, by the time that all appends under way would take at this rate.
+const SLOWEST_BYTES_PER_S: f64 = (256 << 10) as f64;
+/// An append of more than `SMALL_BYTES` waits while `WINDOW_BYTES` are on their way to its holders.
+const SMALL_BYTES: usize = 4 << 10;
+const WINDOW_BYTES: usize = 2 << 20;
+
+/// The appends for each set of holders that has any.
+pub type Queues = BTreeMap<Vec<Holder>, Queue>;
+
+#[derive(Default)]
+pub struct Queue {
+    /// At most one for each thread.
+    waiting: Vec<(ThreadKey, Ticket, Append)>,
+    sent_bytes: usize,
+}
+
+impl Queue {
+    fn take_batch(&mut self) -> Vec<(ThreadKey, Ticket, Append)> {
+        let may_go = |(.., append): &mut (_, _, Append)| {
+            let may_go = append.bytes.len() <= SMALL_BYTES || self.sent_bytes < WINDOW_BYTES;
+            self.sent_bytes += if may_go { append.bytes.len() } else { 0 };
+            may_go
+        };
+        self.waiting.extract_if(.., may_go).collect()
+    }
+}
 
 /// Tells the copy that made an append from any later copy of the same thread.
 pub struct Ticket(Weak<Mutex<Tracker>>);
@@ -39,22 +67,32 @@ impl Session {
         let thread = self.thread(key);
         let append = thread.copy.keeper.begin_append(thread.custody.epoch(), &holders);
         let ticket = Ticket(Arc::downgrade(&thread.copy.tracker));
-        self.saves.appends.entry(holders).or_default().push((key, ticket, append));
+        self.saves.appends.entry(holders).or_default().waiting.push((key, ticket, append));
     }
 
     pub fn send_appends(&mut self) {
-        for (holders, batch) in std::mem::take(&mut self.saves.appends) {
+        let (queues, mut batches) = (&mut self.saves.appends, Vec::new());
+        queues.retain(|holders, queue| {
+            let batch = queue.take_batch();
+            batches.extend((!batch.is_empty()).then(|| (holders.clone(), batch)));
+            queue.sent_bytes > 0
+        });
+        let sent_bytes: usize = queues.values().map(|queue| queue.sent_bytes).sum();
+        let timeout = TIMEOUT + Duration::from_secs_f64(sent_bytes as f64 / SLOWEST_BYTES_PER_S);
+        for (queue, batch) in batches {
             let (node, handle, holders) =
-                (self.node.clone(), self.handle.clone(), self.addresses(&holders));
+                (self.node.clone(), self.handle.clone(), self.addresses(&queue));
             tokio::spawn(async move {
                 let appends: Vec<_> =
                     batch.iter().map(|(key, _, append)| (*key, append.clone())).collect();
                 let calls = holders.iter().map(|(holder, address)| {
-                    send(&node, *holder, address.as_deref(), appends.clone())
+                    send(&node, *holder, address.as_deref(), appends.clone(), timeout)
                 });
                 let answers = join_all(calls).await;
                 handle.post(move |session| {
-                    for (at, (key, ticket, _)) in batch.into_iter().enumerate() {
+                    for (at, (key, ticket, append)) in batch.into_iter().enumerate() {
+                        let queue = session.saves.appends.get_mut(&queue).expect("it has sent");
+                        queue.sent_bytes -= append.bytes.len();
                         let answers = holders
                             .iter()
                             .zip(&answers)
@@ -105,6 +143,7 @@ async fn send(
     holder: Holder,
     address: Option<&str>,
     appends: Vec<(ThreadKey, Append)>,
+    timeout: Duration,
 ) -> Vec<Result<(), Refusal>> {
     if planted(Bug::SkipLog) && !appends.iter().any(|(_, append)| append.since_birth) {
         return vec![Ok(()); appends.len()];
@@ -112,7 +151,7 @@ async fn send(
     let node = node.clone();
     let reply = match address {
         Some(address) => {
-            node.endpoint.call(address, &Request::Append(holder, appends), TIMEOUT).await.ok()
+            node.endpoint.call(address, &Request::Append(holder, appends), timeout).await.ok()
         }
         None => {
             let writer = node.clone();
@@ -126,5 +165,26 @@ async fn send(
     match reply {
         Some(Reply::Appended(answers)) => answers,
         _ => Vec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::{Epoch, JobId, ThreadId};
+
+    #[test]
+    fn large_appends_take_turns_and_small_ones_pass_them() {
+        let append = |len| {
+            let (epoch, bytes) = (Epoch(2), vec![0; len].into());
+            let append = Append { epoch, lineage: epoch, since_birth: true, from: 0, bytes };
+            (ThreadKey { job: JobId(1), thread: ThreadId(0) }, Ticket(Weak::new()), append)
+        };
+        let lengths = [WINDOW_BYTES, WINDOW_BYTES, 9];
+        let mut queue = Queue { waiting: lengths.map(append).into(), sent_bytes: 0 };
+        let sent = Vec::from_iter(queue.take_batch().iter().map(|(.., it)| it.bytes.len()));
+        assert_eq!((sent, queue.take_batch().len()), (vec![WINDOW_BYTES, 9], 0));
+        queue.sent_bytes = 0;
+        assert_eq!(queue.take_batch().len(), 1);
     }
 }

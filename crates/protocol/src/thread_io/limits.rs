@@ -50,6 +50,9 @@ pub fn log_bytes(thread_bytes: u64) -> u64 {
     (thread_bytes / 8).clamp(4 * MIB, 32 * MIB)
 }
 
+/// A log goes to its node in pieces of about this size.
+pub const LOG_PIECE_BYTES: u64 = MIB;
+
 /// How long a receiver lets exited senders linger, so that one checkpoint frees many.
 pub fn linger(thread_bytes: u64) -> Duration {
     Duration::from_secs(2) + Duration::from_millis(thread_bytes / (20 << 10))

@@ -3,8 +3,10 @@
 //! Invariant: nothing that depends on an entry leaves the thread until that entry is safe. A
 //! restored thread is given the same answers again, and so does again all that others have seen.
 //!
-//! The log is sent to its holders only when something waits for it, one append at a time.
+//! The log is sent to its holders only when something waits for it, one piece at a time. A piece
+//! ends where an entry does, since a crash may leave it as the last.
 
+use super::limits::LOG_PIECE_BYTES;
 use crate::wire::worker::Event;
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
@@ -47,6 +49,17 @@ fn entries(mut rest: &[u8]) -> impl Iterator<Item = Entry> {
         rest = after;
         Some(entry)
     })
+}
+
+/// The fewest whole entries that make up [`LOG_PIECE_BYTES`], or all of a shorter log.
+fn first_piece(log: &[u8]) -> &[u8] {
+    let mut rest = if log.len() as u64 > LOG_PIECE_BYTES { log } else { &[] };
+    while ((log.len() - rest.len()) as u64) < LOG_PIECE_BYTES
+        && let Ok((_, after)) = postcard::take_from_bytes::<Entry>(rest)
+    {
+        rest = after;
+    }
+    &log[..log.len() - rest.len()]
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -117,8 +130,9 @@ impl Log {
 
     pub fn flush(&mut self, events: &mut Vec<Event>) {
         if self.needed > self.safe && self.sent <= self.safe && !self.restored {
-            events.push(Event::Log { from: self.safe, bytes: Bytes::copy_from_slice(&self.tail) });
-            self.sent = self.end;
+            let bytes = Bytes::copy_from_slice(first_piece(&self.tail));
+            self.sent = self.safe + bytes.len() as u64;
+            events.push(Event::Log { from: self.safe, bytes });
         }
     }
 
@@ -145,5 +159,28 @@ impl Log {
         self.unread = [&self.unread, replay].concat().into();
         self.end += replay.len() as u64;
         (self.tail, self.restored) = (Vec::new(), true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_log_leaves_in_small_pieces_of_whole_entries_each_after_the_last_is_safe() {
+        let written = Vec::from_iter((0..5 * LOG_PIECE_BYTES).map(Entry::Clock));
+        let (mut log, mut read) = (Log::default(), Vec::new());
+        written.iter().for_each(|entry| log.append(entry));
+        let end = log.need();
+        while !log.is_safe(end) {
+            let mut events = Vec::new();
+            log.flush(&mut events);
+            log.flush(&mut events);
+            let [Event::Log { from, bytes }] = &events[..] else { panic!("{events:?}") };
+            assert!((bytes.len() as u64) < LOG_PIECE_BYTES + 8);
+            read.extend(entries(bytes));
+            log.logged(from + bytes.len() as u64);
+        }
+        assert!(read == written);
     }
 }

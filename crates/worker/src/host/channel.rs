@@ -207,11 +207,14 @@ impl Receiver {
             let unread = &self.buffer[self.used..];
             let len = frame::body_len(unread).unwrap_or(0);
             if len > MAX_FRAME_BYTES {
+                tracing::warn!("a worker sent a frame of {len} bytes, which is over the limit");
                 return None;
             }
             if let Some(body) = unread.get(HEADER_BYTES..HEADER_BYTES + len) {
                 self.used += HEADER_BYTES + len;
-                return postcard::from_bytes(body).ok();
+                return postcard::from_bytes(body)
+                    .inspect_err(|error| tracing::warn!("a worker sent garbage: {error}"))
+                    .ok();
             }
             self.buffer.drain(..mem::take(&mut self.used));
             if len < KEEP_BYTES {
