@@ -132,6 +132,7 @@ fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
             Ok(())
         }
         Opening::Probe => link::absorb(node, writer, reader),
+        Opening::FetchLogs(wanted) => holder::give_logs(node, wanted, writer),
         Opening::Fetch(wanted) => holder::give_checkpoints(node, wanted, writer),
     }
 }

@@ -10,7 +10,7 @@ use crate::streams::{Committed, Deposit, Head, chunk_buffer, read_pages};
 use bytes::Bytes;
 use std::io;
 use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
-use tidewater_protocol::chain::{Append, Refusal, Stamp};
+use tidewater_protocol::chain::{Append, Refusal, Stamp, Summary};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::wire::peer::Reply;
 use tidewater_sabotage::{Step, reach};
@@ -184,6 +184,21 @@ pub fn read<'a>(
         .inspect_err(|refusal| tracing::warn!("cannot read a checkpoint: {refusal}"))
         .ok()?;
     Some(bytes)
+}
+
+pub fn give_logs(
+    node: &Node,
+    wanted: Vec<(ThreadKey, Summary)>,
+    mut writer: BulkWriter,
+) -> io::Result<()> {
+    for (key, part) in wanted {
+        let log = node.chains.read_log(key, &part);
+        for piece in log.iter().flat_map(|log| log.chunks(CHUNK_BYTES as usize)) {
+            writer.send(&Some(Bytes::copy_from_slice(piece)))?;
+        }
+        writer.send(&log.map(|_| Bytes::new()))?;
+    }
+    writer.finish()
 }
 
 pub fn give_checkpoints(

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::time::Duration;
 use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, TenantId, ThreadId, ThreadKey};
-use tidewater_protocol::chain::{Refusal, Save, Stamp};
+use tidewater_protocol::chain::{Refusal, Save, Stamp, Summary};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Seat};
 use tidewater_storage::Block;
@@ -25,6 +25,8 @@ pub enum Opening {
     Fetch(Vec<(ThreadKey, Stamp)>),
     /// Answered by whether the link is free. If so, filler follows, which is thrown away.
     Probe,
+    /// Each is answered by that part of the chain's log, as `Option<Bytes>` like a record's parts.
+    FetchLogs(Vec<(ThreadKey, Summary)>),
 }
 
 /// Names one attempt to move a thread. A thread may be offered on a lane again while answers to its

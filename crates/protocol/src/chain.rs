@@ -8,6 +8,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use tidewater_model::Epoch;
 
 /// Names a checkpoint. Number 0 is the thread's birth, which has no record and no pages.
@@ -82,7 +83,24 @@ pub struct Chain {
     pub log: Vec<u8>,
 }
 
+/// What a chain has, which is all that a recovery needs to choose between holders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub stamp: Stamp,
+    pub log: Range<u64>,
+}
+
 impl Chain {
+    pub fn summary(&self) -> Summary {
+        Summary { stamp: self.stamp, log: self.log_from..self.log_end() }
+    }
+
+    /// That part of the log, if this is still the chain that was summarised and has all of it.
+    pub fn read_log(&self, part: &Summary) -> Option<&[u8]> {
+        let at = |offset: u64| Some(offset.checked_sub(self.log_from)? as usize);
+        self.log.get(at(part.log.start)?..at(part.log.end)?).filter(|_| self.stamp == part.stamp)
+    }
+
     pub fn log_end(&self) -> u64 {
         self.log_from + self.log.len() as u64
     }

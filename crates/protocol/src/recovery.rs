@@ -4,7 +4,7 @@
 //! old, empty or corrupt. An old disk looks like any restart, so a holder that has restarted is
 //! believed alone only when the one allowed fault is known to lie with the other.
 
-use crate::chain::{Chain, Stamp};
+use crate::chain::{Stamp, Summary};
 use crate::entry::Holder;
 use crate::job_recovery::Point;
 use crate::thread_io::highest_charge;
@@ -25,20 +25,21 @@ pub enum Testimony {
     /// It was not asked, because the operator has declared it gone for good.
     Forgotten,
     /// Who the holder is now, and its sealed chain.
-    Sealed(Holder, Chain),
+    Sealed(Holder, Summary),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Recovery {
-    /// The checkpoint `stamp`, which each of `sources` has, and then `log`.
-    From { stamp: Stamp, sources: Vec<NodeId>, log: Vec<u8> },
+    /// The checkpoint `stamp`, which each of `sources` has, and then a part of one holder's log.
+    From { stamp: Stamp, sources: Vec<NodeId>, log_source: NodeId, log: Summary },
     /// A silent holder may know better. Ask again.
     Wait,
     /// More disks have failed than the promises cover.
     Lost,
 }
 
-/// `heard` pairs each holder, as the directory recorded it, with its testimony.
+/// `heard` pairs each holder, as the directory recorded it, with its testimony. Where several have the
+/// log, it is taken from the first.
 pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
     let (mut chains, mut silent, mut faulty, mut unbroken) = (Vec::new(), 0, 0, false);
     for (recorded, testimony) in heard {
@@ -64,13 +65,13 @@ pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
         return if silent > 0 { Recovery::Wait } else { Recovery::Lost };
     }
     // The holder with the newer checkpoint may have the shorter log.
-    let log = chains
+    let from = newest.log.start;
+    let (log_source, longest) = chains
         .iter()
-        .filter(|(_, chain)| chain.stamp.lineage == newest.stamp.lineage)
-        .filter_map(|(_, chain)| {
-            chain.log.get(newest.log_from.checked_sub(chain.log_from)? as usize..)
-        })
-        .max_by_key(|log| log.len());
+        .filter(|(_, chain)| chain.stamp.lineage == newest.stamp.lineage && chain.log.start <= from)
+        .rev()
+        .max_by_key(|(_, chain)| chain.log.end)
+        .expect("the newest is among them");
     Recovery::From {
         stamp: newest.stamp,
         sources: chains
@@ -78,7 +79,8 @@ pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
             .filter(|(_, chain)| chain.stamp == newest.stamp)
             .map(|(node, _)| *node)
             .collect(),
-        log: log.unwrap_or_default().to_vec(),
+        log_source: *log_source,
+        log: Summary { stamp: longest.stamp, log: from..longest.log.end },
     }
 }
 
@@ -87,8 +89,10 @@ pub fn decide(heard: &[(Holder, Testimony)]) -> Recovery {
 pub fn decide_for(point: &Point, heard: &[(Holder, Testimony)]) -> Recovery {
     let found = heard.iter().find_map(|(holder, testimony)| match testimony {
         Testimony::Sealed(_, chain) if chain.stamp == point.stamp => {
-            let log = chain.log.get(..point.log_end.checked_sub(chain.log_from)? as usize)?;
-            Some(Recovery::From { stamp: point.stamp, sources: vec![holder.node], log: log.into() })
+            let (stamp, log_source) = (point.stamp, holder.node);
+            let log = Summary { stamp, log: chain.log.start..point.log_end };
+            let has_log = (chain.log.start..=chain.log.end).contains(&point.log_end);
+            has_log.then(|| Recovery::From { stamp, sources: vec![log_source], log_source, log })
         }
         _ => None,
     });
@@ -99,6 +103,7 @@ pub fn decide_for(point: &Point, heard: &[(Holder, Testimony)]) -> Recovery {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::chain::Chain;
     use tidewater_model::Epoch;
 
     const A: Holder = Holder { node: NodeId(1), disk: 1, boot: 1 };
@@ -109,10 +114,11 @@ mod tests {
     }
 
     fn sealed(now: Holder, number: u64, log_from: u64, log: &[u8]) -> Testimony {
-        Testimony::Sealed(
-            now,
-            Chain { sealed: Epoch(2), stamp: stamp(number), log_from, log: log.into() },
-        )
+        Testimony::Sealed(now, chain(number, log_from, log).summary())
+    }
+
+    fn chain(number: u64, log_from: u64, log: &[u8]) -> Chain {
+        Chain { sealed: Epoch(2), stamp: stamp(number), log_from, log: log.into() }
     }
 
     fn restarted(holder: Holder) -> Holder {
@@ -120,7 +126,8 @@ mod tests {
     }
 
     fn from(number: u64, source: Holder, log: &[u8]) -> Recovery {
-        Recovery::From { stamp: stamp(number), sources: vec![source.node], log: log.into() }
+        let (log_source, log) = (source.node, chain(number, 0, log).summary());
+        Recovery::From { stamp: stamp(number), sources: vec![source.node], log_source, log }
     }
 
     #[test]
@@ -144,6 +151,12 @@ mod tests {
     fn the_newer_checkpoint_is_joined_to_the_longer_log() {
         let heard =
             [(A, sealed(restarted(A), 5, 10, b"abcdef")), (B, sealed(restarted(B), 6, 12, b"cd"))];
-        assert_eq!(decide(&heard), from(6, B, b"cdef"));
+        let Recovery::From { stamp: chosen, sources, log_source, log } = decide(&heard) else {
+            panic!("both have answered")
+        };
+        assert_eq!((chosen, sources, log_source), (stamp(6), vec![B.node], A.node));
+        assert_eq!(chain(5, 10, b"abcdef").read_log(&log), Some(&b"cdef"[..]));
+        assert_eq!(chain(5, 10, b"abcde").read_log(&log), None);
+        assert_eq!(chain(7, 10, b"abcdef").read_log(&log), None);
     }
 }

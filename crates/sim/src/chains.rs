@@ -347,8 +347,8 @@ impl World {
                 {
                     point.log_end = point.log_end.max(chain.log_end());
                 }
-                heard.borrow_mut()[index].1 = Testimony::Sealed(now, chain);
-                images.borrow_mut().insert(holder.node, image);
+                heard.borrow_mut()[index].1 = Testimony::Sealed(now, chain.summary());
+                images.borrow_mut().insert(holder.node, (chain, image));
                 let decision = match &point {
                     Some(point) => recovery::decide_for(point, &heard.borrow()),
                     None => recovery::decide(&heard.borrow()),
@@ -359,11 +359,13 @@ impl World {
                         thread,
                         (epoch, Op::FailJob { reason: format!("{thread} is lost") }),
                     ),
-                    Recovery::From { stamp, sources, log } => {
+                    Recovery::From { stamp, sources, log_source, log } => {
+                        let log = images.borrow()[&log_source].0.read_log(&log).map(Vec::from);
+                        assert!(log.is_some(), "the holder lacks the log that was chosen");
                         let image =
-                            images.borrow()[&sources[0]].clone().filter(|_| !stamp.is_birth());
+                            images.borrow()[&sources[0]].1.clone().filter(|_| !stamp.is_birth());
                         world.checker.coverage.restores += 1;
-                        world.start(at, thread, History::restored(epoch, stamp), image, Some(log));
+                        world.start(at, thread, History::restored(epoch, stamp), image, log);
                     }
                 }
             });

@@ -9,7 +9,7 @@ use crate::{Checkpoint, Finished, Saving, saving, store::Store, table::Change};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadKey};
-use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
+use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp, Summary};
 
 #[derive(Clone, Debug)]
 pub struct Chains(Arc<Open>);
@@ -48,14 +48,28 @@ impl Chains {
     /// Seals chains durably, then shows them. An unknown thread has the default chain. One that
     /// is damaged or was forgotten is sealed too, but is [`Refusal::Corrupt`].
     pub fn seal(&self, seals: Vec<(ThreadKey, Epoch)>) -> Vec<Result<Chain, Refusal>> {
-        self.revert(seals.into_iter().map(|(key, epoch)| (key, epoch, None)).collect())
+        self.seal_and(seals.into_iter().map(|(key, epoch)| (key, epoch, None)), Chain::clone)
     }
 
-    /// As [`Chains::seal`]. A chain that has kept the checkpoint with the given stamp goes back to it.
+    /// As [`Chains::seal`], but it leaves the logs for [`Chains::read_log`]. A chain that has kept the
+    /// checkpoint with the given stamp goes back to it.
     pub fn revert(
         &self,
         seals: Vec<(ThreadKey, Epoch, Option<Stamp>)>,
-    ) -> Vec<Result<Chain, Refusal>> {
+    ) -> Vec<Result<Summary, Refusal>> {
+        self.seal_and(seals, Chain::summary)
+    }
+
+    /// See [`Chain::read_log`].
+    pub fn read_log(&self, key: ThreadKey, part: &Summary) -> Option<Vec<u8>> {
+        self.store().ledger.lock().table.chain(key).ok()?.read_log(part).map(Vec::from)
+    }
+
+    fn seal_and<T>(
+        &self,
+        seals: impl IntoIterator<Item = (ThreadKey, Epoch, Option<Stamp>)>,
+        show: impl Fn(&Chain) -> T,
+    ) -> Vec<Result<T, Refusal>> {
         let changes = seals.into_iter().map(|(key, epoch, stamp)| match stamp {
             Some(stamp) => Change::Revert(key, epoch, stamp),
             None => Change::Seal(key, epoch),
@@ -65,7 +79,7 @@ impl Chains {
             let (Change::Seal(key, _) | Change::Revert(key, ..)) = entry.change else {
                 unreachable!("these are all seals")
             };
-            state.table.chain(key)
+            state.table.chain(key).map(|chain| show(&chain))
         })
     }
 

@@ -8,7 +8,7 @@
 
 use crate::image::{Image, Piece};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, ops::Bound, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
 
@@ -125,12 +125,12 @@ impl Table {
     }
 
     /// The chain, if it can be believed.
-    pub fn chain(&self, key: ThreadKey) -> Result<Chain, Refusal> {
+    pub fn chain(&self, key: ThreadKey) -> Result<Cow<'_, Chain>, Refusal> {
         match self.threads.get(&key) {
             Some(Held { body: Body::Corrupt | Body::Forgotten { .. }, .. }) => {
                 Err(Refusal::Corrupt)
             }
-            held => Ok(held.map(|held| held.chain.clone()).unwrap_or_default()),
+            held => Ok(held.map(|held| Cow::Borrowed(&held.chain)).unwrap_or_default()),
         }
     }
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Ten threads on one node each have a log of 29 MiB, which is within their bound. The node crashes once and comes back with its disk.
-The threads should be restored. Instead the other holder can never send its answer, which is over 256 MiB, and the job waits for ever.
+The threads must be restored and end, although their logs together are more than the largest message between nodes.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *
@@ -13,7 +12,7 @@ cluster = Cluster(nodes=2, cpus=2, memory="4GiB")
 cluster.commands["node1"][-1] = "256MiB"  # Too small to run one of these threads, so all are on node0.
 with cluster:
     job = cluster.detach("-n", RANKS, "--checkpoint-every", "never", program)
-    if not until(lambda: cluster.call("logs", job)[1].count("ready") == RANKS, 150):
+    if not until(lambda: cluster.call("logs", job)[1].count("ready") == RANKS, 300):
         cannot_tell("the ranks were not ready in time")
     cluster.kill("node0")
     cluster.start("node0")

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Sixteen threads with 3.4 MiB of log each should be restored over a link of 100 Mbit/s, which carries those logs in five seconds.
-The holder's answer must arrive within three, so it never does, and the restore is tried again for ever.
-The case runs in a network namespace of its own, and needs `tc`. RATE=1gbit is the control."""
+"""Sixteen threads with 3.4 MiB of log each must be restored over a link of 100 Mbit/s, which needs five seconds to carry those logs.
+The case runs in a network namespace of its own, and needs `tc`.
+"""
 import os, sys
 if not os.environ.get("IN_NAMESPACE"):
     os.execvpe("unshare", ["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, __file__], os.environ | {"IN_NAMESPACE": "1"})

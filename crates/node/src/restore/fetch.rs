@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{NodeId, PageSet};
-use tidewater_protocol::chain::{Refusal, Stamp};
+use tidewater_model::{NodeId, PageSet, ThreadKey};
+use tidewater_protocol::chain::{Refusal, Stamp, Summary};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Op};
 use tidewater_protocol::recovery::{self, Recovery, Testimony};
@@ -23,8 +23,10 @@ use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_protocol::wire::worker::Command;
 use tidewater_sabotage::{Step, reach};
 use tidewater_storage::Checkpoint;
+use tidewater_transport::Flow;
 use tokio::task::spawn_blocking;
 
+/// The answer is small. What may be large comes by bulk stream, which has no deadline.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The batch's threads all have the same holders. Any that is not restored is tried again later.
@@ -32,8 +34,10 @@ pub(super) async fn restore(
     node: Arc<Node>,
     batch: Vec<Patient>,
     addresses: Addresses,
-    known: Vec<(Holder, Testimony)>,
+    mut known: Vec<(Holder, Testimony)>,
 ) {
+    // This node's own copy is the cheapest to read.
+    known.sort_by_key(|(holder, _)| addresses.get(&holder.node) != Some(&None));
     let decisions = consult(&node, &batch, &addresses, known).await;
     reach(Step::Sealed);
     let _ = spawn_blocking(move || carry_out(&node, batch, decisions, &addresses)).await;
@@ -92,24 +96,22 @@ struct Plan {
 fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, addresses: &Addresses) {
     let errands: Vec<_> = batch.iter().map(|patient| patient.errand.clone()).collect();
     let mut by_source: BTreeMap<Option<String>, Vec<Plan>> = BTreeMap::new();
+    let mut logs = fetch_logs(node, &batch, &decisions, addresses);
     for (patient, decision) in batch.into_iter().zip(decisions) {
-        match decision {
-            Recovery::Wait => {}
-            Recovery::Lost => patient.give_up(),
-            Recovery::From { stamp, log, .. } if stamp.is_birth() => {
+        match (decision, logs.remove(&patient.errand.key)) {
+            (Recovery::Lost, _) => patient.give_up(),
+            (Recovery::Wait, _) | (_, None) => {}
+            (Recovery::From { stamp, .. }, Some(log)) if stamp.is_birth() => {
                 patient.replay_from_birth(stamp, log)
             }
-            Recovery::From { stamp, sources, log } => {
+            (Recovery::From { stamp, sources, .. }, Some(log)) => {
                 let nearest = sources
                     .iter()
                     .map(|source| addresses[source].clone())
                     .min()
                     .expect("a holder has it");
-                by_source.entry(nearest).or_default().push(Plan {
-                    patient,
-                    stamp,
-                    log: log.into(),
-                });
+                let plan = Plan { patient, stamp, log: log.into() };
+                by_source.entry(nearest).or_default().push(plan);
             }
         }
     }
@@ -122,6 +124,56 @@ fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, address
     }
     // A thread that was restored has ended its errand, so this reaches only the others.
     errands.iter().for_each(|errand| errand.post(Session::retry_restore));
+}
+
+/// The logs that were decided on, but for any that cannot be had now.
+fn fetch_logs(
+    node: &Node,
+    batch: &[Patient],
+    decisions: &[Recovery],
+    addresses: &Addresses,
+) -> BTreeMap<ThreadKey, Vec<u8>> {
+    let (mut logs, mut remote) = (BTreeMap::new(), BTreeMap::<_, (Flow, Vec<_>)>::new());
+    for (patient, decision) in batch.iter().zip(decisions) {
+        let Recovery::From { log_source, log: part, .. } = decision else { continue };
+        let key = patient.errand.key;
+        match &addresses[log_source] {
+            _ if part.log.is_empty() => logs.extend([(key, Vec::new())]),
+            None => logs.extend(node.chains.read_log(key, part).map(|log| (key, log))),
+            Some(address) => {
+                let (_, wanted) = remote.entry(address).or_insert((patient.flow, Vec::new()));
+                wanted.push((key, part.clone()));
+            }
+        }
+    }
+    for (address, (flow, wanted)) in remote {
+        receive_logs(node, address, flow, wanted, &mut logs)
+            .unwrap_or_else(|error| tracing::info!("cannot get logs from {address}: {error}"));
+    }
+    logs
+}
+
+fn receive_logs(
+    node: &Node,
+    address: &str,
+    flow: Flow,
+    wanted: Vec<(ThreadKey, Summary)>,
+    logs: &mut BTreeMap<ThreadKey, Vec<u8>>,
+) -> io::Result<()> {
+    let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
+    writer.send(&Opening::FetchLogs(wanted.clone()))?;
+    writer.flush()?;
+    for (key, _) in wanted {
+        let mut log = Vec::new();
+        while let Some(piece) = reader.recv::<Option<Bytes>>()? {
+            if piece.is_empty() {
+                logs.insert(key, log);
+                break;
+            }
+            log.extend_from_slice(&piece);
+        }
+    }
+    writer.finish()
 }
 
 fn load_from_disk(node: &Node, plans: Vec<Plan>) {

@@ -1,7 +1,7 @@
 //! What a node is told or asked by other nodes and by controllers, apart from bulk streams.
 
 use super::worker::Packet;
-use crate::chain::{Append, Chain, Refusal, Stamp};
+use crate::chain::{Append, Refusal, Stamp, Summary};
 use crate::entry::Holder;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -32,7 +32,7 @@ pub enum Request {
     Arrivals { from_serial: u64 },
     /// Sync these appends, if you are still this holder.
     Append(Holder, Vec<(ThreadKey, Append)>),
-    /// Seal these chains durably, then show them. Given the stamp of a checkpoint that was kept
+    /// Seal these chains durably, then say what they have. Given the stamp of a checkpoint that was kept
     /// beside newer ones, go back to that one first.
     Seal(Vec<(ThreadKey, Epoch, Option<Stamp>)>),
     /// Up to `len` bytes of a program or input. If you are still fetching it, answer when you have it.
@@ -58,8 +58,8 @@ pub enum Reply {
     Threads(Vec<ThreadStatus>),
     Arrivals(Vec<Arrival>),
     Appended(Vec<Result<(), Refusal>>),
-    /// Who the holder is now, and each chain.
-    Sealed(Holder, Vec<Result<Chain, Refusal>>),
+    /// Who the holder is now, and what each chain has. Logs may be long, so they go by bulk stream.
+    Sealed(Holder, Vec<Result<Summary, Refusal>>),
     /// The bytes asked for and the size of the whole, if the node has it.
     Blob(Option<(bytes::Bytes, u64)>),
 }

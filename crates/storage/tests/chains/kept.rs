@@ -34,7 +34,7 @@ fn a_kept_checkpoint_and_its_log_outlast_newer_saves_merges_and_restarts() {
     assert_eq!(chains.keys(), [KEY, key(1)]);
 
     let chain = chains.revert(vec![(KEY, Epoch(EPOCH.0 + 2), Some(stamp(1)))]).remove(0).unwrap();
-    assert_eq!(chain.log, b"before and after");
+    assert_eq!(chains.read_log(KEY, &chain).unwrap(), b"before and after");
     committed.check(&chains, KEY).unwrap();
 }
 
@@ -47,5 +47,5 @@ fn a_log_from_birth_is_kept_though_a_save_came_before_it() {
 
     let birth = Stamp { lineage: EPOCH, number: 0 };
     let chain = chains.revert(vec![(KEY, Epoch(EPOCH.0 + 2), Some(birth))]).remove(0).unwrap();
-    assert_eq!((chain.stamp, &chain.log[..]), (birth, &b"first"[..]));
+    assert_eq!((chain.stamp, chains.read_log(KEY, &chain)), (birth, Some(b"first".into())));
 }
