@@ -25,6 +25,8 @@ pub struct Hosted {
     /// What its threads here are charged, and the most that its tenant's quota could allow.
     pub charged_bytes: u64,
     pub most_bytes: u64,
+    /// A controller has said what that is.
+    pub is_advised: bool,
     /// Where its threads would go if the tenant had to shrink, and what part to each node.
     pub retreat: Vec<(NodeId, f64)>,
     pub billets: Billets,
@@ -79,6 +81,7 @@ impl Session {
                 weight: 1.0,
                 charged_bytes: 0,
                 most_bytes: u64::MAX,
+                is_advised: false,
                 retreat: Vec::new(),
                 billets: Billets::default(),
                 files: None,

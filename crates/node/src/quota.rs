@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct State {
     purses: BTreeMap<TenantId, Purse>,
     /// Threads whose request the purse cannot meet.
-    short: BTreeSet<ThreadKey>,
+    pub short: BTreeSet<ThreadKey>,
     pub short_of_mail_room: BTreeSet<JobId>,
     /// Threads that the node lacks room for, and how much each wants.
     cramped: BTreeMap<ThreadKey, u64>,
@@ -81,7 +81,7 @@ impl Session {
         child
     }
 
-    fn purse(&mut self, key: ThreadKey) -> &mut Purse {
+    pub fn purse(&mut self, key: ThreadKey) -> &mut Purse {
         let tenant = self.hosted(key.job).job.tenant;
         self.tenant_purse(tenant)
     }
@@ -97,6 +97,7 @@ impl Session {
     /// Sets the thread's part of the node's memory.
     pub fn set_charge(&mut self, key: ThreadKey, bytes: u64) {
         let old = std::mem::replace(&mut self.thread(key).copy.charge_bytes, bytes);
+        self.note_replay_charge(key);
         self.quota.charged_bytes = self.quota.charged_bytes - old + bytes;
         let hosted = self.hosted(key.job);
         hosted.charged_bytes = hosted.charged_bytes - old + bytes;
@@ -139,9 +140,19 @@ impl Session {
         let (birth_bytes, old) =
             (self.hosted(key.job).job.birth_bytes, self.thread(key).copy.charge_bytes);
         let new = charge_bytes.max(birth_bytes).min(old);
+        let held_bytes = self.thread(key).copy.quota_bytes();
         self.set_charge(key, new);
-        self.thread(key).quota -= Amount::bytes(old - new);
-        self.purse(key).refund(Amount::bytes(old - new));
+        self.refund_from(key, held_bytes);
+    }
+
+    /// The thread counted for `held_bytes` against its quota, and now counts for less.
+    pub fn refund_from(&mut self, key: ThreadKey, held_bytes: u64) {
+        let thread = self.thread(key);
+        let freed = Amount::bytes(held_bytes - thread.copy.quota_bytes());
+        thread.quota -= freed;
+        if self.purse(key).refund(freed) {
+            self.sync.request();
+        }
     }
 
     /// A promised child is about to have an entry, which accounts for it from then on.
@@ -202,11 +213,14 @@ impl Session {
     }
 
     /// What the thread's request would take from the purse.
-    fn price(&mut self, key: ThreadKey) -> Option<Amount> {
+    pub fn price(&mut self, key: ThreadKey) -> Option<Amount> {
         let copy = &self.threads.get(&key)?.copy;
         match copy.wishes.need?.0 {
             Need::Memory { charge_bytes, .. } => {
                 Some(Amount::bytes(charge_bytes.saturating_sub(copy.charge_bytes)))
+            }
+            Need::Regain { charge_bytes } => {
+                Some(Amount::bytes(charge_bytes.saturating_sub(copy.quota_bytes())))
             }
             Need::Child => Some(self.tickets(key, 1)),
             Need::Extent { .. } | Need::Files => None,
@@ -328,7 +342,13 @@ impl Session {
         let still_asking =
             self.threads.get_mut(&key).filter(|thread| thread.copy.wishes.need == need);
         let Some(thread) = still_asking.filter(|thread| !thread.copy.is_packed()) else { return };
+        let is_replay = matches!(need, Some((Need::Regain { .. }, _)));
         match grant {
+            Some(Grant::Granted(_)) if is_replay => {}
+            Some(Grant::Refused(_)) if is_replay => {
+                thread.copy.not_before = Some(Instant::now() + RETRY);
+                self.quota.short.remove(&key);
+            }
             Some(Grant::Granted(_)) => self.serve_from_quota(key, Instant::now()),
             Some(Grant::Refused(why)) => self.refuse(key, why),
             Some(Grant::Later) | None => {

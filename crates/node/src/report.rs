@@ -166,6 +166,9 @@ impl Session {
         let JobAdvice { job, recoveries, weight, most_bytes, retreat } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
+        if !std::mem::replace(&mut hosted.is_advised, true) {
+            self.keys_of(job).into_iter().for_each(|key| self.stir(key));
+        }
         self.on_recoveries(job, recoveries);
     }
 

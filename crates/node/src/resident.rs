@@ -39,6 +39,8 @@ pub struct LocalCopy {
     pub extents: Vec<Extent>,
     /// Its part of the node's memory, `birth_bytes` included.
     pub charge_bytes: u64,
+    /// Set while it has a replay ahead that changes its charge.
+    pub replay: Option<crate::restore::Replay>,
     pub tracker: Arc<Mutex<Tracker>>,
     pub keeper: Keeper,
     pub duty: Option<Duty>,
@@ -82,6 +84,7 @@ impl LocalCopy {
             child_numbers: (0..0, 0),
             extents: Vec::new(),
             charge_bytes: 0,
+            replay: None,
             tracker: Arc::default(),
             keeper: Keeper::new(History::newborn(Epoch(0))),
             duty: None,
@@ -236,6 +239,7 @@ impl Session {
         self.stop_lending(key);
         self.leave_batch(key);
         let charge_bytes = self.thread(key).copy.charge_bytes;
+        self.set_replay(key, None);
         self.set_charge(key, 0);
         self.claim_extents(key, Vec::new());
         self.stop_waiting_for_room(key);
@@ -275,6 +279,7 @@ impl Session {
                 self.serve_wishes(key, now);
                 self.schedule_writes(key, now);
                 self.offer_to_batch(key);
+                self.give_way_if_deadlocked(key, now);
             }
         }
     }

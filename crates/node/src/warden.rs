@@ -123,16 +123,11 @@ impl Session {
     }
 
     fn over_quota(&self, job: JobId) -> Option<String> {
-        let Hosted { worker, charged_bytes, most_bytes, .. } = &self.jobs[&job];
+        let Hosted { worker, most_bytes, .. } = &self.jobs[&job];
         let (excess_bytes, quota) = (worker.as_ref()?.scales.excess_bytes, Size(*most_bytes));
-        if excess_bytes > *most_bytes {
-            Some(format!("took {} of memory unasked, past a quota of {quota}", Size(excess_bytes)))
-        } else if *charged_bytes > most_bytes.saturating_add(*most_bytes / 4) {
-            // A restored thread's charge is the worker's word.
-            Some(format!("claimed {} of memory, past a quota of {quota}", Size(*charged_bytes)))
-        } else {
-            None
-        }
+        (excess_bytes > *most_bytes).then(|| {
+            format!("took {} of memory unasked, past a quota of {quota}", Size(excess_bytes))
+        })
     }
 
     /// The worker with the largest excess, if all together have too much.

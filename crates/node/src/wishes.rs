@@ -128,6 +128,9 @@ impl Session {
         let settled = thread.custody.is_settled();
         match thread.copy.wishes.need {
             Some((Need::Memory { .. } | Need::Child, _)) => self.serve_from_quota(key, now),
+            Some((Need::Regain { charge_bytes }, since)) => {
+                self.regain(key, charge_bytes, now - since)
+            }
             _ => self.stop_waiting_for_room(key),
         }
         if settled {

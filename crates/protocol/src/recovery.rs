@@ -7,14 +7,16 @@
 use crate::chain::{Stamp, Summary};
 use crate::entry::Holder;
 use crate::job_recovery::Point;
-use crate::thread_io::highest_charge;
 use tidewater_model::NodeId;
 
-/// The most memory that a thread can be charged while it replays `log` from this record, which is
-/// empty for a birth. A replay cannot be refused what it was granted, so the room must come first.
-pub fn charge_bytes(record: &[u8], log: &[u8]) -> u64 {
-    let captured_bytes = postcard::take_from_bytes(record).map_or(0, |(bytes, _)| bytes);
-    highest_charge(log).max(captured_bytes)
+/// What a thread was charged when this record was captured.
+pub fn captured_charge(record: &[u8]) -> u64 {
+    postcard::take_from_bytes(record).map_or(0, |(bytes, _)| bytes)
+}
+
+/// What it is charged once it has replayed `log`, which is what it held when it was lost.
+pub fn final_charge(captured_bytes: u64, log: &[u8]) -> u64 {
+    crate::thread_io::final_charge(log).unwrap_or(captured_bytes)
 }
 
 /// What came of sealing one holder.

@@ -401,7 +401,7 @@ impl World {
                 Event::Reached { round, log_end } => copy.wishes.agent.on_reached(round, log_end),
                 Event::WantRound { after } => copy.wishes.agent.on_want_round(after),
                 Event::Vote if may_change_recovery => copy.wishes.agent.on_vote(),
-                Event::Vote => {}
+                Event::Vote | Event::Replayed => {}
                 Event::Veto(veto) => copy.wishes.agent.on_veto(veto),
                 Event::Drained => copy.wishes.drained = true,
                 other => self

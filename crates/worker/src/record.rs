@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The payloads are those of the thread's messages, and the trailer is everything else. The charge
-//! comes first, where a node can read it: see `recovery::charge_bytes`. Parts may be cut anywhere.
+//! comes first, where a node can read it: see `recovery::captured_charge`. Parts may be cut anywhere.
 
 use crate::thread::RECORD_VERSION;
 use bytes::Bytes;
@@ -134,7 +134,7 @@ mod tests {
     #[test]
     fn a_record_is_read_back_wherever_it_is_cut() {
         let record = written();
-        assert_eq!(tidewater_protocol::recovery::charge_bytes(&record[..16], &[]), 1 << 40);
+        assert_eq!(tidewater_protocol::recovery::captured_charge(&record[..16]), 1 << 40);
         for part_bytes in [1, 4096, 70_001, record.len()] {
             assert!(read(&record, part_bytes).unwrap() == sample());
         }

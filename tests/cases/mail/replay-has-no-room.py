@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Rank 0 receives a message of 110 MiB, frees it, and later makes a heap that nearly fills its node. That runs well until its node crashes once.
-It should be restored and end. Instead its replay is charged for the later heap from the start, so the message never fits again,
-and the rank is moved from node to node for ever.
+"""Rank 0 receives a message of 110 MiB, frees it, and later makes a heap that nearly fills its node. Its node crashes once.
+It must be restored and end, so its replay must not be charged for the heap while it needs room for the message.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *

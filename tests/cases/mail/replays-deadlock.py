@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """The twelve ranks of an MPI job take turns to use a buffer of 600 MiB, on three nodes of 1 GiB. One node crashes once, and comes back.
-The job should roll back and end. Instead every rank's replay needs its 600 MiB from the start, so only three ranks start, and they wait for ever for the others.
+The job must roll back and end, so the ranks' replays must take turns too.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """The twelve ranks of an MPI job take turns to use a buffer of 600 MiB, within a quota of 1 GiB. One node crashes once, and comes back.
-The job should roll back and end, within its quota. Instead all the replays are charged their 600 MiB at once, the nodes kill the workers for passing the quota,
-and after 25 such deaths the job fails.
+The job must roll back and end, and no worker may be killed for passing the quota.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *

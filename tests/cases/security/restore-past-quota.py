@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Six ranks take turns at one buffer of 50 MiB, so the job stays within its quota of 64 MiB, and each checkpoints while it has the buffer.
-When one node is killed the job should finish. Instead the restored ranks all have their buffers at once, the nodes take that
-for cheating and kill the workers 25 times, and the job fails.
+When their node is killed the job must finish, although its checkpoints together are far over the quota.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

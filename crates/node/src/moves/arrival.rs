@@ -114,7 +114,8 @@ impl Session {
             .jobs
             .get(&job.id)
             .is_some_and(|hosted| !hosted.claims.rivals(key.thread, &offer.extents).is_empty());
-        let is_early = needed_bytes > self.free_bytes();
+        let is_early = needed_bytes > self.free_bytes()
+            || !self.is_within_overdraft(job.id, offer.charge_bytes);
         if to != self.seat || contested || is_early || self.has_ended(job.id) {
             return Err(None);
         }
@@ -168,6 +169,7 @@ impl Session {
             self.count_work(key.job, Work::Move, sent_bytes);
         }
         self.bring_charge(key, effects.charge_bytes, effects.tickets);
+        self.bring_replay(key, effects.replay);
         let (here, may_retreat) = (self.seat.node, !self.hosted(key.job).retreat.is_empty());
         let thread = self.thread(key);
         let commit = thread.custody.land();

@@ -258,10 +258,11 @@ impl Patient {
     }
 
     fn replay_from_birth(self, stamp: Stamp, log: Vec<u8>) {
-        let (history, bytes) =
-            (History::restored(self.epoch, stamp), recovery::charge_bytes(&[], &log));
+        let history = History::restored(self.epoch, stamp);
+        let footprint =
+            Footprint { final_bytes: recovery::final_charge(0, &log), ..Footprint::default() };
         self.errand.post(move |session, key| {
-            if session.reserve_for_restore(key, Footprint { charge_bytes: bytes, mail_bytes: 0 }) {
+            if session.reserve_for_restore(key, footprint) {
                 session.give_birth(key, history, Some(log.into()));
             }
         });
@@ -271,12 +272,10 @@ impl Patient {
 impl Plan {
     fn prepare(&self, head: &Head) -> Result<(), CalledOff> {
         let errand = &self.patient.errand;
-        let [captured_bytes, charge_bytes] = [&[], &self.log[..]]
-            .map(|log| recovery::charge_bytes(&head.record, log).max(head.present.bytes()));
-        // It had this mail when it had that charge. With its highest it may never have fitted anywhere.
-        let record_bytes = if head.is_whole() { 0 } else { head.record_bytes };
-        let mail_bytes = record_bytes.saturating_sub(charge_bytes - captured_bytes);
-        let footprint = Footprint { charge_bytes, mail_bytes };
+        let charge_bytes = recovery::captured_charge(&head.record).max(head.present.bytes());
+        let mail_bytes = if head.is_whole() { 0 } else { head.record_bytes };
+        let final_bytes = recovery::final_charge(charge_bytes, &self.log);
+        let footprint = Footprint { charge_bytes, mail_bytes, final_bytes };
         if !errand.query(move |session, key| session.reserve_for_restore(key, footprint))? {
             return Err(CalledOff);
         }

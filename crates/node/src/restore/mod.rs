@@ -1,10 +1,14 @@
 //! Starts a thread that the directory has given to this node: from `main`, or from its checkpoint
 //! and log, which [`fetch`] gets from their holders.
 //!
-//! Invariant: a thread starts only when the node has room for all that its replay will be granted.
-//! One that waits for room holds none, and is soon handed back, so recoveries cannot deadlock.
+//! Invariant: a thread starts only where there is room for its checkpoint now, and will be room for
+//! what it held when it was lost. One that waits for that holds none, and is soon handed back. What it
+//! needs in between it gets as its [`replay`] comes to it.
 
 mod fetch;
+mod replay;
+
+pub use replay::Replay;
 
 use crate::errand::{Errand, Kind};
 use crate::session::Session;
@@ -35,6 +39,7 @@ const REBIRTHS_AHEAD: Duration = Duration::from_millis(200);
 pub struct State {
     waiting: Vec<Patient>,
     batches: usize,
+    replays: replay::State,
     /// When the node's CPUs will have had time for the rebirths so far.
     rebirths_paid_at: Option<Instant>,
 }
@@ -56,11 +61,13 @@ pub struct Footprint {
     charge_bytes: u64,
     /// For the mail in its checkpoint.
     mail_bytes: u64,
+    /// Its charge at the end of its replay.
+    final_bytes: u64,
 }
 
 impl Footprint {
     fn bytes(self) -> u64 {
-        self.charge_bytes + self.mail_bytes
+        (self.charge_bytes + self.mail_bytes).max(self.final_bytes)
     }
 }
 
@@ -89,6 +96,10 @@ impl Session {
                 self.give_birth(key, History::newborn(entry.epoch), None);
             }
             return;
+        }
+        // The sizes in a checkpoint are a worker's word, and the quota is what bounds them.
+        if !self.hosted(key.job).is_advised {
+            return self.urge_heartbeat.notify_one();
         }
         let known = self.thread(key).copy.unhoused.map(|(footprint, _)| footprint);
         if !self.reserve_for_restore(key, known.unwrap_or_default()) {
@@ -186,25 +197,29 @@ impl Session {
             self.evict(key);
             self.thread(key).copy.not_before = Some(Instant::now() + RETRY);
         }
+        self.set_replay(key, None);
         self.set_charge(key, 0);
         self.thread(key).copy.mail_leases.clear();
         self.end_errand(key);
     }
 
     fn reserve_for_restore(&mut self, key: ThreadKey, mut needed: Footprint) -> bool {
-        let hosted = self.hosted(key.job);
-        // The size is a worker's word, and must not make others give up more than the job may have.
-        let cap = hosted.job.spec.memory_cap_bytes.unwrap_or(u64::MAX).min(hosted.most_bytes);
-        needed.charge_bytes = needed.charge_bytes.min(cap).max(hosted.job.birth_bytes);
+        needed.charge_bytes = self.believed_charge(key.job, needed.charge_bytes);
+        needed.final_bytes = self.believed_charge(key.job, needed.final_bytes);
+        self.set_replay(key, None);
         let copy = &mut self.thread(key).copy;
         copy.mail_leases.clear();
         let charged = copy.charge_bytes;
+        let eventual_bytes = self.restores.replays.after_growth(needed.final_bytes);
+        let room_bytes = eventual_bytes.max(needed.charge_bytes + needed.mail_bytes);
         let fits = needed.bytes() <= self.node.spec.memory_bytes
-            && self.has_room(key, needed.bytes().saturating_sub(charged));
+            && self.is_within_overdraft(key.job, needed.charge_bytes.saturating_sub(charged))
+            && self.has_room(key, room_bytes.saturating_sub(charged));
         let copy = &mut self.thread(key).copy;
         let since = copy.unhoused.take().map_or_else(Instant::now, |(_, since)| since);
         if fits {
             self.set_charge(key, needed.charge_bytes.max(charged));
+            self.set_replay(key, Some(Replay::ending_at(needed.final_bytes)));
             self.lease_for_arriving_mail(key, needed.mail_bytes);
         } else {
             copy.unhoused = Some((needed, since));
@@ -219,6 +234,8 @@ impl Session {
             let petition = self.thread(key).custody.hand_back(bytes);
             self.evict(key);
             self.petition(key, petition);
+        } else {
+            self.stir_at(key, Instant::now() + RETRY);
         }
     }
 }

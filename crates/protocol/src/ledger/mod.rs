@@ -30,6 +30,8 @@ pub struct Ledger {
     /// Each job's tenant, what its entries count, and how many of them are being restored.
     jobs: BTreeMap<JobId, (TenantId, Amount, u64)>,
     leases: BTreeMap<SessionId, BTreeMap<TenantId, Amount>>,
+    /// Of the leases, the bytes that replays hold only for a while.
+    transient: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
     /// Sessions from before this leader that have yet to say what they hold.
     unreported: BTreeSet<SessionId>,
     capacity: Capacity,
@@ -130,6 +132,7 @@ impl Ledger {
             // Only an earlier leader knew what it had.
             self.accounts.values_mut().for_each(|account| account.note_fall(ANYTHING));
         }
+        self.transient.remove(&session);
         self.recall.forget(session);
         self.start_recall();
     }
@@ -137,6 +140,14 @@ impl Ledger {
     /// Notes whose quota the session is about to free. No recall of theirs is complete until it has.
     pub fn set_freeing(&mut self, session: SessionId, tenants: &[TenantId]) {
         self.recall.set_freeing(session, tenants);
+    }
+
+    /// Notes what the session's replays will free. A request that only they crowd out waits for them.
+    pub fn set_transient(&mut self, session: SessionId, bytes: &[(TenantId, u64)]) {
+        match bytes {
+            [] => self.transient.remove(&session),
+            _ => self.transient.insert(session, bytes.into()),
+        };
     }
 
     /// Takes a session's word for what it holds, then answers its wants. Call
@@ -262,10 +273,20 @@ impl Ledger {
             return Grant::Granted(want.need + self.spare(account, want));
         };
         let (hoarders, reason, fits_in_time) = match shortfall {
-            Shortfall::Quota(reason) => (vec![want.tenant], reason, false),
+            Shortfall::Quota(reason) => {
+                let lasting =
+                    account.leased - Amount::bytes(self.transient_bytes(Some(want.tenant)));
+                (
+                    vec![want.tenant],
+                    reason,
+                    want.need.fits_in(account.quota - account.born - lasting),
+                )
+            }
             Shortfall::Cluster(reason) => {
                 let in_time = self.accounts.values().any(|account| account.lost_bytes > 0)
-                    || want.need.bytes <= self.free_bytes(usable_bytes + absent_bytes);
+                    || want.need.bytes
+                        <= self
+                            .free_bytes(usable_bytes + absent_bytes + self.transient_bytes(None));
                 (self.accounts.keys().copied().collect(), reason, in_time)
             }
         };
@@ -334,6 +355,12 @@ impl Ledger {
         let held = |account: &Account| account.born.bytes + account.leased.bytes;
         let taken: u64 = self.accounts.values().map(|one| held(one) + one.lost_bytes).sum();
         (cluster_bytes - cluster_bytes / HEADROOM_DIVISOR).saturating_sub(taken)
+    }
+
+    /// One tenant's, or all tenants'.
+    fn transient_bytes(&self, tenant: Option<TenantId>) -> u64 {
+        let all = self.transient.values().flatten();
+        all.filter(|(of, _)| tenant.is_none_or(|it| it == *of)).map(|(_, bytes)| bytes).sum()
     }
 
     fn start_recall(&mut self) {

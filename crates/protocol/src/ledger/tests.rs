@@ -71,6 +71,17 @@ fn nobody_is_refused_the_quota_of_a_child_that_has_been_joined() {
 }
 
 #[test]
+fn nobody_is_refused_the_quota_that_a_replay_holds_only_for_a_while() {
+    let mut ledger = ledger();
+    ask(&mut ledger, A, 0, 700);
+    ledger.set_transient(A, &[(TENANT, 400)]);
+    assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
+    answer_recall(&mut ledger, A, 700);
+    assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
+    assert!(refusal(ask(&mut ledger, B, 0, 701)).contains("--max-memory"));
+}
+
+#[test]
 fn unused_quota_is_recalled_before_anyone_is_refused() {
     for (kept, fits) in [(100, true), (700, false)] {
         let mut ledger = ledger();

@@ -162,6 +162,19 @@ impl ThreadIo {
         })
     }
 
+    /// Lowers the thread's charge. When this is called must depend on the thread's history alone.
+    pub fn shrink(&mut self, charge_bytes: u64, fx: &mut Effects) {
+        fx.events.push(Event::Shrunk { charge_bytes });
+        self.step(fx, |io, fx| {
+            let shrunk = Entry::Shrunk(charge_bytes);
+            if !io.log.is_replaying() {
+                io.log.append(&shrunk);
+            } else if io.log.read() != Some(shrunk) {
+                io.diverged(io.me(), "made other calls", fx);
+            }
+        });
+    }
+
     /// Asks for an extent of this class, and returns all that the thread may now use.
     pub fn try_extents(&mut self, len: u64, fx: &mut Effects) -> Poll<Vec<Extent>> {
         self.call(fx, |io, fx| match ready!(io.ask_node(Need::Extent { len }, fx)) {
@@ -170,9 +183,14 @@ impl ThreadIo {
         })
     }
 
-    /// The highest charge that has been granted but that the thread has yet to hear of.
-    pub fn promised_charge(&self) -> u64 {
-        self.log.unread().chain(self.answer.clone()).map(Entry::granted_charge).max().unwrap_or(0)
+    /// The charge that has been granted but that the thread has yet to hear of, if there is one.
+    pub fn promised_charge(&self) -> Option<u64> {
+        self.answer.clone()?.new_charge()
+    }
+
+    /// What the thread will be charged when its replay ends, if the replay changes that.
+    pub fn final_charge(&self) -> Option<u64> {
+        self.log.final_charge()
     }
 
     /// How many children the thread has been granted since its birth, heard of yet or not.
@@ -197,8 +215,16 @@ impl ThreadIo {
         self.step(fx, call).unwrap_or(Poll::Pending)
     }
 
-    fn ask_node(&mut self, need: Need, fx: &mut Effects) -> Poll<Entry> {
-        if let Some(answer) = ready!(self.replayed(fx)).or_else(|| self.answer.take()) {
+    fn ask_node(&mut self, mut need: Need, fx: &mut Effects) -> Poll<Entry> {
+        let answer = match ready!(self.replayed(fx)) {
+            // The answer stands, but this node has yet to set the memory aside.
+            Some(Entry::Memory(charge_bytes, Ok(()))) => {
+                need = Need::Regain { charge_bytes };
+                self.answer.take().map(|_| Entry::Memory(charge_bytes, Ok(())))
+            }
+            logged => logged.or_else(|| self.answer.take()),
+        };
+        if let Some(answer) = answer {
             return Poll::Ready(self.commit(answer));
         }
         if self.need.replace(need).is_none() {

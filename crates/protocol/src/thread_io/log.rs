@@ -27,20 +27,23 @@ pub enum Entry {
     Child(Result<ThreadId, String>),
     /// The running hash of the thread's output, before each answer that follows some.
     Wrote(u32),
+    /// The thread's charge fell to this. It is logged so that a restore knows what it held at the end.
+    Shrunk(u64),
 }
 
 impl Entry {
-    pub fn granted_charge(self) -> u64 {
+    /// What the thread is charged from here on, if this entry changes that.
+    pub fn new_charge(self) -> Option<u64> {
         match self {
-            Self::Memory(charge_bytes, Ok(())) => charge_bytes,
-            _ => 0,
+            Self::Memory(charge_bytes, Ok(())) | Self::Shrunk(charge_bytes) => Some(charge_bytes),
+            _ => None,
         }
     }
 }
 
-/// The highest charge that this part of a log grants.
-pub fn highest_charge(log: &[u8]) -> u64 {
-    entries(log).map(Entry::granted_charge).max().unwrap_or(0)
+/// What a thread is charged at the end of this part of its log, if the part changes that.
+pub fn final_charge(log: &[u8]) -> Option<u64> {
+    entries(log).filter_map(Entry::new_charge).last()
 }
 
 fn entries(mut rest: &[u8]) -> impl Iterator<Item = Entry> {
@@ -103,6 +106,11 @@ impl Log {
     /// The entries that a replay has yet to read.
     pub fn unread(&self) -> impl Iterator<Item = Entry> + '_ {
         entries(&self.unread)
+    }
+
+    /// See [`final_charge`].
+    pub fn final_charge(&self) -> Option<u64> {
+        final_charge(&self.unread)
     }
 
     /// Consumes the next entry of a replay.

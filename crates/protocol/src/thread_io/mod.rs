@@ -35,7 +35,7 @@ mod stop;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use log::highest_charge;
+pub(crate) use log::final_charge;
 pub use luggage::{LostLuggage, Luggage};
 pub use receive::Envelope;
 
@@ -322,7 +322,10 @@ impl ThreadIo {
                     fx.wake |= io.output.is_full();
                     io.output.stored(mark);
                 }
-                (Command::Memory(answer), Some(Need::Memory { charge_bytes, .. })) => {
+                (
+                    Command::Memory(answer),
+                    Some(Need::Memory { charge_bytes, .. } | Need::Regain { charge_bytes }),
+                ) => {
                     io.answered(Entry::Memory(charge_bytes, answer), fx);
                 }
                 (Command::Child(answer), Some(Need::Child)) => {
@@ -456,7 +459,11 @@ impl ThreadIo {
             return None;
         }
         let first_packet = fx.packets.len();
+        let was_replaying = self.log.is_replaying();
         let result = change(self, fx);
+        if was_replaying && !self.log.is_replaying() {
+            fx.events.push(Event::Replayed);
+        }
         if self.life != Life::Broken && self.output.differs() {
             self.diverged(self.me(), "wrote other output", fx);
         }

@@ -37,7 +37,9 @@ impl FromWorker {
                     && chunk.stream.name_bytes() <= Stream::LONGEST_NAME_BYTES
             }
             Event::Log { from: number, .. }
-            | Event::Need(Need::Memory { charge_bytes: number, .. }) => *number < LARGEST_NUMBER,
+            | Event::Need(
+                Need::Memory { charge_bytes: number, .. } | Need::Regain { charge_bytes: number },
+            ) => *number < LARGEST_NUMBER,
             Event::Fault { wanted, .. } => !wanted.is_empty() && wanted.end <= EXTENT_SPACE.end,
             _ => true,
         };

@@ -101,7 +101,7 @@ pub enum Command {
     Spawned(u64),
     /// Output is safe up to here.
     Stored(Mark),
-    /// Answers `Need::Memory`.
+    /// Answers `Need::Memory` and `Need::Regain`.
     Memory(Result<(), String>),
     /// Answers `Need::Child`.
     Child(Result<ThreadId, String>),
@@ -176,10 +176,11 @@ pub struct MailWant {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     Prepared,
-    /// `charge_bytes` includes `birth_bytes`, and all that a replay will be granted.
-    /// `children` likewise counts all that it has spawned, and that a replay will.
+    /// `charge_bytes` includes `birth_bytes`. `final_bytes` is the charge at the end of a replay, if
+    /// that changes it. `children` counts all that it has spawned, and that a replay will.
     Started {
         charge_bytes: u64,
+        final_bytes: Option<u64>,
         children: u64,
     },
     Frozen(Capture),
@@ -251,6 +252,8 @@ pub enum Event {
     Veto(Veto),
     /// The thread could not land, since the worker has as many mappings as Linux allows.
     OutOfMappings,
+    /// The thread has read the last of its log.
+    Replayed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -264,6 +267,8 @@ pub enum Need {
     Extent { len: u64 },
     /// Record that the thread has files, which a job that ends early must wait for.
     Files,
+    /// A replay has come to a grant of this charge. It may have to wait, but cannot be refused.
+    Regain { charge_bytes: u64 },
 }
 
 /// All of a thread that is not in its pages.

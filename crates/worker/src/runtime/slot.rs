@@ -277,7 +277,8 @@ impl Seat {
                 // The node must hear of the thread before it hears what the thread wants.
                 let (charge_bytes, children) =
                     (thread.charge_bytes(), thread.io.promised_children());
-                fx.events.insert(0, Event::Started { charge_bytes, children });
+                let final_bytes = thread.io.final_charge();
+                fx.events.insert(0, Event::Started { charge_bytes, final_bytes, children });
                 self.occupant = Occupant::Thread(Box::new(thread));
             }
             Err(error) => fx.events = vec![broken("start it", &error)],

@@ -9,7 +9,6 @@ use std::{mem, ops::Range};
 use tidewater_model::units::Size;
 use tidewater_model::{Extent, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
-use tidewater_protocol::wire::worker::Event;
 
 const LEAST_STEP_BYTES: u64 = 256 << 10;
 const LARGEST_STEP_BYTES: u64 = 64 << 20;
@@ -42,11 +41,11 @@ fn step_ahead(used_bytes: u64, extra_bytes: u64) -> u64 {
 }
 
 impl Thread {
-    /// What the node must count for this thread, with all that a replay is yet to be granted.
+    /// What the node must count for this thread now.
     pub fn charge_bytes(&self) -> u64 {
         match self.io.has_exited() {
             true => 0,
-            false => self.state.budget.charge_bytes.max(self.io.promised_charge()),
+            false => self.state.budget.charge_bytes.max(self.io.promised_charge().unwrap_or(0)),
         }
     }
 
@@ -149,7 +148,7 @@ impl Thread {
         let slack_bytes = self.state.budget.charge_bytes.saturating_sub(used_bytes);
         if slack_bytes > TOLERATED_SLACK_BYTES.max(used_bytes / 4) {
             self.set_charge(step_ahead(used_bytes, 0).max(self.program.job.birth_bytes));
-            fx.events.push(Event::Shrunk { charge_bytes: self.charge_bytes() });
+            self.io.shrink(self.state.budget.charge_bytes, fx);
         }
     }
 

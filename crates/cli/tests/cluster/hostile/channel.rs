@@ -68,7 +68,10 @@ fn a_malformed_frame_costs_only_its_own_worker() {
         (events([output(0, Stream::File("x".repeat(1 << 20)), vec![])]), endless),
         (events([Event::Frozen(capture)]), "froze a thread unasked"),
         (events([Event::Dropped]), "dropped a thread unasked"),
-        (events([Event::Started { charge_bytes: 1 << 40, children: 0 }]), "started a thread twice"),
+        (
+            events([Event::Started { charge_bytes: 1 << 40, final_bytes: None, children: 0 }]),
+            "started a thread twice",
+        ),
         (events([Event::Spawn { ordinal: 0, child: ThreadId(1) }]), "spawned threads"),
     ] {
         scene.caught(scene.speak(&frames, 1), offence);
@@ -210,7 +213,7 @@ fn random_event(rng: &mut StdRng) -> Event {
             unused,
             exited: flag,
         }),
-        1 => Event::Started { charge_bytes: a, children: b },
+        1 => Event::Started { charge_bytes: a, final_bytes: Some(b), children: b },
         2 => Event::Exited { exit: Exit { status: 0, reason: None }, holds_mail: flag },
         3..6 => Event::Drained,
         6..8 => Event::Prepared,

@@ -279,6 +279,7 @@ impl World {
                 Command::Spawned(children.len() as u64)
             }
             Event::Need(Need::Child) => Command::Child(grant.map(|()| fresh_id)),
+            Event::Need(Need::Regain { .. }) => Command::Memory(Ok(())),
             Event::Need(_) => Command::Memory(grant),
             Event::WantSave { .. } => {
                 thread.wants_save = true;

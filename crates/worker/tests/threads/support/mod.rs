@@ -237,7 +237,8 @@ impl Rig {
             Event::Broken(reason) => panic!("thread {id} broke: {reason}"),
             Event::OutOfMappings => panic!("thread {id} could not land"),
             Event::Prepared | Event::Dropped => return seen.owed -= 1,
-            Event::Started { charge_bytes, .. } => {
+            Event::Started { charge_bytes, final_bytes, .. } => {
+                let charge_bytes = charge_bytes.max(final_bytes.unwrap_or(0));
                 return (seen.owed, seen.charge_bytes) = (seen.owed - 1, charge_bytes);
             }
             Event::Frozen(capture) => {
@@ -260,7 +261,7 @@ impl Rig {
             Event::Exited { exit, .. } => return seen.exit = Some(exit),
             // The thread asks again wherever it lands.
             _ if seen.moving || seen.place != place => return,
-            Event::Drained | Event::Mail { .. } => return,
+            Event::Drained | Event::Mail { .. } | Event::Replayed => return,
             Event::Vote => Vec::new(),
             Event::Reached { .. } | Event::WantRound { .. } | Event::Veto(_) => {
                 panic!("no job is coupled here")
@@ -299,6 +300,10 @@ impl Rig {
             }
             Event::Need(Need::Memory { charge_bytes, .. }) => {
                 (seen.charge_bytes, seen.needs) = (charge_bytes, seen.needs + 1);
+                vec![Command::Memory(Ok(()))]
+            }
+            Event::Need(Need::Regain { charge_bytes }) => {
+                seen.charge_bytes = charge_bytes;
                 vec![Command::Memory(Ok(()))]
             }
             Event::Need(Need::Extent { len }) => {

@@ -1,0 +1,194 @@
+//! Gives a replay its memory as it comes to each grant in its log.
+//!
+//! Threads reach their peaks at different times, so their replays must not hold them all at once. What
+//! they held when they were lost did fit together. That much, the *final* charge, stays counted
+//! against the quota throughout, so that no other thread can take it meanwhile.
+//!
+//! Invariant: a replay may wait, but is never refused. It goes back in time, so what it needs may be
+//! held by a thread that waits for it. It then *overdraws* the quota for as long as it needs to.
+
+use crate::resident::LocalCopy;
+use crate::session::Session;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+use tidewater_model::{Amount, JobId, TenantId, ThreadKey};
+use tidewater_protocol::wire::worker::{Command, Need};
+
+/// How long a replay waits for quota before it overdraws.
+const QUOTA_PATIENCE: Duration = Duration::from_secs(10);
+/// A tenant's threads on one node are charged at most this many times its quota. That is enough for
+/// any one replay beside all the threads that were not lost.
+const OVERDRAFT_FACTOR: u64 = 2;
+/// How long replays wait for the node's memory before one of them gives way.
+const ROOM_PATIENCE: Duration = Duration::from_secs(20);
+const RETRY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Replay {
+    final_bytes: u64,
+    /// It has waited in vain once, and need not do so for each further grant.
+    has_overdrawn: bool,
+}
+
+impl Replay {
+    pub fn ending_at(final_bytes: u64) -> Self {
+        Self { final_bytes, has_overdrawn: false }
+    }
+}
+
+#[derive(Default)]
+pub struct State {
+    /// By how much each replay's charge has yet to rise or fall, and the sum of that.
+    growth: BTreeMap<ThreadKey, i64>,
+    growth_bytes: i64,
+    /// Those whose charge has yet to fall.
+    shrinking: BTreeSet<ThreadKey>,
+}
+
+impl State {
+    /// What must be free now, for `bytes` to be free when all the replays here have ended.
+    pub fn after_growth(&self, bytes: u64) -> u64 {
+        bytes.saturating_add_signed(self.growth_bytes)
+    }
+}
+
+impl LocalCopy {
+    /// What the thread counts for against its tenant's quota, once it has started.
+    pub fn quota_bytes(&self) -> u64 {
+        self.charge_bytes.max(self.replay.map_or(0, |replay| replay.final_bytes))
+    }
+}
+
+impl Session {
+    /// A size from a checkpoint or a log is a worker's word, and no honest one is above the job's bounds.
+    pub(super) fn believed_charge(&self, job: JobId, bytes: u64) -> u64 {
+        let hosted = &self.jobs[&job];
+        let cap = hosted.job.spec.memory_cap_bytes.unwrap_or(u64::MAX).min(hosted.most_bytes);
+        bytes.min(cap).min(1 << 46).max(hosted.job.birth_bytes)
+    }
+
+    /// Whether the threads of the job's tenant here may be charged `bytes` more without a grant.
+    pub fn is_within_overdraft(&self, job: JobId, bytes: u64) -> bool {
+        let Some(hosted) = self.jobs.get(&job).filter(|it| it.most_bytes < u64::MAX) else {
+            return true;
+        };
+        let own = self.jobs.values().filter(|it| it.job.tenant == hosted.job.tenant);
+        let charged_bytes: u64 = own.map(|it| it.charged_bytes).sum();
+        charged_bytes.saturating_add(bytes) <= hosted.most_bytes.saturating_mul(OVERDRAFT_FACTOR)
+    }
+
+    /// Leaves the quota as it is.
+    pub fn set_replay(&mut self, key: ThreadKey, replay: Option<Replay>) {
+        self.thread(key).copy.replay = replay;
+        self.note_replay_charge(key);
+    }
+
+    /// The thread's charge or its replay has changed.
+    pub fn note_replay_charge(&mut self, key: ThreadKey) {
+        let (copy, state) = (&self.threads[&key].copy, &mut self.restores.replays);
+        state.growth_bytes -= state.growth.remove(&key).unwrap_or(0);
+        state.shrinking.remove(&key);
+        if let Some(replay) = copy.replay {
+            let growth = replay.final_bytes as i64 - copy.charge_bytes as i64;
+            state.growth.insert(key, growth);
+            state.growth_bytes += growth;
+            state.shrinking.extend((growth < 0).then_some(key));
+        }
+    }
+
+    /// The thread has started here, and its charge is in the purse.
+    pub fn begin_replay(&mut self, key: ThreadKey, final_bytes: Option<u64>) {
+        let was_restored = self.thread(key).copy.replay.is_some();
+        let most_bytes = self.hosted(key.job).most_bytes.saturating_mul(OVERDRAFT_FACTOR);
+        let left_bytes = most_bytes.saturating_sub(self.purse(key).used().bytes);
+        let most_bytes = left_bytes.min(self.node.spec.memory_bytes);
+        let final_bytes = final_bytes.filter(|_| was_restored);
+        let final_bytes = final_bytes.map(|it| self.believed_charge(key.job, it.min(most_bytes)));
+        self.bring_replay(key, final_bytes.map(Replay::ending_at));
+        if was_restored {
+            let bytes = self.thread(key).quota.bytes;
+            self.purse(key).mark_restored(bytes);
+        }
+    }
+
+    /// Counts the final charge of a thread whose present one is in the purse.
+    pub fn bring_replay(&mut self, key: ThreadKey, replay: Option<Replay>) {
+        self.set_replay(key, replay);
+        let thread = self.thread(key);
+        let ahead = Amount::bytes(thread.copy.quota_bytes() - thread.copy.charge_bytes);
+        thread.quota += ahead;
+        self.purse(key).bring(ahead);
+    }
+
+    pub fn end_replay(&mut self, key: ThreadKey) {
+        if self.thread(key).copy.started {
+            let held_bytes = self.thread(key).copy.quota_bytes();
+            self.set_replay(key, None);
+            self.refund_from(key, held_bytes);
+        }
+    }
+
+    /// Serves [`Need::Regain`].
+    pub fn regain(&mut self, key: ThreadKey, charge_bytes: u64, waited: Duration) {
+        let copy = &self.threads[&key].copy;
+        let Some(mut replay) = copy.replay else { return };
+        let charge_bytes = self.believed_charge(key.job, charge_bytes).max(copy.charge_bytes);
+        let more_bytes = charge_bytes - copy.charge_bytes;
+        let price = Amount::bytes(charge_bytes.saturating_sub(copy.quota_bytes()));
+        let mut purse = *self.purse(key);
+        if purse.spend(price).is_err() {
+            replay.has_overdrawn |= waited > QUOTA_PATIENCE;
+            if !replay.has_overdrawn || !self.is_within_overdraft(key.job, more_bytes) {
+                if self.thread(key).copy.not_before.is_none() {
+                    self.quota.short.insert(key);
+                }
+                return self.stir_at(key, Instant::now() + RETRY);
+            }
+            purse.bring(price);
+        }
+        if self.has_room(key, more_bytes) {
+            purse.mark_restored(price.bytes);
+            *self.purse(key) = purse;
+            let thread = self.thread(key);
+            thread.quota += price;
+            (thread.copy.wishes.need, thread.copy.replay) = (None, Some(replay));
+            self.set_charge(key, charge_bytes);
+            self.command(key, Command::Memory(Ok(())));
+        }
+    }
+
+    /// Replays that once grew one after another may now each have a part of the node, and wait for the
+    /// rest. The last of them is then restored afresh, so that the first can finish. A coupled rank's
+    /// loss would only begin all their replays again.
+    pub fn give_way_if_deadlocked(&mut self, key: ThreadKey, now: Instant) {
+        let is_stuck = |key: &ThreadKey| {
+            let thread = &self.threads[key];
+            matches!(thread.copy.wishes.need, Some((Need::Regain { .. }, since)) if now > since + ROOM_PATIENCE)
+                && self.quota.wanted_by(*key) > 0
+                && thread.custody.is_settled()
+                && thread.entry().committed().is_none()
+        };
+        if !is_stuck(&key) {
+            return;
+        }
+        let stuck = Vec::from_iter(self.restores.replays.growth.keys().copied().filter(is_stuck));
+        let [first, ref others @ ..] = stuck[..] else { return };
+        let held_bytes: u64 = others.iter().map(|it| self.threads[it].copy.charge_bytes).sum();
+        let would_help = self.quota.wanted_by(first) <= self.soon_free_bytes() + held_bytes;
+        if would_help && others.last() == Some(&key) {
+            tracing::warn!("the replay of thread {key} gives way to that of {first}");
+            self.lose(key);
+        }
+    }
+
+    /// What each tenant's replays hold beyond their final charges.
+    pub fn transient_quota(&self) -> Vec<(TenantId, u64)> {
+        let (state, mut tenants) = (&self.restores.replays, BTreeMap::new());
+        for key in state.shrinking.iter().filter(|key| self.threads[key].copy.started) {
+            *tenants.entry(self.jobs[&key.job].job.tenant).or_default() +=
+                state.growth[key].unsigned_abs();
+        }
+        tenants.into_iter().collect()
+    }
+}
