@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A thread that nearly fills its node has 7 MiB of unread mail when its checkpoint() returns. Its node crashes once, and comes back.
-It should be restored, since it ran on just such a node. Instead it waits for ever for a larger one.
+It must be restored and end, since it ran on just such a node.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *
@@ -17,7 +16,7 @@ with Cluster(nodes=3, memory="400MiB") as cluster:
 
     until(lambda: "ready" in cluster.call("logs", job)[1] or state() == "failed", 60)
     if state() == "failed":
-        verdict(True, "the thread was refused what could not have been restored")
+        verdict(False, "the thread failed before any crash")
     node = cluster.listing("threads", job)[0]["node"]
     cluster.kill(node)
     cluster.start(node)

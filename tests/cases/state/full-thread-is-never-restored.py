@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A thread whose checkpoint has returned should be restored on an empty node just like the one that it ran on.
-One that nearly fills its node and has a few MiB of mail is found to need more than any node has, and waits for ever. NO_MAIL=1 is the control."""
+"""A thread whose checkpoint has returned must be restored on an empty node just like the one that it ran on.
+This one fills its node, and its record has 20 MB of log besides.
+"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
-program = build(Path(__file__).with_name("filler.c"))
+program = build(Path(__file__).with_name("full-of-log.c"))
 with Cluster(nodes=3, memory="512MiB") as cluster:
-    job = cluster.detach(program, *(["--", "no mail"] if os.environ.get("NO_MAIL") else []))
+    job = cluster.detach(program)
     ticks = lambda: cluster.call("logs", job)[1].count("tick")
     until(ticks, 90) or cannot_tell("the job took no checkpoint")
     owner = cluster.listing("threads", job)[0]["node"]

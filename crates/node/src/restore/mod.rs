@@ -11,6 +11,7 @@ mod replay;
 pub use replay::Replay;
 
 use crate::errand::{Errand, Kind};
+use crate::mail_room::FREE_BYTES;
 use crate::session::Session;
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -210,11 +211,13 @@ impl Session {
         let copy = &mut self.thread(key).copy;
         copy.mail_leases.clear();
         let charged = copy.charge_bytes;
+        let found = needed;
+        needed.mail_bytes = self.mail_to_reserve(key, needed);
         let eventual_bytes = self.restores.replays.after_growth(needed.final_bytes);
         let room_bytes = eventual_bytes.max(needed.charge_bytes + needed.mail_bytes);
         let fits = needed.bytes() <= self.node.spec.memory_bytes
             && self.is_within_overdraft(key.job, needed.charge_bytes.saturating_sub(charged))
-            && self.has_room(key, room_bytes.saturating_sub(charged));
+            && self.has_room_again(key, room_bytes.saturating_sub(charged));
         let copy = &mut self.thread(key).copy;
         let since = copy.unhoused.take().map_or_else(Instant::now, |(_, since)| since);
         if fits {
@@ -222,14 +225,34 @@ impl Session {
             self.set_replay(key, Some(Replay::ending_at(needed.final_bytes)));
             self.lease_for_arriving_mail(key, needed.mail_bytes);
         } else {
-            copy.unhoused = Some((needed, since));
+            copy.unhoused = Some((found, since));
         }
         fits
     }
 
+    /// How much of a record must fit in the node's capacity. A running worker has some room for mail
+    /// outside it, and so are its logs and the margin. So never more is asked than the largest node has.
+    fn mail_to_reserve(&self, key: ThreadKey, needed: Footprint) -> u64 {
+        let is_first = self.jobs[&key.job].charged_bytes == self.threads[&key].copy.charge_bytes;
+        let largest_bytes = self.roster.largest_memory_bytes().max(self.node.spec.memory_bytes);
+        let mail_bytes = needed.mail_bytes.saturating_sub(if is_first { FREE_BYTES } else { 0 });
+        mail_bytes.min(largest_bytes.saturating_sub(needed.charge_bytes))
+    }
+
+    /// As [`Session::has_room`], for memory that the thread has had before. A node's own overhead may
+    /// have grown since, and within reason that must not keep a thread from an empty node for ever.
+    fn has_room_again(&mut self, key: ThreadKey, bytes: u64) -> bool {
+        let (charged, capacity) = (self.thread(key).copy.charge_bytes, self.node.spec.memory_bytes);
+        let fits_alone = self.quota.charged_bytes == charged
+            && self.free_bytes() == self.soon_free_bytes()
+            && self.overhead.beyond_reserve_bytes <= capacity / 8
+            && charged + bytes <= capacity;
+        self.has_room(key, if fits_alone { 0 } else { bytes })
+    }
+
     fn hand_back_if_hopeless(&mut self, key: ThreadKey) {
         let (needed, since) = self.thread(key).copy.unhoused.expect("it has just found no room");
-        let bytes = needed.bytes();
+        let bytes = Footprint { mail_bytes: self.mail_to_reserve(key, needed), ..needed }.bytes();
         if bytes > self.node.spec.memory_bytes || since.elapsed() > self.room_patience() {
             let petition = self.thread(key).custody.hand_back(bytes);
             self.evict(key);

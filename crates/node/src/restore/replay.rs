@@ -147,7 +147,7 @@ impl Session {
             }
             purse.bring(price);
         }
-        if self.has_room(key, more_bytes) {
+        if self.has_room_again(key, more_bytes) {
             purse.mark_restored(price.bytes);
             *self.purse(key) = purse;
             let thread = self.thread(key);
