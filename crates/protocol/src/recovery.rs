@@ -7,7 +7,7 @@
 use crate::chain::{Stamp, Summary};
 use crate::entry::Holder;
 use crate::job_recovery::Point;
-use tidewater_model::NodeId;
+use tidewater_model::{NodeId, ThreadId};
 
 /// What a thread was charged when this record was captured.
 pub fn captured_charge(record: &[u8]) -> u64 {
@@ -17,6 +17,14 @@ pub fn captured_charge(record: &[u8]) -> u64 {
 /// What it is charged once it has replayed `log`, which is what it held when it was lost.
 pub fn final_charge(captured_bytes: u64, log: &[u8]) -> u64 {
     crate::thread_io::final_charge(log).unwrap_or(captured_bytes)
+}
+
+/// Why a job fails when one of its threads turns out to be behind what was confirmed.
+pub fn lost_state(thread: ThreadId) -> String {
+    format!(
+        "thread {thread} was restored from before state that had been saved, so both of its copies \
+         must be on old disks and the job's answer could be wrong; run the job again"
+    )
 }
 
 /// What came of sealing one holder.

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Past one bad disk "a job may fail with a clear error, but it never finishes with a wrong answer" (ARCHITECTURE.md).
-When both of a thread's holders come back with old disks, it goes back behind children that it has already spawned. It spawns them
-again under new ids, they are never born, it is told that they have ended, and the job succeeds with a wrong sum."""
+Both of a parent's holders come back with old disks, so it goes back behind children that it has spawned. The job must fail, or have the right sum.
+"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("adder.c"))

@@ -355,6 +355,13 @@ impl ThreadIo {
             {
                 return io.diverged(me, "sent other messages", fx);
             }
+            // A coupled rank lets go of mail sooner, and is rolled back together with its receiver.
+            if let Some(ack) = head.ack.filter(|ack| ack.resend && io.coupling.is_none())
+                && io.outbox.is_receiver_behind(Key { peer: from, port: ack.port })
+            {
+                io.life = Life::Broken;
+                return fx.events.push(Event::Broken(crate::recovery::lost_state(from)));
+            }
             if let Some(offer) = head.offer {
                 match io.inbox.offer(packet, offer, &mut post) {
                     Ok(None) => {}

@@ -155,6 +155,10 @@ impl Outbox {
         Ok(())
     }
 
+    pub fn is_receiver_behind(&self, key: Key) -> bool {
+        self.streams.get(&key).is_some_and(Outgoing::is_receiver_behind)
+    }
+
     /// Lets go of everything for a receiver that never runs again.
     pub fn forget(&mut self, peer: ThreadId) {
         self.departed.insert(peer);

@@ -169,6 +169,11 @@ impl Outgoing {
         self.acked > self.end
     }
 
+    /// Whether the receiver now lacks what it had once said was saved.
+    pub fn is_receiver_behind(&self) -> bool {
+        self.heard.is_some_and(|(_, ack)| ack.hash.is_some() && ack.received < self.saved)
+    }
+
     /// Asks for a checkpoint. Returns whether that is news to the receiver.
     pub fn ask(&mut self, haste: Haste) -> bool {
         let upto = if haste == Haste::Eventually { self.end } else { self.acked.min(self.end) };

@@ -296,6 +296,12 @@ impl World {
         self.local(3_000, id, Local::Answer(answer));
     }
 
+    /// Crashes a thread whose holders have gone back to its birth.
+    pub fn lose_checkpoint(&mut self, id: ThreadId, program: Program) {
+        self.thread(id).saved = Checkpoint { record: None, program, log_end: 0 };
+        self.crash(id);
+    }
+
     fn save_if_wanted(&mut self, id: ThreadId) {
         let now = self.now;
         let thread = self.thread(id);
