@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""In a job that recovers as a whole, all ranks but one exit at once, and that one calls checkpoint(). There is no fault.
-The call should return. In some runs it never does, because a rank that exited before it heard of its job's kind of recovery is never saved again.
+"""In a job that recovers as a whole, all ranks but one exit at once, and that one calls checkpoint(). The call must return every time,
+so no rank may run before it knows its job's kind of recovery.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *

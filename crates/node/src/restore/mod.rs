@@ -138,6 +138,7 @@ impl Session {
             epoch: entry.epoch,
             extents: entry.extents.clone(),
             parent: entry.parent,
+            progress: entry.member.as_ref().map(|member| member.job),
             replay,
             stop: self.thread(key).stop_order(),
         };

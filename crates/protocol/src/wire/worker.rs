@@ -62,6 +62,8 @@ pub enum Command {
         epoch: Epoch,
         extents: Vec<Extent>,
         parent: Option<ThreadId>,
+        /// It must know this before it runs, or it would do what only a thread that recovers alone may.
+        progress: Option<Progress>,
         replay: Option<Bytes>,
         /// Obeyed before the thread can run.
         stop: Option<Stop>,
@@ -123,7 +125,7 @@ pub enum Command {
     Stop(Stop),
     /// Its job's ranks have finished. Once any replay is over, it asks for a checkpoint.
     SaveLast,
-    /// The recovery of the thread's whole job has got this far. The first follows `Birth` or `Land`.
+    /// The recovery of the thread's whole job has got this far. One follows each `Birth` or `Land`.
     Progress(Progress),
     /// The next capture for a checkpoint is for this cut.
     Cut(u64),

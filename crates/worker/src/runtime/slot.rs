@@ -173,10 +173,13 @@ impl Seat {
                     ),
                 );
             }
-            Command::Birth { epoch, extents, parent, replay, stop } => {
+            Command::Birth { epoch, extents, parent, progress, replay, stop } => {
                 let mut backing = self.vacate(world);
                 backing.keep_only(&[]);
-                let io = ThreadIo::new(id, program.job.spec.ranks, parent, epoch, replay, fx);
+                let mut io = ThreadIo::new(id, program.job.spec.ranks, parent, epoch, replay, fx);
+                if let Some(job) = progress {
+                    io.command(Command::Progress(job), fx);
+                }
                 self.start(Thread::birth(program, backing, extents, io), stop, world, fx);
             }
             Command::Land { epoch, extents, record, present, missing, replay, stop } => {

@@ -190,7 +190,14 @@ impl Rig {
         self.tell(
             place,
             id,
-            Command::Birth { epoch: Epoch(0), extents, parent: None, replay: None, stop: None },
+            Command::Birth {
+                epoch: Epoch(0),
+                extents,
+                parent: None,
+                progress: None,
+                replay: None,
+                stop: None,
+            },
         );
     }
 
@@ -472,8 +479,12 @@ impl Rig {
     pub async fn restore_from_birth(&mut self, id: ThreadId) {
         let replay = self.crash(id, 0);
         let (place, epoch, extents) = self.reseat(id).await;
-        self.ask(place, id, Command::Birth { epoch, extents, parent: None, replay, stop: None })
-            .await;
+        self.ask(
+            place,
+            id,
+            Command::Birth { epoch, extents, parent: None, progress: None, replay, stop: None },
+        )
+        .await;
     }
 
     /// Checkpoints a thread into `pages`, lets it run on, and then rolls it back.
