@@ -18,7 +18,8 @@ The wait for the directory was there for quota: a program at its quota may spawn
 That still holds. A node lets the parent hear early only while it has leased threads to spare, which a tenant near its quota
 never has. A refusal waits for a recall of every lease, and a node does not answer a recall until its joined children's exits are recorded.
 Children that hold files, or have run for over half a second since their last checkpoint, take the old way.
-One thing is weaker: a joined child that a crash brings back counts against the quota again, for the moment that it runs.
+One thing is weaker: a joined child that a crash brings back counts against the quota again, for the moment that it runs. That proved to be
+[a bug](bugs/joined-child-takes-quota.md), so now only tenants with no quota hear early.
 
 **Those exits are saved in batches,** 50 ms apart, since nobody waits for them.
 

@@ -27,6 +27,8 @@ pub struct Hosted {
     pub most_bytes: u64,
     /// A controller has said what that is.
     pub is_advised: bool,
+    /// Its tenant has a quota, or may have for all that is known.
+    pub has_quota: bool,
     /// Where its threads would go if the tenant had to shrink, and what part to each node.
     pub retreat: Vec<(NodeId, f64)>,
     pub billets: Billets,
@@ -82,6 +84,7 @@ impl Session {
                 charged_bytes: 0,
                 most_bytes: u64::MAX,
                 is_advised: false,
+                has_quota: true,
                 retreat: Vec::new(),
                 billets: Billets::default(),
                 files: None,

@@ -170,11 +170,13 @@ impl Session {
 
     /// Whether a child's parent may hear of its exit before the directory does, and notes it if so.
     ///
-    /// Only a tenant that is far from its quota has threads to spare here. Should it come near, a
-    /// refusal waits for a recall of those, and the recall for this exit to be recorded.
+    /// A crash can bring such a child back, and it then counts again. So only a tenant with no quota
+    /// may. Should it be given one, a refusal waits for a recall of the threads that it has to spare
+    /// here, and the recall for this exit to be recorded.
     pub fn allow_early_join(&mut self, key: ThreadKey) -> bool {
-        let is_allowed =
-            self.purse(key).spare().threads > 0 && self.quota.joined.len() < MOST_JOINED;
+        let is_allowed = !self.hosted(key.job).has_quota
+            && self.purse(key).spare().threads > 0
+            && self.quota.joined.len() < MOST_JOINED;
         if is_allowed && self.quota.joined.insert(key) {
             let now = Instant::now();
             self.quota.save_joined_at.take_if(|at| *at <= now);

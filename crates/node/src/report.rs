@@ -163,9 +163,10 @@ impl Session {
     }
 
     fn on_job_advice(&mut self, advice: JobAdvice) {
-        let JobAdvice { job, recoveries, weight, most_bytes, retreat } = advice;
+        let JobAdvice { job, recoveries, weight, most_bytes, has_quota, retreat } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
+        hosted.has_quota = has_quota;
         if !std::mem::replace(&mut hosted.is_advised, true) {
             self.keys_of(job).into_iter().for_each(|key| self.stir(key));
         }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Three ranks that have joined all their children, under a quota of 100 threads, should be able to spawn 97 more, whatever crashes.
-A node that dies just after the joins brings some of those children back, they count against the quota, and a spawn within it is refused for good."""
+"""Three ranks that have joined all their children, under a quota of 100 threads, must be able to spawn 97 more, even if a node dies
+just after the joins.
+"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("quota.c"))
