@@ -21,7 +21,8 @@ pub const ACK_DELAY: Duration = Duration::from_millis(10);
 pub const INBOX_STREAM_BYTES: u64 = 4 * MIB;
 pub const INBOX_BYTES: u64 = 16 * MIB;
 
-/// A send blocks while this much is unreceived on its stream, one larger message aside.
+/// A send blocks while this much is unreceived on its stream, one larger message aside. Senders
+/// that wait for one another may pass this bound and [`BACKLOG_BYTES`]: see `deadlock`.
 pub const BACKLOG_STREAM_BYTES: u64 = 4 * MIB;
 /// On the elastic port that bound doubles after a send has waited this long, and so does the wait.
 pub const SLACK_PATIENCE: Duration = Duration::from_millis(20);

@@ -16,6 +16,7 @@
 mod calls;
 mod children;
 mod coupling;
+mod deadlock;
 mod dependence;
 mod exit;
 mod id_set;
@@ -349,6 +350,9 @@ impl ThreadIo {
             let mut post = fx.post(io.identity);
             if head.departed {
                 io.outbox.forget(from);
+            }
+            if let Some(chase) = head.chase {
+                io.outbox.on_chase(chase, &mut post);
             }
             if let Some(ack) = head.ack
                 && io.outbox.hear(from, packet.epoch, ack, io.size_bytes, &mut post).is_err()

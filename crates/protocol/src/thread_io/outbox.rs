@@ -3,13 +3,14 @@
 //! Invariant: a message is let go only when a confirmed checkpoint of its receiver covers it, or
 //! the receiver will never run again.
 
+use super::deadlock::Deadlock;
 use super::id_set::IdSet;
 use super::limits::{BACKLOG_BYTES, kept_bytes, most_kept_bytes};
 use super::luggage::Body;
 use super::outgoing::{Outgoing, Standing};
 use super::post::{Diverged, Key, Post};
 use super::slack::Slack;
-use crate::wire::mail::{Ack, Haste};
+use crate::wire::mail::{Ack, Chase, Haste};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -31,6 +32,8 @@ pub struct Outbox {
     /// They were asked for with [`Haste::Now`], and nothing has been let go since.
     urged: bool,
     pub slack: Slack,
+    #[serde(skip)]
+    deadlock: Deadlock,
     /// An entry counts only if its time is its stream's `alarm_at`.
     #[serde(skip)]
     alarms: BinaryHeap<Reverse<(Duration, Key)>>,
@@ -60,7 +63,18 @@ impl Outbox {
             port::ELASTIC => self.slack.allows(stream.backlog_bytes(), post.now),
             _ => stream.has_room_for(len),
         });
-        has_room && self.backlog_bytes < BACKLOG_BYTES
+        let waits_for = if !has_room {
+            Some(key.peer)
+        } else if self.backlog_bytes >= BACKLOG_BYTES {
+            self.streams.iter().max_by_key(|(_, it)| it.backlog_bytes()).map(|(key, _)| key.peer)
+        } else {
+            None
+        };
+        self.deadlock.allows(waits_for, self.backlog_bytes, post.now)
+    }
+
+    pub fn on_chase(&mut self, chase: Chase, post: &mut Post) {
+        self.deadlock.on_chase(chase, self.backlog_bytes, post);
     }
 
     /// A thread is blocked until there is less kept here.
@@ -221,10 +235,12 @@ impl Outbox {
     }
 
     pub fn timer(&self) -> Option<Duration> {
-        self.alarms.peek().map(|Reverse((at, _))| *at).into_iter().chain(self.slack.timer()).min()
+        let alarm = self.alarms.peek().map(|Reverse((at, _))| *at);
+        [alarm, self.slack.timer(), self.deadlock.timer()].into_iter().flatten().min()
     }
 
     pub fn tick(&mut self, post: &mut Post) {
+        self.deadlock.tick(post);
         let standing = self.standing;
         while let Some(&Reverse((at, key))) = self.alarms.peek()
             && at <= post.now

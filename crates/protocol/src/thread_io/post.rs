@@ -1,7 +1,7 @@
 //! What both halves of a mailbox share: the names of streams, and the way out for packets.
 
 use super::limits::FRAGMENT_OVERHEAD_BYTES;
-use crate::wire::mail::{Ack, Head, Offer};
+use crate::wire::mail::{Ack, Chase, Head, Offer};
 use crate::wire::worker::Packet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -47,21 +47,19 @@ pub struct Post<'a> {
 
 impl Post<'_> {
     pub fn offer(&mut self, to: ThreadId, offer: Offer, body: Bytes) {
-        self.push(to, Some(offer), None, body);
+        self.push(to, Head { offer: Some(offer), ..Head::default() }, body);
     }
 
     pub fn ack(&mut self, to: ThreadId, ack: Ack) {
-        self.push(to, None, Some(ack), Bytes::new());
+        self.push(to, Head { ack: Some(ack), ..Head::default() }, Bytes::new());
     }
 
-    fn push(&mut self, to: ThreadId, offer: Option<Offer>, ack: Option<Ack>, body: Bytes) {
+    pub fn chase(&mut self, to: ThreadId, chase: Chase) {
+        self.push(to, Head { chase: Some(chase), ..Head::default() }, Bytes::new());
+    }
+
+    fn push(&mut self, to: ThreadId, head: Head, body: Bytes) {
         let Identity { me, epoch, departed } = self.from;
-        self.packets.push(Packet {
-            from: me,
-            epoch,
-            to,
-            head: Head { offer, ack, departed, position: None },
-            body,
-        });
+        self.packets.push(Packet { from: me, epoch, to, head: Head { departed, ..head }, body });
     }
 }

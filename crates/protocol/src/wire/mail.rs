@@ -4,6 +4,7 @@
 //! numbered from 0. Every head describes a state rather than a change, so any may be lost.
 
 use serde::{Deserialize, Serialize};
+use tidewater_model::ThreadId;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
@@ -15,6 +16,16 @@ pub struct Head {
     pub departed: bool,
     /// Set once the sender has been told of its job's [`Progress`](crate::job_recovery::Progress).
     pub position: Option<Position>,
+    pub chase: Option<Chase>,
+}
+
+/// Passes from each blocked sender to the thread that it waits for, to find a cycle of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chase {
+    pub origin: ThreadId,
+    /// A thread that it has passed. If it comes back to that one, there is a cycle.
+    pub marker: ThreadId,
+    pub hops: u32,
 }
 
 /// Where a packet's sender stood in [its job's recovery](crate::job_recovery).

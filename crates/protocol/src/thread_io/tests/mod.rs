@@ -90,6 +90,20 @@ fn two_threads_that_each_send_a_huge_message_and_then_receive_both_finish() {
 }
 
 #[test]
+fn threads_that_each_send_far_past_every_bound_before_they_receive_all_finish() {
+    let ring = |ranks: u64, count, len| {
+        Vec::from_iter((0..ranks).map(|rank| {
+            let (to, from) = ((rank + 1) % ranks, (rank + ranks - 1) % ranks);
+            Program::of(repeat_n(send(to, len), count).chain(repeat_n(receive(from), count)))
+        }))
+    };
+    for programs in [ring(2, 400, 8), ring(2, 3, 20_000), ring(7, 40, 1_000)] {
+        in_all_weathers(&programs, |_| ());
+    }
+    finished(0, CALM, &ring(2, 40, HUGE));
+}
+
+#[test]
 fn a_full_inbox_stays_bounded_and_still_admits_the_message_that_is_waited_for() {
     const SENDERS: usize = 24;
     let own = Call::Fail {

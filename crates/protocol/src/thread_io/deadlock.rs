@@ -1,0 +1,77 @@
+//! Finds senders that wait for one another, and lets one of them get further ahead.
+//!
+//! A sender blocks when its receiver is far behind, so that a fast producer does not fill memory. That
+//! must not stop threads which each send a lot before they receive. So a sender that stays blocked
+//! sends a [`Chase`] to the thread that it waits for, which passes it on if it is blocked in a send too.
+//! The marker moves at each power of two, as in Brent's algorithm, so a chase that enters a cycle ends.
+//!
+//! A thread cannot tell whether a call blocked, so none of this is logged, or kept in its record.
+
+use super::limits::Backoff;
+use super::post::Post;
+use crate::wire::mail::Chase;
+use std::time::Duration;
+use tidewater_model::ThreadId;
+
+/// By how much a backlog may grow each time that its sender is found in a cycle.
+const GROWTH: u64 = 4;
+
+#[derive(Clone, Debug, Default)]
+pub struct Deadlock {
+    blocked: Option<Blocked>,
+    /// Up to this backlog on all streams together, no other bound on backlogs counts.
+    allowed_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Blocked {
+    on: ThreadId,
+    chase_at: Duration,
+    tries: u32,
+}
+
+impl Deadlock {
+    /// Whether a send may go ahead. `waits_for` is the receiver that the usual bounds would have it
+    /// wait for, if any.
+    pub fn allows(
+        &mut self,
+        waits_for: Option<ThreadId>,
+        backlog_bytes: u64,
+        now: Duration,
+    ) -> bool {
+        if backlog_bytes == 0 {
+            self.allowed_bytes = 0;
+        }
+        let waits_for = waits_for.filter(|_| backlog_bytes >= self.allowed_bytes);
+        if waits_for != self.blocked.as_ref().map(|blocked| blocked.on) {
+            let chase_at = now + Backoff::UNANSWERED.after(0);
+            self.blocked = waits_for.map(|on| Blocked { on, chase_at, tries: 0 });
+        }
+        waits_for.is_none()
+    }
+
+    pub fn timer(&self) -> Option<Duration> {
+        self.blocked.as_ref().map(|blocked| blocked.chase_at)
+    }
+
+    pub fn tick(&mut self, post: &mut Post) {
+        if let Some(blocked) = self.blocked.as_mut().filter(|it| it.chase_at <= post.now) {
+            blocked.tries = blocked.tries.saturating_add(1);
+            blocked.chase_at = post.now + Backoff::UNANSWERED.after(blocked.tries);
+            let me = post.from.me;
+            post.chase(blocked.on, Chase { origin: me, marker: me, hops: 0 });
+        }
+    }
+
+    /// Only the chase of a cycle's highest thread need get round it, so others are dropped.
+    pub fn on_chase(&mut self, chase: Chase, backlog_bytes: u64, post: &mut Post) {
+        let me = post.from.me;
+        let Some(blocked) = self.blocked.as_ref().filter(|_| chase.origin >= me) else { return };
+        if chase.marker == me {
+            self.allowed_bytes = backlog_bytes.saturating_mul(GROWTH);
+        } else if let Some(hops) = chase.hops.checked_add(1) {
+            let marker = if hops.is_power_of_two() { me } else { chase.marker };
+            post.chase(blocked.on, Chase { marker, hops, ..chase });
+        }
+    }
+}
