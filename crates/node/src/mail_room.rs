@@ -11,7 +11,7 @@
 use crate::session::Session;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
-use tidewater_model::{Amount, JobId};
+use tidewater_model::{Amount, JobId, ThreadKey};
 use tidewater_protocol::wire::control::{Grant, Want};
 use tidewater_protocol::wire::worker::{MailWant, ToWorker};
 
@@ -23,8 +23,11 @@ const STEP_BYTES: u64 = 1 << 20;
 const LARGEST_CLAIM_BYTES: u64 = 1 << 46;
 /// Room goes back once it has been mostly empty for this long.
 const IDLE: Duration = Duration::from_secs(3);
-/// Mail that has not moved for this long may be a deadlock that only more room can break.
+/// Mail that has not moved for this long, or a send that has waited as long, may be
+/// a deadlock that only more room can break.
 const STUCK: Duration = Duration::from_secs(10);
+/// Such a send says so again well within this time.
+const STARVED_FOR: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
 /// How long a message that is larger than all the room may wait: for quota, and for the node.
 const QUOTA_PATIENCE: Duration = Duration::from_secs(5);
@@ -41,6 +44,8 @@ pub struct Room {
     hopeless_since: Option<Instant>,
     /// Since when neither the room nor the mail in it has changed.
     still_since: Option<Instant>,
+    /// When a send last said that it has waited for longer than `STUCK`.
+    starved_at: Option<Instant>,
     empty_since: Option<Instant>,
     /// When next to tell the worker to keep less, if it is still short then.
     urge_at: Option<Instant>,
@@ -84,8 +89,9 @@ impl Room {
     fn growth(&self) -> Option<Growth> {
         let (want, at) = self.want?;
         let lacking_bytes = self.lacking_bytes();
-        let is_stuck =
-            lacking_bytes > 0 && self.still_since.is_some_and(|since| at > since + STUCK);
+        let is_still = self.still_since.is_some_and(|since| at > since + STUCK);
+        let is_starved = self.starved_at.is_some_and(|said| at < said + STARVED_FOR);
+        let is_stuck = lacking_bytes > 0 && (is_still || is_starved);
         let (least_bytes, most_bytes, matched_bytes) = if is_stuck {
             (lacking_bytes, lacking_bytes.max(self.bytes() / 4), None)
         } else if want.message_bytes > self.bytes() {
@@ -146,6 +152,26 @@ impl Session {
         }
         self.urge_if_short(job, now);
         self.fail_if_hopeless(job, want.message_bytes, now);
+    }
+
+    /// The thread is blocked until its worker has that much room.
+    pub fn on_no_room(&mut self, key: ThreadKey, least_bytes: u64, waited: Duration) {
+        if let Some(room) = self.room(key.job).filter(|_| waited > STUCK) {
+            room.starved_at = Some(Instant::now());
+        }
+        let largest_bytes = self.roster.largest_memory_bytes().max(self.node.spec.memory_bytes);
+        let copy = &mut self.thread(key).copy;
+        if copy.charge_bytes.saturating_add(least_bytes.saturating_sub(FREE_BYTES)) > largest_bytes
+        {
+            copy.wishes.broken.get_or_insert(format!(
+                "there is no room for a message: thread {} has {} and needs {} more for it, but the \
+                 largest node has {}; send it in parts, or add a larger node",
+                key.thread,
+                Size(copy.charge_bytes),
+                Size(least_bytes),
+                Size(largest_bytes)
+            ));
+        }
     }
 
     /// Grants what is at hand. Returns whether more quota would have helped.

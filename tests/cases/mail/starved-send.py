@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Rank 0 needs 200 MiB of room for its mail, which its tenant's quota has. Beside idle ranks it gets that after ten seconds, and ends.
-It should do so beside ranks that pass small messages too. Instead its send blocks for ever, because their mail keeps the room from counting as stuck.
+"""Rank 0 needs 200 MiB of room for its mail, which its tenant's quota has. It must get that and end, beside idle ranks and beside
+ranks that keep passing small messages.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *

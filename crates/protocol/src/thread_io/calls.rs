@@ -4,7 +4,7 @@
 //! can be made again with the same arguments, here or after a move. It is worth making again when
 //! [`Effects::wake`] is set. Whether a call blocks is never logged, since the thread cannot tell.
 
-use super::limits::{CRAMPED_DELAY, LARGEST_WRITE_BYTES, log_bytes};
+use super::limits::{CRAMPED_DELAY, CRAMPED_REPORT_GAP, LARGEST_WRITE_BYTES, log_bytes};
 use super::log::Entry;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
@@ -36,8 +36,17 @@ impl ThreadIo {
                 io.sending = true;
                 io.resend_at.get_or_insert(fx.now + CRAMPED_DELAY);
                 fx.lacking_bytes = len + 1;
+                let (since, tell_at) = io.cramped.get_or_insert((fx.now, fx.now + CRAMPED_DELAY));
+                if *tell_at <= fx.now {
+                    *tell_at = fx.now + CRAMPED_REPORT_GAP;
+                    fx.events.push(Event::NoRoom {
+                        least_bytes: len + 1,
+                        waited: fx.now.saturating_sub(*since),
+                    });
+                }
                 return Poll::Pending;
             }
+            io.cramped = None;
             if to == io.me() {
                 io.sending = false;
                 // It rolls back with its receiver, so it needs no numbering, keeping or log.

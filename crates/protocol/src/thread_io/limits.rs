@@ -45,6 +45,8 @@ pub const TURN: Duration = Duration::from_millis(200);
 
 /// How soon a send is tried again when its worker has no room for it.
 pub const CRAMPED_DELAY: Duration = Duration::from_millis(10);
+/// How often the node is told of such a send.
+pub const CRAMPED_REPORT_GAP: Duration = Duration::from_millis(500);
 
 /// A log this long asks for a checkpoint, and blocks its thread at four times it.
 pub fn log_bytes(thread_bytes: u64) -> u64 {

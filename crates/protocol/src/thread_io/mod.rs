@@ -109,6 +109,9 @@ pub struct ThreadIo {
     /// When to try again a send that the worker had no room for.
     #[serde(skip)]
     resend_at: Option<Duration>,
+    /// Since when that send has waited, and when to tell the node of it next.
+    #[serde(skip)]
+    cramped: Option<(Duration, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -202,6 +205,7 @@ impl ThreadIo {
             packings: 0,
             packed: false,
             resend_at: None,
+            cramped: None,
         };
         if replay.is_some() {
             io.land(epoch, replay, fx);

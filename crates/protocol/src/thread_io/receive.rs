@@ -146,6 +146,12 @@ impl ThreadIo {
         (peer == self.me() || self.inbox.has_ended(key)).then_some(Entry::SenderEnded)
     }
 
+    /// Whether the thread is blocked, with no timeout, in a receive that this stream would end.
+    pub fn waits_for(&self, peer: ThreadId, port: u64) -> bool {
+        let is_it = |wait: &Wait| wait.port == port && wait.from.is_none_or(|from| from == peer);
+        self.wait.as_ref().is_some_and(|wait| is_it(wait) && wait.deadline.is_none())
+    }
+
     pub(super) fn wait_is_over(&self) -> bool {
         self.wait.as_ref().is_some_and(|wait| self.outcome(wait.from, wait.port).is_some())
     }

@@ -256,6 +256,12 @@ pub enum Event {
     OutOfMappings,
     /// The thread has read the last of its log.
     Replayed,
+    /// The thread cannot go on until its worker has at least this much room for mail. It is repeated
+    /// now and then.
+    NoRoom {
+        least_bytes: u64,
+        waited: Duration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

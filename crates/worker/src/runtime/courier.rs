@@ -78,7 +78,16 @@ impl Courier {
     fn deliver_one(&mut self, packet: Packet) -> Option<Packet> {
         let Some(slot) = self.find(packet.to) else { return Some(packet) };
         match self.world.mail_lacks(&packet) {
-            Some(bytes) => self.has_news |= self.world.ask_for_mail_room(bytes, lease_clock()),
+            Some(bytes) if self.world.ask_for_mail_room(bytes, lease_clock()) => {
+                self.has_news = true;
+                let port = packet.head.offer.map_or(0, |offer| offer.port);
+                // A third of it may lie in the margin.
+                self.post(
+                    slot,
+                    Input::NoRoom { from: packet.from, port, least_bytes: bytes / 3 * 2 },
+                );
+            }
+            Some(_) => {}
             None => self.post(slot, Input::Packet(packet)),
         }
         None

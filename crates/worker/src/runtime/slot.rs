@@ -65,6 +65,12 @@ pub enum Input {
     Gone(ThreadId),
     Recoveries,
     Cramped,
+    /// A packet was dropped, because its message needs this much room.
+    NoRoom {
+        from: ThreadId,
+        port: u64,
+        least_bytes: u64,
+    },
     Timer,
 }
 
@@ -151,6 +157,10 @@ impl Seat {
                 thread.io.recoveries(world.recoveries.load(SeqCst), fx)
             }
             (Input::Cramped, Some(thread)) => thread.io.cramped(fx),
+            (Input::NoRoom { from, port, least_bytes }, Some(thread)) => {
+                let event = Event::NoRoom { least_bytes, waited: Duration::ZERO };
+                fx.events.extend(thread.io.waits_for(from, port).then_some(event));
+            }
             (Input::Timer, Some(thread)) => {
                 thread.io.tick(fx);
                 fx.wake |= thread.alarm() == Some(Duration::ZERO);
