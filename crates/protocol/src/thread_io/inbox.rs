@@ -81,6 +81,10 @@ impl Inbox {
 
     pub fn take(&mut self, key: Key, into: &mut [u8], post: &mut Post) {
         self.change(key, |stream| stream.take(into)).expect("no such message to take");
+        // A thread's messages to itself have no numbers, so an empty stream of them says nothing.
+        if key.peer == post.from.me && self.next_len(key).is_none() {
+            self.streams.remove(&key);
+        }
         if !self.claims.is_empty() && !self.claim_stands(key.port) {
             self.claims.remove(&key.port);
         }
