@@ -4,7 +4,9 @@
 //! can be made again with the same arguments, here or after a move. It is worth making again when
 //! [`Effects::wake`] is set. Whether a call blocks is never logged, since the thread cannot tell.
 
-use super::limits::{CRAMPED_DELAY, CRAMPED_REPORT_GAP, LARGEST_WRITE_BYTES, log_bytes};
+use super::limits::{
+    CRAMPED_DELAY, CRAMPED_REPORT_GAP, LARGEST_WRITE_BYTES, RATION_BYTES, log_bytes,
+};
 use super::log::Entry;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
@@ -121,6 +123,7 @@ impl ThreadIo {
             return self.write_after_stop(stream, bytes, fx);
         }
         self.call(fx, |io, fx| {
+            io.output.is_rationed = fx.is_rationed();
             if io.output.is_full() {
                 return Poll::Pending;
             }
@@ -280,7 +283,11 @@ impl ThreadIo {
         if length >= bound && !self.saves.is_under_way() {
             self.saves.ask(full, &mut fx.events);
         }
-        if full { Poll::Pending } else { Poll::Ready(None) }
+        let is_past_ration = fx.is_rationed() && self.log.buffered_bytes() >= RATION_BYTES;
+        if is_past_ration {
+            self.log.need();
+        }
+        if full || is_past_ration { Poll::Pending } else { Poll::Ready(None) }
     }
 
     pub(super) fn asked_otherwise<T>(&mut self, fx: &mut Effects) -> Poll<T> {

@@ -63,6 +63,9 @@ pub fn linger(thread_bytes: u64) -> Duration {
 
 /// A write blocks while this much output is not yet stored.
 pub const OUTPUT_BYTES: u64 = MIB;
+/// Once a worker's threads have this much output and log waiting, each gets only a ration of either.
+pub const WORKER_BUFFER_BYTES: u64 = 32 * MIB;
+pub const RATION_BYTES: u64 = 64 * KIB;
 pub const OUTPUT_BATCH_BYTES: u64 = 512 * KIB;
 pub const LARGEST_WRITE_BYTES: u64 = 64 * MIB;
 /// An unfinished line is held back until it is this long or this old.

@@ -91,6 +91,10 @@ impl Log {
         self.end - self.checkpointed
     }
 
+    pub fn buffered_bytes(&self) -> u64 {
+        self.tail.len() as u64
+    }
+
     pub fn is_restored(&self) -> bool {
         self.restored
     }

@@ -132,6 +132,8 @@ pub struct Effects {
     pub free_bytes: Option<u64>,
     /// The length of a message that was held up by that.
     pub lacking_bytes: u64,
+    /// The sum of [`ThreadIo::buffered_bytes`] over the worker's threads.
+    pub buffered_bytes: u64,
     pub packets: Vec<Packet>,
     pub events: Vec<Event>,
     /// A call that was blocked should be made again, though it may block again.
@@ -139,6 +141,10 @@ pub struct Effects {
 }
 
 impl Effects {
+    fn is_rationed(&self) -> bool {
+        self.buffered_bytes >= limits::WORKER_BUFFER_BYTES
+    }
+
     fn post(&mut self, from: Identity) -> Post<'_> {
         Post { from, now: self.now, packets: &mut self.packets }
     }
@@ -235,6 +241,11 @@ impl ThreadIo {
         self.inbox.bytes() + self.outbox.bytes()
     }
 
+    /// The memory that its waiting output and log take, which nobody is charged for.
+    pub fn buffered_bytes(&self) -> u64 {
+        self.output.buffered_bytes() + self.log.buffered_bytes()
+    }
+
     /// The thread's charge, by which the checkpoints that trim mail and logs are spaced.
     pub fn set_size(&mut self, bytes: u64) {
         self.size_bytes = bytes;
@@ -317,7 +328,10 @@ impl ThreadIo {
                     (io.need, io.files_recorded, fx.wake) = (None, true, true);
                 }
                 (Command::Epoch(epoch), _) => io.set_epoch(epoch),
-                (Command::Logged(offset), _) => io.log.logged(offset),
+                (Command::Logged(offset), _) => {
+                    fx.wake |= io.log.buffered_bytes() >= limits::RATION_BYTES;
+                    io.log.logged(offset);
+                }
                 (Command::Saved, _) => io.saved(fx),
                 (Command::Spawned(count), _) => {
                     fx.wake |= io.children.is_full();

@@ -4,7 +4,7 @@
 //! order, each only once the log before it is safe. A replay writes the same bytes at the same
 //! offsets, so the store drops repeats wherever the chunks are cut.
 
-use super::limits::{LINE_BYTES, LINE_DELAY, OUTPUT_BATCH_BYTES, OUTPUT_BYTES};
+use super::limits::{LINE_BYTES, LINE_DELAY, OUTPUT_BATCH_BYTES, OUTPUT_BYTES, RATION_BYTES};
 use crate::wire::control::{Mark, OutputChunk, Stream};
 use crate::wire::worker::Event;
 use bytes::{Bytes, BytesMut};
@@ -31,6 +31,9 @@ pub struct Output {
     whole: u64,
     written: u64,
     hash: u32,
+    /// Its worker had too much waiting when the thread last wrote.
+    #[serde(skip)]
+    pub is_rationed: bool,
     #[serde(skip)]
     give_up_on_line_at: Option<Duration>,
 }
@@ -43,7 +46,11 @@ impl Output {
     }
 
     pub fn is_full(&self) -> bool {
-        self.unstored.len() as u64 >= OUTPUT_BYTES
+        self.buffered_bytes() >= if self.is_rationed { RATION_BYTES } else { OUTPUT_BYTES }
+    }
+
+    pub fn buffered_bytes(&self) -> u64 {
+        self.unstored.len() as u64
     }
 
     pub fn is_stored(&self) -> bool {

@@ -249,9 +249,13 @@ impl Courier {
                 page.waits.fetch_add(1, Relaxed);
             }
         }
-        let (mail_bytes, progress) = match &mut seat.occupant {
-            Occupant::Thread(thread) => (thread.io.mail_bytes(), mem::take(&mut thread.progress)),
-            _ => (0, 0),
+        let (mail_bytes, buffered_bytes, progress) = match &mut seat.occupant {
+            Occupant::Thread(thread) => (
+                thread.io.mail_bytes(),
+                thread.io.buffered_bytes(),
+                mem::take(&mut thread.progress),
+            ),
+            _ => (0, 0, 0),
         };
         seat.publish_mappings(page);
         if mail_bytes.abs_diff(seat.reported_mail_bytes) > MAIL_REPORT_BYTES {
@@ -269,7 +273,14 @@ impl Courier {
         const GRAIN_BYTES: u64 = 4096;
         let mail_bytes = mail_bytes / GRAIN_BYTES * GRAIN_BYTES;
         let grown = mail_bytes.wrapping_sub(mem::replace(&mut seat.counted_mail_bytes, mail_bytes));
-        for (field, change) in [(&page.mail_bytes, grown), (&page.progress, progress)] {
+        let buffered_bytes = buffered_bytes / GRAIN_BYTES * GRAIN_BYTES;
+        let buffered = buffered_bytes
+            .wrapping_sub(mem::replace(&mut seat.counted_buffered_bytes, buffered_bytes));
+        for (field, change) in [
+            (&page.mail_bytes, grown),
+            (&self.world.buffered_bytes, buffered),
+            (&page.progress, progress),
+        ] {
             if change != 0 {
                 field.fetch_add(change, Relaxed);
             }

@@ -47,6 +47,8 @@ struct World {
     /// Threads lately said to have retired. Forgetting one only costs a trip to the node.
     gone: Mutex<BTreeSet<ThreadId>>,
     recoveries: AtomicU64,
+    /// About how much output and log its threads have waiting.
+    buffered_bytes: AtomicU64,
     queue: run_queue::RunQueue,
     mail_room: mail_room::MailRoom,
     pacer: pacer::Pacer,

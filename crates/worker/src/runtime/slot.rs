@@ -94,6 +94,7 @@ pub struct Seat {
     pub counted_runnable: bool,
     pub counted_mail_bytes: u64,
     counted_mappings: u64,
+    pub counted_buffered_bytes: u64,
     /// What the node was last told of its mail.
     pub reported_mail_bytes: u64,
     /// The most that it has had since the heap was last trimmed for it.

@@ -67,6 +67,7 @@ fn start() -> Result<Infallible> {
         chute_buffer: Default::default(),
         mail_room: Default::default(),
         gone: Default::default(),
+        buffered_bytes: Default::default(),
         recoveries: Default::default(),
         queue: RunQueue::new(greeting.runners, page),
         pacer: Pacer::new(page),

@@ -4,12 +4,13 @@ mod program;
 mod world;
 
 use super::limits::*;
-use super::{MailError, ThreadIo};
+use super::{Effects, MailError, ThreadIo};
+use crate::wire::worker::{Command, Event};
 use program::{Call, Program, receive, send};
 use std::iter::{repeat_n, repeat_with};
 use std::panic::catch_unwind;
 use std::time::Duration;
-use tidewater_model::ThreadId;
+use tidewater_model::{Epoch, ThreadId};
 use world::{Weather, World};
 
 const CALM: Weather = Weather {
@@ -246,6 +247,17 @@ fn a_thread_that_reads_the_clock_for_ever_keeps_a_bounded_log() {
     let world = finished(0, CALM, &[Program::of(repeat_n(Call::Clock, 100_000))]);
     assert!((log_bytes(0)..4 * log_bytes(0) + 16).contains(&world.counts.longest_log_bytes));
     assert_eq!(world.counts.log_bytes, 0, "nothing waited for the log");
+}
+
+#[test]
+fn a_thread_in_a_worker_with_too_much_waiting_sends_its_log_and_waits_for_it() {
+    let mut fx = Effects { buffered_bytes: WORKER_BUFFER_BYTES, ..Effects::default() };
+    let mut io = ThreadIo::new(ThreadId(0), 1, None, Epoch(2), None, &mut fx);
+    while io.try_observe(0, &mut fx).is_ready() {}
+    assert_eq!(io.buffered_bytes(), RATION_BYTES);
+    assert!(matches!(fx.events[..], [Event::Log { from: 0, .. }]));
+    io.command(Command::Logged(RATION_BYTES), &mut fx);
+    assert!(fx.wake && io.try_observe(0, &mut fx).is_ready());
 }
 
 #[test]
