@@ -108,6 +108,10 @@ impl Room {
         FREE_BYTES + self.charged_bytes
     }
 
+    pub fn is_refused(&self) -> bool {
+        self.refusal.is_some() && self.lacking_bytes() > 0
+    }
+
     pub fn margin_bytes(&self) -> u64 {
         self.charged_bytes / 2
     }

@@ -72,6 +72,10 @@ impl Session {
             activity: hosted.worker.as_ref().map(|it| it.meter.activity()).unwrap_or_default(),
             progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
             most_threads: hosted.worker.as_ref().and_then(Running::most_threads),
+            is_refused_mail_room: hosted
+                .worker
+                .as_ref()
+                .is_some_and(|it| it.mail_room.is_refused()),
             ..JobLoad::default()
         };
         let (mut warm, mut exposed) = (BTreeMap::new(), 0);

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Expected to fail.
 """Twelve ranks each send 2 MiB to every other and then receive, which is within every documented limit on sends. Their tenant's quota is 128 MiB.
-The job should end, or fail with an error that names the quota. Instead it shows as running for ever, and gives no reason.
+The job should end, or fail with an error that names the quota. Instead it waits for a larger quota for ever.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *

@@ -21,6 +21,7 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Default)]
 struct Load {
     unsaved_threads: u64,
+    is_refused_mail_room: bool,
     nodes: u64,
     memory_bytes: u64,
 }
@@ -142,6 +143,7 @@ impl State {
             let load = loads.entry(part.job).or_default();
             load.nodes += u64::from(part.threads > 0);
             load.unsaved_threads += part.unsaved_threads;
+            load.is_refused_mail_room |= part.is_refused_mail_room;
             load.memory_bytes = load.memory_bytes.saturating_add(part.memory_bytes);
         }
         loads
@@ -186,6 +188,7 @@ impl State {
                     .or_else(|| self.why_unfit(id, tally.unplaced))
                     .or_else(|| self.awaited_room(id))
                     .or_else(|| why_waiting(job, tally, load.unsaved_threads))
+                    .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))
             }),
             exit_status,
             reason,
@@ -276,6 +279,9 @@ fn counters(counted: Counters) -> NodeCounters {
         threads_restored: counted.threads_restored,
     }
 }
+
+const NO_MAIL_ROOM: &str = "its unreceived mail has filled its tenant's quota of memory, or the \
+    cluster; it goes on when some is received, or after `tidewater tenant set NAME --max-memory SIZE`";
 
 fn why_waiting(
     job: &JobState,
