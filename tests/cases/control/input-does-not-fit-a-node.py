@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Needs root.
 """One node of four has no room on its disk for a job's input. Its rank starts on another node, and the job succeeds. (Needs root, for a tmpfs.)"""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Needs root.
 """Two idle nodes can start no kernel thread for four seconds, as when their machines run out of process ids, and checkpoints reach one of them meanwhile.
 They neither panic nor exit, and afterwards they run a job. It needs root, since `RLIMIT_NPROC` does not bind root.
 """

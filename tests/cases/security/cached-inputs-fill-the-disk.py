@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Needs root.
 """A tenant within all its quotas runs a job with a large input, and the job ends. Its input gives way when another tenant's checkpoint needs the nodes' disks.
 The nodes' folders are small file systems in mount namespaces of their own.
 """

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Needs root.
 """A node is short of process ids for three seconds, as when another tenant has many jobs there, and a move begins in that time.
 The move fails or is tried again, and the thread goes on to its checkpoint. It needs root, to run the nodes as users of their own.
 """

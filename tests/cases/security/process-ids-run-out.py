@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Needs root.
 """Each node may have 200 processes and threads, as `TasksMax` or `ulimit -u` would have it, and a tenant within its quota starts 60 small jobs.
 Another tenant's jobs, for whose workers no process ids are left, wait and say why, and finish once there are some. It needs root, to run the nodes as users of their own.
 """

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Needs root.
 """Three hundred threads of under 1 MB each run on a node of 256 MiB,
 even where the kernel hands out transparent huge pages."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Needs root.
 """A buffer keeps its contents through realloc, however recently its thread has moved,
 even where the kernel hands out transparent huge pages (the default on Debian and RHEL)."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
