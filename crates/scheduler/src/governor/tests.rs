@@ -348,7 +348,7 @@ fn a_quota_that_cannot_be_read_is_noticed_and_divided_by_weight() {
 
 #[test]
 fn nothing_is_lent_under_a_quota() {
-    let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 10), (1, 2)]);
+    let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 10), (1, 2)]);
     node.governor.allow_lending();
     (node.slack, node.hidden_quota_cpus) = (Some((1, 0.7)), 1.4);
     for tenth in 0..100 {

@@ -244,13 +244,18 @@ fn the_next_children_get_the_cpus_of_those_that_have_just_finished() {
     world.submit(0, 24, MB, Habit::Busy);
     let job = world.submit(1, 1, MB, Habit::Spawning { children: 2, cpu_s: 0.4 });
     world.run(20.0);
+    // The directory has yet to hear of the exits of the last rounds.
+    for child in (0..6).map(|nth| ThreadKey { job, thread: ThreadId(u64::MAX - nth) }) {
+        world.planner.locate(child, Some(NodeId(0)));
+        world.planner.finish(child, NodeId(0));
+    }
     for node in &world.nodes {
         for thread in node.workers.get(&job).into_iter().flat_map(|worker| &worker.threads) {
             world.planner.finish(ThreadKey { job, thread: thread.id }, node.member.id);
         }
     }
     world.planner.plan(world.now);
-    for child in [u64::MAX, u64::MAX - 1] {
+    for child in [1 << 63, (1 << 63) + 1] {
         let node = world.planner.place_spawn(world.now, job, NodeId(0)).unwrap();
         world.planner.locate(ThreadKey { job, thread: ThreadId(child) }, Some(node));
         assert_eq!(node, NodeId(0));

@@ -71,7 +71,7 @@ fn the_workers_of_a_pool_each_want_a_cpu_wherever_they_are() {
         ([1, 5, 1], [master_alone, full(5.0, 0.0), full(1.0, 0.0)]),
         ([3, 3, 1], [full(2.0, 30.0), full(3.0, 2.0), full(1.0, 0.0)]),
     ] {
-        let demand = Scene::new(&threads).report(20, &activities);
+        let demand = Scene::new(&threads).report(15, &activities);
         assert!((5.7..6.3).contains(&demand), "placed as {threads:?}, six workers want {demand}");
     }
 }
