@@ -101,7 +101,8 @@ impl IntoResponse for Error {
     }
 }
 
-/// Gives the router's own refusals, such as of malformed JSON, the body that all failures have.
+/// Gives the router's own refusals, such as of malformed JSON, the body that all failures have,
+/// and a bad body the one status that `docs/API.md` lists for it.
 async fn as_problem(response: Response) -> Response {
     let status = response.status();
     let is_json =
@@ -112,6 +113,12 @@ async fn as_problem(response: Response) -> Response {
     let said = axum::body::to_bytes(response.into_body(), 4096).await.unwrap_or_default();
     let said =
         if said.is_empty() { status.to_string() } else { String::from_utf8_lossy(&said).into() };
+    let status = match status {
+        StatusCode::PAYLOAD_TOO_LARGE
+        | StatusCode::UNSUPPORTED_MEDIA_TYPE
+        | StatusCode::UNPROCESSABLE_ENTITY => StatusCode::BAD_REQUEST,
+        other => other,
+    };
     (status, Json(Problem { error: format!("{said}; docs/API.md lists the routes") }))
         .into_response()
 }

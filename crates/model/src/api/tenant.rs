@@ -22,6 +22,7 @@ pub struct TenantInfo {
 /// Adds or changes a tenant. What is left out stays as it is, or for a new tenant is the
 /// default: weight 1 and no limits.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct TenantChange {
     pub weight: Option<f64>,
     pub max_threads: Option<u64>,
