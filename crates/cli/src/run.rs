@@ -10,6 +10,7 @@ use signal_hook::{
     iterator::Signals,
 };
 use std::{
+    collections::BTreeMap,
     env,
     fs::Permissions,
     io,
@@ -117,7 +118,8 @@ impl Args {
         let launch = Launch {
             program: self.program,
             args: self.args,
-            env: self.env,
+            // Of two values for one name, the later counts.
+            env: Vec::from_iter(BTreeMap::from_iter(self.env)),
             inputs: self.inputs,
             ranks: self.threads,
             tenant: self.tenant,
