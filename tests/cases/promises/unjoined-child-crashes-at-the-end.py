@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""A child prints its results and tells its parent, which exits without joining it. The child's node dies before the lines are stored.
+The job should succeed with every line, as it does with no crash. Instead it exits 0 without them, and only warns: `ask_for_last_saves` in
+crates/protocol/src/directory/stopping.rs passes over a child that has no files, so this one is stopped and not replayed."""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+LINES = 2000
+program = build(Path(__file__).with_name("lost-at-the-end.c"))
+with Cluster(nodes=3, heads=3) as cluster:
+    job = cluster.detach("--checkpoint-every", "never", program, "--", "child")
+    threads = lambda: cluster.listing("threads", job)
+    until(lambda: [it["state"] for it in threads()] == ["running"] * 2, 60) or cannot_tell("the child did not start")
+    home = threads()[1]["node"]
+    away, last = (node for node in cluster.nodes if node != home)
+    cluster.call("move", job, "--to", away)
+    time.sleep(1)
+    # No output can be stored while the other controllers are down.
+    others = [name for name in ("head0", "head1", "head2") if "job admitted" not in cluster.log(name)]
+    cluster.kill(*others)
+    cluster.call("move", job, "--to", last)
+    until(lambda: "it is ending" in (cluster.listing("jobs")[0]["waiting"] or ""), 60) or cannot_tell("the parent did not exit")
+    cluster.kill(last)
+    cluster.start(*others, last)
+    status, _, err = cluster.call("wait", job)
+    lines = len(cluster.call("logs", job)[1].splitlines())
+    verdict((status, lines) == (0, LINES), f"status {status}, with {lines} of {LINES} lines. {err.strip().splitlines()[-1:]}")
