@@ -1,7 +1,7 @@
 # The independent audit
 
-Six audits are recorded here; [the sixth](#a-sixth-independent-audit) is the latest. It found no wrong answer, no lost data and no hang.
-It saw P4 narrowly missed through faults, which is open.
+Seven audits are recorded here; [the seventh](#a-seventh-independent-audit) is the latest. Its recorded loads had no violation, but faults that were aimed at a job's end
+lost output and files, which is open. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
 README, `docs/`, the SDK's documentation, `tidewater.h` and `--help`. The tools are in
@@ -452,3 +452,44 @@ Judged by reading. No test of P1 to P3 got weaker, and no limit was raised.
 | The audit's cases about shares run with the rest again, and since fcbe031 only once the machine is idle | Stricter than 5a8c8f8, which left them out. The wait gives them the idle cores that they always asked for, and their limits are the same. But it is kinder than running beside other cases: [with no cores to spare](steady-planning.md), the workers of a tenant that keeps moving get up to 13% too little, and no test now sees that. |
 | The audit's ports | The same. |
 | Other changes | A new name, field or version, or a test that is new. |
+
+## A seventh independent audit
+
+A seventh auditor, who wrote none of Tidewater, checked [the list of promises](../docs/PROMISES.md) after the fixes in [`bugs`](bugs). The build was 077d074.
+The checks of single rows ran on 7e44373 with the two fixes below. Everything ran on 16 crowded cores of one machine, so shares were not judged.
+
+### The record
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| `audit.py` with three heads, and eleven storms, among them the seven that `run` leaves out | 207 | 173 | no violation in 304,815 messages |
+| six runs of the loads below, with one head, three heads or stewards | 147 | 1,756 | no violation |
+| campaigns 9101 (`--changing`) and 9102 (`--coupled --cell-nodes 1`) | 249 | 66 | only shares were missed, by 49 and 45% on the crowded cores |
+| `endings.py`; 17 disasters and edges; 99 cases of fixed bugs; the hostile workers and clients | | | all passed |
+| 24 cases that are expected to fail | | | all but `security/recall-never-ends.py` showed their bug |
+
+The loads had known output and files: long logs, threads of 330 MiB on nodes of 512, unjoined children with files, failing and cancelled jobs, large writes, pthreads, senders that end early,
+large exchanges, and tenants at their quota of threads or memory. They met kills, pauses, one-way cuts, old, empty, corrupt and full disks, and drains that were followed at once by a kill.
+These loads are not in the repository.
+
+### Findings
+
+26. **A job can succeed without an unjoined child's output. Open** (`promises/unjoined-child-crashes-at-the-end.py`). The child prints and tells its parent, the parent exits, and the child's node dies before
+    the lines are stored. Only children with files are replayed and saved before a job stops. `wait` warns, and exits 0. One fix to try is to treat a child that has printed like one that has files.
+27. **A job that fails or is cancelled just after a crash lacks files, and `fetch` does not say so. Open** (`promises/cancel-after-a-crash-loses-files.py`). The lost thread is stopped at its last checkpoint,
+    though its output shows that it had got further. The cause is that of 26: a stopped thread does not replay.
+28. **A replay takes a tenant past its quota of memory. Open** (`promises/replay-overdraws-quota.py`): 120 MiB of 80. The architecture says so, and the alternative there is a hang.
+29. **An empty folder among the inputs does not exist for the job. Open** (`promises/empty-input-folder.py`).
+30. [A misspelt limit was confirmed and ignored](bugs/bad-bodies.md), and [a variable that was given twice had its earlier value](bugs/variable-given-twice.md). Both are fixed.
+31. **`tidewater_recoveries_total` rises when a drained node is stopped.** Threads that have exited stay behind with their mail, and their restores are counted. No living thread was left, in 11 drains.
+
+### Changed tests since d2317eb: are they as strict?
+
+Judged by reading. Most cases got stricter, since they no longer accept an error. The first versions of 14 cases that were deleted or rewritten were run again, and all passed.
+
+| change | verdict |
+|---|---|
+| Longer waits in `security/printing-is-killed.py` (100 to 400 s), `scale/packing-kills-the-job.py` (120 to 200), `promises/one-head-becomes-three.py` (75 to 120), `control/rotten-etcd-spreads.py` (45 to 120), `mail/long-logs-restore.py` (150 to 300, to get ready), and several of 15 to 40 s that became 60 | Looser in time. Most of these now also demand the right answer. |
+| `promises/lost-reply-becomes-an-error.py` no longer tries `tenant revoke` and `undrain` | Narrower. Its first version passes. |
+| `state/full-thread-is-never-restored.py` fills its record with log, and not with mail | Another load. Its first version passes. |
+| The scheduler's tests | The same bounds, and stricter ones beside them that are expected to fail. |
