@@ -4,8 +4,10 @@
 
 **Cause.** The worker's turn ended only at a reading of the clock, and so always with the mutex held.
 
-**Fix.** A turn also ends when it wakes another fibre. That follows from the program's calls alone, so replays are unchanged by timing.
+**Fix.** A turn also ends when it wakes a fibre that is starved of the lock. That follows from the program's calls alone, so replays are unchanged by timing.
 
 **Test.** `tests/cases/programs/starved-of-a-mutex.py`.
 
 **Cost.** Programs with pthreads switch more often. The record's version was raised.
+
+**A bug in the first fix.** At first every wake ended the turn. A pthread that posted a semaphore under a spin lock then gave way to one that spun on that lock for ever, although such programs had run before. Now a wake ends the turn only if the woken fibre is starved: its waker once ended a turn with that lock taken back. `tests/cases/programs/wake-under-a-spin-lock.py` shows it. Each fibre has three more fields in the record.

@@ -1,14 +1,15 @@
 //! A program's own OS threads, run as fibres that take turns inside its one thread.
 //!
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
-//! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, a
-//! wake of another fibre, a sleep, a yield, an exit, or one of many readings of the clock. Any other
-//! call that blocks, blocks all.
+//! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
+//! release of one that another fibre is starved of, a sleep, a yield, an exit, or one of many readings
+//! of the clock. Any other call that blocks, blocks all.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
 use super::{Args, fail};
 use crate::cpu::{Reg, Registers};
+use crate::space::{BadAddress, Space};
 use crate::thread::{Next, Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, mem};
@@ -51,6 +52,12 @@ struct Fibre {
     /// The head of its list of the robust mutexes that it holds, or 0.
     robust_list: u64,
     wait: Option<Wait>,
+    /// What the futex held when it last began to wait on one.
+    waited_at: u32,
+    /// The futex on which the running fibre has woken it, and what that held then.
+    woken_on: Option<(u64, u32)>,
+    /// The lock that was last taken back by the fibre that had woken it.
+    starved_of: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -71,18 +78,24 @@ impl Fibres {
     }
 
     pub fn wake_for_file_lock(&mut self) {
-        self.wake(FILE_LOCKS, usize::MAX);
-    }
-
-    /// Ends the turn if it wakes any. Otherwise the waker could take the lock again every time.
-    fn wake(&mut self, word: u64, most: usize) -> u64 {
-        let waits = |fibre: &Fibre| fibre.wait.is_some_and(|wait| wait.word == Some(word));
-        let waiters = self.others.iter_mut().filter(|(fibre, _)| waits(fibre)).take(most);
-        let woken = waiters.map(|(fibre, _)| fibre.wait = None).count();
-        if woken > 0 {
+        if self.wake(FILE_LOCKS, None, usize::MAX) > 0 {
             self.leaving = Some(Leaving::ForNow);
         }
-        woken as u64
+    }
+
+    /// The waker keeps its turn, since it may hold a spin lock that the woken fibre takes next. But it
+    /// gives way to one that is starved, or it could take the lock back every time.
+    fn wake(&mut self, word: u64, value: Option<u32>, most: usize) -> u64 {
+        let waits = |fibre: &Fibre| fibre.wait.is_some_and(|wait| wait.word == Some(word));
+        let mut woken = 0;
+        for (fibre, _) in self.others.iter_mut().filter(|(fibre, _)| waits(fibre)).take(most) {
+            (fibre.wait, fibre.woken_on) = (None, value.map(|value| (word, value)));
+            if fibre.starved_of == Some(word) {
+                self.leaving = Some(Leaving::ForNow);
+            }
+            woken += 1;
+        }
+        woken
     }
 
     fn wait(&mut self, wait: Wait) {
@@ -151,6 +164,7 @@ impl Thread {
 
     /// Gives the turn to the next fibre that can use it. If none can, waits for the first timeout.
     pub(in crate::thread) fn switch_fibres(&mut self, fx: &mut Effects) -> Outcome<()> {
+        self.note_starved_fibres()?;
         let fibres = &self.state.process.fibres;
         let first_timeout = fibres.all().filter_map(|fibre| fibre.wait?.until_ns).min();
         let any_is_ready = fibres.all().any(|fibre| fibre.wait.is_none());
@@ -172,6 +186,20 @@ impl Thread {
             fibres.others.extend(Some(left).filter(|_| fibres.leaving == Some(Leaving::ForNow)));
         }
         (fibres.leaving, self.state.next) = (None, Next::Resume);
+        Ok(())
+    }
+
+    /// A lock that is taken back goes towards the value at which its waiter slept. The count of a
+    /// semaphore or a condition that is only signalled goes further away.
+    fn note_starved_fibres(&mut self) -> Outcome<()> {
+        for (fibre, _) in &mut self.state.process.fibres.others {
+            let Some((word, then)) = fibre.woken_on else { continue };
+            let distance = |value: u32| value.abs_diff(fibre.waited_at);
+            if futex_value(&self.space, word)?.is_some_and(|now| distance(now) < distance(then)) {
+                fibre.starved_of = Some(word);
+            }
+            fibre.woken_on = None;
+        }
         Ok(())
     }
 
@@ -210,12 +238,12 @@ impl Thread {
     fn end_fibre(&mut self) -> Outcome {
         let list = self.state.process.fibres.running.robust_list;
         for word in self.abandon_mutexes(list, self.fibre_id() as u32)? {
-            self.state.process.fibres.wake(word, 1);
+            self.state.process.fibres.wake(word, None, 1);
         }
         let fibres = &mut self.state.process.fibres;
         // As on Linux, a bad address is ignored.
         if self.space.put(fibres.running.id_address, &[0; 4]).is_ok() {
-            fibres.wake(fibres.running.id_address, usize::MAX);
+            fibres.wake(fibres.running.id_address, None, usize::MAX);
         }
         fibres.leaving = Some(Leaving::ForGood);
         Ok(0)
@@ -236,14 +264,20 @@ impl Thread {
                     return fail(libc::EAGAIN);
                 }
                 let time_ns = self.timeout(timeout)?;
+                self.state.process.fibres.running.waited_at = value;
                 self.wait_as_fibre(Some(word), time_ns, operation == libc::FUTEX_WAIT_BITSET, fx)
             }
-            libc::FUTEX_WAKE => Ok(self.state.process.fibres.wake(word, value as usize)),
+            libc::FUTEX_WAKE => self.wake_futex(word, value as usize),
             libc::FUTEX_WAKE_BITSET | libc::FUTEX_REQUEUE | libc::FUTEX_CMP_REQUEUE => {
-                Ok(self.state.process.fibres.wake(word, usize::MAX))
+                self.wake_futex(word, usize::MAX)
             }
             _ => self.unsupported("a priority-inheriting or combined futex call", libc::ENOSYS),
         }
+    }
+
+    fn wake_futex(&mut self, word: u64, most: usize) -> Outcome {
+        let value = futex_value(&self.space, word)?;
+        Ok(self.state.process.fibres.wake(word, value, most))
     }
 
     /// The fibre makes its call again once some lock has been given up.
@@ -267,5 +301,13 @@ impl Thread {
         };
         self.state.process.fibres.wait(Wait { word, until_ns });
         Ok(0)
+    }
+}
+
+/// `None` if it has been unmapped, as a lock may be once it is released.
+fn futex_value(space: &Space, word: u64) -> Outcome<Option<u32>> {
+    match space.bytes(word, 4) {
+        Err(BadAddress::Forbidden) => Ok(None),
+        bytes => Ok(Some(u32::from_le_bytes(bytes?.as_chunks().0[0]))),
     }
 }
