@@ -9,3 +9,5 @@
 **Test.** `tests/cases/promises/drain-waits-for-finished-rank.py`.
 
 **Cost.** None. No format changed.
+
+**A sibling.** A finished rank that had been moved or restored, and was then saved in a cut, still could not move. It offered to give up its first extent, which the directory never takes back, so its node asked again for ever and counted it as busy. The node no longer offers that extent. `tests/cases/promises/finished-rank-moves-after-a-cut.py` shows it.

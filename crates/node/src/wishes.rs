@@ -230,7 +230,8 @@ impl Session {
             None => false,
         };
         state.asked = None;
-        state.surplus.retain(|extent| entry.extents.contains(extent));
+        // A thread that has exited gives up even its home, which the directory never takes back.
+        state.surplus.retain(|extent| entry.extents.iter().skip(1).any(|listed| listed == extent));
         let op = if !state.surplus.is_empty() && !has_grown && may_shrink {
             Op::Shrink { version, extents: state.surplus.clone() }
         } else if let Some((Need::Extent { len }, _)) = wishes.need {
