@@ -9,3 +9,5 @@
 **Test.** `hung-disk-wedges-checkpoints.py` and `hung-disk-holds-new-threads.py` in `tests/cases/state`, and the test in `node::disk_watch`.
 
 **Cost.** Checkpoints wait for the timeout. The kernel threads of the hung writes stay until the disk answers. Reads, and the last sync of a program or input, are not timed. A node's report has a new field.
+
+**A sibling.** Sealing a chain is a write too, and was neither timed nor refused. A thread that was restored on a node with a hung disk waited for that node's own seal for ever, if its other holder had missed the first request. Seals are now treated like appends. `tests/cases/state/hung-disk-wedges-a-restore.py` shows it.

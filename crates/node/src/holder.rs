@@ -52,7 +52,11 @@ pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>) -> Reply 
     // Only the disk and the boot matter to the asker, whose connection is to this node by name.
     let holder =
         Holder { node: NodeId::default(), disk: node.chains.disk_id(), boot: node.spec.boot };
-    Reply::Sealed(holder, node.chains.revert(keys))
+    let answers = match check(node, holder) {
+        Ok(()) => node.disk.time(|| node.chains.revert(keys)),
+        Err(refusal) => vec![Err(refusal); keys.len()],
+    };
+    Reply::Sealed(holder, answers)
 }
 
 pub fn stamps(

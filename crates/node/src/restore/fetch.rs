@@ -60,7 +60,13 @@ async fn consult(
             Some(address) => {
                 node.endpoint.call(&address, &Request::Seal(keys), SEAL_TIMEOUT).await.ok()
             }
-            None => spawn_blocking(move || holder::seal(&node, keys)).await.ok(),
+            None => {
+                let sealer = node.clone();
+                tokio::select! {
+                    reply = spawn_blocking(move || holder::seal(&sealer, keys)) => reply.ok(),
+                    () = node.disk.hung() => None,
+                }
+            }
         };
         (id, reply)
     };
