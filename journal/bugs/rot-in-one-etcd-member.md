@@ -17,6 +17,10 @@ A flip in a value, on the member that led etcd, was handed to each member that r
 
 **Tests.** `tests/cases/control/rotten-fence-splits-etcd.py`, `tests/cases/control/rotten-etcd-spreads.py`, and `rot_in_one_etcd_members_beat_does_not_make_two_leaders` in the catalog's tests.
 
+**A bug that this fix caused.** A member that rebuilds the cluster serves on a private port until all the others vote. If the third died or could not join meanwhile, controllers reached only
+one member, and nobody led although two heads were sound. After five seconds the rebuilder's supervisor now forwards its usual port. The test is
+`a_member_that_dies_during_the_rebuild_does_not_keep_the_others_from_serving`.
+
 **Cost.** Each beat is sent to all three members, so an idle etcd takes 30 writes a second where it took 10. A takeover waits for one more local read. A controller that can reach only one member can no longer lead.
 While one member is damaged in this way and another is down, nobody leads. A restarted member votes later, by the time that it takes to read the catalog. etcd has new keys, `tidewater/damaged/N`.
 

@@ -4,6 +4,9 @@
 //! learners. A write that it took alone would be on one disk, so it serves on a port that no
 //! controller knows, and it may not resume until a majority has stored a write with it. A crash at
 //! any step leaves it with the best log, and it begins again.
+//!
+//! It cannot restart on its own port until all the others vote. If that takes long, its supervisor
+//! forwards that port, since a controller needs to hear from a majority of the members.
 
 use super::admission::{Holding, Report};
 use super::process::{self, Cluster};
@@ -12,7 +15,10 @@ use super::{quota, wal};
 use crate::Error;
 use crate::etcd::{self, Client, api::Range};
 use anyhow::{Context, Result, bail, ensure};
-use std::{io, net::TcpListener, time::Duration};
+use std::{convert::Infallible, io, net::TcpListener, time::Duration};
+use tokio::io::copy_bidirectional;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 /// Fixed, for firewalls. If it is taken, any free port is used.
@@ -22,6 +28,8 @@ const TRIES: usize = 3;
 const WRITE_DEADLINE: Duration = Duration::from_secs(10);
 /// A database that cannot be read in this time is not known to be damaged, and is used.
 const VERIFY_DEADLINE: Duration = Duration::from_secs(60);
+/// The last member usually votes sooner, and this one should not look healthy just before it stops.
+const FORWARD_AFTER: Duration = Duration::from_secs(5);
 
 enum Attempt {
     Rebuilt,
@@ -74,6 +82,7 @@ impl Supervisor {
             tokio::select! {
                 () = self.until_all_vote(&etcd) => Ok(Attempt::Rebuilt),
                 failure = self.watch_for_a_dead_end(&etcd) => failure.map(|()| Attempt::Rebuilt),
+                never = self.forward_clients_to(client_port) => match never {},
             }
         };
         let outcome = tokio::select! {
@@ -121,7 +130,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Until then this member cannot be spared, and controllers are served by the others.
+    /// Until then this member cannot be spared.
     async fn until_all_vote(&self, etcd: &Client) {
         let votes = |report: Report| report.running && matches!(report.holding, Holding::Log(_));
         loop {
@@ -131,6 +140,21 @@ impl Supervisor {
                 return;
             }
             sleep(POLL).await;
+        }
+    }
+
+    /// Passes connections to this member's client port on to `port`. They end when it is dropped.
+    async fn forward_clients_to(&self, port: u16) -> Infallible {
+        let me = &self.args.members[self.args.index];
+        let [from, to] = [me.client_port, port].map(|port| format!("{}:{port}", me.listen_ip()));
+        let mut connections = JoinSet::new();
+        loop {
+            sleep(FORWARD_AFTER).await;
+            let Ok(listener) = tokio::net::TcpListener::bind(&from).await else { continue };
+            while let Ok((client, _)) = listener.accept().await {
+                while connections.try_join_next().is_some() {}
+                connections.spawn(forward(client, to.clone()));
+            }
         }
     }
 
@@ -164,6 +188,13 @@ impl Supervisor {
         let port = free.find(is_private).context("there is no free port for etcd")?;
         Ok((port, self.client(&[me.url(port)])?))
     }
+}
+
+async fn forward(mut client: TcpStream, to: String) -> io::Result<()> {
+    let mut server = TcpStream::connect(to).await?;
+    client.set_nodelay(true)?;
+    server.set_nodelay(true)?;
+    copy_bidirectional(&mut client, &mut server).await.map(drop)
 }
 
 async fn count_voters(etcd: &Client) -> usize {

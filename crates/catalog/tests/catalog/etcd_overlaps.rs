@@ -153,6 +153,24 @@ async fn the_best_log_may_be_the_learners() {
     assert!((0..3).all(|member| !cluster.was_found_damaged(member)));
 }
 
+/// A leader needs the word of two members, so the one that rebuilt the cluster must be heard.
+#[tokio::test]
+async fn a_member_that_dies_during_the_rebuild_does_not_keep_the_others_from_serving() {
+    let mut cluster = all_dead_with_equal_logs(2).await;
+    cluster.swap_disk(1, None);
+    cluster.revive(0);
+    cluster.revive(1);
+    cluster.revive_as_onlooker(2);
+    crate::until(|| !cluster.admissions(2).is_empty()).await;
+    cluster.kill(2).await;
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+
+    cluster.revive(2);
+    crate::until(|| cluster.admissions(0).contains(&"Replace".into())).await;
+    cluster.await_vote(0).await;
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+}
+
 /// Each round strikes the rebuilding member at a later step.
 #[tokio::test]
 async fn a_crash_during_the_rebuild_loses_nothing() {
