@@ -8,26 +8,20 @@
 
 use crate::session::Session;
 use crate::workers::Running;
-use std::sync::LazyLock;
 use tidewater_model::ThreadKey;
 use tidewater_protocol::custody::Phase;
+use tidewater_worker::max_map_count;
 
-const DEFAULT_LIMIT: u64 = 65_530;
 /// One part in this many is left for the worker's own, and for what its threads go on to map.
 const RESERVE_DIVISOR: u64 = 16;
-
-static USABLE: LazyLock<u64> = LazyLock::new(|| {
-    let limit = std::fs::read_to_string("/proc/sys/vm/max_map_count");
-    let limit = limit.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(DEFAULT_LIMIT);
-    limit - limit / RESERVE_DIVISOR
-});
 
 impl Running {
     /// How many threads it could hold, if they were all like those that it has.
     pub fn most_threads(&self) -> Option<f64> {
         let load = self.process.load();
+        let usable = max_map_count() - max_map_count() / RESERVE_DIVISOR;
         (load.mappings > 0 && load.mapped_threads > 0)
-            .then(|| *USABLE as f64 * load.mapped_threads as f64 / load.mappings as f64)
+            .then(|| usable as f64 * load.mapped_threads as f64 / load.mappings as f64)
     }
 
     pub fn is_full(&self) -> bool {
@@ -36,6 +30,17 @@ impl Running {
 }
 
 impl Session {
+    /// A thread that fails even in a worker of its own will land nowhere, so only that counts against it.
+    pub fn on_out_of_mappings(&mut self, key: ThreadKey) {
+        tracing::warn!("thread {key} cannot land: its worker is at vm.max_map_count");
+        if self.worker(key.job).is_some_and(|worker| worker.threads > 1) {
+            let what = "cannot map another of its threads; add a node, or raise vm.max_map_count";
+            self.give_back(key.job, vec![key], what);
+        } else {
+            self.lose(key);
+        }
+    }
+
     /// A thread that was to start here goes back to the controller, and one that was to move here
     /// stays where it is.
     pub fn turn_away(&mut self, key: ThreadKey) {

@@ -6,7 +6,7 @@
 use crate::session::Session;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tidewater_model::{Digest, JobId};
+use tidewater_model::{Digest, JobId, ThreadKey};
 
 const UNFIT_FOR: Duration = Duration::from_secs(5);
 /// Time for the report to reach the planner, which would otherwise choose this node again.
@@ -50,11 +50,17 @@ impl Session {
     /// No thread of the job may have run in its present worker. `what` follows the node's name in a sentence.
     pub fn give_job_back(&mut self, job: JobId, what: String) {
         tracing::warn!(%job, "this node {what}; it gives back the threads of job {job}");
+        self.end_worker(job);
+        let keys = self.keys_of(job);
+        self.give_back(job, keys, &what);
+    }
+
+    /// Gives back these threads of the job, whose present copies have never run.
+    pub fn give_back(&mut self, job: JobId, keys: Vec<ThreadKey>, what: &str) {
         let why = format!("{} {what}", self.node.spec.name);
         self.unfit.0.insert(job, (why, Instant::now() + UNFIT_FOR));
         self.urge_heartbeat.notify_one();
-        self.end_worker(job);
-        for key in self.keys_of(job) {
+        for key in keys {
             let petition = self.thread(key).custody.give_back();
             self.evict(key);
             if let Some(petition) = petition {

@@ -61,3 +61,13 @@ pub fn futex_wake(word: &AtomicU32) {
     // SAFETY: the kernel uses the address only as a key.
     unsafe { libc::syscall(libc::SYS_futex, word.as_ptr(), libc::FUTEX_WAKE, i32::MAX) };
 }
+
+/// How many mappings a process may have. A worker must ask once before it enters its sandbox.
+pub fn max_map_count() -> u64 {
+    const DEFAULT: u64 = 65_530;
+    static LIMIT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+        let limit = std::fs::read_to_string("/proc/sys/vm/max_map_count");
+        limit.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(DEFAULT)
+    });
+    *LIMIT
+}

@@ -117,6 +117,14 @@ impl Seat {
         alive && !self.blocked && self.frozen.is_none()
     }
 
+    /// How many mappings the other threads leave. The counts are rough, so a thread that is alone may try.
+    fn spare_mappings(&self, page: &SharedPage) -> u64 {
+        match page.mappings.load(Relaxed).saturating_sub(self.counted_mappings) {
+            0 => u64::MAX,
+            others => crate::max_map_count().saturating_sub(others),
+        }
+    }
+
     pub fn publish_mappings(&mut self, page: &SharedPage) {
         let now = match &mut self.occupant {
             Occupant::Thread(thread) => thread.mappings().max(1),
@@ -197,8 +205,9 @@ impl Seat {
                 self.arriving.push(&record);
                 let (luggage, record) =
                     (mem::take(&mut self.luggage), mem::take(&mut self.arriving));
+                let (spare, backing) = (self.spare_mappings(world.page), self.vacate(world));
                 let landed =
-                    Thread::land(program, self.vacate(world), extents, record, &present, &missing);
+                    Thread::land(program, backing, extents, record, &present, &missing, spare);
                 let landed = landed.and_then(|mut thread| {
                     thread.io.unpack(&luggage).map_err(io::Error::other)?;
                     thread.io.land(epoch, replay, fx);

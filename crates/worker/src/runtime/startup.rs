@@ -137,6 +137,7 @@ fn tune_process() -> Result<()> {
     }
     // These look at CPUID on first use, which a runner may be unable to do.
     std::hint::black_box((is_x86_feature_detected!("avx2"), blake3::hash(&[])));
+    crate::max_map_count();
     Ok(())
 }
 

@@ -85,10 +85,15 @@ impl Space {
     pub fn land(
         files: &'static JobFiles,
         mut backing: Backing,
-        layout: Layout,
+        mut layout: Layout,
         present: &PageSet,
         missing: &PageSet,
+        spare_mappings: u64,
     ) -> io::Result<Self> {
+        // To try and fail would leave the other threads unable to map anything meanwhile.
+        if layout.mappings(files) > spare_mappings {
+            return Err(io::Error::from_raw_os_error(libc::ENOMEM));
+        }
         backing.keep_only(&layout.extents);
         layout.extents.iter().try_for_each(|&extent| backing.add(extent))?;
         let all: PageSet = layout.extents.iter().map(|extent| extent.range()).collect();
@@ -135,11 +140,9 @@ impl Space {
         self.layout.used_bytes
     }
 
-    /// About how many of the process's mappings it takes. A protected region splits one in three.
+    /// About how many of the process's mappings it takes.
     pub fn mappings(&mut self) -> u64 {
-        let Layout { extents, regions, .. } = &mut self.layout;
-        let home = if extents.is_empty() { 0 } else { 1 + self.files.code_windows.len() };
-        (home + extents.len()) as u64 + 2 * regions.count_protected()
+        self.layout.mappings(self.files)
     }
 
     pub fn image_base(&self) -> u64 {
@@ -259,6 +262,12 @@ impl Space {
 }
 
 impl Layout {
+    /// A protected region splits one mapping in three.
+    fn mappings(&mut self, files: &JobFiles) -> u64 {
+        let home = if self.extents.is_empty() { 0 } else { 1 + files.code_windows.len() };
+        (home + self.extents.len()) as u64 + 2 * self.regions.count_protected()
+    }
+
     pub fn extents(&self) -> &[Extent] {
         &self.extents
     }

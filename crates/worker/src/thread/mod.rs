@@ -157,6 +157,7 @@ impl Thread {
         record: Reader,
         present: &PageSet,
         missing: &PageSet,
+        spare_mappings: u64,
     ) -> io::Result<Self> {
         let (payloads, (state, layout, mut io)): (_, (State, Layout, ThreadIo)) =
             record.finish()?;
@@ -164,7 +165,7 @@ impl Thread {
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
         }
-        let space = Space::land(&program.files, backing, layout, present, missing)?;
+        let space = Space::land(&program.files, backing, layout, present, missing, spare_mappings)?;
         Ok(Self::assemble(program, io, space, state, extents))
     }
 
