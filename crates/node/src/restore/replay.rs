@@ -22,6 +22,8 @@ const QUOTA_PATIENCE: Duration = Duration::from_secs(10);
 const OVERDRAFT_FACTOR: u64 = 2;
 /// How long replays wait for the node's memory before one of them gives way.
 const ROOM_PATIENCE: Duration = Duration::from_secs(20);
+/// How long a replay holds back after it has given way for the first time.
+const FIRST_BACKOFF: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -44,6 +46,28 @@ pub struct State {
     growth_bytes: i64,
     /// Those whose charge has yet to fall.
     shrinking: BTreeSet<ThreadKey>,
+    /// Those that have given way. This outlasts the copy that did.
+    backoffs: BTreeMap<ThreadKey, Backoff>,
+}
+
+/// Keeps a replay that has given way from taking the same memory again before the others have had it.
+#[derive(Clone, Copy)]
+struct Backoff {
+    /// It waits for `delay` at each grant that takes it past this charge.
+    charge_bytes: u64,
+    delay: Duration,
+}
+
+impl Backoff {
+    /// Each time that a replay gives way, it holds back sooner and for longer.
+    fn after(last: Option<Self>, held_bytes: u64) -> Self {
+        let delay = last.map_or(FIRST_BACKOFF, |last| last.delay.saturating_mul(2));
+        Self { charge_bytes: held_bytes / 2, delay }
+    }
+
+    fn delays(self, from_bytes: u64, to_bytes: u64, waited: Duration) -> bool {
+        (from_bytes..to_bytes).contains(&self.charge_bytes) && waited < self.delay
+    }
 }
 
 impl State {
@@ -125,6 +149,7 @@ impl Session {
         if self.thread(key).copy.started {
             let held_bytes = self.thread(key).copy.quota_bytes();
             self.set_replay(key, None);
+            self.restores.replays.backoffs.remove(&key);
             self.refund_from(key, held_bytes);
         }
     }
@@ -134,6 +159,11 @@ impl Session {
         let copy = &self.threads[&key].copy;
         let Some(mut replay) = copy.replay else { return };
         let charge_bytes = self.believed_charge(key.job, charge_bytes).max(copy.charge_bytes);
+        let state = &self.restores.replays;
+        let backoff = state.backoffs.get(&key).filter(|_| state.growth.len() > 1);
+        if backoff.is_some_and(|it| it.delays(copy.charge_bytes, charge_bytes, waited)) {
+            return self.stir_at(key, Instant::now() + RETRY);
+        }
         let more_bytes = charge_bytes - copy.charge_bytes;
         let price = Amount::bytes(charge_bytes.saturating_sub(copy.quota_bytes()));
         let mut purse = *self.purse(key);
@@ -159,15 +189,14 @@ impl Session {
     }
 
     /// Replays that once grew one after another may now each have a part of the node, and wait for the
-    /// rest. The last of them is then restored afresh, so that the first can finish. A coupled rank's
-    /// loss would only begin all their replays again.
+    /// rest. The last of them is then restored afresh, and backs off so that the first can finish. If it
+    /// is a coupled rank, its whole job rolls back, and the first then has a head start.
     pub fn give_way_if_deadlocked(&mut self, key: ThreadKey, now: Instant) {
         let is_stuck = |key: &ThreadKey| {
             let thread = &self.threads[key];
             matches!(thread.copy.wishes.need, Some((Need::Regain { .. }, since)) if now > since + ROOM_PATIENCE)
                 && self.quota.wanted_by(*key) > 0
                 && thread.custody.is_settled()
-                && thread.entry().committed().is_none()
         };
         if !is_stuck(&key) {
             return;
@@ -178,6 +207,10 @@ impl Session {
         let would_help = self.quota.wanted_by(first) <= self.soon_free_bytes() + held_bytes;
         if would_help && others.last() == Some(&key) {
             tracing::warn!("the replay of thread {key} gives way to that of {first}");
+            let (jobs, backoffs) = (&self.jobs, &mut self.restores.replays.backoffs);
+            backoffs.retain(|key, _| jobs.contains_key(&key.job));
+            let held_bytes = self.threads[&key].copy.charge_bytes;
+            backoffs.insert(key, Backoff::after(backoffs.get(&key).copied(), held_bytes));
             self.lose(key);
         }
     }
