@@ -271,6 +271,10 @@ impl Session {
             }
             return;
         }
+        // The purse was filled before any restores came, and knows nothing of their overdraft.
+        if need != Need::Child && !self.is_within_overdraft(key.job, price.bytes) {
+            return self.stir_at(key, now + RETRY);
+        }
         let answer = if need == Need::Child {
             Command::Child(Ok(self.name_child(key)))
         } else if self.has_room(key, price.bytes) {

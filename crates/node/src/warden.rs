@@ -61,6 +61,13 @@ impl Default for State {
     }
 }
 
+/// Whether a worker holds more than any honest one does. Restores can take its threads' heaps to twice the
+/// quota, so the two together are bounded as well, and a forged checkpoint gains it nothing.
+fn is_past_quota(heap_bytes: u64, excess_bytes: u64, quota_bytes: u64) -> bool {
+    let most_bytes = quota_bytes.saturating_mul(2).saturating_add(quota_bytes / 4);
+    excess_bytes > quota_bytes || heap_bytes.saturating_add(excess_bytes) > most_bytes
+}
+
 impl Session {
     /// Needs no timer of its own, since the governor steps often while there is a worker.
     pub fn watch_workers(&mut self, now: Instant) {
@@ -123,10 +130,13 @@ impl Session {
     }
 
     fn over_quota(&self, job: JobId) -> Option<String> {
-        let Hosted { worker, most_bytes, .. } = &self.jobs[&job];
-        let (excess_bytes, quota) = (worker.as_ref()?.scales.excess_bytes, Size(*most_bytes));
-        (excess_bytes > *most_bytes).then(|| {
-            format!("took {} of memory unasked, past a quota of {quota}", Size(excess_bytes))
+        let Hosted { job, worker, threads, charged_bytes, most_bytes, .. } = &self.jobs[&job];
+        let excess_bytes = worker.as_ref()?.scales.excess_bytes;
+        // A thread is born whatever the quota says, and the controller bounds births.
+        let heap_bytes = charged_bytes.saturating_sub(threads.len() as u64 * job.birth_bytes);
+        is_past_quota(heap_bytes, excess_bytes, *most_bytes).then(|| {
+            let [excess, charged, quota] = [excess_bytes, *charged_bytes, *most_bytes].map(Size);
+            format!("took {excess} of memory unasked beside {charged}, past a quota of {quota}")
         })
     }
 
@@ -166,5 +176,18 @@ impl Session {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heaps_and_excess_together_stop_a_little_over_twice_the_quota() {
+        for (heap, excess) in [(0, 100), (125, 100), (200, 25)] {
+            assert!(!is_past_quota(heap, excess, 100) && is_past_quota(heap, excess + 1, 100));
+        }
+        assert!(is_past_quota(226, 0, 100) && !is_past_quota(1 << 46, 1 << 46, u64::MAX));
     }
 }
