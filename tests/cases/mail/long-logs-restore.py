@@ -12,7 +12,7 @@ cluster = Cluster(nodes=2, cpus=2, memory="4GiB")
 cluster.commands["node1"][-1] = "256MiB"  # Too small to run one of these threads, so all are on node0.
 with cluster:
     job = cluster.detach("-n", RANKS, "--checkpoint-every", "never", program)
-    if not until(lambda: cluster.call("logs", job)[1].count("ready") == RANKS, 300):
+    if not until(lambda: cluster.call("logs", job)[1].count("ready") == RANKS, 150):
         cannot_tell("the ranks were not ready in time")
     cluster.kill("node0")
     cluster.start("node0")

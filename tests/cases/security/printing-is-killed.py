@@ -18,7 +18,7 @@ program = build(HERE / "ordinary.c")
 with Cluster(nodes=2, cpus=1) as cluster:
     config = tenant(cluster, "small", "--max-memory", "96MiB")
     job = cluster.detach("-n", 300, program, "--", "sleep", 2, "print", 1500, config=config)
-    if cluster.call("wait", job, limit=400)[0] is None:
+    if cluster.call("wait", job, limit=100)[0] is None:
         cannot_tell("the job did not end")
     kills = [line for node in cluster.nodes for line in cluster.log(node).splitlines() if "its threads will be restored" in line]
     state = cluster.listing("jobs")[0]["state"]
