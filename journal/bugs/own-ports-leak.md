@@ -8,6 +8,6 @@
 
 **Test.** `tests/cases/mail/many-ports.py`.
 
-**Still open.** Streams between two living threads are still kept, and are charged to nobody.
+**Still open.** Streams between two living threads are still kept, and are charged to nobody (`tests/cases/mail/ports-between-threads.py`).
 
 **Cost.** One more allocation for each message that a thread sends itself. No format changed.

@@ -15,13 +15,18 @@ warden then took their sum for a lie.
   restored threads free goes back to the controller, and cannot be spent again.
 - A request that is crowded out only by what replays hold for a while is told to wait, and is not refused.
 - A node lets a tenant's threads come to twice its quota by restores, overdrafts and moves, and makes further ones wait. The warden no longer kills for
-  a charge that the node itself set.
+  charges within that bound.
 - If replays have each taken part of a node and wait for the rest, the last gives way after twenty seconds.
 
-**Tests.** In `tests/cases`: `mail/replays-deadlock.py`, `mail/replays-pass-quota.py`, `mail/replay-has-no-room.py`, `mail/replay-meets-a-live-peak.py`
-and `security/restore-past-quota.py`. The purse and the ledger have unit tests.
+**Tests.** In `tests/cases`: `mail/replays-deadlock.py`, `mail/replays-pass-quota.py`, `mail/replay-has-no-room.py`, `mail/replay-meets-a-live-peak.py`,
+`mail/replay-is-moved.py` and `security/restore-past-quota.py`. The purse and the ledger have unit tests.
 
-**Cost.** During a recovery a tenant may hold up to twice its quota on a node. Checkpoints that need more than that at once, and whose threads wait for one
-another, wait for a larger quota. A send after a large `free` waits for the log. A restore on a node that is new to the job waits for one heartbeat. The
+**Still open.** An honest tenant passes its quota while it recovers (`security/replays-overdraw.py`). Checkpoints that need more than twice the quota on
+every node at once, and whose threads wait for one another, wait until the quota is raised (`security/checkpoints-pass-twice-the-quota.py`). Before this
+fix such a job failed, unless its replays were over before the warden looked. Both come from checkpoints taken at different peaks, so keeping to the quota
+would need restored threads that can wait without their pages.
+
+**Cost.** During a recovery a tenant may hold up to twice its quota on a node.
+A send after a large `free` waits for the log. A restore on a node that is new to the job waits for one heartbeat. The
 log has a new entry, and the charge at the head of a record no longer includes the replay's. The protocols with workers (`Started`, `Regain`, `Replayed`), between
 nodes (a release) and with controllers (`Sync::transient`) changed.
