@@ -152,6 +152,20 @@ impl Thread {
         }
     }
 
+    /// Frees the memory of a thread that has stopped. Its job may be waiting for lost threads, which
+    /// need room to deliver their files.
+    pub(super) fn make_way(&mut self, fx: &mut Effects) -> Outcome<()> {
+        let birth_bytes = self.program.job.birth_bytes;
+        if self.state.budget.charge_bytes > birth_bytes {
+            self.require(0, u64::MAX)?;
+            self.space.clear();
+            self.spare_extents.clear();
+            self.set_charge(birth_bytes);
+            self.io.shrink(birth_bytes, fx);
+        }
+        Ok(())
+    }
+
     fn set_charge(&mut self, charge_bytes: u64) {
         self.state.budget.charge_bytes = charge_bytes;
         self.io.set_size(charge_bytes);

@@ -217,6 +217,9 @@ impl Thread {
     pub fn stop(&mut self, deliver: bool, fx: &mut Effects) {
         let is_exiting = matches!(self.state.next, Next::Exit(_)) && !self.io.is_broken();
         let is_under_way = is_exiting || self.io.has_exited() || self.io.is_stopped();
+        if self.io.has_exited() {
+            self.state.next = Next::Stopped;
+        }
         self.io.stop(fx);
         if is_under_way {
             return;
@@ -286,7 +289,11 @@ impl Thread {
                 self.state.next = Next::Resume;
                 self.require(address, 1)?;
             }
-            Next::Nothing | Next::Stopped => return Err(Stop::Blocked),
+            Next::Nothing => return Err(Stop::Blocked),
+            Next::Stopped => {
+                self.make_way(fx)?;
+                return Err(Stop::Blocked);
+            }
             Next::Stop => {
                 ready(self.io.try_restart_files(fx))?;
                 self.state.next = Next::Deliver;
@@ -327,7 +334,7 @@ impl Thread {
                 self.hand_over_files(fx)?;
                 self.space.clear();
                 self.spare_extents.clear();
-                self.state.next = Next::Nothing;
+                self.state.next = if self.io.is_stopped() { Next::Stopped } else { Next::Nothing };
                 self.io.set_size(0);
                 self.io.exit(exit, fx);
             }
