@@ -119,6 +119,9 @@ struct Held {
     log_offset: u64,
     /// Any message may carry a child's id, so it waits for all the children before it.
     children: u64,
+    /// A child's message may let its job succeed, which waits for no replay. So the lines that it
+    /// printed before are stored first.
+    output_offset: u64,
     key: Key,
     upto: u64,
 }
@@ -542,20 +545,25 @@ impl ThreadIo {
     fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
         let log_offset = if self.mode() == Mode::Job { 0 } else { self.log.need() };
         let children = self.children.spawned();
-        let free = self.held.is_empty()
-            && self.may_send(log_offset)
-            && self.children.are_recorded(children);
+        let output_offset = if self.parent.is_some() { self.output.end_of_lines() } else { 0 };
+        let held = Held { log_offset, children, output_offset, key, upto: 0 };
+        let free = self.held.is_empty() && self.may_release(held);
         match self.outbox.push(key, message, free, &mut fx.post(self.identity)) {
             Ok(_) if free => {}
-            Ok(upto) => self.held.push_back(Held { log_offset, children, key, upto }),
+            Ok(upto) => self.held.push_back(Held { upto, ..held }),
             Err(_) => self.diverged(self.me(), "sent other messages", fx),
         }
     }
 
+    fn may_release(&self, held: Held) -> bool {
+        self.may_send(held.log_offset)
+            && self.children.are_recorded(held.children)
+            && self.output.is_stored_to(held.output_offset)
+    }
+
     fn release_mail(&mut self, fx: &mut Effects) {
         while let Some(&held) = self.held.front()
-            && self.may_send(held.log_offset)
-            && self.children.are_recorded(held.children)
+            && self.may_release(held)
         {
             self.held.pop_front();
             self.outbox.release(held.key, held.upto, &mut fx.post(self.identity));

@@ -57,6 +57,15 @@ impl Output {
         self.unstored.is_empty()
     }
 
+    pub fn is_stored_to(&self, offset: u64) -> bool {
+        offset <= self.stored.offset
+    }
+
+    /// The offset at which any unfinished line begins.
+    pub fn end_of_lines(&self) -> u64 {
+        self.whole
+    }
+
     /// Whether more is stored than was ever written, which is wrong once the thread has ended.
     pub fn fell_short(&self) -> bool {
         self.stored.offset > self.written
