@@ -19,10 +19,16 @@ with Cluster(nodes=3) as cluster:
     config, failed = relayed(cluster, has_taken_effect), []
     cluster.kill("node2")
     until(lambda: any(node["state"] == "down" for node in cluster.listing("nodes")), 30)
+    cluster.call("tenant", "add", "host")
+    token = SCRATCH / "host.toml"
+    token.write_text(cluster.call("tenant", "token", "host", "--config")[1])
+    cluster.call("drain", "node0")
     effects = {
+        "undrain node0": lambda: any((it["name"], it["state"]) == ("node0", "up") for it in cluster.listing("nodes")),
+        "tenant revoke host": lambda: cluster.call("jobs", config=token)[0] == 125,
         "tenant add guest": lambda: "guest" in names("tenant", "list"),
         "tenant set guest --weight 2": lambda: any(it["weight"] == 2 for it in cluster.listing("tenant", "list")),
-        "tenant remove guest": lambda: names("tenant", "list") == ["default"],
+        "tenant remove guest": lambda: sorted(names("tenant", "list")) == ["default", "host"],
         "forget node2": lambda: sorted(names("nodes")) == ["node0", "node1"],
     }
     for command, effect in effects.items():
