@@ -5,7 +5,7 @@
 **Cause.** The leader ended any stop that had stored nothing for 120 s by the plain clock.
 
 **Fix.** No timer gives files up. The job says what it waits for, and `cancel --force` and `forget` are the ways out. The one timer that is left is for the
-last output of a job that has failed or been cancelled and has no files, and it counts only time in which the leader was awake.
+last output of a job that has no files, and it counts only time in which the leader was awake.
 
 **Tests.** `tests/cases/promises/slow-machine-costs-saved-files.py` and `the_leaders_own_pause_is_not_held_against_a_job`.
 

@@ -6,7 +6,7 @@ a join. With no fault, `run` exited 0 with files missing or cut short, and most 
 **Cause.** The directory ended a job as soon as its ranks had exited, whatever its other threads held, and did not count
 undelivered threads if the job had succeeded.
 
-**Fix.** A success now stops the job, like a failure, and the job ends when the threads that are left have delivered. No timer cuts that short.
+**Fix.** A success now stops the job, like a failure, and the job ends when the threads that are left have delivered. No timer cuts that short, except for [the output of a lost child](lost-child-holds-up-success.md).
 If files cannot be restored, or their delivery is ended by `cancel --force` or by the limit on storage, the job does not succeed.
 A child that is merely lost at that time has [a file of its own](lost-child-delivers-older-files.md).
 

@@ -1,6 +1,6 @@
 //! A job that is ending, while its threads deliver their output and files.
 //!
-//! Invariant: files are given up only when a person says so, and so is any part of a success.
+//! Invariant: files are given up only when a person says so.
 
 use super::State;
 use std::collections::BTreeMap;
@@ -8,13 +8,12 @@ use std::time::Duration;
 use tidewater_model::JobId;
 use tidewater_protocol::directory::Outcome;
 
-/// A job that has failed or been cancelled, and has no files left, stops waiting for its threads'
-/// last output when none has come for this long.
+/// A job may stop waiting for its threads' last output when none has come for this long.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer gap between ticks was the leader's own pause, in which no thread could have been heard.
 const LONGEST_TICK: Duration = Duration::from_millis(250);
 
-/// The jobs that have failed or been cancelled, and have yet to end.
+/// The jobs that are stopping.
 #[derive(Default)]
 pub(super) struct Stops {
     /// For how long the leader has been awake since each last stored anything.
@@ -52,17 +51,14 @@ impl State {
     }
 
     pub(super) fn record_stop(&mut self, job: JobId, outcome: Outcome) {
-        if outcome != Outcome::Succeeded {
-            self.stopping.quiet_for.insert(job, Duration::ZERO);
-        }
+        self.stopping.quiet_for.insert(job, Duration::ZERO);
         self.change_history(job, |history| history.stopping = Some(outcome));
     }
 
     pub(super) fn end_stalled_stops(&mut self) {
         for job in self.stopping.tick(self.now) {
-            if self.directory.tally(job).is_some_and(|tally| tally.with_files == 0) {
-                self.cancel(job, true);
-            }
+            self.directory.give_up_on_output(job);
+            self.absorb_directory();
         }
     }
 }

@@ -60,6 +60,20 @@ impl Directory {
         self.ended.push((job, outcome));
     }
 
+    /// Ends a job that is stopping, unless files are still to come. A success also goes on waiting
+    /// for the output of threads that were not lost.
+    pub fn give_up_on_output(&mut self, job: JobId) {
+        let Some(threads) = self.jobs.get(&job).filter(|it| it.tally.with_files == 0) else {
+            return;
+        };
+        let is_coming = |entry: &Entry| entry.is_awaited() && !entry.cut_short;
+        match threads.stopping.clone() {
+            Some(Outcome::Succeeded) if threads.entries.values().any(is_coming) => {}
+            Some(outcome) => self.end_job(job, outcome),
+            None => {}
+        }
+    }
+
     /// Does nothing until every rank has finished.
     pub(super) fn ask_for_last_saves(&mut self, job: JobId) {
         let Some(threads) = self.jobs.get(&job).filter(|it| it.have_ranks_finished()) else {

@@ -154,6 +154,22 @@ fn a_job_succeeds_only_once_its_children_have_delivered() {
 }
 
 #[test]
+fn a_success_gives_up_only_on_the_output_of_a_child_that_is_lost() {
+    let mut directory = directory(1);
+    let child = ThreadKey { thread: ThreadId::spawned(A.session, 0), ..KEY };
+    directory.apply(A, KEY, BORN, &Op::Spawn { ordinal: 0, child: child.thread });
+    directory.place(child, B);
+    let holders = vec![Holder { node: B.node, disk: 1, boot: 1 }];
+    directory.apply(B, child, BORN, &Op::Hold { version: 0, holders });
+    directory.apply(A, KEY, BORN, &exit(0));
+    directory.give_up_on_output(JOB);
+    directory.end_session(B);
+    assert_eq!(directory.take_changes().ended, []);
+    directory.give_up_on_output(JOB);
+    assert_eq!(directory.take_changes().ended, [(JOB, Outcome::Succeeded)]);
+}
+
+#[test]
 fn a_job_does_not_succeed_without_a_childs_files() {
     let (mut directory, child) = ending_with_a_child();
     let mut forced = directory.clone();
