@@ -16,3 +16,8 @@ without a sign of it, and time that the host has stolen is no sign.
 
 **Cost.** Under a quota 1 to 3% more stands idle. The node's own work no longer starves there, so checkpoints come on time and take more from the workers: `share-own-work` wrote 4.2 GiB
 where it wrote 2.8, and its tenants lack 24% where they lacked 16%.
+
+**A bug that the fix caused.** Strangers that come in bursts also keep threads waiting beside idle processors. A node with one busy thread took that for a quota and reported less capacity,
+so the planner moved the thread to an idle node, where the same happened. On crowded cores, with `/proc/stat` made to show idle time, the thread moved four times in 35 s, where it had never moved before quotas were inferred.
+Waits are now a sign of a quota only while more than one thread wants to run, since a lone thread has no share to protect. The test is
+`a_lone_thread_that_waits_beside_idle_processors_does_not_lower_its_nodes_capacity`. The cost is that a node with one thread does not notice a quota that it cannot read.

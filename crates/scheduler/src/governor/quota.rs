@@ -40,6 +40,8 @@ pub struct Reading {
     pub capacity_cpus: f64,
     pub due_cpus: f64,
     pub used_cpus: f64,
+    /// Whether more than one thread wanted to run at once.
+    pub is_shared: bool,
     /// By how much each counter grew.
     pub grown: Headroom,
 }
@@ -56,7 +58,7 @@ impl Quota {
 
     /// Returns the CPUs that a quota leaves for the workers, if there is one.
     pub fn observe(&mut self, reading: &Reading) -> Option<f64> {
-        let &Reading { elapsed_s, capacity_cpus, due_cpus, used_cpus, grown } = reading;
+        let &Reading { elapsed_s, capacity_cpus, due_cpus, used_cpus, is_shared, grown } = reading;
         let own_cpus = grown.own_time.as_secs_f64() / elapsed_s;
         let (all_cpus, denied_cpus) = (own_cpus + used_cpus, reading.denied_cpus());
         let is_denied = denied_cpus > DENIED_PART * due_cpus;
@@ -71,7 +73,10 @@ impl Quota {
         let most_cpus = self.cpus.max(all_cpus);
         smooth(&mut self.cpus, most_cpus, elapsed_s, READING_S / 2.0);
         smooth(&mut self.own_cpus, own_cpus, elapsed_s, READING_S / 3.0);
-        if grown.throttlings > 0 || (is_denied && reading.has_waits_beside_idle_processors()) {
+        // Strangers that come in bursts cause such waits too. A lone thread has no share that handing
+        // out less could protect, and would only be moved from one such node to the next.
+        let is_suspected = is_shared && is_denied && reading.has_waits_beside_idle_processors();
+        if grown.throttlings > 0 || is_suspected {
             self.signs += 1.0;
             if self.signs > 1.5 || grown.throttlings > 0 {
                 self.life_s = HORIZON_S;

@@ -347,6 +347,17 @@ fn a_quota_that_cannot_be_read_is_noticed_and_divided_by_weight() {
 }
 
 #[test]
+fn a_lone_thread_that_waits_beside_idle_processors_does_not_lower_its_nodes_capacity() {
+    // Strangers that come in bursts look to it just as a quota does.
+    let mut node = Node::new(1.0, &[1.0], &[(0, 1)]);
+    node.hidden_quota_cpus = 0.6;
+    for _ in 0..30 {
+        node.run(1000);
+        assert!(node.governor.undelivered() < 0.01, "{}", node.governor.undelivered());
+    }
+}
+
+#[test]
 fn nothing_is_lent_under_a_quota() {
     let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 10), (1, 2)]);
     node.governor.allow_lending();
