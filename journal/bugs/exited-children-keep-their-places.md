@@ -11,3 +11,6 @@ whatever threads it had left, so the waiting parent counted as busy too. The bes
 **Test.** `the_next_children_get_the_cpus_of_those_that_have_just_finished`. `scenarios/share-wrong-node.toml` shows it on real processes.
 
 **Cost.** The wire format changed: `Sync` has the field `finished`. A node may send one more `Sync` when a child exits.
+
+**A bug that the fix caused.** The node added to its list of finished children each time that a worker announced an exit, so a hostile worker could make it grow without bound by repeating one.
+The list is now a set. The test is `a_worker_that_repeats_an_exit_adds_nothing_to_the_next_request`.
