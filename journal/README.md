@@ -97,12 +97,15 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
 - [A borrower was left on the nodes that it had shrunk to](bugs/borrower-is-stranded.md)
+- [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
 - [A checkpoint that had returned fitted on no node](bugs/checkpoint-fits-nowhere.md)
+- [A child that crashed as its job succeeded lost its last lines](bugs/lost-child-loses-its-last-lines.md)
 - [A child that was lost as its job succeeded delivered older files](bugs/lost-child-delivers-older-files.md)
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
 - [A crash made a pthread repeat all its short sleeps](bugs/pthread-repeats-its-sleeps.md)
 - [A deep path got an honest worker killed](bugs/deep-path-kills-the-worker.md)
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
+- [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
 - [A holder whose disk hung stopped checkpoints for ever](bugs/hung-disk-stops-checkpoints.md)
 - [A huge stack frame overwrote another rank's heap](bugs/huge-stack-frame.md)
 - [A job succeeded without its unjoined children's files and output](bugs/unjoined-children-lose-their-results.md)
@@ -116,6 +119,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A lost thread never got room that two small moves would have made](bugs/lost-thread-never-gets-room.md)
 - [A message that fitted on no node had its receiver moved for ever](bugs/message-fits-nowhere.md)
 - [A message was dropped if its receiver's worker died during a move](bugs/message-lost-in-a-move.md)
+- [A misspelt limit was confirmed and ignored, and bad bodies had unlisted statuses](bugs/bad-bodies.md)
 - [A node did not notice a quota of CPU, and lent a starved worker's CPU](bugs/hidden-quota.md)
 - [A node that could not start a kernel thread went deaf, or wedged a move](bugs/no-kernel-thread.md)
 - [A node with a full disk held threads for ever](bugs/full-disk-holds-threads.md)
@@ -125,12 +129,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A private mapping went stale without the promised warning](bugs/private-mapping-goes-stale.md)
 - [A pthread could be starved of a mutex for ever](bugs/starved-of-a-mutex.md)
 - [A pthread that slept with `select` or `poll` hung its rank](bugs/sleep-by-select-hangs.md)
+- [A replay's overdraft let a cheat hold more than before](bugs/overdraft-helps-a-cheat.md)
 - [A rollback and a stop erased a finished rank's files](bugs/finished-rank-loses-its-files.md)
 - [A send within the quota was starved by its neighbours' small messages](bugs/send-is-starved.md)
 - [A slow plan, or a thousand waiting jobs, stalled the leader](bugs/slow-plans-stall-the-leader.md)
 - [A storm of moves deadlocked a node](bugs/storm-of-moves-deadlocks.md)
 - [A tenant could use files that it had not uploaded](bugs/uploads-are-shared.md)
 - [A thread that was stolen back landed without its pages](bugs/stolen-back-without-pages.md)
+- [A variable that was given twice had its earlier value](bugs/variable-given-twice.md)
 - [A vast mapping of zeros killed the worker at a warm move](bugs/large-reservation-kills-the-worker.md)
 - [A worker that could not start was held against its job](bugs/worker-that-cannot-start.md)
 - [After a crash, joined children counted against the quota](bugs/joined-child-takes-quota.md)
@@ -151,6 +157,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [One large write to standard output was cut short](bugs/large-write-cut-short.md)
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)
 - [Packing, or a crash, drove a healthy job past `vm.max_map_count`](bugs/packing-passes-the-limit-of-mappings.md)
+- [Replays that had each taken half of a node never ended](bugs/replays-give-way-for-ever.md)
 - [Saved files were given up on a timer](bugs/files-given-up-on-a-timer.md)
 - [Seven calls reported success and did something else](bugs/calls-that-did-something-else.md)
 - [Some MPI calls gave numbers that the standard rules out](bugs/mpi-wrong-counts.md)

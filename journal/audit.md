@@ -474,7 +474,7 @@ These loads are not in the repository.
 
 ### Findings
 
-26. **A job can succeed without an unjoined child's output. Open** (`promises/unjoined-child-crashes-at-the-end.py`). The child prints and tells its parent, the parent exits, and the child's node dies before
+26. **A job can succeed without an unjoined child's output.** It has since been [fixed for whole lines](bugs/lost-child-loses-its-last-lines.md), and is open for an unfinished one (`promises/unfinished-line-is-lost.py`). The child prints and tells its parent, the parent exits, and the child's node dies before
     the lines are stored. Only children with files are replayed and saved before a job stops. `wait` warns, and exits 0. One fix to try is to treat a child that has printed like one that has files.
 27. **A job that fails or is cancelled just after a crash lacks files, and `fetch` does not say so. Open** (`promises/cancel-after-a-crash-loses-files.py`). The lost thread is stopped at its last checkpoint,
     though its output shows that it had got further. The cause is that of 26: a stopped thread does not replay.

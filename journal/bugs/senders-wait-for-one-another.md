@@ -10,7 +10,7 @@ receiver from one that was blocked in a send itself.
 times as far ahead, as often as that happens, and its worker's room for mail charges that to the quota. A producer with a slow consumer is in no cycle, and
 stays bounded.
 
-**Tests.** `tests/cases/mail/small-messages.py`, and `threads_that_each_send_far_past_every_bound_before_they_receive_all_finish`.
+**Tests.** `tests/cases/mail/small-messages.py`, `tests/cases/mpi/exchange-deadlocks-past-1gib.py`, and `threads_that_each_send_far_past_every_bound_before_they_receive_all_finish`.
 
 **Still open.** A cycle that passes through a receive is not found, as when a thread reads a second port first (`tests/cases/mail/second-port-first.py`).
 Mail that passes the quota still waits

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Two ranks swap 1100 MiB by MPI_Sendrecv_replace, on nodes with memory to spare. The call exists so that this cannot
-deadlock, and should finish or fail with a clear error. Both ranks block in the send for ever. Takes 5 GiB of memory.
+"""Two ranks swap 1100 MiB by MPI_Sendrecv_replace, on nodes with memory to spare. That is more than a rank may usually have sent and unreceived,
+but the call exists so that this cannot deadlock, and it must finish. Takes 5 GiB of memory.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -17,4 +16,4 @@ with Cluster(nodes=2, cpus=1, memory="16GiB") as cluster:
     if status != 0:
         cannot_tell("even 900 MiB failed")
     status, seconds = swap(1100, max(60, 5 * seconds))
-    verdict(status is not None, "it ended" if status is not None else f"900 MiB went through, and 1100 MiB is still blocked after {seconds:.0f} s")
+    verdict(status == 0, f"1100 MiB gave status {status} (None is a hang) after {seconds:.0f} s")

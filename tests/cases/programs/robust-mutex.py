@@ -6,5 +6,5 @@ HERE = pathlib.Path(__file__).resolve().parent
 program = build(HERE / "threads.c")
 subprocess.run([program, "robust"], check=True, capture_output=True)
 with Cluster(nodes=2) as cluster:
-    status, out, err = cluster.call("run", program, "--", "robust")
+    status, out, err = cluster.call("run", program, "--", "robust", limit=15)
 verdict((status, out) == (0, "done\n"), f"status {status} (None is a hang), and standard error {err.strip()!r}")

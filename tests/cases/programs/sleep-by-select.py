@@ -8,5 +8,5 @@ program = build(HERE / "threads.c")
 with Cluster(nodes=2) as cluster:
     if cluster.call("run", program, "--", "usleep")[:2] != (0, "done\n"):
         cannot_tell("the control, with usleep, did not work")
-    hung = [call for call in ("select", "poll") if cluster.call("run", program, "--", call)[:2] != (0, "done\n")]
+    hung = [call for call in ("select", "poll") if cluster.call("run", program, "--", call, limit=15)[:2] != (0, "done\n")]
 verdict(not hung, f"the job hangs when its helper sleeps with {hung}" if hung else "both jobs ended")

@@ -7,5 +7,5 @@ HERE = pathlib.Path(__file__).resolve().parent
 program = build(HERE / "starved-of-a-mutex.c")
 subprocess.run([program], check=True, capture_output=True, timeout=10)
 with Cluster(nodes=2) as cluster:
-    status, out, err = cluster.call("run", program)
+    status, out, err = cluster.call("run", program, limit=20)
 verdict((status, out) == (0, "done 1\n"), f"status {status} (None is a hang), with {err!r} on standard error")

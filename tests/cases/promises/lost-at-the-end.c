@@ -5,11 +5,11 @@
 
 static int64_t machine(void) { return tw_call_(10, 0, 0, 0, 0); }
 
-/* Waits to be moved there and back, prints its results, and tells its parent. */
+/* Waits to be moved there and back, prints its result, and tells its parent. */
 static int64_t report(void *argument, size_t len) {
     for (int moves = 0; moves < 2; moves++)
         for (int64_t here = machine(); machine() == here;) usleep(10000);
-    for (int line = 0; line < 2000; line++) printf("%099d\n", line);
+    printf("42");
     fflush(stdout);
     return tw_send(tw_parent(), "", 1);
 }

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Runs alone.
 """A borrower must grow back when the owner leaves, though its threads waited for one another while they were set up.
 It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Runs alone.
 # Expected to fail.
 """Tenants must get their shares on nodes that offer all their cores, where the nodes' own work takes from the workers.
 One tenant here keeps rewriting its memory, and is checkpointed often. The miss is steady, so a part of a minute shows it. It needs four idle cores."""

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Runs alone.
 """A pool of workers that always have tasks must get its share, beside tenants that only spin. It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from kernel_shares import *

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Runs alone.
 # Expected to fail.
 """A job that always has a thread to run must get its share, though each is a child of a few milliseconds. The time that the runtime takes
 to start and end them is lost to it, and goes to its neighbour. The miss is steady, so a part of a minute shows it. It needs four idle cores."""

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
 # Expected to fail.
-"""A child prints its results and tells its parent, which exits without joining it. The child's node dies before the lines are stored.
-The job should succeed with every line, as it does with no crash. Instead it exits 0 without them, and only warns: `ask_for_last_saves` in
-crates/protocol/src/directory/stopping.rs passes over a child that has no files, so this one is stopped and not replayed."""
+"""A child prints its result with no newline and tells its parent, which exits without joining it. The child's node dies before that is stored.
+The job should succeed with the result, as it does with no crash. Instead it exits 0 without it, and only warns, since a child's message waits only for whole lines."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
-LINES = 2000
 program = build(Path(__file__).with_name("lost-at-the-end.c"))
 with Cluster(nodes=3, heads=3) as cluster:
     job = cluster.detach("--checkpoint-every", "never", program, "--", "child")
@@ -23,5 +21,5 @@ with Cluster(nodes=3, heads=3) as cluster:
     cluster.kill(last)
     cluster.start(*others, last)
     status, _, err = cluster.call("wait", job)
-    lines = len(cluster.call("logs", job)[1].splitlines())
-    verdict((status, lines) == (0, LINES), f"status {status}, with {lines} of {LINES} lines. {err.strip().splitlines()[-1:]}")
+    out = cluster.call("logs", job)[1]
+    verdict((status, out.strip()) == (0, "42"), f"status {status}, with the output {out!r}. {err.strip().splitlines()[-1:]}")
