@@ -25,3 +25,7 @@ one member, and nobody led although two heads were sound. After five seconds the
 While one member is damaged in this way and another is down, nobody leads. A restarted member votes later, by the time that it takes to read the catalog. etcd has new keys, `tidewater/damaged/N`.
 
 **What is left.** A member needs about three seconds to find that it has missed writes. If every head loses power within those, and that member alone has the longest log, the cluster is rebuilt from its database.
+
+**Still open.** A member believes the highest revision that it hears. If one member's revision rots upwards and it resumes after a blackout, the sound member that resumes with it takes itself for the damaged one.
+Asking for a majority would not help, since only those two run, and two revisions do not say which is wrong.
+`known_issue_a_revision_that_rots_upwards_is_not_held_against_the_sound_members` shows it.

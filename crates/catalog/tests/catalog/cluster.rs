@@ -234,6 +234,20 @@ impl Cluster {
         }
     }
 
+    /// Flips a high bit in a dead member's number for its last write, from which etcd counts on.
+    pub fn rot_last_revision(&self, member: usize) {
+        let file = fs::OpenOptions::new().write(true).open(self.database(member)).unwrap();
+        let database = fs::read(self.database(member)).unwrap();
+        // Each record follows eight bytes of revision, `_`, and eight of its place in the transaction.
+        let starts = self.places_of(member, b"_\0\0\0\0\0\0\0").into_iter().map(|at| at - 8);
+        let revision = |at: &u64| &database[*at as usize..][..8];
+        let starts = Vec::from_iter(starts.filter(|at| revision(at).starts_with(&[0; 6])));
+        let last = starts.iter().map(revision).max().unwrap();
+        for at in starts.iter().filter(|at| revision(at) == last) {
+            file.write_all_at(&[1], at + 4).unwrap();
+        }
+    }
+
     /// Returns how many bits it flipped.
     pub fn rot_while_dead(&self, member: usize, bytes: &[u8]) -> usize {
         let file = fs::OpenOptions::new().write(true).open(self.database(member)).unwrap();
@@ -259,6 +273,10 @@ impl Cluster {
 
     pub fn was_found_damaged(&self, member: usize) -> bool {
         self.disk(member).join("damaged").exists()
+    }
+
+    pub fn thinks_itself_damaged(&self, member: usize) -> bool {
+        fs::read_to_string(self.log_path(member)).unwrap().contains("database is damaged")
     }
 
     fn log_path(&self, member: usize) -> PathBuf {

@@ -52,6 +52,26 @@ async fn rot_in_one_etcd_members_beat_does_not_make_two_leaders() {
     runtime.shutdown_background();
 }
 
+/// Only two members resume after a blackout, and each takes the higher revision for the right one.
+#[tokio::test]
+#[ignore = "expected to fail"]
+async fn known_issue_a_revision_that_rots_upwards_is_not_held_against_the_sound_members() {
+    let mut cluster = Cluster::start(3).await;
+    save(&cluster.catalog().await, vec![set("key", "value")]).await;
+    // The logs become equal, and etcd writes its database.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    (0..3).for_each(|member| cluster.signal(member, Signal::STOP));
+    for member in 0..3 {
+        cluster.kill(member).await;
+    }
+    cluster.rot_last_revision(0);
+    (0..3).for_each(|member| cluster.revive(member));
+
+    crate::until(|| (0..3).any(|member| cluster.thinks_itself_damaged(member))).await;
+    assert!(!cluster.thinks_itself_damaged(1) && !cluster.thinks_itself_damaged(2));
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+}
+
 #[tokio::test]
 async fn no_flipped_bit_changes_what_the_embedded_catalog_loads() {
     let dir = tempfile::tempdir().unwrap();
