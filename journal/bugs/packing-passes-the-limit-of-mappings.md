@@ -15,6 +15,9 @@ If a landing runs out of mappings all the same, only that copy is lost, and the 
 each used up the other's mappings for a moment. A worker now counts a thread's mappings before it makes them. A thread that does not fit beside others is given back, which is not held against the job,
 and the node is unfit for the job for five seconds, so the thread tries another node or waits and says why. `tests/cases/scale/no-mappings-for-a-lost-thread.py` shows it.
 
+**A bug that this caused.** Each protected region was counted as two mappings, although neighbours share the split between them. A lost rank with many such neighbours then waited for ever beside another,
+in a worker that had room for both. The count is now of the splits themselves. `tests/cases/scale/neighbouring-protections-fit.py` shows it.
+
 **Tests.** `packing-kills-the-job.py` and `drain-and-crash-kill-a-large-job.py` in `tests/cases/scale`, `a_worker_counts_its_threads_mappings_as_the_kernel_does`, and
 `threads_that_are_only_ordered_to_leave_still_take_their_places_in_a_worker`. The first tries a tenant, a crash, a crash that a new leader must
 handle knowing nothing of the job, and a move by hand.

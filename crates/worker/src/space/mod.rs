@@ -262,10 +262,9 @@ impl Space {
 }
 
 impl Layout {
-    /// A protected region splits one mapping in three.
     fn mappings(&mut self, files: &JobFiles) -> u64 {
         let home = if self.extents.is_empty() { 0 } else { 1 + files.code_windows.len() };
-        (home + self.extents.len()) as u64 + 2 * self.regions.count_protected()
+        (home + self.extents.len()) as u64 + self.regions.count_splits()
     }
 
     pub fn extents(&self) -> &[Extent] {

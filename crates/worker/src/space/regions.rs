@@ -50,9 +50,9 @@ impl Access {
 pub struct Regions {
     /// Start to end and access. Neighbours with the same access are one region.
     map: BTreeMap<u64, (u64, Access)>,
-    /// How many are not plain, once that has been asked.
+    /// See [`Self::count_splits`]. It is kept up once that has been asked.
     #[serde(skip)]
-    protected: Option<u64>,
+    splits: Option<u64>,
 }
 
 impl Regions {
@@ -60,20 +60,38 @@ impl Regions {
         self.map.is_empty()
     }
 
-    /// How many regions are not plain.
-    pub fn count_protected(&mut self) -> u64 {
-        let count = || self.map.values().filter(|(_, access)| !access.is_plain()).count() as u64;
-        *self.protected.get_or_insert_with(count)
+    /// At how many addresses a region that is not plain begins or ends. Each splits a mapping.
+    pub fn count_splits(&mut self) -> u64 {
+        let splits = self.splits.unwrap_or_else(|| {
+            let protected = self.map.values().filter(|(_, access)| !access.is_plain());
+            protected.map(|&(end, _)| 2 - u64::from(self.is_protected_from(end))).sum()
+        });
+        *self.splits.insert(splits)
+    }
+
+    fn is_protected_from(&self, start: u64) -> bool {
+        self.map.get(&start).is_some_and(|(_, access)| !access.is_plain())
+    }
+
+    /// The splits that such a region does not share with a neighbour.
+    fn own_splits(&self, range: Range<u64>, access: Access) -> u64 {
+        if access.is_plain() {
+            return 0;
+        }
+        let before = self.map.range(..range.start).next_back();
+        let follows_one =
+            before.is_some_and(|(_, (end, it))| *end == range.start && !it.is_plain());
+        2 - u64::from(follows_one) - u64::from(self.is_protected_from(range.end))
     }
 
     fn put(&mut self, range: Range<u64>, access: Access) {
-        self.protected.iter_mut().for_each(|count| *count += u64::from(!access.is_plain()));
+        self.splits = self.splits.map(|count| count + self.own_splits(range.clone(), access));
         self.map.insert(range.start, (range.end, access));
     }
 
     fn take(&mut self, start: u64) {
-        let (_, access) = self.map.remove(&start).expect("it was found");
-        self.protected.iter_mut().for_each(|count| *count -= u64::from(!access.is_plain()));
+        let (end, access) = self.map.remove(&start).expect("it was found");
+        self.splits = self.splits.map(|count| count - self.own_splits(start..end, access));
     }
 
     /// The parts of `range` that are mapped, in order.
@@ -132,6 +150,7 @@ impl Regions {
 mod tests {
     use super::*;
     use proptest::prelude::*;
+    use std::collections::BTreeSet;
 
     proptest! {
         #[test]
@@ -140,7 +159,7 @@ mod tests {
         ) {
             let (mut regions, mut table) = (Regions::default(), [None; 64]);
             for (start, len, protection) in steps {
-                regions.count_protected();
+                regions.count_splits();
                 let access = protection.map(Access::new);
                 regions.remove(start..start + len);
                 access.into_iter().for_each(|access| regions.insert(start..start + len, access));
@@ -151,8 +170,11 @@ mod tests {
             }
             let runs = table.chunk_by(|a, b| a == b).filter(|run| run[0].is_some()).count();
             prop_assert_eq!(regions.map.len(), runs);
-            let protected = regions.map.values().filter(|(_, it)| !it.is_plain()).count();
-            prop_assert_eq!(regions.count_protected(), protected as u64);
+            let protected = regions.map.iter().filter(|(_, (_, it))| !it.is_plain());
+            let splits = BTreeSet::from_iter(protected.flat_map(|(&start, &(end, _))| [start, end]));
+            prop_assert_eq!(regions.count_splits(), splits.len() as u64);
+            regions.splits = None;
+            prop_assert_eq!(regions.count_splits(), splits.len() as u64);
         }
     }
 }
