@@ -9,5 +9,6 @@ a child whose lines are still at risk. An unfinished line is not waited for, sin
 
 **Test.** `tests/cases/programs/lost-child-has-its-lines.py`.
 
-**Cost.** A child's message that follows a printed line waits for one write at the controllers. The child itself does not block.
+**Cost.** A child's message that follows a printed line waits for one write at the controllers. The child itself does not block, but such messages stop while no controller leads.
+A thousand round trips with a child that prints before each reply took 2.0 s, where they had taken 0.09 s, in one run each on a busy machine.
 A held message has one more field in the thread's record.

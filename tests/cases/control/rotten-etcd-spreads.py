@@ -20,7 +20,7 @@ with Cluster(nodes=1, heads=3) as cluster:
         return b"\netcd_server_is_leader 1" in member.getresponse().read()
 
     def wait_for_health():
-        status, out, _ = cluster.call("health", "--wait", limit=120)
+        status, out, _ = cluster.call("health", "--wait", limit=45)
         if status != 0:
             verdict(False, f"the cluster did not become healthy: {out}")
 
@@ -53,7 +53,7 @@ with Cluster(nodes=1, heads=3) as cluster:
 
     cluster.kill("head0", "head1", "head2")
     cluster.start("head0", "head1", "head2")
-    tenants = until(lambda: cluster.listing("tenant", "list"), 60) or []
+    tenants = until(lambda: cluster.listing("tenant", "list"), 25) or []
     if any(tenant["name"] == NAME.decode() for tenant in tenants):
         verdict(True, "the catalog is whole")
     damaged = [index for index in range(3) if flipped in database(index).read_bytes()]

@@ -26,6 +26,6 @@ with cluster:
     cluster.kill(*heads)
     cluster.commands["head0"] = alone
     cluster.start("head0")
-    status = cluster.call("wait", job, limit=120)[0]
+    status = cluster.call("wait", job, limit=75)[0]
     info = next(it for it in cluster.listing("jobs") if it["id"] == job)
     verdict(status == 0, f"the three heads listed the jobs {listed}; in the end the job is {info['state']}: {info['reason'] or info['waiting']}")

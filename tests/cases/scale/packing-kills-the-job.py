@@ -15,7 +15,7 @@ program = build(Path(__file__).with_name("team.c"))
 def survives(fault):
     with Cluster(nodes=4, cpus=0.25, memory="4GiB") as cluster:
         job = cluster.detach("-n", RANKS, program, "--", 32, SECONDS, "busy")
-        if not until(lambda: cluster.call("logs", job)[1].count("ready") == RANKS, 120):
+        if not until(lambda: cluster.call("logs", job)[1].count("ready") == RANKS, 60):
             cannot_tell("the job did not start")
 
         if fault == "tenant":
@@ -40,7 +40,7 @@ def survives(fault):
         elif fault == "move":
             cluster.call("move", job, "--to", "node0")
 
-        status, _, err = cluster.call("wait", job, limit=200)
+        status, _, err = cluster.call("wait", job, limit=120)
         done = cluster.call("logs", job)[1].count("done")
         print(f"{fault}: the job ended with {status}, and {done} of its {RANKS} ranks finished. {err.strip()}", flush=True)
         return status == 0 and done == RANKS

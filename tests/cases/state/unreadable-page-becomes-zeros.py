@@ -11,7 +11,7 @@ cluster = Cluster(nodes=3)
 cluster.env = {name: {"LD_PRELOAD": str(shim), "VICTIM": str(victim)} for name in cluster.nodes}
 with cluster:
     job = cluster.detach(program)
-    until(lambda: "saved" in cluster.call("logs", job)[1], 60) or cannot_tell("the job took no checkpoint")
+    until(lambda: "saved" in cluster.call("logs", job)[1], 30) or cannot_tell("the job took no checkpoint")
     thread = cluster.listing("threads", job)[0]
     victim.write_text(str(cluster.family(thread["node"])[1]))
     # The page must be read only if the thread goes where its checkpoint is not.
