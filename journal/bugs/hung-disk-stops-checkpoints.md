@@ -11,3 +11,6 @@
 **Cost.** Checkpoints wait for the timeout. The kernel threads of the hung writes stay until the disk answers. Reads, and the last sync of a program or input, are not timed. A node's report has a new field.
 
 **A sibling.** Sealing a chain is a write too, and was neither timed nor refused. A thread that was restored on a node with a hung disk waited for that node's own seal for ever, if its other holder had missed the first request. Seals are now treated like appends. `tests/cases/state/hung-disk-wedges-a-restore.py` shows it.
+
+**The last write of a cached file.** `hung-disk-holds-new-threads.py` later failed once in CI, and about once in fifty runs. A small program is written whole when its file is finished,
+and that step was not timed, so the node noticed its disk only if some checkpoint happened to reach it. The step is now timed. `tests/cases/state/hung-disk-holds-a-small-program.py` shows it every time.

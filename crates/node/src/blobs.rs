@@ -194,7 +194,8 @@ impl Library {
             let write = move || disk.time(|| writer.write_all(&bytes)).map(|()| writer);
             writer = spawn_blocking(write).await??;
         }
-        spawn_blocking(|| writer.finish()).await?
+        let disk = self.disk.clone();
+        spawn_blocking(move || disk.time(|| writer.finish())).await?
     }
 
     /// A piece for another node, and the size of the whole. Waits while the blob is being fetched.
