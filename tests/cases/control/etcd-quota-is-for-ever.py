@@ -15,14 +15,14 @@ with Cluster(nodes=2, heads=3) as cluster:
         return max(cluster.log(f"etcd{index}").count("reached its quota") for index in range(3))
 
     for count in range(1000):
-        status, job, _ = cluster.call("run", "--detach", program, "--", "tick", 1, "x" * 125_000, "y" * 125_000, limit=20)
-        if status != 0 or cluster.call("cancel", "--force", job.strip(), limit=20)[0] != 0:
-            if not until(lambda: cluster.call("jobs", limit=5)[0] == 0, 60):
+        status, job, _ = cluster.call("run", "--detach", program, "--", "tick", 1, "x" * 125_000, "y" * 125_000, limit=8)
+        if status != 0 or cluster.call("cancel", "--force", job.strip(), limit=8)[0] != 0:
+            if not until(lambda: cluster.call("jobs", limit=5)[0] == 0, 30):
                 verdict(False, f"after {count} jobs no controller leads")
         if times_full() >= 2:
             break
     else:
         cannot_tell("the quota was not reached twice")
-    until(lambda: cluster.listing("jobs"), 60)
+    until(lambda: cluster.listing("jobs"), 30)
     status, out, err = cluster.call("run", program, "--", "tick", 1)
     verdict((status, out) == (0, "tick 0\n"), f"after etcd had twice been full, a job had status {status} {err.strip()}")

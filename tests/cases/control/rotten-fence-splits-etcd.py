@@ -27,6 +27,7 @@ with Cluster(nodes=2, heads=3) as cluster:
             if terms() == before:
                 flip(member)
             time.sleep(0.2)
+        time.sleep(3)
         tenant = f"added-beside-{member}"
         added = cluster.call("tenant", "add", tenant)[0]
         job = cluster.detach(program, "--", "file", 1)
@@ -36,8 +37,8 @@ with Cluster(nodes=2, heads=3) as cluster:
         health = cluster.call("health", "--wait")[0]
         cluster.kill(member)
         cluster.start(member)
-        cluster.call("health", "--wait")
-        tenants = [it["name"] for it in until(lambda: cluster.listing("tenant", "list"), 60) or []]
+        cluster.call("health", "--wait", limit=40)
+        tenants = [it["name"] for it in until(lambda: cluster.listing("tenant", "list"), 30) or []]
         fetched, _, err = cluster.call("fetch", "--output-dir", SCRATCH / member, job)
         if not found or tenant not in tenants or any(status != 0 for status in [added, succeeded, health, fetched]):
             verdict(False, f"with {member} damaged (found: {found}), tenant add had status {added}, the job {succeeded} and health {health}; "

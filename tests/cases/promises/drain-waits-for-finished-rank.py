@@ -9,19 +9,19 @@ with Cluster(nodes=4) as cluster:
     ranks = lambda: cluster.listing("threads", job)
     until(lambda: [it["state"] for it in ranks()] == ["running"] + ["exited"] * 3, 60) or cannot_tell(f"the ranks are {ranks()}")
 
-    def must(*words):
-        status, _, err = cluster.call(*words)
+    def must(*words, limit=60):
+        status, _, err = cluster.call(*words, limit=limit)
         if status != 0:
             verdict(False, f"{words} " + ("hung" if status is None else f"said: {err.strip()}"))
 
     must("move", job, "--rank", 0, "--to", "node0")
     for rank in 1, 2, 3:
-        must("move", job, "--rank", rank, "--to", "node1")
-    must("drain", "node1")
+        must("move", job, "--rank", rank, "--to", "node1", limit=15)
+    must("drain", "node1", limit=40)
     before = [it["epoch"] for it in ranks()]
     cluster.running["node1"].terminate()
     cluster.running.pop("node1").wait()
-    time.sleep(3)
+    time.sleep(5)
     after = [it["epoch"] for it in ranks()]
 
     def move_rank_0():
