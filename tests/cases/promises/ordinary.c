@@ -1,0 +1,55 @@
+/* Ordinary programs that use only libc and OpenMP. The first argument chooses one. */
+#include <dirent.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+static void *ticks(void *unused) {
+    for (;;) sleep(1);
+}
+
+static long recurse(long depth) {
+    volatile char frame[200] = {1};
+    return depth ? recurse(depth - 1) + frame[0] : 0;
+}
+
+static void wavefront(void) {
+    static long sums[2000];
+#pragma omp parallel for ordered(1) schedule(static, 1) num_threads(4)
+    for (int at = 1; at < 2000; at++) {
+#pragma omp ordered depend(sink : at - 1)
+        sums[at] = sums[at - 1] + at;
+#pragma omp ordered depend(source)
+    }
+    printf("%ld\n", sums[1999]);
+}
+
+int main(int argc, char **argv) {
+    if (!strcmp(argv[1], "wavefront")) wavefront();
+    if (!strcmp(argv[1], "cancel")) {
+        pthread_t ticker;
+        void *result;
+        pthread_create(&ticker, NULL, ticks, NULL);
+        usleep(100000);
+        pthread_cancel(ticker);
+        pthread_join(ticker, &result);
+        puts(result == PTHREAD_CANCELED ? "cancelled" : "returned");
+    }
+    if (!strcmp(argv[1], "recurse")) {
+        if (setrlimit(RLIMIT_STACK, &(struct rlimit){256 << 20, 256 << 20})) return puts("refused") < 0;
+        printf("%ld\n", recurse(200000));
+    }
+    if (!strcmp(argv[1], "paths")) {
+        close(creat("file", 0644));
+        printf("%d %d %d %d\n", access("missing/../file", F_OK), access("file/", F_OK), access("file/.", F_OK), creat("folder/", 0644) < 0 ? -1 : 0);
+    }
+    if (!strcmp(argv[1], "count")) {
+        long files = 0;
+        DIR *folder = opendir("reads");
+        for (struct dirent *entry; (entry = readdir(folder));) files += entry->d_name[0] != '.';
+        printf("%ld\n", files);
+    }
+}

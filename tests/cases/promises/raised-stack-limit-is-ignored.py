@@ -1,0 +1,9 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""A program raises its stack's limit to 256 MiB, and then uses 45 MiB. The call must either work or fail. Instead it returns 0, and the stack overflows at 16 MiB."""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+program = build(Path(__file__).with_name("ordinary.c"), "-fopenmp")
+with Cluster(nodes=2) as cluster:
+    status, out, err = cluster.call("run", program, "--", "recurse")
+    verdict(status == 0 and out in ("200000\n", "refused\n"), f"status {status}, with the output {out!r}. {err.strip().splitlines()[-1:]}")
