@@ -21,10 +21,8 @@ warden then took their sum for a lie.
 **Tests.** In `tests/cases`: `mail/replays-deadlock.py`, `mail/replays-pass-quota.py`, `mail/replay-has-no-room.py`, `mail/replay-meets-a-live-peak.py`,
 `mail/replay-is-moved.py` and `security/restore-past-quota.py`. The purse and the ledger have unit tests.
 
-**Still open.** An honest tenant passes its quota while it recovers (`security/replays-overdraw.py`). Checkpoints that need more than twice the quota on
-every node at once, and whose threads wait for one another, wait until the quota is raised (`security/checkpoints-pass-twice-the-quota.py`). Before this
-fix such a job failed, unless its replays were over before the warden looked. Both come from checkpoints taken at different peaks, so keeping to the quota
-would need restored threads that can wait without their pages.
+**Replaced in part.** An honest tenant still passed its quota while it recovered, and checkpoints that needed more than twice the quota waited for ever.
+[A later fix](freed-memory-is-needed-again.md) did away with the overdraft. What is said here of a node's memory still holds.
 
 **Cost.** During a recovery a tenant may hold up to twice its quota on a node.
 A send after a large `free` waits for the log. A restore on a node that is new to the job waits for one heartbeat. The

@@ -47,6 +47,7 @@ mod mappings;
 mod moves;
 mod output;
 mod overhead;
+mod peaks;
 mod pool;
 mod quota;
 mod record;

@@ -3,6 +3,7 @@
 //! A thread's `birth_bytes` are accounted for by its directory entry. All beyond that, and each
 //! child that it has been promised (a *ticket*), comes out of what the node has leased. Past the
 //! quota a request is refused. One that only this node lacks room for waits for threads to leave.
+//! What a thread frees goes back later, by way of [`crate::peaks`].
 
 use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
@@ -136,25 +137,6 @@ impl Session {
         self.purse(key).bring(amount);
     }
 
-    pub fn shrink_charge(&mut self, key: ThreadKey, charge_bytes: u64) {
-        let (birth_bytes, old) =
-            (self.hosted(key.job).job.birth_bytes, self.thread(key).copy.charge_bytes);
-        let new = charge_bytes.max(birth_bytes).min(old);
-        let held_bytes = self.thread(key).copy.quota_bytes();
-        self.set_charge(key, new);
-        self.refund_from(key, held_bytes);
-    }
-
-    /// The thread counted for `held_bytes` against its quota, and now counts for less.
-    pub fn refund_from(&mut self, key: ThreadKey, held_bytes: u64) {
-        let thread = self.thread(key);
-        let freed = Amount::bytes(held_bytes - thread.copy.quota_bytes());
-        thread.quota -= freed;
-        if self.purse(key).refund(freed) {
-            self.sync.request();
-        }
-    }
-
     /// A promised child is about to have an entry, which accounts for it from then on.
     pub fn spend_ticket(&mut self, key: ThreadKey) {
         let count = self.thread(key).quota.threads.min(1);
@@ -219,13 +201,10 @@ impl Session {
         let copy = &self.threads.get(&key)?.copy;
         match copy.wishes.need?.0 {
             Need::Memory { charge_bytes, .. } => {
-                Some(Amount::bytes(charge_bytes.saturating_sub(copy.charge_bytes)))
-            }
-            Need::Regain { charge_bytes } => {
                 Some(Amount::bytes(charge_bytes.saturating_sub(copy.quota_bytes())))
             }
             Need::Child => Some(self.tickets(key, 1)),
-            Need::Extent { .. } | Need::Files => None,
+            Need::Regain { .. } | Need::Extent { .. } | Need::Files => None,
         }
     }
 
@@ -260,8 +239,15 @@ impl Session {
             );
             return self.refuse(key, why);
         }
+        let more_bytes = match need {
+            Need::Memory { .. } if self.owes_peak(key) => return self.stir_at(key, now + RETRY),
+            Need::Memory { charge_bytes, .. } => {
+                charge_bytes.saturating_sub(self.thread(key).copy.charge_bytes)
+            }
+            _ => 0,
+        };
         // Nobody is moved, and nobody waits, for memory that the thread only asks for ahead of need.
-        if matches!(need, Need::Memory { is_exact: false, .. }) && price.bytes > self.free_bytes() {
+        if matches!(need, Need::Memory { is_exact: false, .. }) && more_bytes > self.free_bytes() {
             return self.refuse(key, "the node is full".into());
         }
         let mut purse = *self.purse(key);
@@ -271,21 +257,21 @@ impl Session {
             }
             return;
         }
-        // The purse was filled before any restores came, and knows nothing of their overdraft.
-        if need != Need::Child && !self.is_within_overdraft(key.job, price.bytes) {
+        // The purse was filled before any restores came, and their sizes may be forged.
+        if need != Need::Child && !self.is_within_overdraft(key.job, more_bytes) {
             return self.stir_at(key, now + RETRY);
         }
         let answer = if need == Need::Child {
             Command::Child(Ok(self.name_child(key)))
-        } else if self.has_room(key, price.bytes) {
-            let charge_bytes = self.thread(key).copy.charge_bytes + price.bytes;
+        } else if self.has_room(key, more_bytes) {
+            let charge_bytes = self.thread(key).copy.charge_bytes + more_bytes;
             self.set_charge(key, charge_bytes);
             Command::Memory(Ok(()))
         } else if now > since + PATIENCE {
             let (name, free) = (&self.node.spec.name, Size(self.free_bytes()));
             let why = format!(
                 "{name} has {free} free of the {} wanted, and no room could be made",
-                Size(price.bytes)
+                Size(more_bytes)
             );
             return self.refuse(key, why);
         } else {
@@ -348,13 +334,7 @@ impl Session {
         let still_asking =
             self.threads.get_mut(&key).filter(|thread| thread.copy.wishes.need == need);
         let Some(thread) = still_asking.filter(|thread| !thread.copy.is_packed()) else { return };
-        let is_replay = matches!(need, Some((Need::Regain { .. }, _)));
         match grant {
-            Some(Grant::Granted(_)) if is_replay => {}
-            Some(Grant::Refused(_)) if is_replay => {
-                thread.copy.not_before = Some(Instant::now() + RETRY);
-                self.quota.short.remove(&key);
-            }
             Some(Grant::Granted(_)) => self.serve_from_quota(key, Instant::now()),
             Some(Grant::Refused(why)) => self.refuse(key, why),
             Some(Grant::Later) | None => {

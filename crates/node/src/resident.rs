@@ -13,6 +13,7 @@ use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::custody::{Custody, Phase, Verdict};
 use tidewater_protocol::durability::{History, Keeper};
 use tidewater_protocol::entry::Entry;
+use tidewater_protocol::peak::Peak;
 use tidewater_protocol::wire::worker::{Command, Packet, Purpose};
 
 pub struct Resident {
@@ -39,6 +40,7 @@ pub struct LocalCopy {
     pub extents: Vec<Extent>,
     /// Its part of the node's memory, `birth_bytes` included.
     pub charge_bytes: u64,
+    pub peak: Peak,
     /// Set while it has a replay ahead that changes its charge.
     pub replay: Option<crate::restore::Replay>,
     pub tracker: Arc<Mutex<Tracker>>,
@@ -84,6 +86,7 @@ impl LocalCopy {
             child_numbers: (0..0, 0),
             extents: Vec::new(),
             charge_bytes: 0,
+            peak: Peak::default(),
             replay: None,
             tracker: Arc::default(),
             keeper: Keeper::new(History::newborn(Epoch(0))),
@@ -240,6 +243,7 @@ impl Session {
         self.leave_batch(key);
         let charge_bytes = self.thread(key).copy.charge_bytes;
         self.set_replay(key, None);
+        self.forget_peak(key);
         self.set_charge(key, 0);
         self.claim_extents(key, Vec::new());
         self.stop_waiting_for_room(key);
@@ -274,6 +278,7 @@ impl Session {
         if phase == Phase::Starting && held_back.is_none() {
             self.start(key);
         } else if live && !self.thread(key).copy.is_packed() {
+            self.lower_peak(key);
             self.note_need_of_checkpoint(key, now);
             if self.serve_job_recovery(key) {
                 self.serve_wishes(key, now);

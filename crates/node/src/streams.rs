@@ -88,6 +88,7 @@ pub struct Effects {
     pub unsaved: PageSet,
     pub checkpoint_age: Duration,
     pub charge_bytes: u64,
+    pub peak: tidewater_protocol::peak::Peak,
     pub replay: Option<crate::restore::Replay>,
     pub tickets: u64,
 }

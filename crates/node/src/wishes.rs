@@ -217,11 +217,7 @@ impl Session {
         let thread = self.thread(key);
         let entry = thread.entry.as_ref().expect("custody is settled");
         // The committed checkpoint may name extents that a newer one has given up.
-        let cut = thread.copy.keeper.history().cut;
-        let may_shrink = entry
-            .committed()
-            .and(entry.member.as_ref())
-            .is_none_or(|it| it.job.committed_cut == cut);
+        let may_shrink = thread.is_checkpoint_committed();
         let (version, wishes) = (entry.extents_version, &mut thread.copy.wishes);
         let state = &mut wishes.extents;
         let has_grown = match state.asked {

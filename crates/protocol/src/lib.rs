@@ -35,6 +35,7 @@ pub mod ledger;
 pub mod lineage;
 pub mod link_shares;
 pub mod migration;
+pub mod peak;
 pub mod postcopy;
 pub mod precopy;
 pub mod purse;

@@ -9,8 +9,6 @@ use tidewater_model::Amount;
 pub struct Purse {
     used: Amount,
     spare: Amount,
-    /// Of `used`, what restored threads hold, which may be more than the quota had left.
-    restored_bytes: u64,
 }
 
 impl Purse {
@@ -40,18 +38,10 @@ impl Purse {
         Ok(())
     }
 
-    /// A thread no longer uses `amount`. Returns whether the lease has fallen.
-    pub fn refund(&mut self, amount: Amount) -> bool {
-        let repaid_bytes = amount.bytes.min(self.restored_bytes);
-        self.restored_bytes -= repaid_bytes;
+    /// `amount` is no longer used, and may be spent again.
+    pub fn refund(&mut self, amount: Amount) {
         self.used -= amount;
-        self.spare += amount - Amount::bytes(repaid_bytes);
-        repaid_bytes > 0
-    }
-
-    /// So much of what is used goes back to the controller when it is freed, and is not spent again.
-    pub fn mark_restored(&mut self, bytes: u64) {
-        self.restored_bytes += bytes;
+        self.spare += amount;
     }
 
     /// A thread has come with a charge that it was granted elsewhere.
@@ -59,28 +49,13 @@ impl Purse {
         self.used += amount;
     }
 
-    /// Someone else accounts for `amount` now.
+    /// Someone else accounts for `amount` now, or it goes back to the controller.
     pub fn hand_over(&mut self, amount: Amount) {
         self.used -= amount;
-        self.restored_bytes = self.restored_bytes.min(self.used.bytes);
     }
 
     /// Gives up what is unused, and says whether there was any.
     pub fn trim(&mut self) -> bool {
         std::mem::take(&mut self.spare) != Amount::ZERO
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn what_a_restored_thread_frees_is_not_spent_again() {
-        let mut purse = Purse::default();
-        purse.bring(Amount::bytes(50));
-        purse.mark_restored(30);
-        assert!(purse.refund(Amount::bytes(40)));
-        assert_eq!((purse.used().bytes, purse.spare().bytes), (10, 10));
     }
 }

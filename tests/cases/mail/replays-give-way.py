@@ -9,8 +9,10 @@ program = build(Path(__file__).with_name("two-steps.c"))
 with ExitStack() as clusters:
     jobs = []
     for recovery in "thread", "job":
-        cluster = Cluster(nodes=2, cpus=2, memory="1GiB")
-        cluster.commands["node1"][-1] = "256MiB"  # Too small for a buffer, so both ranks need node0.
+        cluster = Cluster(nodes=3, cpus=2, memory="1GiB")
+        for node in "node1", "node2":
+            # Too small for a buffer, so both ranks need node0. But the cluster as a whole has room for both their peaks.
+            cluster.commands[node][-1] = "384MiB"
         clusters.enter_context(cluster)
         job = cluster.detach("-n", 2, "--recovery", recovery, "--checkpoint-every", "never", program, "--", 350)
         cluster.call("move", job, "--to", "node0")

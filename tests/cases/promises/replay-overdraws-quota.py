@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Two ranks use 60 MiB each, one after the other, under a quota of 80 MiB. The node of the first is then killed.
-Their tenant should never hold more than its quota. Instead the replay takes its 60 MiB again while the other rank has its own."""
+Their tenant must never hold more than its quota, so the first must not need its 60 MiB again while the other has its own."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 QUOTA_MIB = 80

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Twelve ranks take turns at one buffer of 50 MiB under a quota of 64 MiB. Each checkpoints while it has the buffer, and needs the later ranks before it frees it.
-After a crash the job should end. Instead the ranks that are restored first fill twice the quota on each node, and wait for ever for the others.
+After a crash the job must end, so those checkpoints must not all be needed at once.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A job allocates 200 MiB and frees it, over and over, and its tenant's quota is then lowered to 16 MiB.
-Its next allocations should be refused. Instead the node grants them all, for as long as the job runs, out of what it had leased before.
+Its next allocations must be refused, whatever its node had leased before.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

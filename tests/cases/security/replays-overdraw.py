@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Six ranks take turns at one buffer of 50 MiB under a quota of 64 MiB, and each checkpoints while it has the buffer.
-After a crash their tenant should still be within its quota. Instead several of them are restored at once, up to twice the quota on each node.
+After a crash their tenant must still be within its quota, and the job must end.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -15,4 +14,5 @@ with Cluster(nodes=2) as cluster:
     most_mib, deadline = 0, time.time() + 60
     while most_mib <= 64 and not any(it["ended_at"] for it in cluster.listing("jobs")) and time.time() < deadline:
         most_mib = max([most_mib, *(it["memory_bytes"] >> 20 for it in cluster.listing("tenant", "list"))])
-    verdict(most_mib <= 64, f"the tenant held up to {most_mib} MiB of 64")
+    status = cluster.call("wait", job, limit=10)[0]
+    verdict(most_mib <= 64 and status == 0, f"the tenant held up to {most_mib} MiB of 64, and the job's status is {status}")

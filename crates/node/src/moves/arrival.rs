@@ -169,7 +169,8 @@ impl Session {
             self.count_work(key.job, Work::Move, sent_bytes);
         }
         self.bring_charge(key, effects.charge_bytes, effects.tickets);
-        self.bring_replay(key, effects.replay);
+        self.bring_peak(key, effects.peak);
+        self.set_replay(key, effects.replay);
         let (here, may_retreat) = (self.seat.node, !self.hosted(key.job).retreat.is_empty());
         let thread = self.thread(key);
         let commit = thread.custody.land();

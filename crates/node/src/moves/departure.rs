@@ -74,6 +74,7 @@ impl Session {
             unsaved: copy.tracker.lock().unsaved.clone(),
             checkpoint_age: copy.saving.age().unwrap_or_default(),
             charge_bytes: copy.charge_bytes,
+            peak: copy.peak,
             replay: copy.replay,
             tickets: thread.quota.threads,
         }

@@ -223,7 +223,7 @@ impl Session {
         let since = copy.unhoused.take().map_or_else(Instant::now, |(_, since)| since);
         if fits {
             self.set_charge(key, needed.charge_bytes.max(charged));
-            self.set_replay(key, Some(Replay::ending_at(needed.final_bytes)));
+            self.set_replay(key, Some(Replay { final_bytes: needed.final_bytes }));
             self.lease_for_arriving_mail(key, needed.mail_bytes);
         } else {
             copy.unhoused = Some((found, since));

@@ -1,24 +1,21 @@
 //! Gives a replay its memory as it comes to each grant in its log.
 //!
-//! Threads reach their peaks at different times, so their replays must not hold them all at once. What
-//! they held when they were lost did fit together. That much, the *final* charge, stays counted
-//! against the quota throughout, so that no other thread can take it meanwhile.
+//! Threads reach their peaks at different times, so their replays must not hold them all at once in
+//! a node's memory. What they held when they were lost, the *final* charge, did fit together.
 //!
-//! Invariant: a replay may wait, but is never refused. It goes back in time, so what it needs may be
-//! held by a thread that waits for it. It then *overdraws* the quota for as long as it needs to.
+//! Invariant: a replay may wait for room on its node, but needs no quota. Its peak was still leased
+//! when it was lost ([`crate::peaks`]), and it brings that along.
 
-use crate::resident::LocalCopy;
 use crate::session::Session;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tidewater_model::{Amount, JobId, TenantId, ThreadKey};
+use tidewater_model::{JobId, ThreadKey};
+use tidewater_protocol::peak::Peak;
 use tidewater_protocol::wire::worker::{Command, Need};
 
-/// How long a replay waits for quota before it overdraws.
-const QUOTA_PATIENCE: Duration = Duration::from_secs(10);
-/// A tenant's threads on one node are charged at most this many times its quota. That is enough for
-/// any one replay beside all the threads that were not lost.
+/// A tenant's threads on one node are charged at most this many times its quota. Only those whose
+/// checkpoints are forged come near it.
 const OVERDRAFT_FACTOR: u64 = 2;
 /// How long replays wait for the node's memory before one of them gives way.
 const ROOM_PATIENCE: Duration = Duration::from_secs(20);
@@ -28,15 +25,7 @@ const RETRY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Replay {
-    final_bytes: u64,
-    /// It has waited in vain once, and need not do so for each further grant.
-    has_overdrawn: bool,
-}
-
-impl Replay {
-    pub fn ending_at(final_bytes: u64) -> Self {
-        Self { final_bytes, has_overdrawn: false }
-    }
+    pub final_bytes: u64,
 }
 
 #[derive(Default)]
@@ -44,8 +33,6 @@ pub struct State {
     /// By how much each replay's charge has yet to rise or fall, and the sum of that.
     growth: BTreeMap<ThreadKey, i64>,
     growth_bytes: i64,
-    /// Those whose charge has yet to fall.
-    shrinking: BTreeSet<ThreadKey>,
     /// Those that have given way. This outlasts the copy that did.
     backoffs: BTreeMap<ThreadKey, Backoff>,
 }
@@ -77,13 +64,6 @@ impl State {
     }
 }
 
-impl LocalCopy {
-    /// What the thread counts for against its tenant's quota, once it has started.
-    pub fn quota_bytes(&self) -> u64 {
-        self.charge_bytes.max(self.replay.map_or(0, |replay| replay.final_bytes))
-    }
-}
-
 impl Session {
     /// A size from a checkpoint or a log is a worker's word, and no honest one is above the job's bounds.
     pub(super) fn believed_charge(&self, job: JobId, bytes: u64) -> u64 {
@@ -102,7 +82,6 @@ impl Session {
         charged_bytes.saturating_add(bytes) <= hosted.most_bytes.saturating_mul(OVERDRAFT_FACTOR)
     }
 
-    /// Leaves the quota as it is.
     pub fn set_replay(&mut self, key: ThreadKey, replay: Option<Replay>) {
         self.thread(key).copy.replay = replay;
         self.note_replay_charge(key);
@@ -112,77 +91,52 @@ impl Session {
     pub fn note_replay_charge(&mut self, key: ThreadKey) {
         let (copy, state) = (&self.threads[&key].copy, &mut self.restores.replays);
         state.growth_bytes -= state.growth.remove(&key).unwrap_or(0);
-        state.shrinking.remove(&key);
         if let Some(replay) = copy.replay {
             let growth = replay.final_bytes as i64 - copy.charge_bytes as i64;
             state.growth.insert(key, growth);
             state.growth_bytes += growth;
-            state.shrinking.extend((growth < 0).then_some(key));
         }
     }
 
     /// The thread has started here, and its charge is in the purse.
-    pub fn begin_replay(&mut self, key: ThreadKey, final_bytes: Option<u64>) {
+    pub fn begin_replay(&mut self, key: ThreadKey, final_bytes: Option<u64>, peak_bytes: u64) {
         let was_restored = self.thread(key).copy.replay.is_some();
+        let Some(final_bytes) = final_bytes.filter(|_| was_restored) else {
+            return self.set_replay(key, None);
+        };
         let most_bytes = self.hosted(key.job).most_bytes.saturating_mul(OVERDRAFT_FACTOR);
         let left_bytes = most_bytes.saturating_sub(self.purse(key).used().bytes);
-        let most_bytes = left_bytes.min(self.node.spec.memory_bytes);
-        let final_bytes = final_bytes.filter(|_| was_restored);
-        let final_bytes = final_bytes.map(|it| self.believed_charge(key.job, it.min(most_bytes)));
-        self.bring_replay(key, final_bytes.map(Replay::ending_at));
-        if was_restored {
-            let bytes = self.thread(key).quota.bytes;
-            self.purse(key).mark_restored(bytes);
-        }
-    }
-
-    /// Counts the final charge of a thread whose present one is in the purse.
-    pub fn bring_replay(&mut self, key: ThreadKey, replay: Option<Replay>) {
-        self.set_replay(key, replay);
-        let thread = self.thread(key);
-        let ahead = Amount::bytes(thread.copy.quota_bytes() - thread.copy.charge_bytes);
-        thread.quota += ahead;
-        self.purse(key).bring(ahead);
+        let largest_bytes = self.roster.largest_memory_bytes().max(self.node.spec.memory_bytes);
+        let peak_bytes =
+            self.believed_charge(key.job, peak_bytes.min(left_bytes).min(largest_bytes));
+        let final_bytes = final_bytes.min(peak_bytes).min(self.node.spec.memory_bytes);
+        self.set_replay(key, Some(Replay { final_bytes }));
+        let mut peak = Peak::default();
+        peak.note(peak_bytes);
+        self.bring_peak(key, peak);
     }
 
     pub fn end_replay(&mut self, key: ThreadKey) {
         if self.thread(key).copy.started {
-            let held_bytes = self.thread(key).copy.quota_bytes();
             self.set_replay(key, None);
             self.restores.replays.backoffs.remove(&key);
-            self.refund_from(key, held_bytes);
         }
     }
 
     /// Serves [`Need::Regain`].
     pub fn regain(&mut self, key: ThreadKey, charge_bytes: u64, waited: Duration) {
         let copy = &self.threads[&key].copy;
-        let Some(mut replay) = copy.replay else { return };
-        let charge_bytes = self.believed_charge(key.job, charge_bytes).max(copy.charge_bytes);
+        let charge_bytes = charge_bytes.clamp(copy.charge_bytes, copy.quota_bytes());
         let state = &self.restores.replays;
         let backoff = state.backoffs.get(&key).filter(|_| state.growth.len() > 1);
         if backoff.is_some_and(|it| it.delays(copy.charge_bytes, charge_bytes, waited)) {
             return self.stir_at(key, Instant::now() + RETRY);
         }
         let more_bytes = charge_bytes - copy.charge_bytes;
-        let price = Amount::bytes(charge_bytes.saturating_sub(copy.quota_bytes()));
-        let mut purse = *self.purse(key);
-        if purse.spend(price).is_err() {
-            replay.has_overdrawn |= waited > QUOTA_PATIENCE;
-            if !replay.has_overdrawn || !self.is_within_overdraft(key.job, more_bytes) {
-                if self.thread(key).copy.not_before.is_none() {
-                    self.quota.short.insert(key);
-                }
-                return self.stir_at(key, Instant::now() + RETRY);
-            }
-            purse.bring(price);
-        }
-        if self.has_room_again(key, more_bytes) {
-            purse.mark_restored(price.bytes);
-            *self.purse(key) = purse;
-            let thread = self.thread(key);
-            thread.quota += price;
-            (thread.copy.wishes.need, thread.copy.replay) = (None, Some(replay));
+        if !self.is_within_overdraft(key.job, more_bytes) {
+            self.stir_at(key, Instant::now() + RETRY);
+        } else if self.has_room_again(key, more_bytes) {
+            self.thread(key).copy.wishes.need = None;
             self.set_charge(key, charge_bytes);
             self.command(key, Command::Memory(Ok(())));
         }
@@ -213,15 +167,5 @@ impl Session {
             backoffs.insert(key, Backoff::after(backoffs.get(&key).copied(), held_bytes));
             self.lose(key);
         }
-    }
-
-    /// What each tenant's replays hold beyond their final charges.
-    pub fn transient_quota(&self) -> Vec<(TenantId, u64)> {
-        let (state, mut tenants) = (&self.restores.replays, BTreeMap::new());
-        for key in state.shrinking.iter().filter(|key| self.threads[key].copy.started) {
-            *tenants.entry(self.jobs[&key.job].job.tenant).or_default() +=
-                state.growth[key].unsigned_abs();
-        }
-        tenants.into_iter().collect()
     }
 }

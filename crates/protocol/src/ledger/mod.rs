@@ -22,6 +22,8 @@ use tidewater_model::{Amount, JobId, SessionId, TenantId};
 const HEADROOM_DIVISOR: u64 = 16;
 /// For this long a finished recall stands. An asker that is still waiting then needs another.
 const TICKET_LIFE: Duration = Duration::from_secs(5);
+/// A tenant is pressed for this long after somebody last had to wait for its memory.
+const PRESS_LIFE: Duration = Duration::from_millis(500);
 const ANYTHING: Amount = Amount { threads: u64::MAX, bytes: u64::MAX };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -30,14 +32,23 @@ pub struct Ledger {
     /// Each job's tenant, what its entries count, and how many of them are being restored.
     jobs: BTreeMap<JobId, (TenantId, Amount, u64)>,
     leases: BTreeMap<SessionId, BTreeMap<TenantId, Amount>>,
-    /// Of the leases, the bytes that replays hold only for a while.
+    /// Of the leases, the bytes that threads hold only for a while: see [`crate::peak`].
     transient: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
     /// Sessions from before this leader that have yet to say what they hold.
     unreported: BTreeSet<SessionId>,
     capacity: Capacity,
     recall: Recall,
-    /// Askers that did not fit: the recall that each waits for, and when it last had to.
-    tickets: BTreeMap<(Asker, TenantId), (u64, Duration)>,
+    /// Askers that did not fit.
+    tickets: BTreeMap<(Asker, TenantId), Ticket>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Ticket {
+    /// The recall that it waits for, and when it last had to.
+    round: u64,
+    asked: Duration,
+    /// The request has since looked as if it would fit in time, so that recall cannot justify a refusal.
+    was_promising: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -49,6 +60,8 @@ struct Account {
     restoring: u64,
     /// What ended sessions had leased. The cluster keeps this free until restoring is over.
     lost_bytes: u64,
+    /// Until when somebody is taken to be waiting for its transient bytes.
+    pressed_until: Duration,
     /// The most that its restoring threads can be owed: all that leases have fallen by meanwhile.
     owed: Amount,
 }
@@ -76,7 +89,7 @@ enum Shortfall {
 }
 
 impl Ledger {
-    /// Adds a tenant or changes its quota. Lowering it takes nothing away.
+    /// Adds a tenant or changes its quota. Lowering it takes nothing away that is in use.
     pub fn set_tenant(&mut self, tenant: TenantId, name: &str, quota: Amount) {
         let account = self.accounts.entry(tenant).or_default();
         (account.name, account.quota) = (name.into(), quota);
@@ -142,7 +155,7 @@ impl Ledger {
         self.recall.set_freeing(session, tenants);
     }
 
-    /// Notes what the session's replays will free. A request that only they crowd out waits for them.
+    /// Notes what the session's threads will give back. A request that only this crowds out waits for it.
     pub fn set_transient(&mut self, session: SessionId, bytes: &[(TenantId, u64)]) {
         match bytes {
             [] => self.transient.remove(&session),
@@ -217,7 +230,24 @@ impl Ledger {
 
     /// The tenants whose unused quota the reply to this heartbeat should recall.
     pub fn heartbeat(&mut self, session: SessionId) -> Vec<TenantId> {
-        self.recall.heartbeat(session)
+        let mut tenants = self.recall.heartbeat(session);
+        tenants.extend(self.tenants_at(session, |account| !account.held().fits_in(account.quota)));
+        tenants
+    }
+
+    /// The tenants whose threads there should take checkpoints, to give back their transient bytes.
+    pub fn pressed(&self, session: SessionId, now: Duration) -> Vec<TenantId> {
+        let is_pressed = |it: &Account| now < it.pressed_until || it.held().bytes > it.quota.bytes;
+        self.tenants_at(session, is_pressed).collect()
+    }
+
+    fn tenants_at(
+        &self,
+        session: SessionId,
+        is_wanted: impl Fn(&Account) -> bool,
+    ) -> impl Iterator<Item = TenantId> {
+        let tenants = self.leases.get(&session).into_iter().flat_map(BTreeMap::keys).copied();
+        tenants.filter(move |tenant| self.accounts.get(tenant).is_some_and(&is_wanted))
     }
 
     /// Whether the ledger is waiting for this session to sync.
@@ -225,14 +255,14 @@ impl Ledger {
         self.unreported.contains(&session) || self.recall.awaits_report(session)
     }
 
-    /// Sessions that a recall waits for: to sync if [`Ledger::awaits_report`], else to heartbeat.
+    /// Sessions that have news or are waited for: to sync if [`Ledger::awaits_report`], else to heartbeat.
     pub fn take_pokes(&mut self) -> BTreeSet<SessionId> {
         self.recall.take_pokes()
     }
 
     /// All that a tenant holds, with what nodes have leased for it and not used.
     pub fn held(&self, tenant: TenantId) -> Amount {
-        self.accounts.get(&tenant).map_or(Amount::ZERO, |account| account.born + account.leased)
+        self.accounts.get(&tenant).map_or(Amount::ZERO, Account::held)
     }
 
     /// The tenant's threads that are in the directory.
@@ -249,7 +279,7 @@ impl Ledger {
 
     /// `piece_bytes` is the part of the need that must lie on one node.
     fn decide(&mut self, asker: Asker, want: &Want, piece_bytes: u64, now: Duration) -> Grant {
-        self.tickets.retain(|_, &mut (_, asked)| now < asked + TICKET_LIFE);
+        self.tickets.retain(|_, ticket| now < ticket.asked + TICKET_LIFE);
         let Some(account) = self.accounts.get(&want.tenant) else {
             return Grant::Refused("the tenant has been removed".into());
         };
@@ -291,17 +321,41 @@ impl Ledger {
             }
         };
 
-        let ticket = self.tickets.entry((asker, want.tenant));
-        let (round, asked) = ticket.or_insert_with(|| (self.recall.request(hoarders), now));
-        let round = *round;
+        let key = (asker, want.tenant);
+        if fits_in_time {
+            self.press(&hoarders, now);
+        } else if self.tickets.get(&key).is_some_and(|ticket| ticket.was_promising) {
+            self.tickets.remove(&key);
+        }
+        let ticket = self.tickets.entry(key).or_insert_with(|| Ticket {
+            round: self.recall.request(hoarders),
+            asked: now,
+            was_promising: false,
+        });
+        ticket.was_promising = fits_in_time;
+        let round = ticket.round;
         if !self.recall.is_complete(round) {
-            *asked = now;
+            ticket.asked = now;
         }
         self.start_recall();
         if self.recall.is_complete(round) && !fits_in_time {
             Grant::Refused(reason)
         } else {
             Grant::Later
+        }
+    }
+
+    fn press(&mut self, tenants: &[TenantId], now: Duration) {
+        let mut news = BTreeSet::new();
+        for (&session, transient) in &self.transient {
+            for (tenant, _) in transient.iter().filter(|(it, _)| tenants.contains(it)) {
+                let Some(account) = self.accounts.get_mut(tenant) else { continue };
+                news.extend((account.pressed_until <= now).then_some(*tenant));
+                account.pressed_until = now + PRESS_LIFE;
+                if news.contains(tenant) {
+                    self.recall.poke(session);
+                }
+            }
         }
     }
 
@@ -377,6 +431,10 @@ impl Account {
         if self.restoring > 0 {
             self.owed += amount;
         }
+    }
+
+    fn held(&self) -> Amount {
+        self.born + self.leased
     }
 
     fn left(&self) -> Amount {

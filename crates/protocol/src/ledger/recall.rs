@@ -80,6 +80,10 @@ impl Recall {
         self.awaited.get(&session) == Some(&Step::Heard)
     }
 
+    pub fn poke(&mut self, session: SessionId) {
+        self.pokes.insert(session);
+    }
+
     pub fn take_pokes(&mut self) -> BTreeSet<SessionId> {
         take(&mut self.pokes)
     }

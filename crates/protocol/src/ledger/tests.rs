@@ -78,7 +78,31 @@ fn nobody_is_refused_the_quota_that_a_replay_holds_only_for_a_while() {
     assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
     answer_recall(&mut ledger, A, 700);
     assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
+    // What was true at the last recall no longer counts.
+    assert_eq!(ask(&mut ledger, B, 0, 701), Grant::Later);
+    answer_recall(&mut ledger, A, 700);
     assert!(refusal(ask(&mut ledger, B, 0, 701)).contains("--max-memory"));
+}
+
+#[test]
+fn checkpoints_are_asked_for_only_while_they_would_meet_a_request() {
+    let mut ledger = ledger();
+    ask(&mut ledger, A, 0, 700);
+    ledger.set_transient(A, &[(TENANT, 400)]);
+    ask(&mut ledger, B, 0, 701);
+    assert_eq!(ledger.pressed(A, NOW), []);
+    ask(&mut ledger, B, 0, 700);
+    assert_eq!(ledger.pressed(A, NOW), [TENANT]);
+    assert_eq!(ledger.pressed(A, NOW + PRESS_LIFE), []);
+}
+
+#[test]
+fn a_tenant_past_a_lowered_quota_keeps_nothing_that_it_does_not_use() {
+    let mut ledger = ledger();
+    ask(&mut ledger, A, 0, 700);
+    assert_eq!((ledger.heartbeat(A), ledger.pressed(A, NOW)), (vec![], vec![]));
+    ledger.set_tenant(TENANT, "marrow", Amount { threads: 10, bytes: 699 });
+    assert_eq!((ledger.heartbeat(A), ledger.pressed(A, NOW)), (vec![TENANT], vec![TENANT]));
 }
 
 #[test]

@@ -205,6 +205,11 @@ impl ThreadIo {
         self.log.final_charge()
     }
 
+    /// The highest charge that is granted in the rest of its replay.
+    pub fn peak_charge(&self) -> u64 {
+        self.log.unread().filter_map(Entry::new_charge).max().unwrap_or(0)
+    }
+
     /// How many children the thread has been granted since its birth, heard of yet or not.
     pub fn promised_children(&self) -> u64 {
         let unheard = self.log.unread().chain(self.answer.clone());

@@ -179,10 +179,12 @@ pub struct MailWant {
 pub enum Event {
     Prepared,
     /// `charge_bytes` includes `birth_bytes`. `final_bytes` is the charge at the end of a replay, if
-    /// that changes it. `children` counts all that it has spawned, and that a replay will.
+    /// that changes it, and `peak_bytes` the highest on the way there. `children` counts all that it
+    /// has spawned, and that a replay will.
     Started {
         charge_bytes: u64,
         final_bytes: Option<u64>,
+        peak_bytes: u64,
         children: u64,
     },
     Frozen(Capture),

@@ -300,8 +300,9 @@ impl Seat {
                 // The node must hear of the thread before it hears what the thread wants.
                 let (charge_bytes, children) =
                     (thread.charge_bytes(), thread.io.promised_children());
-                let final_bytes = thread.io.final_charge();
-                fx.events.insert(0, Event::Started { charge_bytes, final_bytes, children });
+                let (final_bytes, peak_bytes) = (thread.io.final_charge(), thread.io.peak_charge());
+                let started = Event::Started { charge_bytes, final_bytes, peak_bytes, children };
+                fx.events.insert(0, started);
                 self.occupant = Occupant::Thread(Box::new(thread));
             }
             Err(error) => fx.events = vec![broken("start it", &error)],

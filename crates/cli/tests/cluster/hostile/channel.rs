@@ -69,7 +69,12 @@ fn a_malformed_frame_costs_only_its_own_worker() {
         (events([Event::Frozen(capture)]), "froze a thread unasked"),
         (events([Event::Dropped]), "dropped a thread unasked"),
         (
-            events([Event::Started { charge_bytes: 1 << 40, final_bytes: None, children: 0 }]),
+            events([Event::Started {
+                charge_bytes: 1 << 40,
+                final_bytes: None,
+                peak_bytes: 0,
+                children: 0,
+            }]),
             "started a thread twice",
         ),
         (events([Event::Spawn { ordinal: 0, child: ThreadId(1) }]), "spawned threads"),
@@ -213,7 +218,7 @@ fn random_event(rng: &mut StdRng) -> Event {
             unused,
             exited: flag,
         }),
-        1 => Event::Started { charge_bytes: a, final_bytes: Some(b), children: b },
+        1 => Event::Started { charge_bytes: a, final_bytes: Some(b), peak_bytes: b, children: b },
         2 => Event::Exited { exit: Exit { status: 0, reason: None }, holds_mail: flag },
         3..6 => Event::Drained,
         6..8 => Event::Prepared,
