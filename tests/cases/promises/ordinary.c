@@ -11,6 +11,31 @@ static void *ticks(void *unused) {
     for (;;) sleep(1);
 }
 
+static pthread_mutex_t mutex;
+static int total;
+
+static void *adds(void *unused) {
+    for (int round = 0; round < 10; round++) {
+        if (pthread_mutex_lock(&mutex)) _exit(3);
+        int before = total;
+        usleep(1000);
+        total = before + 1;
+        pthread_mutex_unlock(&mutex);
+    }
+    return NULL;
+}
+
+static void add_under_an_inheriting_mutex(void) {
+    pthread_mutexattr_t attributes;
+    pthread_t other;
+    pthread_mutexattr_init(&attributes);
+    if (pthread_mutexattr_setprotocol(&attributes, PTHREAD_PRIO_INHERIT) || pthread_mutex_init(&mutex, &attributes)) _exit(2);
+    pthread_create(&other, NULL, adds, NULL);
+    adds(NULL);
+    pthread_join(other, NULL);
+    printf("%d\n", total);
+}
+
 static long recurse(long depth) {
     volatile char frame[200] = {1};
     return depth ? recurse(depth - 1) + frame[0] : 0;
@@ -29,6 +54,7 @@ static void wavefront(void) {
 
 int main(int argc, char **argv) {
     if (!strcmp(argv[1], "wavefront")) wavefront();
+    if (!strcmp(argv[1], "inherit")) add_under_an_inheriting_mutex();
     if (!strcmp(argv[1], "cancel")) {
         pthread_t ticker;
         void *result;
