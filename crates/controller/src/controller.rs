@@ -5,7 +5,7 @@ use crate::clock;
 use crate::error::{Error, Result};
 use crate::identity;
 use crate::leader::Leader;
-use crate::reach::{Boots, Callers};
+use crate::reach::{Callers, Names};
 use crate::state::{Settings, State, TokenHash};
 use crate::steward::Steward;
 use crate::store::Store;
@@ -53,10 +53,10 @@ impl Controller {
     }
 
     /// The nodes that are asking this controller for a lease. None if it cannot reach the catalog.
-    pub async fn nodes_it_could_lead(&self) -> Boots {
+    pub async fn nodes_it_could_lead(&self) -> Names {
         let asking = self.callers.asking();
         let could_lead = !asking.is_empty() && self.catalog.leader().await.is_some();
-        if could_lead { asking } else { Boots::new() }
+        if could_lead { asking } else { Names::new() }
     }
 
     /// Leads whenever it can. Returns only if the catalog is not this folder's, or holds a record that

@@ -22,6 +22,10 @@ impl MemberList {
         self.members.insert(version, member);
     }
 
+    pub fn get(&self, id: NodeId) -> Option<&Member> {
+        self.members.get(self.versions.get(&id)?)
+    }
+
     pub fn since(&self, version: u64) -> impl Iterator<Item = (u64, Member)> {
         let later = self.members.range(version.saturating_add(1)..);
         later.map(|(version, member)| (*version, member.clone()))

@@ -3,7 +3,7 @@
 use crate::store;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::lineage::{ClusterId, Position};
-use tidewater_protocol::wire::cell::{Question, Round};
+use tidewater_protocol::wire::cell::{Question, Round, Sender};
 use tidewater_protocol::wire::control::Reply;
 
 /// The last two are a steward's, and are answered with `None` by any but the leader.
@@ -11,12 +11,12 @@ use tidewater_protocol::wire::control::Reply;
 pub enum Request {
     /// Answered with a [`store::Reply`]. It is refused unless the asker's cluster is the store's.
     Store(Option<ClusterId>, store::Request),
-    /// Answered with the [nodes](crate::reach::Boots) that are asking, if this one could lead them.
+    /// Answered with the [nodes](crate::reach::Names) that are asking, if this one could lead them.
     Callers,
     /// Answered with a [`RoundAnswer`](tidewater_protocol::wire::cell::RoundAnswer).
     Round(Round),
     /// Answered with [`Passed`].
-    Pass(Vec<(Position, Question)>),
+    Pass(Vec<(Sender, Position, Question)>),
 }
 
 /// A reply for each question.

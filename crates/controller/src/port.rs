@@ -1,6 +1,8 @@
 //! Answers nodes and other controllers. What cannot be decoded is dropped.
 //!
 //! Decisions are made here, in the order that requests arrive, and only the waiting is spawned.
+//!
+//! Invariant: a node speaks only for the name in its certificate.
 
 use crate::controller::Controller;
 use crate::error::{Error, Result};
@@ -11,7 +13,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use std::sync::Arc;
 use tidewater_protocol::lineage::{Affiliation, Position};
-use tidewater_protocol::wire::cell::Question;
+use tidewater_protocol::wire::cell::{Question, Sender};
 use tidewater_protocol::wire::control::{Heartbeat, Reply, Request};
 use tidewater_transport::{Inbound, Incoming, Responder, Role, decode};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -22,9 +24,9 @@ const MOST_WAITING_CALLS: usize = 16_384;
 pub async fn serve(controller: Arc<Controller>, mut incoming: Incoming) {
     let waiting = Arc::new(Semaphore::new(MOST_WAITING_CALLS));
     while let Some(inbound) = incoming.recv().await {
-        let (role, bytes, responder) = match inbound {
-            Inbound::Call { role, bytes, responder } => (role, bytes, responder),
-            Inbound::Notice { role: Role::Controller, bytes } => {
+        let (peer, bytes, responder) = match inbound {
+            Inbound::Call { peer, bytes, responder } => (peer, bytes, responder),
+            Inbound::Notice { peer, bytes } if peer.role == Role::Controller => {
                 decode(&bytes).into_iter().for_each(|notice| controller.steward.hear(notice));
                 continue;
             }
@@ -32,8 +34,10 @@ pub async fn serve(controller: Arc<Controller>, mut incoming: Incoming) {
         };
         let permit = waiting.clone().try_acquire_owned().ok();
         let call = Call { controller: controller.clone(), responder, permit };
-        match role {
-            Role::Node => _ = decode(&bytes).map(|request| call.answer(request)),
+        match peer.role {
+            Role::Node => {
+                _ = decode(&bytes).map(|request| call.answer(peer.name.to_string(), request))
+            }
             Role::Controller => _ = decode(&bytes).map(|request| call.answer_peer(request)),
         }
     }
@@ -46,10 +50,13 @@ struct Call {
 }
 
 impl Call {
-    fn answer(self, request: Request) {
+    fn answer(self, sender: Sender, request: Request) {
         match &request {
-            Request::Heartbeat(heartbeat) => self.controller.callers.hear(heartbeat.boot),
-            Request::Join(spec, _) => self.controller.callers.hear(spec.boot),
+            Request::Join(spec, _) if spec.name != sender => {
+                let why = format!("the certificate of {sender} cannot join as {}", spec.name);
+                return self.responder.reply(&Reply::Busy(why));
+            }
+            Request::Heartbeat(_) | Request::Join(..) => self.controller.callers.hear(&sender),
             _ => {}
         }
         match (request, self.controller.leader()) {
@@ -65,16 +72,16 @@ impl Call {
             // The term was valid after the request was sent, so a lease that runs from then is
             // one that the next leader will wait out.
             (Request::Heartbeat(heartbeat), Ok(leader)) => {
-                match leader.decide_at_once(|state| state.heartbeat(heartbeat)) {
+                match leader.decide_at_once(|state| state.heartbeat(&sender, heartbeat)) {
                     Some(advice) => self.responder.reply(&Reply::Heartbeat(advice)),
                     None => self.decide(leader, |_| Reply::Expired),
                 }
             }
             (Request::StewardHeartbeat(heartbeat), _) => {
-                self.controller.steward.heartbeat(heartbeat, self.responder);
+                self.controller.steward.heartbeat(sender, heartbeat, self.responder);
             }
             (Request::StewardAsk(seen, question), _) => {
-                self.controller.steward.ask(seen, question, self.responder);
+                self.controller.steward.ask(sender, seen, question, self.responder);
             }
             _ if self.permit.is_none() => {
                 self.responder.reply(&Reply::Busy("the controller has too much waiting".into()));
@@ -92,6 +99,7 @@ impl Call {
                 });
             }
             (_, Err(error)) => self.later(async { Err(error) }),
+            (Request::FindBlob(_, asker), _) if !asker.starts_with(&format!("{sender}@")) => {}
             (Request::FindBlob(digest, asker), Ok(leader)) => {
                 let source = leader.sources.lock().choose(crate::clock::now(), digest, asker);
                 self.responder.reply(&Reply::Source(source));
@@ -99,9 +107,11 @@ impl Call {
             (Request::Join(spec, affiliation), Ok(leader)) => {
                 self.decide(leader, |state| state.join(spec, &affiliation))
             }
-            (Request::Leave(_, seat), Ok(leader)) => self.decide(leader, |state| state.leave(seat)),
+            (Request::Leave(_, seat), Ok(leader)) => {
+                self.decide(leader, |state| state.leave(&sender, seat))
+            }
             (Request::Ask(seen, question), Ok(leader)) => {
-                let replies = answer_all(leader, vec![(seen, question)]);
+                let replies = answer_all(leader, vec![(sender, seen, question)]);
                 self.later(async move { Ok(replies.await?.remove(0)) });
             }
         }
@@ -111,7 +121,10 @@ impl Call {
         match (request, self.controller.leader()) {
             // As for a heartbeat, the term was valid after the round was sent.
             (peers::Request::Round(round), leader) => {
-                round.heartbeats.iter().for_each(|it| self.controller.callers.hear(it.boot));
+                round
+                    .heartbeats
+                    .iter()
+                    .for_each(|(sender, _)| self.controller.callers.hear(sender));
                 let answer = leader.map(|it| it.decide_at_once(|state| state.round(round)));
                 self.responder.reply(&answer.ok());
             }
@@ -152,18 +165,20 @@ impl Call {
 /// The directory's questions are decided now, all in one decision. Output does not wait for it.
 fn answer_all(
     leader: Arc<Leader>,
-    questions: Vec<(Position, Question)>,
+    questions: Vec<(Sender, Position, Question)>,
 ) -> impl Future<Output = Result<Vec<Reply>>> {
     // `None` stands for a question from a node to which this leader is a stranger.
-    let screen = |(seen, question)| leader.lineage.includes(seen).then_some(question);
+    let screen =
+        |(sender, seen, question)| leader.lineage.includes(seen).then_some((sender, question));
     let questions = Vec::from_iter(questions.into_iter().map(screen));
-    let decide = |state: &mut State, question: &Option<Question>| match question.as_ref()? {
-        Question::Sync(sync) => Some(state.sync(sync)),
-        Question::Locate(keys) => Some(state.locate(keys)),
-        Question::Output(_) => None,
-    };
+    let decide =
+        |state: &mut State, question: &Option<(Sender, Question)>| match question.as_ref()? {
+            (sender, Question::Sync(sync)) => Some(state.sync(sender, sync)),
+            (_, Question::Locate(keys)) => Some(state.locate(keys)),
+            (_, Question::Output(_)) => None,
+        };
     let held =
-        questions.iter().flatten().any(|it| !matches!(it, Question::Output(_))).then(|| {
+        questions.iter().flatten().any(|(_, it)| !matches!(it, Question::Output(_))).then(|| {
             leader.hold(|state| Vec::from_iter(questions.iter().map(|it| decide(state, it))))
         });
     async move {
@@ -175,10 +190,10 @@ fn answer_all(
         let replies = questions.into_iter().map(|question| {
             let decided = decided.next().flatten();
             async move {
-                let Some(Question::Output(chunks)) = question else {
+                let Some((sender, Question::Output(chunks))) = question else {
                     return decided.unwrap_or(Reply::NotLeader);
                 };
-                let stored = leader.store_output(chunks).await;
+                let stored = leader.store_output(sender, chunks).await;
                 stored.map_or_else(refusal, |marks| Reply::Stored(marks, leader.position()))
             }
         });

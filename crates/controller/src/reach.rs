@@ -15,13 +15,13 @@ use std::time::Duration;
 use tidewater_transport::Endpoint;
 use tokio::time::sleep;
 
-/// Nodes, each by the number that its process drew when it started.
-pub type Boots = BTreeSet<u64>;
+/// Nodes, each by the name in its certificate, so that no node counts as many.
+pub type Names = BTreeSet<String>;
 
 /// When each node last asked this controller for a lease, or asked a steward that passed it on.
 pub struct Callers {
     lease: Duration,
-    heard_at: Mutex<BTreeMap<u64, Duration>>,
+    heard_at: Mutex<BTreeMap<String, Duration>>,
 }
 
 impl Callers {
@@ -29,21 +29,26 @@ impl Callers {
         Self { lease, heard_at: Mutex::default() }
     }
 
-    pub fn hear(&self, boot: u64) {
+    pub fn hear(&self, name: &str) {
         let (now, mut heard_at) = (clock::now(), self.heard_at.lock());
-        if heard_at.insert(boot, now).is_none() {
+        if heard_at.insert(name.into(), now).is_none() {
             heard_at.retain(|_, at| now < *at + self.lease);
         }
     }
 
     /// Those that are asking now, as a controller tells the leader.
-    pub fn asking(&self) -> Boots {
+    pub fn asking(&self) -> Names {
         self.heard_within(self.lease / 3)
     }
 
-    fn heard_within(&self, time: Duration) -> Boots {
+    fn heard_within(&self, time: Duration) -> Names {
         let now = clock::now();
-        self.heard_at.lock().iter().filter(|(_, at)| now < **at + time).map(|it| *it.0).collect()
+        self.heard_at
+            .lock()
+            .iter()
+            .filter(|(_, at)| now < **at + time)
+            .map(|it| it.0.clone())
+            .collect()
     }
 
     /// For the leader. Returns why it should give way, once two looks in a row have found a reason.
@@ -55,7 +60,7 @@ impl Callers {
             sleep(self.lease / 12).await;
             let ask = async |other: &&str| {
                 let asking = endpoint.call(other, &Request::Callers, self.lease / 6).await;
-                asking.unwrap_or_else(|_| Boots::new())
+                asking.unwrap_or_else(|_| Names::new())
             };
             let theirs = join_all(others.iter().map(ask)).await;
             let ours = self.heard_within(self.lease / 2);

@@ -9,7 +9,7 @@ use tidewater_model::{Cpu, NodeSpec};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The node's name, unique in the cluster [default: the host's name]
+    /// The node's name, which must be the one in its certificate [default: that name]
     #[arg(long)]
     pub name: Option<String>,
     /// Where to keep checkpoints, logs, programs and inputs
@@ -82,10 +82,6 @@ fn host_name() -> String {
 }
 
 impl Args {
-    pub(crate) fn name(&self) -> String {
-        self.name.clone().unwrap_or_else(host_name)
-    }
-
     pub(crate) fn link_bits_per_s(&self) -> Option<u64> {
         match self.link {
             Link::Measured => None,
@@ -98,7 +94,7 @@ impl Args {
         self.memory.unwrap_or(machine.totalram * u64::from(machine.mem_unit) / 5 * 4)
     }
 
-    pub(crate) fn spec(&self, bound: SocketAddr, cpu: Cpu, disk: u64) -> NodeSpec {
+    pub(crate) fn spec(&self, name: String, bound: SocketAddr, cpu: Cpu, disk: u64) -> NodeSpec {
         let host = host_name();
         let address = if bound.ip().is_unspecified() {
             format!("{host}:{}", bound.port())
@@ -106,7 +102,7 @@ impl Args {
             bound.to_string()
         };
         NodeSpec {
-            name: self.name(),
+            name,
             address: self.advertise.clone().unwrap_or(address),
             machine: self.machine.clone().unwrap_or(host),
             rack: self.rack.clone(),

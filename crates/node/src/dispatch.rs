@@ -1,4 +1,6 @@
 //! Hands what arrives from other nodes and controllers to the holder or to the session.
+//!
+//! Where a message says which node sent it, that must be the node whose certificate it came with.
 
 use crate::session::Session;
 use crate::spending::Work;
@@ -6,6 +8,7 @@ use crate::streams::Opening;
 use crate::{Node, holder, link, moves};
 use std::io;
 use std::sync::Arc;
+use tidewater_model::NodeId;
 use tidewater_protocol::wire::peer::{Notice, Reply, Request};
 use tidewater_transport::{BulkStream, Inbound, Incoming, Responder, Role, decode};
 use tokio::task::spawn_blocking;
@@ -13,23 +16,25 @@ use tokio::task::spawn_blocking;
 pub async fn serve(node: Arc<Node>, mut incoming: Incoming) {
     while let Some(inbound) = incoming.recv().await {
         let understood = match inbound {
-            Inbound::Notice { role, bytes } => decode(&bytes).map(|notice: Notice| {
-                if may_say(role, notice.is_a_controllers()) {
-                    on_notice(&node, notice)
+            Inbound::Notice { peer, bytes } => decode(&bytes).map(|notice: Notice| {
+                if may_say(peer.role, notice.is_a_controllers()) {
+                    on_notice(&node, peer.name, notice)
                 }
             }),
-            Inbound::Call { role, bytes, responder } => decode(&bytes).map(|request: Request| {
-                if may_say(role, request.is_a_controllers()) {
+            Inbound::Call { peer, bytes, responder } => decode(&bytes).map(|request: Request| {
+                if may_say(peer.role, request.is_a_controllers()) {
                     on_request(&node, request, responder)
                 }
             }),
-            Inbound::Direct { role, invitation, link } => {
-                if may_say(role, false) {
-                    post(&node, move |session| session.accept_link(invitation, link));
+            Inbound::Direct { peer, invitation, link } => {
+                if may_say(peer.role, false) {
+                    post_from(&node, invitation.from, peer.name, move |session| {
+                        session.accept_link(invitation, link)
+                    });
                 }
                 Ok(())
             }
-            Inbound::Stream(stream) if !may_say(stream.role(), false) => Ok(()),
+            Inbound::Stream(stream) if !may_say(stream.peer().role, false) => Ok(()),
             Inbound::Stream(stream) => {
                 let node = node.clone();
                 spawn_blocking(move || {
@@ -61,16 +66,37 @@ fn post(node: &Node, task: impl FnOnce(&mut Session) + Send + 'static) {
     }
 }
 
-fn on_notice(node: &Node, notice: Notice) {
+/// Drops the task if `sender` is not the node `from`. An id that is not known yet misleads nobody,
+/// since nothing is sent or linked to it.
+fn post_from(
+    node: &Node,
+    from: NodeId,
+    sender: Arc<str>,
+    task: impl FnOnce(&mut Session) + Send + 'static,
+) {
+    post(node, move |session| {
+        if session.roster.is_named(from, &sender) != Some(false) {
+            task(session);
+        }
+    });
+}
+
+fn on_notice(node: &Node, sender: Arc<str>, notice: Notice) {
     match notice {
         Notice::Mail { job, origin, hops, packets } => {
-            post(node, move |session| session.route(job, packets, Some((origin, hops))))
+            let route =
+                move |session: &mut Session| session.route(job, packets, Some((origin, hops)));
+            if hops == 0 { post_from(node, origin, sender, route) } else { post(node, route) }
         }
         Notice::Misdirected { key, wrong, better } => {
-            post(node, move |session| session.locations.correct(key, wrong, better))
+            post_from(node, wrong, sender, move |session| {
+                session.locations.correct(key, wrong, better)
+            })
         }
         Notice::Holding { holder, sound, corrupt } => {
-            post(node, move |session| session.on_holding(holder, &sound, &corrupt))
+            post_from(node, holder, sender, move |session| {
+                session.on_holding(holder, &sound, &corrupt)
+            })
         }
         Notice::Poke { heartbeat, sync } => post(node, move |session| {
             if heartbeat {
@@ -113,10 +139,11 @@ fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
 }
 
 fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
+    let sender = stream.peer().name.clone();
     let (writer, mut reader) = stream.split();
     match reader.recv()? {
         Opening::Move { job, from, to } => {
-            moves::receive(node.clone(), *job, from, to, writer, reader)
+            moves::receive(node.clone(), *job, (from, sender), to, writer, reader)
         }
         Opening::Save { holder, tenant, keys } => {
             // The owner would wait for as long as the stream lasts.

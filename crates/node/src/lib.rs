@@ -135,12 +135,20 @@ pub fn main(args: Args) -> anyhow::Result<()> {
 async fn serve(args: Args) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)
         .with_context(|| format!("cannot load credentials from {}", args.credentials.display()))?;
+    let name = credentials.name().to_owned();
+    if let Some(wanted) = args.name.as_ref().filter(|wanted| **wanted != name) {
+        anyhow::bail!(
+            "the certificate in {} is for {name}, and not for {wanted}; leave out --name, or issue \
+             another with `tidewater certs node {wanted}`",
+            args.credentials.display()
+        );
+    }
     let in_dir = || format!("cannot use the folder {}", args.dir.display());
     let chains = await_room(|| Chains::open(args.dir.join("chains"))).await.with_context(in_dir)?;
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
     let affiliation = affiliation::load(&args.dir).with_context(in_dir)?;
     let options = Options {
-        name: Some(args.name()),
+        name: Some(name.clone()),
         link_bits_per_s: args.link_bits_per_s(),
         storm_control: !args.no_storm_control,
         ..Options::default()
@@ -158,7 +166,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
             "this kernel cannot track written pages, so every move and checkpoint copies a whole thread"
         );
     }
-    let spec = args.spec(endpoint.local_addr(), features.cpu, chains.disk_id());
+    let spec = args.spec(name, endpoint.local_addr(), features.cpu, chains.disk_id());
     let disk = Arc::<disk_watch::DiskWatch>::default();
     let node = Arc::new(Node {
         loader: Default::default(),

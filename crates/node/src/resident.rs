@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
-use tidewater_model::{Amount, Epoch, Extent, Job, ThreadKey};
+use tidewater_model::{Amount, Epoch, Extent, Job, NodeId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::custody::{Custody, Phase, Verdict};
 use tidewater_protocol::durability::{History, Keeper};
@@ -20,6 +20,8 @@ pub struct Resident {
     pub custody: Custody,
     /// The newest entry that named this node as the owner.
     pub entry: Option<Entry>,
+    /// The owner in the newest entry of all.
+    pub owner: Option<NodeId>,
     /// What the thread holds of its tenant's quota. It outlasts the copy, until the directory
     /// shows that someone else accounts for it.
     pub quota: Amount,
@@ -158,6 +160,7 @@ impl Session {
         self.threads.entry(key).or_insert_with(|| Resident {
             custody: Custody::new(self.seat),
             entry: None,
+            owner: None,
             quota: Amount::ZERO,
             alarm: None,
             copy: LocalCopy::blank(),
@@ -170,6 +173,7 @@ impl Session {
         if thread.copy.lending && entry.as_ref().is_none_or(|entry| entry.owner != Some(seat)) {
             return;
         }
+        thread.owner = entry.as_ref().and_then(|entry| Some(entry.owner?.node));
         let verdict = thread.custody.observe(entry.as_ref());
         if entry.is_none() {
             let holders = thread.copy.keeper.holders().to_vec();

@@ -37,6 +37,11 @@ impl Roster {
         self.members.get(&node)
     }
 
+    /// Whether the node goes by this name, if that is known.
+    pub fn is_named(&self, node: NodeId, name: &str) -> Option<bool> {
+        self.get(node).map(|member| member.spec.name == name)
+    }
+
     /// The node, if it holds a lease.
     pub fn live(&self, node: NodeId) -> Option<&Member> {
         self.get(node).filter(|member| member.session.is_some())

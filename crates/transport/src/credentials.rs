@@ -1,7 +1,8 @@
 //! A cluster's certificate authority, and what it issues to each node and controller.
 //!
 //! Members trust the authority, never a host name, because addresses change. A member's role is a
-//! reserved DNS name in its certificate, so any TLS stack (etcd's too) can insist on it.
+//! reserved DNS name in its certificate, so any TLS stack (etcd's too) can insist on it. Its
+//! name is the certificate's common name.
 
 use crate::error::invalid_data;
 use crate::tls::Trust;
@@ -25,6 +26,13 @@ const AUTHORITY_KEY_FILE: &str = "ca.key";
 pub enum Role {
     Node,
     Controller,
+}
+
+/// Who a member is, by its certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub role: Role,
+    pub name: Arc<str>,
 }
 
 /// Whoever holds this can admit members. No running part needs it.
@@ -145,7 +153,11 @@ impl Credentials {
     }
 
     pub fn role(&self) -> Role {
-        self.0.trust.role
+        self.0.trust.identity.role
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.trust.identity.name
     }
 
     pub fn ca_pem(&self) -> &str {

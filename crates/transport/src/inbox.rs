@@ -3,7 +3,7 @@
 //! The queue is bounded in bytes. When it is full a notice is lost, a call fails as unanswered and a
 //! stream is closed: a connection is never left unread, so replies and liveness keep flowing.
 
-use crate::{BulkStream, DirectLink, Invitation, MAX_MESSAGE_BYTES, Responder, Role};
+use crate::{BulkStream, DirectLink, Identity, Invitation, MAX_MESSAGE_BYTES, Responder};
 use bytes::Bytes;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,10 +12,10 @@ use tokio::sync::mpsc;
 const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES;
 
 pub enum Inbound {
-    Notice { role: Role, bytes: Bytes },
-    Call { role: Role, bytes: Bytes, responder: Responder },
+    Notice { peer: Identity, bytes: Bytes },
+    Call { peer: Identity, bytes: Bytes, responder: Responder },
     Stream(BulkStream),
-    Direct { role: Role, invitation: Invitation, link: DirectLink },
+    Direct { peer: Identity, invitation: Invitation, link: DirectLink },
 }
 
 impl Inbound {

@@ -26,7 +26,7 @@ mod pace;
 mod tls;
 
 pub use bulk::{Abort, BulkReader, BulkStream, BulkWriter, Class, Flow, Hurry, Urge};
-pub use credentials::{Authority, Credentials, Role};
+pub use credentials::{Authority, Credentials, Identity, Role};
 pub use direct::{DirectLink, Invitation};
 pub use endpoint::{Endpoint, Options};
 pub use error::Error;

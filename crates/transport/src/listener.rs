@@ -91,7 +91,7 @@ impl Listener {
                 served.spawn(async move {
                     channel.welcome(&()).await?;
                     let link = DirectLink::new(channel.socket, meter)?;
-                    inbox.deliver(Inbound::Direct { role: channel.role, invitation, link });
+                    inbox.deliver(Inbound::Direct { peer: channel.peer, invitation, link });
                     Ok(())
                 })
             }

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A node is started with another node's key. The controllers should refuse it, since its certificate names that other node.
-Instead it joins under any name and machine that it likes, so one machine can be given both copies of a checkpoint.
+"""A node is started with another node's key. It must not join, since its certificate names that other node.
+Otherwise one machine could be given both copies of a checkpoint. The controller's tests forge the requests themselves.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -13,7 +12,9 @@ with Cluster(nodes=2) as cluster:
     words[words.index("--credentials") + 1] = cluster.keys / "node0"
     cluster.start("node1")
     pid = cluster.running["node1"].pid
-    if not until(lambda: any(it["pid"] == pid and it["state"] == "up" for it in cluster.listing("nodes")), 20):
+    has_joined = lambda: any(it["pid"] == pid and it["state"] == "up" for it in cluster.listing("nodes"))
+    until(lambda: has_joined() or cluster.running["node1"].poll() is not None, 20)
+    if not has_joined():
         verdict(True, "node0's key did not join as node1")
     job = cluster.detach(program, "--", "checkpoint", "rest")
     holders = until(lambda: cluster.listing("threads", job)[0]["holders"], 20)

@@ -85,7 +85,9 @@ impl Supervisor {
             let waiting = iter::from_fn(|| unconstrained(incoming.recv()).now_or_never()?);
             let askers =
                 Vec::from_iter(waiting.chain([first]).filter_map(|inbound| match inbound {
-                    Inbound::Call { role: Role::Controller, responder, .. } => Some(responder),
+                    Inbound::Call { peer, responder, .. } if peer.role == Role::Controller => {
+                        Some(responder)
+                    }
                     _ => None,
                 }));
             if askers.is_empty() {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
+use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk};
 use tokio::sync::mpsc;
 use writer::Delivery;
@@ -56,6 +57,7 @@ impl Leader {
     /// Returns, for each chunk, how far its thread's output is now safe.
     pub async fn store_output(
         self: &Arc<Self>,
+        sender: Sender,
         chunks: Vec<(ThreadKey, Epoch, OutputChunk)>,
     ) -> Result<Vec<Mark>> {
         let keys = Vec::from_iter(chunks.iter().map(|(key, ..)| *key));
@@ -64,7 +66,7 @@ impl Leader {
             by_job.entry(key.job).or_default().push((epoch, Record { thread: key.thread, chunk }));
         }
         let deliveries = by_job.into_iter().map(async |(job, records)| {
-            let (delivery, stored) = Delivery::new(records);
+            let (delivery, stored) = Delivery::new(sender.clone(), records);
             let busy = || Error::Unavailable(format!("job {job} has too much output waiting"));
             self.writer(job)?.try_send(delivery).map_err(|_| busy())?;
             Ok((job, stored.await.map_err(|_| Error::NotLeader)??))

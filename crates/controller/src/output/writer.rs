@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
+use tidewater_protocol::wire::cell::Sender;
 use tidewater_protocol::wire::control::{Mark, OutputChunk, Stream};
 use tidewater_sabotage::{Bug, Step, planted, reach};
 use tokio::sync::{mpsc, oneshot};
@@ -28,16 +29,21 @@ const AWAITED_READ_BYTES: u64 = 16 << 20;
 /// How far each thread's output goes.
 type Ends = BTreeMap<ThreadId, Mark>;
 
-/// One node's chunks for one job.
+/// A node's records for one job, each with the epoch of the copy that wrote it.
+type Sent = (Sender, Vec<(Epoch, Record)>);
+
 pub struct Delivery {
-    records: Vec<(Epoch, Record)>,
+    sent: Sent,
     stored: oneshot::Sender<Result<Arc<Ends>>>,
 }
 
 impl Delivery {
-    pub fn new(records: Vec<(Epoch, Record)>) -> (Self, oneshot::Receiver<Result<Arc<Ends>>>) {
+    pub fn new(
+        sender: Sender,
+        records: Vec<(Epoch, Record)>,
+    ) -> (Self, oneshot::Receiver<Result<Arc<Ends>>>) {
         let (stored, receiver) = oneshot::channel();
-        (Self { records, stored }, receiver)
+        (Self { sent: (sender, records), stored }, receiver)
     }
 }
 
@@ -48,9 +54,9 @@ pub fn start(leader: Arc<Leader>, job: JobId) -> mpsc::Sender<Delivery> {
         let mut writer = Writer { leader, job, open: None, opening: JoinSet::new() };
         let mut batch = Vec::new();
         while queue.recv_many(&mut batch, QUEUED_DELIVERIES).await > 0 {
-            let (records, waiters): (Vec<_>, Vec<_>) =
-                batch.drain(..).map(|delivery| (delivery.records, delivery.stored)).unzip();
-            let ends = writer.store(records.into_iter().flatten().collect()).await.map(Arc::new);
+            let (sent, waiters): (Vec<_>, Vec<_>) =
+                batch.drain(..).map(|delivery| (delivery.sent, delivery.stored)).unzip();
+            let ends = writer.store(sent).await.map(Arc::new);
             writer.note_trouble(ends.as_ref().err());
             waiters.into_iter().for_each(|waiter| _ = waiter.send(ends.clone()));
         }
@@ -77,13 +83,15 @@ struct Open {
 
 impl Writer {
     /// Returns the ends of the threads that these records name.
-    async fn store(&mut self, records: Vec<(Epoch, Record)>) -> Result<Ends> {
+    async fn store(&mut self, sent: Vec<Sent>) -> Result<Ends> {
         let (leader, job) = (&self.leader, self.job);
+        let records =
+            sent.iter().flat_map(|(sender, records)| records.iter().map(move |it| (sender, it)));
         let current: Option<Vec<bool>> = leader.decide_at_once(|state| {
-            let is_current = |(epoch, record): &(Epoch, Record)| {
-                state.is_current(ThreadKey { job, thread: record.thread }, *epoch)
+            let is_current = |(sender, (epoch, record)): (&Sender, &(Epoch, Record))| {
+                state.is_current(sender, ThreadKey { job, thread: record.thread }, *epoch)
             };
-            state.is_running(job).then(|| records.iter().map(is_current).collect())
+            state.is_running(job).then(|| records.map(is_current).collect())
         });
         let current = current.ok_or_else(|| Error::Refused(format!("job {job} has ended")))?;
         let open = match &mut self.open {
@@ -92,7 +100,8 @@ impl Writer {
         };
 
         let (mut ends, mut frames) = (Ends::new(), Vec::new());
-        for ((_, record), current) in records.into_iter().zip(current) {
+        for ((_, record), current) in sent.into_iter().flat_map(|(_, records)| records).zip(current)
+        {
             let known = open.ends.get(&record.thread).copied().unwrap_or_default();
             let end = ends.entry(record.thread).or_insert(known);
             if current {

@@ -135,13 +135,13 @@ impl State {
         }
         Reply::Busy(format!(
             "a node named {} (pid {} at {}) may still hold a lease; if that was this one it runs \
-             out within seconds, and otherwise choose another --name",
+             out within seconds, and otherwise give this node a certificate of its own",
             spec.name, node.member.spec.pid, node.member.spec.address
         ))
     }
 
-    pub fn leave(&mut self, seat: Seat) -> Reply {
-        if self.leases.leave(seat) {
+    pub fn leave(&mut self, sender: &str, seat: Seat) -> Reply {
+        if self.is_named(seat.node, sender) && self.leases.leave(seat) {
             self.end_session(seat, "it left");
         }
         Reply::Left
@@ -181,6 +181,10 @@ impl State {
         self.node_names.get(name).map(|id| &self.nodes[id]).ok_or_else(|| {
             Error::NotFound(format!("there is no node named {name}; `tidewater nodes` lists them"))
         })
+    }
+
+    pub(super) fn is_named(&self, id: NodeId, name: &str) -> bool {
+        self.node_names.get(name) == Some(&id)
     }
 
     /// `None` while the node is down.

@@ -28,8 +28,8 @@ impl State {
             self.cells.trust_until(&address, self.now + self.leases.lease() / 3);
         }
         returned.into_iter().for_each(|seat| self.leases.take_back(seat, id));
-        let warrants = heartbeats.into_iter().map(|heartbeat| {
-            if !self.is_from_its_seat(&heartbeat) {
+        let warrants = heartbeats.into_iter().map(|(sender, heartbeat)| {
+            if !self.is_from_its_seat(&sender, &heartbeat) {
                 return None;
             }
             let lease = self.leases.warrant(heartbeat.seat, id, self.now)?;

@@ -10,7 +10,7 @@ use std::mem::take;
 use std::time::Duration;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::warrants::{RoundId, Warrants};
-use tidewater_protocol::wire::cell::{Round, RoundAnswer};
+use tidewater_protocol::wire::cell::{Round, RoundAnswer, Sender};
 use tidewater_protocol::wire::control::{Advice, Heartbeat, Reply};
 
 /// Bounds how long a round keeps the leader from other things.
@@ -26,13 +26,14 @@ pub struct Desk<R> {
     members: MemberList,
     callers: BTreeMap<Seat, Caller<R>>,
     /// For the next rounds. A seat is in at most one of these two, and only once.
-    queued: VecDeque<Heartbeat>,
+    queued: VecDeque<(Sender, Heartbeat)>,
     in_round: Vec<Seat>,
     leader_heard_at: Option<Duration>,
     replies: Vec<(R, Reply)>,
 }
 
 struct Caller<R> {
+    name: Sender,
     heard_at: Duration,
     members_version: u64,
     /// When its last heartbeat was taken for the leader, and how often it had been advised by then.
@@ -66,9 +67,16 @@ impl<R> Desk<R> {
         }
     }
 
-    pub fn heartbeat(&mut self, now: Duration, heartbeat: Heartbeat, responder: R) {
+    pub fn heartbeat(&mut self, now: Duration, sender: Sender, heartbeat: Heartbeat, responder: R) {
         let Heartbeat { seat, members_version, turn, .. } = heartbeat;
-        let caller = self.callers.entry(seat).or_insert(Caller {
+        // The seat is its member's. Until the leader has said who that is, it is the first caller's.
+        let member = self.members.get(seat.node).map(|member| &member.spec.name);
+        let caller = self.callers.get(&seat).map(|caller| &caller.name);
+        if member.into_iter().chain(caller).any(|name| *name != sender) {
+            return self.replies.push((responder, Reply::NotLeader));
+        }
+        let caller = self.callers.entry(seat).or_insert_with(|| Caller {
+            name: sender.clone(),
             heard_at: now,
             members_version,
             passed: Default::default(),
@@ -88,7 +96,7 @@ impl<R> Desk<R> {
             Stage::Idle | Stage::Advised(_) => {
                 (caller.passed, caller.stage) =
                     ((now, turn.advised), Stage::Asking(Some(responder)));
-                self.queued.push_back(heartbeat);
+                self.queued.push_back((sender, heartbeat));
             }
         }
     }
@@ -96,7 +104,7 @@ impl<R> Desk<R> {
     /// Gives a lease alone to each node that the leader has kept waiting. Call it often.
     pub fn tick(&mut self, now: Duration) {
         let is_leaderless = self.leader_heard_at.is_none_or(|at| now > at + self.lease / 2);
-        let asking = self.in_round.iter().chain(self.queued.iter().map(|it| &it.seat));
+        let asking = self.in_round.iter().chain(self.queued.iter().map(|(_, it)| &it.seat));
         for &seat in asking {
             let Some(Caller { stage: Stage::Asking(waiting @ Some(_)), passed, .. }) =
                 self.callers.get_mut(&seat)
@@ -130,7 +138,7 @@ impl<R> Desk<R> {
         let (id, returned) = self.warrants.begin_round(now, wanted);
         let heartbeats = self.queued.drain(..self.queued.len().min(ROUND_HEARTBEATS));
         let heartbeats = Vec::from_iter(heartbeats);
-        self.in_round = heartbeats.iter().map(|it| it.seat).collect();
+        self.in_round = heartbeats.iter().map(|(_, it)| it.seat).collect();
         let (address, members_version) = (self.address.clone(), self.members.version());
         Round { id, address, members_version, heartbeats, returned }
     }
@@ -199,6 +207,10 @@ mod tests {
     }
 
     fn beat(desk: &mut Desk<()>, now_ms: u64, advised: u64, is_urgent: bool) {
+        beat_as("node", desk, now_ms, advised, is_urgent);
+    }
+
+    fn beat_as(name: &str, desk: &mut Desk<()>, now_ms: u64, advised: u64, is_urgent: bool) {
         let heartbeat = Heartbeat {
             seat: Seat { node: NodeId(1), session: SessionId(1) },
             boot: 1,
@@ -209,7 +221,7 @@ mod tests {
             report: Default::default(),
             also_jobs: Vec::new(),
         };
-        desk.heartbeat(ms(now_ms), heartbeat, ());
+        desk.heartbeat(ms(now_ms), name.into(), heartbeat, ());
     }
 
     fn grant(desk: &mut Desk<()>, now_ms: u64, round: RoundId) {
@@ -234,6 +246,13 @@ mod tests {
         assert_eq!((replies(&mut desk), desk.has_queued()), (vec![Some((3_000, false))], false));
         beat(&mut desk, 1_260, 1, true);
         assert_eq!((replies(&mut desk), desk.has_queued()), (vec![], true));
+    }
+
+    #[test]
+    fn a_lease_is_not_renewed_for_another_nodes_certificate() {
+        let mut desk = desk();
+        beat_as("other", &mut desk, 1_250, 1, false);
+        assert_eq!((replies(&mut desk), desk.has_queued()), (vec![None], false));
     }
 
     #[test]

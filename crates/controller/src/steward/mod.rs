@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_protocol::lineage::Position;
-use tidewater_protocol::wire::cell::{Notice, Question, RoundAnswer};
+use tidewater_protocol::wire::cell::{Notice, Question, RoundAnswer, Sender};
 use tidewater_protocol::wire::control::{Heartbeat, Reply};
 use tidewater_transport::{Endpoint, Responder};
 use tokio::sync::{Notify, mpsc, watch};
@@ -28,7 +28,7 @@ const MOST_QUEUED_QUESTIONS: usize = 8_192;
 /// For a leader that is alive and has no successor. The transport notices a silent one sooner.
 const PATIENCE: Duration = Duration::from_secs(15);
 
-type Asked = ((Position, Question), Responder);
+type Asked = ((Sender, Position, Question), Responder);
 
 pub struct Steward {
     endpoint: Endpoint,
@@ -56,14 +56,14 @@ impl Steward {
         steward
     }
 
-    pub fn heartbeat(&self, heartbeat: Heartbeat, responder: Responder) {
-        self.at_desk(|desk, now| desk.heartbeat(now, heartbeat, responder));
+    pub fn heartbeat(&self, sender: Sender, heartbeat: Heartbeat, responder: Responder) {
+        self.at_desk(|desk, now| desk.heartbeat(now, sender, heartbeat, responder));
     }
 
-    pub fn ask(&self, seen: Position, question: Question, responder: Responder) {
+    pub fn ask(&self, sender: Sender, seen: Position, question: Question, responder: Responder) {
         let is_output = matches!(question, Question::Output(_));
         let queue = if is_output { &self.output } else { &self.directory };
-        if let Err(full) = queue.try_send(((seen, question), responder)) {
+        if let Err(full) = queue.try_send(((sender, seen, question), responder)) {
             full.into_inner().1.reply(&Reply::Busy("the steward has too much waiting".into()));
         }
     }

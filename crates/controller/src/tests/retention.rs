@@ -28,7 +28,7 @@ fn an_ended_job_is_kept_for_two_weeks_of_leading_whatever_the_wall_clock_says() 
     rig.controller = None;
     let catalog = eventually(|| Catalog::embedded(rig.args.dir.join("catalog")).ok());
     let load = async { catalog.campaign("test").await.unwrap().load().await.unwrap() };
-    let mut saved = rig.nodes.1.block_on(load);
+    let mut saved = rig.nodes.block_on(load);
 
     // This is how its end looks to a leader whose clock has jumped fifteen days ahead.
     let key = postcard::to_stdvec(&Key::History(job)).unwrap();

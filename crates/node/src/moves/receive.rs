@@ -57,6 +57,8 @@ struct Lane<'a> {
     session: Handle,
     job: Arc<Job>,
     from: NodeId,
+    /// The name in the source's certificate.
+    sender: Arc<str>,
     to: Seat,
     receipts: Receipts,
     arriving: HashMap<OfferId, Arriving>,
@@ -66,7 +68,7 @@ struct Lane<'a> {
 pub fn receive(
     node: Arc<Node>,
     job: Job,
-    from: NodeId,
+    (from, sender): (NodeId, Arc<str>),
     to: Seat,
     writer: BulkWriter,
     reader: BulkReader,
@@ -77,7 +79,7 @@ pub fn receive(
         .ok_or_else(|| io::Error::other("too many moves are arriving"))?;
     let started = lane_thread().spawn(move || {
         let _counted = counted;
-        if let Err(error) = run(&node, job, from, to, writer, reader) {
+        if let Err(error) = run(&node, job, (from, sender), to, writer, reader) {
             tracing::debug!("moves from {from} broke off: {error}");
         }
     });
@@ -87,7 +89,7 @@ pub fn receive(
 fn run(
     node: &Node,
     job: Job,
-    from: NodeId,
+    (from, sender): (NodeId, Arc<str>),
     to: Seat,
     writer: BulkWriter,
     mut reader: BulkReader,
@@ -102,6 +104,7 @@ fn run(
         session,
         job: Arc::new(job),
         from,
+        sender,
         to,
         receipts: receipts.clone(),
         arriving: HashMap::new(),
@@ -210,7 +213,15 @@ impl Lane<'_> {
 
     fn on_offer(&mut self, offer: Offer, to_prepare: &mpsc::Sender<Admitted>) {
         let (job, to, asked) = (self.job.clone(), self.to, offer.clone());
-        let answer = self.session.query_blocking(move |session| session.consider(&job, to, &asked));
+        let (from, sender) = (self.from, self.sender.clone());
+        let answer = self.session.query_blocking(move |session| {
+            if session.roster.is_named(from, &sender) != Some(true) {
+                // It may have only just joined.
+                session.urge_heartbeat.notify_one();
+                return Err(None);
+            }
+            session.consider(&job, to, &asked)
+        });
         match answer.unwrap_or(Err(None)) {
             Ok(errand) => {
                 let replica = Replica::default();
@@ -298,6 +309,10 @@ impl Lane<'_> {
         reach(Step::ReleaseReceived);
         errand.await_intent()?;
         errand.wait(move |session, key, answer| {
+            // Only its owner can release a thread, or it would run here while it still runs there.
+            if session.thread(key).owner != Some(from) {
+                return;
+            }
             // It may have grown since its offer. Declining sends it back to its source unharmed.
             let reserved_bytes = session.thread(key).copy.charge_bytes;
             if release.effects.charge_bytes > reserved_bytes + session.free_bytes() {

@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_model::{Epoch, Member, ThreadKey};
 
+/// The name in the certificate of the node that said something. Whoever passes that on adds it, so
+/// that the leader can refuse what one node says in another's name.
+pub type Sender = String;
+
 /// A request that only the leader can answer, and that a steward passes on with others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
@@ -37,7 +41,7 @@ pub struct Round {
     pub address: String,
     /// Of the steward's copy of the members, from which it tells its nodes of them.
     pub members_version: u64,
-    pub heartbeats: Vec<Heartbeat>,
+    pub heartbeats: Vec<(Sender, Heartbeat)>,
     pub returned: Vec<Seat>,
 }
 

@@ -2,7 +2,7 @@
 
 use crate::pace::{Valve, await_bytes};
 use crate::tls::{Channel, Opener, Sealer};
-use crate::{Hurry, Role, Urge};
+use crate::{Hurry, Identity, Urge};
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, Read};
@@ -26,14 +26,14 @@ pub(super) struct Connection {
 /// The blocking socket, shared by a stream's halves and by whoever may break it.
 pub(crate) struct Socket {
     pub tcp: TcpStream,
-    pub role: Role,
+    pub peer: Identity,
     pub valve: Valve,
     pub(super) urge: Mutex<(Urge, Hurry)>,
     broken: OnceLock<(io::ErrorKind, String)>,
 }
 
 impl Connection {
-    pub fn new(Channel { socket, role, sealer, opener }: Channel) -> io::Result<Self> {
+    pub fn new(Channel { socket, peer, sealer, opener }: Channel) -> io::Result<Self> {
         let tcp = socket.into_std()?;
         tcp.set_nonblocking(false)?;
         // The tether notices a lost peer. This is for a connection that alone is lost on the way.
@@ -41,7 +41,7 @@ impl Connection {
         let keepalive = TcpKeepalive::new().with_time(probe).with_interval(probe).with_retries(3);
         SockRef::from(&tcp).set_tcp_keepalive(&keepalive)?;
         let (urge, broken) = Default::default();
-        let socket = Arc::new(Socket { tcp, role, valve: Valve::new(), urge, broken });
+        let socket = Arc::new(Socket { tcp, peer, valve: Valve::new(), urge, broken });
         Ok(Self { socket, sealer, opener })
     }
 

@@ -6,7 +6,7 @@
 use super::connection::{Connection, Socket};
 use super::tether::Tether;
 use super::{Flow, Hurry, Streams, Urge};
-use crate::Role;
+use crate::Identity;
 use crate::error::invalid_data;
 use crate::tls::{Draft, Opener, Sealer};
 use parking_lot::Mutex;
@@ -94,9 +94,8 @@ impl BulkStream {
         self.writer.shared.flow
     }
 
-    /// The peer's role.
-    pub fn role(&self) -> Role {
-        self.writer.shared.socket.role
+    pub fn peer(&self) -> &Identity {
+        &self.writer.shared.socket.peer
     }
 
     pub fn abort_handle(&self) -> Abort {

@@ -39,14 +39,14 @@ impl Drop for Responder {
 }
 
 pub(crate) async fn serve(channel: Channel, inbox: Inbox, meter: &Meter) -> io::Result<()> {
-    let (role, outbox) = (channel.role, Arc::new(Outbox::default()));
+    let (peer, outbox) = (channel.peer.clone(), Arc::new(Outbox::default()));
     // The dialler closes first, if it is alive, so that no frame is lost to our closing.
     let watch = Watch::Answering { idle: 2 * pool::IDLE };
     pump(channel, &outbox, watch, meter, |Frame { kind, call, body: bytes }| match kind {
-        Kind::Notice => inbox.deliver(Inbound::Notice { role, bytes }),
+        Kind::Notice => inbox.deliver(Inbound::Notice { peer: peer.clone(), bytes }),
         Kind::Call => {
             let responder = Responder { outbox: Arc::downgrade(&outbox), call };
-            inbox.deliver(Inbound::Call { role, bytes, responder });
+            inbox.deliver(Inbound::Call { peer: peer.clone(), bytes, responder });
         }
         Kind::Reply | Kind::Unanswered => {}
     })

@@ -4,8 +4,8 @@
 //! so any two releases can tell each other why they cannot talk. The dialler adds the name of whom it
 //! wants and its [`Purpose`], and the acceptor whatever that purpose calls for.
 //!
-//! Invariant: a connection to `name@host:port` is made only with the endpoint of that name, and one
-//! to `host:port` only with an endpoint that has none, and that has a controller's certificate.
+//! Invariant: a connection to `name@host:port` is made only with the node whose certificate has that
+//! name, and one to `host:port` only with a nameless endpoint that has a controller's certificate.
 //! Addresses pass from one process to another, and what one member says of its disk must never be
 //! taken for another's.
 
@@ -13,7 +13,7 @@ use super::handshake::{self, Established};
 use super::{Opener, Sealer};
 use crate::error::invalid_data;
 use crate::pace::Pacing;
-use crate::{Credentials, Role, WIRE_VERSION, congestion};
+use crate::{Credentials, Identity, Role, WIRE_VERSION, congestion};
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, time::Duration};
@@ -47,21 +47,21 @@ pub(crate) type Name = Option<String>;
 /// An authenticated connection.
 pub(crate) struct Channel {
     pub socket: TcpStream,
-    pub role: Role,
+    pub peer: Identity,
     pub sealer: Sealer,
     pub opener: Opener,
 }
 
 impl Channel {
-    fn new(socket: TcpStream, Established { role, sealer, opener }: Established) -> Self {
-        Self { socket, role, sealer, opener }
+    fn new(socket: TcpStream, Established { peer, sealer, opener }: Established) -> Self {
+        Self { socket, peer, sealer, opener }
     }
 
     /// A socket wakes the runtime that it was registered with, so it must be re-registered to move.
     pub fn detach(self) -> io::Result<impl FnOnce() -> io::Result<Self> + Send> {
-        let Self { socket, role, sealer, opener } = self;
+        let Self { socket, peer, sealer, opener } = self;
         let socket = socket.into_std()?;
-        Ok(move || Ok(Self { socket: TcpStream::from_std(socket)?, role, sealer, opener }))
+        Ok(move || Ok(Self { socket: TcpStream::from_std(socket)?, peer, sealer, opener }))
     }
 
     /// Waits for the next record. It is safe to cancel.
@@ -107,9 +107,7 @@ async fn dial_as<Answer: DeserializeOwned>(
     within(HANDSHAKE_DEADLINE, "handshake", async {
         let established = handshake::as_client(&mut socket, own.trust()).await?;
         let mut channel = Channel::new(socket, established);
-        if name.is_none() && channel.role != Role::Controller {
-            return Err(someone_else(Some("a node, and not to a controller".into())));
-        }
+        check_identity(&channel.peer, name)?;
         channel.greet(version, &(name, purpose)).await?;
         let answer = check_version(version, channel.read_record().await?)?;
         let answer: Result<_, Name> = postcard::from_bytes(answer).map_err(invalid_data)?;
@@ -143,6 +141,17 @@ pub(crate) async fn accept(
         }
     })
     .await
+}
+
+/// `wanted` is the name of a node, or `None` for any controller.
+fn check_identity(peer: &Identity, wanted: Option<&str>) -> io::Result<()> {
+    match (peer.role, wanted) {
+        (Role::Controller, None) => Ok(()),
+        (Role::Controller, Some(_)) => Err(someone_else(None)),
+        (Role::Node, None) => Err(someone_else(Some("a node, and not to a controller".into()))),
+        (Role::Node, Some(name)) if name == &*peer.name => Ok(()),
+        (Role::Node, Some(_)) => Err(someone_else(Some(peer.name.to_string()))),
+    }
 }
 
 fn someone_else(name: Name) -> io::Error {

@@ -3,8 +3,8 @@
 //! rustls is fed exactly one record at a time, so no byte that follows the handshake is left in it.
 
 use super::record::{self, HEADER_BYTES, KeySchedule, Opener, Sealer};
-use super::trust::{Trust, role_of, server_name};
-use crate::credentials::{MEMBER_NAME, Role};
+use super::trust::{Trust, identity_of, server_name};
+use crate::credentials::{Identity, MEMBER_NAME};
 use crate::error::invalid_data;
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::kernel::KernelConnection;
@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 const MAX_HANDSHAKE_BYTES: usize = 32 << 10;
 
 pub(super) struct Established {
-    pub role: Role,
+    pub peer: Identity,
     pub sealer: Sealer,
     pub opener: Opener,
 }
@@ -68,10 +68,10 @@ where
     }
     let certificate = side.common().peer_certificates().and_then(<[_]>::first);
     let certificate = certificate.ok_or_else(|| invalid_data("the peer showed no certificate"))?;
-    let role = role_of(certificate).map_err(invalid_data)?;
+    let peer = identity_of(certificate).map_err(invalid_data)?;
     let (secrets, schedule) = side.into_keys().map_err(invalid_data)?;
     let (sealer, opener) = record::pair(secrets, schedule)?;
-    Ok(Established { role, sealer, opener })
+    Ok(Established { peer, sealer, opener })
 }
 
 /// Runs rustls until it needs more input or has finished.

@@ -1,7 +1,7 @@
 //! Whom each kind of connection accepts: only this cluster's authority, and only TLS 1.3. The one
 //! exception is the client of etcd, whose 3.4 and 3.5 releases may go no higher than TLS 1.2.
 
-use crate::credentials::{MEMBER_NAME, Role};
+use crate::credentials::{Identity, MEMBER_NAME, Role};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{Resumption, WantsClientCert, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, ring};
@@ -16,7 +16,7 @@ use std::sync::Arc;
 use tidewater_model::api::CONTROLLER_NAME;
 
 pub(crate) struct Trust {
-    pub role: Role,
+    pub identity: Identity,
     pub peer_client: Arc<ClientConfig>,
     pub peer_server: Arc<ServerConfig>,
     pub https_server: ServerConfig,
@@ -49,7 +49,7 @@ impl Trust {
         peer_server.send_tls13_tickets = 0;
 
         Ok(Self {
-            role: role_of(&own)?,
+            identity: identity_of(&own)?,
             peer_client: Arc::new(peer_client),
             peer_server: Arc::new(peer_server),
             https_server: server()?
@@ -65,7 +65,25 @@ impl Trust {
 }
 
 /// Meaningful only for a certificate that has been verified.
-pub(super) fn role_of(certificate: &CertificateDer<'_>) -> Result<Role, Error> {
+pub(super) fn identity_of(certificate: &CertificateDer<'_>) -> Result<Identity, Error> {
+    Ok(Identity { role: role_of(certificate)?, name: name_of(certificate)?.into() })
+}
+
+/// The authority puts one attribute in a subject, which is the common name.
+fn name_of(certificate: &CertificateDer<'_>) -> Result<String, Error> {
+    let parsed = webpki::EndEntityCert::try_from(certificate).map_err(general)?;
+    let read_attribute = |attribute: &mut yasna::BERReaderSeq| {
+        attribute.next().read_oid()?;
+        attribute.next().read_utf8string()
+    };
+    let name = yasna::parse_der(parsed.subject(), |subject| {
+        subject
+            .read_set(|set| set.next(&[yasna::tags::TAG_SEQUENCE])?.read_sequence(read_attribute))
+    });
+    name.map_err(|_| general("the certificate does not name a member"))
+}
+
+fn role_of(certificate: &CertificateDer<'_>) -> Result<Role, Error> {
     let parsed = ParsedCertificate::try_from(certificate)?;
     if verify_server_name(&parsed, &server_name(CONTROLLER_NAME)).is_ok() {
         return Ok(Role::Controller);

@@ -19,7 +19,7 @@ struct Peer {
 
 impl Peer {
     async fn new(authority: &Authority, role: Role, options: Options) -> Self {
-        let credentials = authority.issue(role, "test").unwrap();
+        let credentials = authority.issue(role, options.name.as_deref().unwrap_or("test")).unwrap();
         let listen = "127.0.0.1:0".parse().unwrap();
         let (endpoint, incoming) = Endpoint::bind(listen, credentials, options).await.unwrap();
         Self { address: endpoint.local_addr().to_string(), endpoint, incoming }

@@ -2,7 +2,7 @@
 
 use crate::{DEADLINE, Peer};
 use bytes::Bytes;
-use tidewater_transport::{Authority, Error, Inbound, Options, Role, decode};
+use tidewater_transport::{Authority, Endpoint, Error, Inbound, Options, Role, decode};
 
 #[tokio::test]
 async fn notices_of_any_size_arrive_in_order_with_their_senders_role() {
@@ -14,8 +14,8 @@ async fn notices_of_any_size_arrive_in_order_with_their_senders_role() {
     notices.iter().for_each(|notice| controller.endpoint.send(&other.address, notice));
 
     for notice in notices {
-        let Inbound::Notice { role, bytes } = other.next().await else { panic!("not a notice") };
-        assert_eq!((role, decode::<Bytes>(&bytes).unwrap()), (Role::Controller, notice));
+        let Inbound::Notice { peer, bytes } = other.next().await else { panic!("not a notice") };
+        assert_eq!((peer.role, decode::<Bytes>(&bytes).unwrap()), (Role::Controller, notice));
     }
 }
 
@@ -38,7 +38,7 @@ async fn a_call_overtakes_queued_notices_and_fails_at_once_if_dropped() {
     a.endpoint.send(&address, &Bytes::from(vec![0; 8 << 20]));
 
     let (outcome, ()) = tokio::join!(a.endpoint.call::<()>(&address, &(), DEADLINE), async {
-        assert!(matches!(b.next().await, Inbound::Call { role: Role::Node, .. }));
+        assert!(matches!(b.next().await, Inbound::Call { peer, .. } if peer.role == Role::Node));
     });
 
     assert!(matches!(outcome, Err(Error::Unanswered { .. })), "{outcome:?}");
@@ -53,6 +53,23 @@ async fn a_nodes_key_cannot_answer_at_a_controllers_address() {
     let refusal = dialler.endpoint.call::<u64>(&impostor, &1_u64, DEADLINE).await.unwrap_err();
 
     assert!(refusal.to_string().contains("not to a controller"), "{refusal}");
+}
+
+#[tokio::test]
+async fn only_a_nodes_own_key_can_answer_under_its_name() {
+    let authority = Authority::generate().unwrap();
+    let dialler = Peer::controller(&authority).await;
+    for (role, name) in [(Role::Node, "a"), (Role::Node, "B"), (Role::Controller, "b")] {
+        let (key, listen) = (authority.issue(role, name).unwrap(), ([127, 0, 0, 1], 0).into());
+        let posing = Options { name: Some("b".into()), ..Options::default() };
+        let (endpoint, incoming) = Endpoint::bind(listen, key, posing).await.unwrap();
+        let address = format!("b@{}", endpoint.local_addr());
+        let impostor = Peer { endpoint, incoming, address }.serve();
+
+        let refusal = dialler.endpoint.call::<u64>(&impostor, &1_u64, DEADLINE).await.unwrap_err();
+
+        assert!(refusal.to_string().contains("now belongs to"), "{refusal}");
+    }
 }
 
 #[tokio::test]
