@@ -2,6 +2,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/resource.h>
@@ -36,6 +37,33 @@ static void add_under_an_inheriting_mutex(void) {
     printf("%d\n", total);
 }
 
+static sigset_t requests_to_stop;
+static volatile int must_stop;
+
+static void *awaits_a_request_to_stop(void *unused) {
+    int signal;
+    sigwait(&requests_to_stop, &signal);
+    must_stop = 1;
+    return NULL;
+}
+
+static void work_unless_stopped(void) {
+    pthread_t listener;
+    sigemptyset(&requests_to_stop);
+    sigaddset(&requests_to_stop, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &requests_to_stop, NULL);
+    pthread_create(&listener, NULL, awaits_a_request_to_stop, NULL);
+    int steps = 0;
+    for (; steps < 100 && !must_stop; steps++) usleep(1000);
+    printf("%d\n", steps);
+}
+
+static void *makes_a_file(void *unused) {
+    usleep(10000);
+    close(creat("/tmp/ready", 0644));
+    return NULL;
+}
+
 static long recurse(long depth) {
     volatile char frame[200] = {1};
     return depth ? recurse(depth - 1) + frame[0] : 0;
@@ -54,6 +82,13 @@ static void wavefront(void) {
 
 int main(int argc, char **argv) {
     if (!strcmp(argv[1], "wavefront")) wavefront();
+    if (!strcmp(argv[1], "sigwait")) work_unless_stopped();
+    if (!strcmp(argv[1], "poll")) {
+        pthread_t maker;
+        pthread_create(&maker, NULL, makes_a_file, NULL);
+        while (access("/tmp/ready", F_OK)) continue;
+        puts("ready");
+    }
     if (!strcmp(argv[1], "inherit")) add_under_an_inheriting_mutex();
     if (!strcmp(argv[1], "cancel")) {
         pthread_t ticker;
