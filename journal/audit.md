@@ -493,3 +493,47 @@ Judged by reading. Most cases got stricter, since they no longer accept an error
 | `promises/lost-reply-becomes-an-error.py` no longer tries `tenant revoke` and `undrain` | Narrower. Its first version passes. |
 | `state/full-thread-is-never-restored.py` fills its record with log, and not with mail | Another load. Its first version passes. |
 | The scheduler's tests | The same bounds, and stricter ones beside them that are expected to fail. |
+
+## An eighth independent audit
+
+An eighth auditor, who wrote none of Tidewater, checked 203bcc6, on 16 crowded cores of one machine and with new seeds. Most of the effort went to what had never been tried.
+It tried rows 1 to 3, 6, 8 to 13, 15, 19 to 23, 25, 28, 29, 33 to 35, 38, 39, 41 to 44, 51, 60, 66 to 69, 73, 76, 77, 79 and 83. It did not judge shares, or run the cases of known bugs again.
+
+### The record
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| `audit.py` with and without stewards, all twelve storms, and `endings.py` | 289 | 316 | no violation in 609,546 messages |
+| six runs of power losses under every member, with one head and with three (`power.py`) | 128 | 197 | no violation in 93,078 messages |
+| unjoined children that print and write files, failing jobs with files, and programs in Rust and Fortran, while they were moved | 118 | 287 | the same output and files as with no fault |
+| a disk that fails with `EIO`, or turns read-only, under a leader, a follower, an etcd member or a node | 10 | 30 | every job ended rightly |
+| files of 4.1 GiB as output, input and standard input; one of 2.1 GiB through a move, a wipe and a crash; MPI messages of 2.1 GiB | | | right answers |
+| the units' commands, on four hosts with names and networks of their own: wiped heads, new addresses, IPv4 beside IPv6, links of 8 Mbit/s | | | every job succeeded |
+| effc595 and 203bcc6 on each other's ports and folders | | | each refused the other and said why, and the job finished when its own release came back |
+| seven disasters and seven edges | | | all passed |
+| 25 small programs in Rust, C, C++ and Fortran, against their native runs | | | findings 32 to 36 |
+
+With `fsync` disabled, a power loss did lose confirmed jobs, so that check can fail. Some runs are left out. Two used ext4's `fast_commit`: in one, two jobs lost their output, and in the other the
+file system itself would no longer mount. The first run's seed held without that option, so the file system is the likely cause, but that was not proved. Six more runs were under way when the machine's own disk filled up, and were repeated.
+
+### Findings
+
+Each has a case in `tests/cases/promises`.
+
+32. **A mutex with priority inheritance lets two pthreads in** (`inheriting-mutex-does-not-exclude.py`). glibc takes the `ENOSYS` of `FUTEX_LOCK_PI` for success, and the job succeeds with a wrong total.
+33. **`sigwait` fails at once** (`sigwait-does-not-wait.py`), so a program that listens for SIGTERM stops early and succeeds. A loop around `sigsuspend` hangs for the same reason.
+34. **Two kinds of wait never give up their turn:** OpenMP's `ordered depend` (`openmp-wavefront-hangs.py`), and a loop around a system call (`polling-pthread-keeps-its-turn.py`).
+35. **`pthread_cancel` ends the job** (`cancelled-pthread-ends-the-job.py`), and so does raising a signal that is blocked.
+36. **`setrlimit` succeeds and does nothing** (`raised-stack-limit-is-ignored.py`). **Paths are shortened before they are looked up** (`paths-through-what-is-no-folder.py`).
+37. **A single controller that sleeps for two weeks deletes every ended job as it wakes** (`sleeping-controller-forgets-jobs.py`), since the time counts as uptime.
+38. **Large sets of inputs never start:** more than about 4,000 files (`folder-of-many-inputs.py`), or several that take hours to upload (`long-upload-never-starts.py`).
+
+### Changed tests: are they as strict?
+
+| change | verdict |
+|---|---|
+| `behaves_like_a_table_of_pages` counts splits instead of protected regions | Yes. The count is exact, is worked out in another way than in the code, and is checked both as it is kept up and afresh. |
+| `promises/unjoined-child-crashes-at-the-end.py` became `promises/unfinished-line-is-lost.py` | **No.** That shows another bug, and whole lines were left to a case that depends on timing. The first case is back, and no longer needs the parent to exit before the crash. It fails on effc595 and passes on 203bcc6. |
+| Longer waits in `control/etcd-quota-is-for-ever.py` | **No.** The cluster had 60 s to come back instead of 30, and each call 20 s instead of 8. Both are put back. |
+| Longer waits in `control/rotten-fence-splits-etcd.py` | Stricter in what it demands, but looser after the restart, and it had lost a pause of 3 s. Both are put back. Its other calls keep 60 s, since the first version let them time out without failing. |
+| Longer waits in `promises/drain-waits-for-finished-rank.py` | **No.** A move had 60 s instead of 15, a drain 60 instead of 40, and it watched for a rollback for 3 s instead of 5. All are put back. |
