@@ -1,7 +1,8 @@
 # MPI, and the programs that people already have
 
 **Kept: eager sends on one stream for each pair of ranks, read only when a call needs them.** Timings
-against Open MPI are in [peers.md](peers.md). The alternatives here were weighed on paper, and not built.
+against Open MPI are in [peers.md](peers.md). The alternatives here were weighed on paper, and not built. Long sends have since
+[become a rendezvous](bugs/mpi-sends-are-all-eager.md) after all, because eager ones hung right programs.
 
 ## Progress without a log
 

@@ -25,8 +25,8 @@ fn library(out: &str) {
         rustc.args(["--edition=2024", "-Copt-level=2", "-Cpanic=abort", "-Ccodegen-units=1"]);
         rustc
     };
-    let [abi, core, synchronous, archive] =
-        ["libabi.rlib", "mpi.o", "synchronous.o", "libmpi.a"].map(|name| format!("{out}/{name}"));
+    let [abi, core, archive] =
+        ["libabi.rlib", "mpi.o", "libmpi.a"].map(|name| format!("{out}/{name}"));
     run(rustc().args(["--crate-type=rlib", "--crate-name=tidewater_abi"]).args([
         "../abi/src/lib.rs",
         "-o",
@@ -37,15 +37,12 @@ fn library(out: &str) {
         .args(["--cfg", "feature=\"linked\"", "--extern", &format!("tidewater_abi={abi}")])
         // The object has `core` and `alloc` in it only if something is linked too.
         .args(["../mpi/src/lib.rs", "--out-dir", out, &format!("--emit=link,obj={core}")]));
-    run(Command::new("cc").args([
-        "-O2",
-        "-fPIE",
-        "-c",
-        "templates/synchronous.c",
-        "-o",
-        &synchronous,
-    ]));
-    run(Command::new("ar").args(["rcsD", &archive, &core, &synchronous]));
+    let members = ["synchronous", "cancel"].map(|name| {
+        let (source, object) = (format!("templates/{name}.c"), format!("{out}/{name}.o"));
+        run(Command::new("cc").args(["-O2", "-fPIE", "-c", &source, "-o", &object]));
+        object
+    });
+    run(Command::new("ar").args(["rcsD", &archive, &core]).args(members));
 }
 
 fn run(command: &mut Command) {

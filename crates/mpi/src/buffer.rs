@@ -31,6 +31,13 @@ impl Buffer {
         Self { address: address.cast_mut().cast(), count, datatype, _owned: None }
     }
 
+    /// # Safety
+    /// The bytes must outlive the buffer's use, and it may be written only if they may.
+    pub unsafe fn of_bytes(bytes: *const [u8]) -> Self {
+        let (address, datatype) = (bytes.cast_mut().cast(), Datatype::get(MPI_BYTE));
+        Self { address, count: bytes.len(), datatype, _owned: None }
+    }
+
     /// Zeroed memory of the library's own.
     pub fn scratch(count: usize, datatype: Rc<Datatype>) -> Self {
         let (low, high) = datatype.span(count);
@@ -44,8 +51,21 @@ impl Buffer {
     /// A copy, with the same layout.
     pub fn duplicate(&self) -> Self {
         let copy = Self::scratch(self.count, self.datatype.clone());
-        copy.unpack(&self.packed());
+        copy.copy_from(self);
         copy
+    }
+
+    /// A copy of its message.
+    pub fn packed_copy(&self) -> Self {
+        let copy = Self::scratch(self.len(), Datatype::get(MPI_BYTE));
+        copy.copy_from(self);
+        copy
+    }
+
+    /// Stores another buffer's message.
+    pub fn copy_from(&self, other: &Self) {
+        self.check_fits(other.len());
+        Cursor::new(self.clone()).copy_from(&mut Cursor::new(other.clone()), other.len());
     }
 
     /// `count` elements, from element `first` on.
@@ -110,22 +130,108 @@ impl Buffer {
         );
     }
 
-    /// Stores a message of `len` bytes that `read` supplies, with no copy if the buffer is one run.
-    pub fn fill(&self, len: usize, read: impl FnOnce(&mut [u8])) {
-        self.check_fits(len);
-        if len > 0 && self.datatype.is_dense(self.count) {
-            let start = self.address.wrapping_offset(self.datatype.runs[0].0);
-            // SAFETY: the message fits in the one run, which nothing else uses meanwhile.
-            return read(unsafe { slice::from_raw_parts_mut(start, len) });
-        }
-        let mut bytes = vec![0; len];
-        read(&mut bytes);
-        self.unpack(&bytes);
-    }
-
-    fn check_fits(&self, len: usize) {
+    pub fn check_fits(&self, len: usize) {
         if len > self.len() {
             fatal!("a message of {len} bytes does not fit the {} that receive it", self.len());
         }
+    }
+}
+
+/// Reads or writes a buffer's message, part after part.
+pub struct Cursor {
+    buffer: Buffer,
+    done_bytes: usize,
+    /// Unless the buffer is one run: the element and the run that come next, and how far into that.
+    element: isize,
+    run: usize,
+    within_bytes: usize,
+}
+
+impl Cursor {
+    pub fn new(buffer: Buffer) -> Self {
+        Self { buffer, done_bytes: 0, element: 0, run: 0, within_bytes: 0 }
+    }
+
+    /// The next `len` bytes, with no copy if the buffer is one run.
+    pub fn read(&mut self, len: usize) -> Cow<'_, [u8]> {
+        // SAFETY: the runs are the buffer's.
+        let run = |(start, len): (*mut u8, _)| unsafe { slice::from_raw_parts(start, len) };
+        if self.is_one_run(len) {
+            return Cow::Borrowed(run(self.next_run(len)));
+        }
+        let mut bytes = Vec::with_capacity(len);
+        while bytes.len() < len {
+            bytes.extend_from_slice(run(self.next_run(len - bytes.len())));
+        }
+        Cow::Owned(bytes)
+    }
+
+    /// Stores the next `len` bytes, which `supply` gives, with no copy if the buffer is one run.
+    pub fn write(&mut self, len: usize, supply: impl FnOnce(&mut [u8])) {
+        // SAFETY: the runs are the buffer's, and nothing else uses them meanwhile.
+        let run = |(start, len)| unsafe { slice::from_raw_parts_mut(start, len) };
+        if self.is_one_run(len) {
+            return supply(run(self.next_run(len)));
+        }
+        let mut bytes = vec![0; len];
+        supply(&mut bytes);
+        let mut rest = &bytes[..];
+        while !rest.is_empty() {
+            let into = run(self.next_run(rest.len()));
+            into.copy_from_slice(rest.split_off(..into.len()).expect("the run is no longer"));
+        }
+    }
+
+    /// Goes on in a copy of what is left, so that the program may have its buffer back.
+    pub fn detach(&mut self) {
+        let len = self.left_bytes();
+        let copy = Buffer::scratch(len, Datatype::get(MPI_BYTE));
+        Self::new(copy.clone()).copy_from(self, len);
+        *self = Self::new(copy);
+    }
+
+    /// Stores the next `len` bytes of another, with no copy in between.
+    pub fn copy_from(&mut self, other: &mut Self, mut len: usize) {
+        assert!(len <= self.left_bytes().min(other.left_bytes()));
+        while len > 0 {
+            let (mut from, mut run_bytes) = other.next_run(len);
+            len -= run_bytes;
+            while run_bytes > 0 {
+                let (into, bytes) = self.next_run(run_bytes);
+                // SAFETY: the runs are the two buffers', and `copy` lets them overlap.
+                unsafe { ptr::copy(from, into, bytes) };
+                (from, run_bytes) = (from.wrapping_add(bytes), run_bytes - bytes);
+            }
+        }
+    }
+
+    fn left_bytes(&self) -> usize {
+        self.buffer.len() - self.done_bytes
+    }
+
+    fn is_one_run(&self, len: usize) -> bool {
+        assert!(len <= self.left_bytes());
+        len > 0 && self.buffer.datatype.is_dense(self.buffer.count)
+    }
+
+    fn next_run(&mut self, most_bytes: usize) -> (*mut u8, usize) {
+        let Buffer { address, count, ref datatype, .. } = self.buffer;
+        let (offset, run_bytes) = datatype.runs[self.run];
+        let (at, len) = if datatype.is_dense(count) {
+            (offset + self.done_bytes as isize, most_bytes)
+        } else {
+            let at = self.element * datatype.extent + offset + self.within_bytes as isize;
+            let len = most_bytes.min(run_bytes - self.within_bytes);
+            self.within_bytes += len;
+            if self.within_bytes == run_bytes {
+                (self.run, self.within_bytes) = (self.run + 1, 0);
+            }
+            if self.run == datatype.runs.len() {
+                (self.element, self.run) = (self.element + 1, 0);
+            }
+            (at, len)
+        };
+        self.done_bytes += len;
+        (address.wrapping_offset(at), len)
     }
 }

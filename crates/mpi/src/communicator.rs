@@ -13,7 +13,7 @@ use crate::placement::Surveys;
 use crate::process::fatal;
 use crate::table::{Global, Table};
 use crate::wire::{self, Envelope};
-use alloc::{rc::Rc, vec::Vec};
+use alloc::{rc::Rc, vec, vec::Vec};
 
 pub static COMMUNICATORS: Global<Table<Rc<Communicator>>> =
     Global::new(Table::new("communicator (or MPI_Init was not called)", 1));
@@ -69,6 +69,16 @@ impl Group {
     /// Or `MPI_UNDEFINED`.
     pub fn rank_of(&self, member: u32) -> i32 {
         self.members().position(|other| other == member).map_or(MPI_UNDEFINED, |at| at as i32)
+    }
+}
+
+/// A send or a receive of a collective, under way.
+#[must_use]
+pub struct Step(i32);
+
+impl Step {
+    pub fn finish(mut self) {
+        ENGINE.with(|engine| engine.finish(&mut self.0));
     }
 }
 
@@ -136,30 +146,60 @@ impl Communicator {
         }
         let peer = match rank {
             MPI_PROC_NULL => Peer::Nobody,
-            MPI_ANY_SOURCE if receives => Peer::Anyone,
+            MPI_ANY_SOURCE if receives => Peer::AnyOf(self.group.clone()),
             _ => Peer::Rank(self.group.member(self.group.index(rank))),
         };
         let source = if receives { rank } else { self.rank as i32 };
         (peer, Envelope { context: self.context, source, tag })
     }
 
-    /// Sends as a step of a collective. Those need no tag, since all ranks call them in one order.
-    pub fn put(&self, to: usize, bytes: &[u8]) {
-        let envelope = self.step_from(self.rank);
-        ENGINE.with(|engine| engine.send(self.group.member(to), envelope, 0, bytes));
+    /// Begins a send as a step of a collective. Those need no tag, since all ranks call them in one
+    /// order. The send may wait for its receive, so ranks must not finish sends to one another first.
+    pub fn begin_put(&self, to: usize, buffer: &Buffer) -> Step {
+        self.begin(Mode::Send, to, self.rank, buffer)
+    }
+
+    pub fn put(&self, to: usize, buffer: &Buffer) {
+        self.begin_put(to, buffer).finish();
+    }
+
+    pub fn put_bytes(&self, to: usize, bytes: &[u8]) {
+        // SAFETY: they are only read, and the send is complete when this returns.
+        self.put(to, &unsafe { Buffer::of_bytes(bytes) });
     }
 
     pub fn take(&self, from: usize) -> Vec<u8> {
-        ENGINE.with(|engine| engine.receive_bytes(self.group.member(from), self.step_from(from)))
+        let (peer, envelope) = (Peer::Rank(self.group.member(from)), self.step_from(from));
+        let found = ENGINE.with(|engine| engine.probe(&peer, envelope, true));
+        let mut bytes = vec![0; found.expect("it waited").len];
+        // SAFETY: the receive is complete when this returns.
+        self.take_into(from, &unsafe { Buffer::of_bytes(&raw mut bytes[..]) });
+        bytes
     }
 
     pub fn take_into(&self, from: usize, buffer: &Buffer) {
-        let (peer, envelope) = (Peer::Rank(self.group.member(from)), self.step_from(from));
-        let transfer = Transfer { mode: Mode::Receive, peer, envelope, buffer: buffer.clone() };
-        ENGINE.with(|engine| {
-            let mut request = engine.begin(transfer);
-            engine.finish(&mut request);
-        });
+        self.begin(Mode::Receive, from, from, buffer).finish();
+    }
+
+    /// Sends one buffer while it receives into another.
+    pub fn exchange(&self, to: usize, outgoing: &Buffer, from: usize, incoming: &Buffer) {
+        let send = self.begin_put(to, outgoing);
+        self.take_into(from, incoming);
+        send.finish();
+    }
+
+    pub fn exchange_bytes(&self, to: usize, bytes: &[u8], from: usize) -> Vec<u8> {
+        // SAFETY: they are only read, and the send is complete when this returns.
+        let send = self.begin_put(to, &unsafe { Buffer::of_bytes(bytes) });
+        let taken = self.take(from);
+        send.finish();
+        taken
+    }
+
+    fn begin(&self, mode: Mode, other: usize, sender: usize, buffer: &Buffer) -> Step {
+        let (peer, envelope) = (Peer::Rank(self.group.member(other)), self.step_from(sender));
+        let transfer = Transfer { mode, peer, envelope, buffer: buffer.clone() };
+        Step(ENGINE.with(|engine| engine.begin(transfer)))
     }
 
     fn step_from(&self, rank: usize) -> Envelope {

@@ -1,32 +1,35 @@
-//! Requests, matching and progress.
+//! Requests and matching.
 //!
-//! Invariants: a message goes to the oldest posted receive that it matches, and a receive takes the
-//! oldest such message. Messages are read only when a call needs one, and from one named rank
-//! whenever that is all that the call can be waiting for, so that nothing is logged.
+//! Invariant: a message goes to the oldest posted receive that it matches, and a receive takes the
+//! oldest such message. A message has its place in that order from the moment that it is started,
+//! whenever its payload follows.
 
-use crate::buffer::Buffer;
+mod flow;
+mod progress;
+mod stall;
+
+use crate::buffer::{Buffer, Cursor};
+use crate::communicator::Group;
 use crate::constants::{MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_PROC_NULL};
-use crate::process::give_way;
 use crate::table::{Global, Table};
-use crate::wire::{self, Arrival, Envelope, Header, Wire};
-use alloc::{collections::VecDeque, vec, vec::Vec};
-
-/// A poll that has failed `n` times in a row looks for mail once in `n / POLL_PATIENCE` calls.
-/// Each look is logged; this keeps the log short, and adds under 2% to a wait.
-const POLL_PATIENCE: u32 = 64;
-const MOST_POLLS_SKIPPED: u32 = 255;
-/// How many calls may pass over a pending request before one looks for its message.
-const CALLS_BETWEEN_LOOKS: u32 = 16;
+use crate::wire::{self, Envelope, Serial, Wire};
+use alloc::collections::{BTreeMap, VecDeque};
+use alloc::vec::Vec;
+use flow::Link;
+use progress::{Duties, Goal, Polls};
 
 pub static ENGINE: Global<Engine> = Global::new(Engine {
     wire: Wire::new(),
     requests: Table::new("request", 1),
     posted: VecDeque::new(),
     unexpected: VecDeque::new(),
-    failed_polls: 0,
-    polls_to_skip: 0,
-    passed_over: 0,
-    synchronous_sends: false,
+    links: BTreeMap::new(),
+    last_serial: 0,
+    pulled_ranks: 0,
+    duties: Duties::new(),
+    polls: Polls::new(),
+    links_synchronous_sends: false,
+    links_cancel: false,
 });
 
 /// `MPI_Status`, which Fortran sees as six integers.
@@ -44,19 +47,26 @@ impl Status {
     pub const EMPTY: Self =
         Self { source: MPI_ANY_SOURCE, tag: MPI_ANY_TAG, error: 0, cancelled: 0, len: 0 };
     const OF_NOBODY: Self = Self { source: MPI_PROC_NULL, ..Self::EMPTY };
+    const CANCELLED: Self = Self { cancelled: 1, ..Self::EMPTY };
 
-    fn of(Header { envelope, len, .. }: Header) -> Self {
+    fn of(envelope: Envelope, len: usize) -> Self {
         Self { source: envelope.source, tag: envelope.tag, len, ..Self::EMPTY }
     }
 }
 
 /// The other end of a transfer.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 pub enum Peer {
     /// In `MPI_COMM_WORLD`.
     Rank(u32),
-    Anyone,
+    AnyOf(Group),
     Nobody,
+}
+
+impl Peer {
+    fn rank(&self) -> Option<u32> {
+        if let Self::Rank(rank) = *self { Some(rank) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,6 +74,8 @@ pub enum Mode {
     Send,
     /// A send that completes only once it is matched.
     Synchronous,
+    /// A send that completes at once, and keeps a copy if it must.
+    Buffered,
     Receive,
 }
 
@@ -89,27 +101,57 @@ struct Request {
     persistent: bool,
     /// The program has freed it, so it goes when it completes.
     abandoned: bool,
+    /// Set while it is pending, once it has made an offer or matched one: the other rank, and the offer.
+    offer: Option<(u32, Serial)>,
+    /// What it adds to [`Duties`] while it is pending.
+    duty: Option<(Option<u32>, usize)>,
+}
+
+impl Request {
+    /// Whose frames can complete it.
+    fn peer(&self) -> Peer {
+        self.offer.map_or_else(|| self.transfer.peer.clone(), |(rank, _)| Peer::Rank(rank))
+    }
+}
+
+/// A message that no receive has matched.
+struct Unexpected {
+    sender: u32,
+    envelope: Envelope,
+    len: usize,
+    payload: Payload,
+}
+
+enum Payload {
+    Here(Vec<u8>),
+    Offered(Serial),
 }
 
 pub struct Engine {
     wire: Wire,
     requests: Table<Request>,
-    /// Pending receives, oldest first.
+    /// Unmatched receives, oldest first.
     posted: VecDeque<(Envelope, i32)>,
-    /// Messages that were read on the way to another. Only the rank's memory bounds them.
-    unexpected: VecDeque<(Arrival, Vec<u8>)>,
-    failed_polls: u32,
-    polls_to_skip: u32,
-    passed_over: u32,
-    /// The program links a synchronous send, so any rank may be waiting for a posted receive here.
-    pub synchronous_sends: bool,
+    /// Oldest first. Each sender's window bounds the payloads, and its requests bound the offers.
+    unexpected: VecDeque<Unexpected>,
+    links: BTreeMap<u32, Link>,
+    last_serial: Serial,
+    /// How many ranks have payloads that matched receives wait for.
+    pulled_ranks: usize,
+    duties: Duties,
+    polls: Polls,
+    /// Any rank may be waiting for a posted receive here, however short.
+    pub links_synchronous_sends: bool,
+    /// With synchronous sends, any rank may be waiting to hear that one was cancelled.
+    pub links_cancel: bool,
 }
 
 impl Engine {
     /// Makes a request that [`Self::start`] can start again and again.
     pub fn prepare(&mut self, transfer: Transfer) -> i32 {
         let (phase, persistent, abandoned) = (Phase::Idle, true, false);
-        self.requests.insert(Request { transfer, phase, persistent, abandoned })
+        let (offer, duty) = (None, None);
+        self.requests.insert(Request { transfer, phase, persistent, abandoned, offer, duty })
     }
 
     pub fn begin(&mut self, transfer: Transfer) -> i32 {
@@ -121,57 +163,35 @@ impl Engine {
 
     pub fn start(&mut self, request: i32) {
         self.requests.get(request).phase = Phase::Pending;
-        let Transfer { mode, peer, envelope, buffer } = self.requests.get(request).transfer.clone();
+        let Transfer { mode, peer, envelope, .. } = self.requests.get(request).transfer.clone();
         match (mode, peer) {
             (_, Peer::Nobody) => self.complete(request, Status::OF_NOBODY),
-            (Mode::Send, Peer::Rank(to)) => {
-                self.send(to, envelope, 0, &buffer.packed());
-                self.complete(request, Status::EMPTY);
-            }
-            (Mode::Synchronous, Peer::Rank(to)) => {
-                self.send(to, envelope, request, &buffer.packed());
-            }
-            _ => match self.find_unexpected(envelope).and_then(|at| self.unexpected.remove(at)) {
-                Some((arrival, payload)) => {
-                    buffer.unpack(&payload);
-                    self.matched(request, &arrival);
+            (Mode::Receive, _) | (_, Peer::AnyOf(_)) => {
+                match self.find_unexpected(envelope).and_then(|at| self.unexpected.remove(at)) {
+                    Some(message) => self.deliver(message, request),
+                    None => {
+                        self.posted.push_back((envelope, request));
+                        self.note_duty(request);
+                    }
                 }
-                None => self.posted.push_back((envelope, request)),
-            },
+            }
+            (_, Peer::Rank(to)) => self.start_send(request, to),
         }
     }
 
-    pub fn send(&mut self, to: u32, envelope: Envelope, receipt: i32, payload: &[u8]) {
-        let header = Header { envelope, len: payload.len(), receipt };
-        (self.failed_polls, self.polls_to_skip) = (0, 0);
-        if to == wire::me() {
-            self.arrive(Arrival { sender: to, header }, |_, into| into.copy_from_slice(payload));
-        } else {
-            self.wire.send(to, header, payload);
-        }
-    }
-
-    /// Receives a message of any length. No posted receive may match it.
-    pub fn receive_bytes(&mut self, from: u32, envelope: Envelope) -> Vec<u8> {
-        self.probe(Peer::Rank(from), envelope, true);
-        let found = self.find_unexpected(envelope).and_then(|at| self.unexpected.remove(at));
-        found.expect("the probe found it").1
-    }
-
-    pub fn probe(&mut self, peer: Peer, envelope: Envelope, wait: bool) -> Option<Status> {
-        if peer == Peer::Nobody {
+    pub fn probe(&mut self, peer: &Peer, envelope: Envelope, wait: bool) -> Option<Status> {
+        if let Peer::Nobody = peer {
             return Some(Status::OF_NOBODY);
         }
-        let mut found = self.find_unexpected(envelope);
+        let (mut found, mut goal) = (self.find_unexpected(envelope), Goal::message(peer, wait));
         while found.is_none() {
-            if !self.advance(peer, wait) {
+            if !self.advance(&mut goal) {
                 return None;
             }
-            let newest = self.unexpected.back();
-            let matches = newest.is_some_and(|(new, _)| accepts(envelope, new.header.envelope));
+            let matches = self.unexpected.back().is_some_and(|new| accepts(envelope, new.envelope));
             found = matches.then(|| self.unexpected.len() - 1);
         }
-        found.map(|at| Status::of(self.unexpected[at].0.header))
+        found.map(|at| Status::of(self.unexpected[at].envelope, self.unexpected[at].len))
     }
 
     /// The null request is idle.
@@ -182,33 +202,18 @@ impl Engine {
     /// Goes on until one of the requests is complete or none is pending, and says whether that is
     /// so. Without `wait` it also stops when there is no mail.
     pub fn settle_any(&mut self, requests: &[i32], wait: bool) -> bool {
+        let mut goal = Goal::requests(requests, wait);
         loop {
-            let mut awaited = None;
+            let mut is_pending = false;
             for &request in requests {
                 match self.phase(request) {
                     Phase::Idle => {}
                     Phase::Complete(_) => return true,
-                    Phase::Pending => {
-                        let peer = self.requests.get(request).transfer.peer;
-                        let alone = awaited.is_none_or(|other| other == peer);
-                        awaited = Some(if alone { peer } else { Peer::Anyone });
-                    }
+                    Phase::Pending => is_pending = true,
                 }
             }
-            let Some(peer) = awaited else { return true };
-            if !self.advance(peer, wait) {
-                return false;
-            }
-        }
-    }
-
-    /// Now and then looks for mail for the pending requests, although others are complete. Sends
-    /// complete at once, so a receive that shares a list with them would otherwise never do so.
-    pub fn catch_up(&mut self, requests: &[i32]) {
-        if requests.iter().any(|&request| matches!(self.phase(request), Phase::Pending)) {
-            self.passed_over = (self.passed_over + 1) % CALLS_BETWEEN_LOOKS;
-            if self.passed_over == 0 {
-                self.advance(Peer::Anyone, false);
+            if !is_pending || !self.advance(&mut goal) {
+                return !is_pending;
             }
         }
     }
@@ -232,77 +237,99 @@ impl Engine {
         }
     }
 
-    /// Only a receive that is still unmatched can be cancelled.
+    /// Only an unmatched receive or synchronous send is cancelled. Another send completes at once.
     pub fn cancel(&mut self, request: i32) {
-        if let Some(at) = self.posted.iter().position(|&(_, posted)| posted == request) {
-            self.posted.remove(at);
-            self.complete(request, Status { cancelled: 1, ..Status::EMPTY });
-        }
-    }
-
-    /// Reads one message, for a call that needs one of `peer`. False if there is none yet.
-    fn advance(&mut self, peer: Peer, wait: bool) -> bool {
-        if !wait && self.polls_to_skip > 0 {
-            self.polls_to_skip -= 1;
-            self.failed_polls = self.failed_polls.saturating_add(1);
-            return false;
-        }
-        let owes_receipts = self.synchronous_sends && self.has_posted_for_other_than(peer);
-        let from = match peer {
-            // A poll is logged anyway, and polls of several peers in turn must not starve one.
-            Peer::Rank(rank) if wait && !owes_receipts => Some(rank),
-            _ => None,
-        };
-        let Some(arrival) = self.wire.next(from, wait) else {
-            self.failed_polls = self.failed_polls.saturating_add(1);
-            self.polls_to_skip = (self.failed_polls / POLL_PATIENCE).min(MOST_POLLS_SKIPPED);
-            if self.polls_to_skip > 0 {
-                give_way();
+        let Request { transfer: Transfer { mode, .. }, offer, .. } = *self.requests.get(request);
+        match (mode, offer) {
+            (Mode::Receive, _) | (_, None) => {
+                if let Some(at) = self.posted.iter().position(|&(_, posted)| posted == request) {
+                    self.posted.remove(at);
+                    self.complete(request, Status::CANCELLED);
+                }
             }
-            return false;
-        };
-        (self.failed_polls, self.polls_to_skip) = (0, 0);
-        let sender = arrival.sender;
-        self.arrive(arrival, |wire, into| wire.read(sender, into));
-        true
-    }
-
-    fn has_posted_for_other_than(&mut self, peer: Peer) -> bool {
-        self.posted.iter().any(|&(_, request)| self.requests.get(request).transfer.peer != peer)
-    }
-
-    fn arrive(&mut self, arrival: Arrival, read: impl FnOnce(&Wire, &mut [u8])) {
-        let Header { envelope, len, receipt } = arrival.header;
-        if receipt < 0 {
-            return self.complete(-receipt, Status::EMPTY);
-        }
-        let at = self.posted.iter().position(|&(wanted, _)| accepts(wanted, envelope));
-        if let Some((_, request)) = at.and_then(|at| self.posted.remove(at)) {
-            self.requests.get(request).transfer.buffer.fill(len, |into| read(&self.wire, into));
-            self.matched(request, &arrival);
-        } else {
-            let mut payload = vec![0; len];
-            read(&self.wire, &mut payload);
-            self.unexpected.push_back((arrival, payload));
+            (Mode::Synchronous, Some((to, serial))) => self.withdraw(to, serial),
+            (_, Some(_)) => self.complete_with_copy(request),
         }
     }
 
-    fn matched(&mut self, request: i32, arrival: &Arrival) {
-        self.complete(request, Status::of(arrival.header));
-        if arrival.header.receipt > 0 {
-            self.send(arrival.sender, Envelope::default(), -arrival.header.receipt, &[]);
+    /// Waits until the copies that buffered sends have kept are all sent.
+    pub fn flush_buffered_sends(&mut self) {
+        let mut pending = Vec::from_iter(self.links.values().flat_map(Link::sending));
+        pending.retain(|&request| self.requests.get(request).transfer.mode == Mode::Buffered);
+        pending.iter().for_each(|&request| self.requests.get(request).abandoned = false);
+        for request in pending {
+            self.settle_any(&[request], true);
+            self.free(request);
         }
+    }
+
+    /// Hands a pending send over to a request of the library's own, which has a copy of the rest.
+    fn complete_with_copy(&mut self, request: i32) {
+        let Request { ref transfer, offer, .. } = *self.requests.get(request);
+        let (transfer, (to, serial)) = (transfer.clone(), offer.expect("the send is pending"));
+        let heir = self.prepare(transfer);
+        let inherited = self.requests.get(heir);
+        (inherited.phase, inherited.abandoned, inherited.offer) = (Phase::Pending, true, offer);
+        self.note_duty(heir);
+        self.link(to).hand_over(serial, heir);
+        self.complete(request, Status::EMPTY);
+    }
+
+    /// Takes the oldest posted receive that the envelope matches.
+    fn take_posted(&mut self, envelope: Envelope) -> Option<i32> {
+        let at = self.posted.iter().position(|&(wanted, _)| accepts(wanted, envelope))?;
+        self.posted.remove(at).map(|(_, request)| request)
+    }
+
+    fn arrive(&mut self, message: Unexpected) {
+        match self.take_posted(message.envelope) {
+            Some(request) => self.deliver(message, request),
+            None => self.unexpected.push_back(message),
+        }
+    }
+
+    fn deliver(&mut self, Unexpected { sender, envelope, len, payload }: Unexpected, request: i32) {
+        let mut into = self.room_of(request, len);
+        match payload {
+            Payload::Here(bytes) => {
+                into.write(len, |into| into.copy_from_slice(&bytes));
+                self.received(request, sender, Status::of(envelope, len));
+            }
+            Payload::Offered(serial) if sender == wire::me() => {
+                self.copy_own(serial, into);
+                self.complete(request, Status::of(envelope, len));
+            }
+            Payload::Offered(serial) => {
+                self.pull(request, (sender, serial), Status::of(envelope, len), into);
+            }
+        }
+    }
+
+    /// Where a receive stores a message of this length.
+    fn room_of(&mut self, request: i32, len: usize) -> Cursor {
+        let buffer = &self.requests.get(request).transfer.buffer;
+        buffer.check_fits(len);
+        Cursor::new(buffer.clone())
     }
 
     fn complete(&mut self, request: i32, status: Status) {
-        self.requests.get(request).phase = Phase::Complete(status);
-        if self.requests.get(request).abandoned {
+        let done = self.requests.get(request);
+        (done.phase, done.offer) = (Phase::Complete(status), None);
+        self.duties.remove(done.duty.take());
+        if done.abandoned {
             self.requests.remove(request);
         }
     }
 
     fn find_unexpected(&self, wanted: Envelope) -> Option<usize> {
-        self.unexpected.iter().position(|(arrival, _)| accepts(wanted, arrival.header.envelope))
+        self.unexpected.iter().position(|message| accepts(wanted, message.envelope))
+    }
+
+    fn find_offer(&self, sender: u32, serial: Serial) -> Option<usize> {
+        self.unexpected.iter().rposition(|message| {
+            message.sender == sender
+                && matches!(message.payload, Payload::Offered(it) if it == serial)
+        })
     }
 }
 

@@ -7,8 +7,8 @@
 //! calls         the standard's functions, each defined once for C, Fortran and `mpi.h`
 //! placement     collectives for ranks that share machines
 //! collective    trees and butterflies of point-to-point messages
-//! engine        requests, matching and progress
-//! wire          one stream of framed messages for each pair of ranks
+//! engine        requests, matching, flow control and progress
+//! wire          one stream of frames for each pair of ranks
 //! ```
 //!
 //! Every error is fatal, and names the call. `tidewater-mpicc` builds this crate into the object

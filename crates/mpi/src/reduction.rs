@@ -6,10 +6,13 @@
 
 use crate::buffer::Buffer;
 use crate::collective::LONG_BLOCK_BYTES;
-use crate::communicator::Communicator;
+use crate::communicator::{Communicator, Step};
 use crate::operation::Operation;
 use alloc::vec::Vec;
 use core::mem::swap;
+
+/// A reduction needs room for two more operands, so a long one goes in segments of this length.
+pub const SEGMENT_BYTES: usize = 1 << 20;
 
 impl Communicator {
     /// Returns the result at the root.
@@ -22,7 +25,7 @@ impl Communicator {
             swap(&mut total, &mut other);
         }
         if let Some(to) = parent.or((root != 0).then_some(root)) {
-            self.put(to, &total.packed());
+            self.put(to, &total);
         }
         if self.rank == root && root != 0 {
             self.take_into(0, &total);
@@ -37,18 +40,18 @@ impl Communicator {
         let pairs = self.size() - players;
         let paired = self.rank < 2 * pairs;
         if paired && self.rank.is_multiple_of(2) {
-            self.put(self.rank + 1, &total.packed());
+            self.put(self.rank + 1, total);
             return self.take_into(self.rank + 1, total);
         }
         if paired {
-            self.combine_with(self.rank - 1, total, operation);
+            self.combine_with(self.rank - 1, None, total, operation);
         }
         let place = if paired { self.rank / 2 } else { self.rank - pairs };
         let partners = self.distances().filter(|&step| step < players).map(|step| place ^ step);
         let partners = partners.map(|at| if at < pairs { 2 * at + 1 } else { at + pairs });
         self.combine_in_turn(&Vec::from_iter(partners), total, operation);
         if paired {
-            self.put(self.rank - 1, &total.packed());
+            self.put(self.rank - 1, total);
         }
     }
 
@@ -57,8 +60,7 @@ impl Communicator {
     fn combine_in_turn(&self, partners: &[usize], total: &Buffer, operation: &Operation) {
         let Some((&partner, later)) = partners.split_first() else { return };
         if total.len() < 4 * LONG_BLOCK_BYTES || total.count < 2 {
-            self.put(partner, &total.packed());
-            self.combine_with(partner, total, operation);
+            self.combine_with(partner, Some(total), total, operation);
             return self.combine_in_turn(later, total, operation);
         }
         let (mut kept, mut given) =
@@ -66,22 +68,29 @@ impl Communicator {
         if partner < self.rank {
             swap(&mut kept, &mut given);
         }
-        self.put(partner, &given.packed());
-        self.combine_with(partner, &kept, operation);
+        self.combine_with(partner, Some(&given), &kept, operation);
         self.combine_in_turn(later, &kept, operation);
-        self.put(partner, &kept.packed());
-        self.take_into(partner, &given);
+        self.exchange(partner, &kept, partner, &given);
     }
 
-    /// Receives a rank's operand, and combines it into `total`.
-    fn combine_with(&self, rank: usize, total: &Buffer, operation: &Operation) {
+    /// Receives a rank's operand while it sends `given` there, and combines it into `total`.
+    fn combine_with(
+        &self,
+        rank: usize,
+        given: Option<&Buffer>,
+        total: &Buffer,
+        operation: &Operation,
+    ) {
         let other = Buffer::scratch(total.count, total.datatype.clone());
-        self.take_into(rank, &other);
+        match given {
+            Some(given) => self.exchange(rank, given, rank, &other),
+            None => self.take_into(rank, &other),
+        }
         if rank < self.rank {
             operation.apply(&other, total);
         } else {
             operation.apply(total, &other);
-            total.unpack(&other.packed());
+            total.copy_from(&other);
         }
     }
 
@@ -89,11 +98,8 @@ impl Communicator {
     pub fn scan(&self, mine: &Buffer, operation: &Operation) -> Buffer {
         let (total, other) = working_pair(mine);
         for distance in self.distances() {
-            if self.rank + distance < self.size() {
-                self.put(self.rank + distance, &total.packed());
-            }
+            self.shift(distance, &total, &other);
             if self.rank >= distance {
-                self.take_into(self.rank - distance, &other);
                 operation.apply(&other, &total);
             }
         }
@@ -102,13 +108,17 @@ impl Communicator {
 
     /// Stores the result for the ranks before this one, if there are any.
     pub fn scan_before(&self, mine: &Buffer, into: &Buffer, operation: &Operation) {
-        let total = self.scan(mine, operation);
-        if self.rank + 1 < self.size() {
-            self.put(self.rank + 1, &total.packed());
+        self.shift(1, &self.scan(mine, operation), into);
+    }
+
+    /// Sends to the rank so far ahead and receives from the one so far behind, where those exist.
+    fn shift(&self, distance: usize, outgoing: &Buffer, incoming: &Buffer) {
+        let to = Some(self.rank + distance).filter(|&to| to < self.size());
+        let send = to.map(|to| self.begin_put(to, outgoing));
+        if self.rank >= distance {
+            self.take_into(self.rank - distance, incoming);
         }
-        if self.rank > 0 {
-            self.take_into(self.rank - 1, into);
-        }
+        send.into_iter().for_each(Step::finish);
     }
 }
 
@@ -129,6 +139,15 @@ pub fn combine_all(operands: &[Vec<u8>], total: &Buffer, operation: &Operation) 
         level = combined.chain(single).cloned().collect();
     }
     total.unpack(&level[0].packed());
+}
+
+/// The segments of an operand, each with that of the result. There is always at least one.
+pub fn segments(mine: &Buffer, into: &Buffer) -> impl Iterator<Item = (Buffer, Buffer)> {
+    let step = (SEGMENT_BYTES / mine.datatype.size.max(1)).max(1);
+    (0..mine.count.max(1)).step_by(step).map(move |first| {
+        let range = first..mine.count.min(first + step);
+        (mine.slice(range.clone()), into.slice(range))
+    })
 }
 
 /// A copy of the operand, and room for another.

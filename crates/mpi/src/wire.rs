@@ -1,25 +1,21 @@
-//! Messages between ranks: one stream for each pair, on [`port::ELASTIC`].
+//! Frames between ranks: one stream for each pair, on [`port::ELASTIC`].
 //!
 //! ```text
-//! short:  [ header | payload ]
-//! long:   [ header ] [ part ] [ part ] …      parts go straight to and from the program's buffers
+//! [ header | payload ]      or      [ header ] [ payload ]
 //! ```
 //!
-//! Every send is eager: the gate takes a copy, and never holds it back for good because its
-//! receiver is busy. So no rank waits for another's progress, and a rank that needs a message of
-//! one sender can wait for that sender alone, which is not logged.
+//! A longer payload is a message of its own, so that it goes straight to and from the program's buffer.
 
 use crate::process::fatal;
 use alloc::vec::Vec;
+use core::time::Duration;
 use tidewater_abi::{GATE_ADDRESS, Gate, PROBE_SYSCALL, Receive, call, error, port};
 
-const HEADER_BYTES: usize = 32;
-const SHORT_BYTES: usize = 60 << 10;
-/// Short enough that one part is on its way while the next is being copied.
-const PART_BYTES: usize = 256 << 10;
+const HEADER_BYTES: usize = 40;
+const INLINE_BYTES: usize = 60 << 10;
 
 /// What a receive matches on.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Envelope {
     pub context: u64,
     /// The sender's rank in the communicator.
@@ -27,36 +23,110 @@ pub struct Envelope {
     pub tag: i32,
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Header {
-    pub envelope: Envelope,
-    pub len: usize,
-    /// Above 0: the sender waits to hear that this request was matched. Below: that news.
-    pub receipt: i32,
+/// Numbers one rank's offers, from 1. No number is used twice.
+pub type Serial = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Frame {
+    /// A message, with its payload.
+    Whole {
+        envelope: Envelope,
+        len: usize,
+    },
+    /// A message whose payload is still with its sender.
+    Offer {
+        envelope: Envelope,
+        len: usize,
+        serial: Serial,
+    },
+    /// The offer has been matched, and so much of its payload may be sent.
+    Ask {
+        serial: Serial,
+        upto: usize,
+    },
+    /// The next bytes of an offer's payload.
+    Part {
+        serial: Serial,
+        len: usize,
+    },
+    /// Carries nothing but the credit that every frame has.
+    Credit,
+    /// The offer is to be forgotten, unless it has been matched.
+    Cancel {
+        serial: Serial,
+    },
+    Cancelled {
+        serial: Serial,
+    },
+    Chase(Chase),
 }
 
-impl Header {
-    fn encode(self) -> [u64; 4] {
-        let Envelope { context, source, tag } = self.envelope;
-        let both = u64::from(source as u32) << 32 | u64::from(tag as u32);
-        [context, both, self.len as u64, self.receipt as u64]
+/// Follows the waits from a blocked send, to learn whether they lead back to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chase {
+    /// The rank that began the chase, and the offer that it waits on.
+    pub origin: (u32, Serial),
+    /// The offer that the frame's sender waits on, unless it waits to receive.
+    pub via: Option<Serial>,
+    pub hops: u32,
+}
+
+impl Frame {
+    fn encode(self, credit_bytes: usize) -> [u64; 5] {
+        let both = |it: Envelope| u64::from(it.source as u32) << 32 | u64::from(it.tag as u32);
+        let (kind, [a, b, c, d]) = match self {
+            Self::Whole { envelope, len } => (0, [0, len as u64, envelope.context, both(envelope)]),
+            Self::Offer { envelope, len, serial } => {
+                (1, [serial, len as u64, envelope.context, both(envelope)])
+            }
+            Self::Ask { serial, upto } => (2, [serial, upto as u64, 0, 0]),
+            Self::Part { serial, len } => (3, [serial, len as u64, 0, 0]),
+            Self::Credit => (4, [0; 4]),
+            Self::Cancel { serial } => (5, [serial, 0, 0, 0]),
+            Self::Cancelled { serial } => (6, [serial, 0, 0, 0]),
+            Self::Chase(Chase { origin: (rank, serial), via, hops }) => {
+                (7, [serial, rank.into(), via.unwrap_or(0), hops.into()])
+            }
+        };
+        [(credit_bytes as u64) << 8 | kind, a, b, c, d]
     }
 
-    fn decode([context, both, len, receipt]: [u64; 4]) -> Self {
-        let envelope = Envelope { context, source: (both >> 32) as i32, tag: both as i32 };
-        Self { envelope, len: len as usize, receipt: receipt as i32 }
+    fn decode([first, serial, b, c, d]: [u64; 5]) -> (Self, usize) {
+        let envelope = Envelope { context: c, source: (d >> 32) as i32, tag: d as i32 };
+        let frame = match first as u8 {
+            0 => Self::Whole { envelope, len: b as usize },
+            1 => Self::Offer { envelope, len: b as usize, serial },
+            2 => Self::Ask { serial, upto: b as usize },
+            3 => Self::Part { serial, len: b as usize },
+            4 => Self::Credit,
+            5 => Self::Cancel { serial },
+            6 => Self::Cancelled { serial },
+            _ => {
+                let via = (c > 0).then_some(c);
+                Self::Chase(Chase { origin: (b as u32, serial), via, hops: d as u32 })
+            }
+        };
+        (frame, (first >> 8) as usize)
     }
 }
 
-/// A message whose payload is still to be read.
+/// A frame whose payload, if it has one, is still to be read.
 pub struct Arrival {
     pub sender: u32,
-    pub header: Header,
+    pub frame: Frame,
+    pub credit_bytes: usize,
+}
+
+/// Why no frame came.
+pub enum Silence {
+    TimedOut,
+    /// The rank that was named has ended, or is this one.
+    Ended,
 }
 
 pub struct Wire {
     outgoing: Vec<u8>,
-    /// The last frame received.
+    /// The last header received, and what came with it.
     incoming: Vec<u8>,
 }
 
@@ -65,36 +135,40 @@ impl Wire {
         Self { outgoing: Vec::new(), incoming: Vec::new() }
     }
 
-    pub fn send(&mut self, to: u32, header: Header, payload: &[u8]) {
-        let (short, long) = payload.split_at(if header.len > SHORT_BYTES { 0 } else { header.len });
+    pub fn send(&mut self, to: u32, frame: Frame, credit_bytes: usize, payload: &[u8]) {
+        let is_inline = payload.len() <= INLINE_BYTES;
         self.outgoing.clear();
-        self.outgoing.extend_from_slice(header.encode().map(u64::to_le_bytes).as_flattened());
-        self.outgoing.extend_from_slice(short);
-        for frame in [&self.outgoing[..]].into_iter().chain(long.chunks(PART_BYTES)) {
-            let arguments = [to.into(), port::ELASTIC, frame.as_ptr() as u64, frame.len() as u64];
-            // SAFETY: the worker only reads the frame, and only during the call.
+        self.outgoing.extend(frame.encode(credit_bytes).map(u64::to_le_bytes).as_flattened());
+        self.outgoing.extend(if is_inline { payload } else { &[] });
+        for bytes in [&self.outgoing[..]].into_iter().chain((!is_inline).then_some(payload)) {
+            let arguments = [to.into(), port::ELASTIC, bytes.as_ptr() as u64, bytes.len() as u64];
+            // SAFETY: the worker only reads the bytes, and only during the call.
             if unsafe { gate(call::SEND, arguments) } != Some(0) {
                 fatal!("the buffer at {:p} is not this rank's memory", payload.as_ptr());
             }
         }
     }
 
-    /// The next message of one rank, or of any. Only the former, waited for, is not logged.
-    pub fn next(&mut self, from: Option<u32>, wait: bool) -> Option<Arrival> {
-        self.incoming.resize(HEADER_BYTES + SHORT_BYTES, 0);
-        let sender = receive(from, wait, &mut self.incoming)?;
+    /// The next frame of one rank, or of any. Only the former, with no timeout, is not logged.
+    pub fn next(
+        &mut self,
+        from: Option<u32>,
+        timeout: Option<Duration>,
+    ) -> Result<Arrival, Silence> {
+        self.incoming.resize(HEADER_BYTES + INLINE_BYTES, 0);
+        let sender = receive(from, timeout, &mut self.incoming)?;
         let words = self.incoming.as_chunks().0;
-        let header = Header::decode(core::array::from_fn(|at| u64::from_le_bytes(words[at])));
-        Some(Arrival { sender, header })
+        let (frame, credit_bytes) =
+            Frame::decode(core::array::from_fn(|at| u64::from_le_bytes(words[at])));
+        Ok(Arrival { sender, frame, credit_bytes })
     }
 
     /// Must follow [`Self::next`], with room for exactly the payload.
     pub fn read(&self, sender: u32, payload: &mut [u8]) {
-        if payload.len() <= SHORT_BYTES {
-            return payload.copy_from_slice(&self.incoming[HEADER_BYTES..][..payload.len()]);
-        }
-        for part in payload.chunks_mut(PART_BYTES) {
-            receive(Some(sender), true, part);
+        if payload.len() <= INLINE_BYTES {
+            payload.copy_from_slice(&self.incoming[HEADER_BYTES..][..payload.len()]);
+        } else if receive(Some(sender), None, payload).is_err() {
+            fatal!("rank {sender} has ended in the middle of a message");
         }
     }
 }
@@ -122,11 +196,11 @@ pub fn machine() -> i64 {
     unsafe { gate(call::MACHINE, [0; 4]) }.unwrap_or(0)
 }
 
-fn receive(from: Option<u32>, wait: bool, into: &mut [u8]) -> Option<u32> {
+fn receive(from: Option<u32>, timeout: Option<Duration>, into: &mut [u8]) -> Result<u32, Silence> {
     let mut request = Receive {
         from: from.map_or(Receive::ANYONE, u64::from),
         port: port::ELASTIC,
-        timeout_ns: if wait { Receive::FOREVER } else { 0 },
+        timeout_ns: timeout.map_or(Receive::FOREVER, |timeout| timeout.as_nanos() as u64),
         peek: 0,
         address: into.as_mut_ptr() as u64,
         capacity: into.len() as u64,
@@ -135,14 +209,9 @@ fn receive(from: Option<u32>, wait: bool, into: &mut [u8]) -> Option<u32> {
     };
     // SAFETY: the worker writes only to the request and the buffer, both borrowed mutably.
     match unsafe { gate(call::RECEIVE, [&raw mut request as u64, 0, 0, 0]) } {
-        Some(1) => Some(request.sender as u32),
-        Some(error::TIMED_OUT) | None if !wait => None,
-        Some(error::SENDER_ENDED) if request.from != me().into() => {
-            fatal!("rank {} has ended without sending what this call waits for", request.from)
-        }
-        Some(error::SENDER_ENDED) | None => {
-            fatal!("it waits for a message that only it could send")
-        }
+        Some(1) => Ok(request.sender as u32),
+        Some(error::TIMED_OUT) | None if timeout.is_some() => Err(Silence::TimedOut),
+        Some(error::SENDER_ENDED) | None => Err(Silence::Ended),
         Some(_) => fatal!("the buffer at {:p} is not this rank's memory", into.as_ptr()),
     }
 }

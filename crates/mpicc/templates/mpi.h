@@ -30,6 +30,7 @@ typedef struct MPI_Status {
 @DEFINITIONS@
 int MPI_Ssend(const void *, int, MPI_Datatype, int, int, MPI_Comm);
 int MPI_Issend(const void *, int, MPI_Datatype, int, int, MPI_Comm, MPI_Request *);
+int MPI_Cancel(MPI_Request *);
 double MPI_Wtime(void);
 double MPI_Wtick(void);
 

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Two ranks, each on a node of 1 GiB, trade 350 MiB by Irecv, Isend and Waitall; two more trade 100 MiB by Sendrecv
-under a quota of 512 MiB. All the buffers fit, so each job should finish, or fail with a clear error. Both hang for ever
-and say nothing, since a rank that is blocked in a send never receives.
+under a quota of 512 MiB. All the buffers fit, so each job must finish.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -23,8 +21,6 @@ with Cluster(nodes=2, memory="1GiB") as plain, Cluster(nodes=2) as limited:
         status, _, _ = cluster.call("wait", job, limit=max(2, deadline - time.time()))
         _, out, err = cluster.call("logs", job)
         print(f"{name}: status {status}\n{out}{err}")
-        if status is None:
+        if status != 0 or "rank 0 is done, and has data of rank 1" not in out:
             hung.append(name)
-        elif out.count("has its buffers") < 2:
-            cannot_tell(f"{name}: the buffers did not fit")
-    verdict(not hung, f"still blocked, with no error: {'; '.join(hung)}" if hung else "both exchanges ended")
+    verdict(not hung, f"not finished: {'; '.join(hung)}" if hung else "both exchanges finished")

@@ -21,6 +21,7 @@ struct Case {
 const SURVEY: Case = Case { source: "survey.c", ranks: 6, argument: "24" };
 const FARM: Case = Case { source: "farm.cpp", ranks: 4, argument: "600" };
 const PLATE: Case = Case { source: "plate.f90", ranks: 6, argument: "600" };
+const MIXED: Case = Case { source: "mixed.c", ranks: 4, argument: "30" };
 const PROGRESS: Case = Case { source: "progress.c", ranks: 3, argument: "" };
 
 impl Case {
@@ -103,6 +104,25 @@ fn collectives_on_long_data_agree_with_openmpi() {
     for ranks in [1, 2, 5, 8] {
         Case { source: "long.c", ranks, argument: "" }.agrees_with_open_mpi();
     }
+}
+
+#[test]
+fn random_traffic_of_every_length_and_mode_agrees_with_openmpi() {
+    for (ranks, argument) in [(1, "30:1"), (2, "40:2"), (3, "40:3"), (7, "40:4")] {
+        Case { ranks, argument, ..MIXED }.agrees_with_open_mpi();
+    }
+}
+
+#[test]
+fn random_traffic_needs_no_rank_to_listen_to_all_the_others() {
+    let cluster = TestCluster::start(3);
+    let printed = |options| cluster.succeeded(cluster.submit(&MIXED.job(&cluster, options)));
+    assert_eq!(printed(&["-DPLAIN"]), printed(&[]));
+}
+
+#[test]
+fn random_traffic_survives_moves_and_crashes() {
+    MIXED.survives_moves_and_crashes();
 }
 
 #[test]

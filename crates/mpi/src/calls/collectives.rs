@@ -3,6 +3,7 @@
 use super::*;
 use crate::collective::LONG_BLOCK_BYTES;
 use crate::operation::{Operation, USER_FUNCTIONS, UserFunction};
+use crate::reduction::{SEGMENT_BYTES, segments};
 
 type MPI_User_function = void;
 
@@ -46,14 +47,13 @@ unsafe fn gather(mine: Option<Buffer>, into: Blocks, root: int, comm: MPI_Comm) 
     let comm = Communicator::get(comm);
     let root = comm.group.index(root);
     let into = into.at_root(&comm, root);
-    comm.gather(root, &mine.as_ref().map(Buffer::packed).unwrap_or_default(), &into);
+    comm.gather(root, mine.as_ref(), &into);
 }
 
 unsafe fn scatter(from: Blocks, mine: Option<Buffer>, root: int, comm: MPI_Comm) {
     let comm = Communicator::get(comm);
     let root = comm.group.index(root);
-    let block = comm.scatter(root, &from.at_root(&comm, root));
-    mine.inspect(|mine| mine.unpack(&block));
+    comm.scatter(root, &from.at_root(&comm, root), mine.as_ref());
 }
 
 unsafe fn all_gather(mine: Option<Buffer>, into: Blocks, comm: MPI_Comm) {
@@ -62,7 +62,7 @@ unsafe fn all_gather(mine: Option<Buffer>, into: Blocks, comm: MPI_Comm) {
     let bytes = into.iter().map(Buffer::len).sum::<usize>();
     let placement = comm.placement(bytes);
     if bytes >= comm.size() * LONG_BLOCK_BYTES {
-        mine.inspect(|mine| into[comm.rank].unpack(&mine.packed()));
+        mine.inspect(|mine| into[comm.rank].copy_from(mine));
         return match placement {
             Some(placement) => placement.all_gather_in_place(&into),
             None => comm.all_gather_in_place(&into),
@@ -78,8 +78,8 @@ unsafe fn all_gather(mine: Option<Buffer>, into: Blocks, comm: MPI_Comm) {
 
 unsafe fn all_to_all(from: Blocks, into: Blocks, comm: MPI_Comm) {
     let comm = Communicator::get(comm);
-    let from = if from.is_in_place() { into } else { from };
-    comm.all_to_all(&from.of(&comm), &into.of(&comm));
+    let from = (!from.is_in_place()).then(|| from.of(&comm));
+    comm.all_to_all(from.as_deref(), &into.of(&comm));
 }
 
 /// A reduction's input and output.
@@ -91,6 +91,12 @@ unsafe fn operands(
 ) -> (Buffer, Buffer) {
     let into = Buffer::new(recvbuf, count, datatype);
     (own(sendbuf, count, datatype).unwrap_or_else(|| into.clone()), into)
+}
+
+fn reduce(comm: &Communicator, root: usize, mine: &Buffer, into: &Buffer, operation: &Operation) {
+    for (mine, into) in segments(mine, into) {
+        comm.reduce(root, &mine, operation).inspect(|total| into.copy_from(total));
+    }
 }
 
 calls! {
@@ -182,8 +188,7 @@ calls! {
     ) {
         let comm = Communicator::get(comm);
         let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
-        let total = comm.reduce(comm.group.index(root), &mine, &Operation::new(op, datatype));
-        total.inspect(|total| into.unpack(&total.packed()));
+        reduce(&comm, comm.group.index(root), &mine, &into, &Operation::new(op, datatype));
     }
 
     fn MPI_Allreduce as mpi_allreduce_(
@@ -192,13 +197,13 @@ calls! {
     ) {
         let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
         if mine.address != into.address {
-            into.unpack(&mine.packed());
+            into.copy_from(&mine);
         }
         let (comm, operation) = (Communicator::get(comm), Operation::new(op, datatype));
         let is_short = into.len() * comm.size() <= LONG_BLOCK_BYTES;
         match is_short.then(|| comm.placement(0)).flatten() {
             Some(placement) => placement.all_reduce(&into, &operation),
-            None => comm.all_reduce(&into, &operation),
+            None => segments(&into, &into).for_each(|(part, _)| comm.all_reduce(&part, &operation)),
         }
     }
 
@@ -207,7 +212,8 @@ calls! {
         comm: MPI_Comm,
     ) {
         let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
-        into.unpack(&Communicator::get(comm).scan(&mine, &Operation::new(op, datatype)).packed());
+        let (comm, operation) = (Communicator::get(comm), Operation::new(op, datatype));
+        segments(&mine, &into).for_each(|(mine, into)| into.copy_from(&comm.scan(&mine, &operation)));
     }
 
     fn MPI_Exscan as mpi_exscan_(
@@ -215,7 +221,8 @@ calls! {
         comm: MPI_Comm,
     ) {
         let (mine, into) = operands(sendbuf, recvbuf, count, datatype);
-        Communicator::get(comm).scan_before(&mine, &into, &Operation::new(op, datatype));
+        let (comm, operation) = (Communicator::get(comm), Operation::new(op, datatype));
+        segments(&mine, &into).for_each(|(mine, into)| comm.scan_before(&mine, &into, &operation));
     }
 
     fn MPI_Reduce_scatter as mpi_reduce_scatter_(
@@ -226,14 +233,24 @@ calls! {
         let counts = array(recvcounts, comm.size());
         let (start, _) = operands(sendbuf, recvbuf, 0, datatype);
         let mine = start.part(0, counts.iter().map(|&count| length(count)).sum());
-        let (mut blocks, mut first) = (Vec::new(), 0);
-        if let Some(total) = comm.reduce(0, &mine, &Operation::new(op, datatype)) {
-            for &count in counts {
-                blocks.push(total.part(first, length(count)));
-                first += count as isize;
+        let blocks_of = |whole: &Buffer| {
+            let mut end = 0;
+            Vec::from_iter(counts.iter().map(|&count| {
+                end += length(count);
+                whole.slice(end - length(count)..end)
+            }))
+        };
+        let operation = Operation::new(op, datatype);
+        if mine.len() <= SEGMENT_BYTES {
+            let blocks = comm.reduce(0, &mine, &operation).as_ref().map(blocks_of);
+            let into = Buffer::new(recvbuf, counts[comm.rank], datatype);
+            comm.scatter(0, &blocks.unwrap_or_default(), Some(&into));
+        } else {
+            // In place, a result goes only where the operand has been read already.
+            for (root, block) in blocks_of(&mine).iter().enumerate() {
+                reduce(&comm, root, block, &Buffer::new(recvbuf, counts[root], datatype), &operation);
             }
         }
-        Buffer::new(recvbuf, counts[comm.rank], datatype).unpack(&comm.scatter(0, &blocks));
     }
 
     fn MPI_Reduce_scatter_block as mpi_reduce_scatter_block_(

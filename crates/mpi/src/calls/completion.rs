@@ -120,7 +120,8 @@ calls! {
         ENGINE.with(|engine| engine.free(request.replace(MPI_REQUEST_NULL)));
     }
 
-    fn MPI_Cancel as mpi_cancel_(request: *mut MPI_Request) {
+    /// `cancel.c` makes `MPI_Cancel` of this.
+    fn tidewater_mpi_cancel as tidewater_mpi_cancel_(request: *mut MPI_Request) {
         ENGINE.with(|engine| engine.cancel(*request));
     }
 

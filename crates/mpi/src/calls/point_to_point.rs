@@ -1,10 +1,10 @@
-//! Sends, receives and probes. Standard, buffered and ready sends are all eager, and so the same.
+//! Sends, receives and probes. A ready send is the same as a standard one.
 
 use super::*;
 use crate::engine::{Mode, Transfer};
 use crate::table::Global;
 
-/// What `MPI_Buffer_attach` was given. It is never used.
+/// What `MPI_Buffer_attach` was given. Buffered sends keep their copies on the heap instead.
 static ATTACHED: Global<(*mut void, int)> = Global::new((core::ptr::null_mut(), 0));
 
 fn transfer(mode: Mode, buffer: Buffer, rank: int, tag: int, comm: MPI_Comm) -> Transfer {
@@ -22,13 +22,27 @@ fn finish(mut request: MPI_Request) -> Status {
 
 fn probe(source: int, tag: int, comm: MPI_Comm, wait: bool) -> Option<Status> {
     let (peer, envelope) = Communicator::get(comm).address(Mode::Receive, source, tag);
-    ENGINE.with(|engine| engine.probe(peer, envelope, wait))
+    ENGINE.with(|engine| engine.probe(&peer, envelope, wait))
 }
 
 /// `synchronous.c` calls this at start-up, in just those programs that link a synchronous send.
 #[cfg_attr(feature = "linked", unsafe(no_mangle))]
 pub extern "C" fn tidewater_mpi_expect_synchronous_sends() {
-    ENGINE.with(|engine| engine.synchronous_sends = true);
+    ENGINE.with(|engine| engine.links_synchronous_sends = true);
+}
+
+/// `cancel.c` does the same for `MPI_Cancel`.
+#[cfg_attr(feature = "linked", unsafe(no_mangle))]
+pub extern "C" fn tidewater_mpi_expect_cancels() {
+    ENGINE.with(|engine| engine.links_cancel = true);
+}
+
+/// Both are under way before either is waited for.
+fn exchange(send: Transfer, receive: Transfer) -> Status {
+    let (receive, send) = (begin(receive), begin(send));
+    let status = finish(receive);
+    finish(send);
+    status
 }
 
 calls! {
@@ -41,7 +55,7 @@ calls! {
     fn MPI_Bsend as mpi_bsend_(
         buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
     ) {
-        MPI_Send(buf, count, datatype, dest, tag, comm);
+        finish(begin(transfer(Mode::Buffered, Buffer::new(buf, count, datatype), dest, tag, comm)));
     }
 
     fn MPI_Rsend as mpi_rsend_(
@@ -70,7 +84,8 @@ calls! {
         buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
         request: *mut MPI_Request,
     ) {
-        MPI_Isend(buf, count, datatype, dest, tag, comm, request);
+        let buffer = Buffer::new(buf, count, datatype);
+        put(request, begin(transfer(Mode::Buffered, buffer, dest, tag, comm)));
     }
 
     fn MPI_Irsend as mpi_irsend_(
@@ -126,18 +141,18 @@ calls! {
         recvbuf: *mut void, recvcount: int, recvtype: MPI_Datatype, source: int, recvtag: int,
         comm: MPI_Comm, status: *mut MPI_Status,
     ) {
-        let outgoing = Buffer::new(sendbuf, sendcount, sendtype);
-        finish(begin(transfer(Mode::Send, outgoing, dest, sendtag, comm)));
+        let send = transfer(Mode::Send, Buffer::new(sendbuf, sendcount, sendtype), dest, sendtag, comm);
         let incoming = Buffer::new(recvbuf, recvcount, recvtype);
-        put_status(status, 0, finish(begin(transfer(Mode::Receive, incoming, source, recvtag, comm))));
+        put_status(status, 0, exchange(send, transfer(Mode::Receive, incoming, source, recvtag, comm)));
     }
 
     fn MPI_Sendrecv_replace as mpi_sendrecv_replace_(
         buf: *mut void, count: int, datatype: MPI_Datatype, dest: int, sendtag: int, source: int,
         recvtag: int, comm: MPI_Comm, status: *mut MPI_Status,
     ) {
-        MPI_Send(buf, count, datatype, dest, sendtag, comm);
-        MPI_Recv(buf, count, datatype, source, recvtag, comm, status);
+        let buffer = Buffer::new(buf, count, datatype);
+        let send = transfer(Mode::Send, buffer.packed_copy(), dest, sendtag, comm);
+        put_status(status, 0, exchange(send, transfer(Mode::Receive, buffer, source, recvtag, comm)));
     }
 
     fn MPI_Probe as mpi_probe_(source: int, tag: int, comm: MPI_Comm, status: *mut MPI_Status) {
@@ -155,6 +170,7 @@ calls! {
     }
 
     fn MPI_Buffer_detach(pointer: *mut void, size: *mut int) {
+        ENGINE.with(|engine| engine.flush_buffered_sends());
         let (buffer, len) = ATTACHED.with(|attached| *attached);
         put(pointer.cast(), buffer);
         put(size, len);

@@ -1,0 +1,154 @@
+//! What a call does when nothing comes: it eases flow control, or finds that nothing ever will.
+//!
+//! A program may not count on a standard send being buffered, but many do. So a send that waits for
+//! its receive goes without it in three cases:
+//!
+//! - It is short, and fits in a reserve beyond the window. Its receive may be posted already, at a
+//!   rank that is not listening.
+//! - It is tiny, and has waited for a time that grows with the window. Other MPIs never hold those back.
+//! - A [`Chase`] has proved that it waits for itself, so that nothing else could end the wait.
+//!
+//! Every time that this depends on is logged, so a replay decides the same.
+
+use super::flow::{SHORT_BYTES, WINDOW_BYTES, cost};
+use super::progress::Goal;
+use super::{Engine, Mode, Peer, Status};
+use crate::process::{fatal, seconds};
+use crate::wire::{self, Chase, Frame, Serial, Silence};
+use alloc::vec::Vec;
+use core::time::Duration;
+
+const RESERVE_BYTES: usize = WINDOW_BYTES;
+const TINY_BYTES: usize = 4 << 10;
+/// How fast the window of a rank that is not heard widens, for tiny messages.
+const WIDENING_BYTES_A_SECOND: f64 = 5e6;
+const SECONDS_BETWEEN_ROLL_CALLS: f64 = 5.0;
+/// Once one rank has ended, a roll call waits so long for each other to say that it has.
+const ANSWER_TIME: Duration = Duration::from_millis(100);
+
+impl Engine {
+    /// A poll has failed for some time. Returns whether anything has changed.
+    pub(super) fn check_poll(&mut self, goal: &Goal) -> bool {
+        if self.ease_sends(goal) {
+            return true;
+        }
+        let now = seconds();
+        if now < *self.polls.roll_call_at.get_or_insert(now + SECONDS_BETWEEN_ROLL_CALLS) {
+            return false;
+        }
+        self.polls.roll_call_at = Some(now + SECONDS_BETWEEN_ROLL_CALLS);
+        self.call_the_roll(goal)
+    }
+
+    /// Returns whether one of the goal's sends has gone.
+    pub(super) fn ease_sends(&mut self, goal: &Goal) -> bool {
+        let mut now = None;
+        for &request in goal.requests {
+            let Some((to, serial)) = self.unmatched_send(request) else { continue };
+            let (now, link) = (*now.get_or_insert_with(seconds), self.link(to));
+            let (window_bytes, used_bytes) = (link.window_bytes(), link.used_bytes);
+            let send = link.send(serial);
+            let (len, stalled) = (send.len, now - *send.stalled_at.get_or_insert(now));
+            if len <= TINY_BYTES {
+                if stalled * WIDENING_BYTES_A_SECOND >= window_bytes as f64 {
+                    self.release(to, serial);
+                    return true;
+                }
+            } else if len <= SHORT_BYTES && used_bytes + cost(len) <= window_bytes + RESERVE_BYTES {
+                self.serve(to, serial, len);
+                return true;
+            }
+            if goal.waits && goal.requests.len() == 1 && stalled >= 2.0 * send.chased_after {
+                send.chased_after = stalled;
+                let chase = Chase { origin: (wire::me(), serial), via: Some(serial), hops: 0 };
+                self.post(to, Frame::Chase(chase), &[]);
+            }
+        }
+        false
+    }
+
+    /// Passes a chase on if this rank can do nothing until its own wait ends. It follows an offer on
+    /// its stream, so an offer that is still unmatched here does hold its sender up.
+    pub(super) fn on_chase(&mut self, sender: u32, chase: Chase, goal: &Goal) {
+        let Chase { origin, via, hops } = chase;
+        if via.is_some_and(|serial| self.find_offer(sender, serial).is_none()) {
+            return;
+        }
+        let (send, is_receiving) = match *goal.requests {
+            [] => (None, true),
+            [request] => {
+                let is_posted = self.posted.iter().any(|&(_, posted)| posted == request);
+                (self.unmatched_send(request), is_posted)
+            }
+            _ => return,
+        };
+        match send.map(|(to, serial)| (to, (wire::me(), serial))) {
+            Some((to, own)) if own == origin => self.release(to, own.1),
+            // Only the chase of a cycle's highest rank need get round it.
+            Some((to, own)) if via.is_some() && origin.0 != own.0 && hops < wire::size() => {
+                let (origin, hops) = if own > origin { (own, 0) } else { (origin, hops + 1) };
+                self.post(to, Frame::Chase(Chase { origin, via: Some(own.1), hops }), &[]);
+            }
+            None if is_receiving && origin.0 == sender && self.only_rank(goal) == Some(sender) => {
+                self.post(sender, Frame::Chase(Chase { via: None, ..chase }), &[]);
+            }
+            _ => {}
+        }
+    }
+
+    /// The program counts on this send being buffered, and so most likely on the next.
+    fn release(&mut self, to: u32, serial: Serial) {
+        let link = self.link(to);
+        match link.send(serial).len {
+            ..=SHORT_BYTES => link.widened_bytes += link.window_bytes(),
+            len => link.eager_bytes = len,
+        }
+        let len = link.send(serial).len;
+        self.serve(to, serial, len);
+        self.send_queued(to);
+    }
+
+    /// Fails if all who could end the wait have ended, but drops a standard send to one that has.
+    /// Returns whether anything has changed.
+    pub(super) fn call_the_roll(&mut self, goal: &Goal) -> bool {
+        let (me, mut patience, mut last) = (wire::me(), Duration::ZERO, None);
+        for peer in Vec::from_iter(self.peers(goal)) {
+            let ranks = match peer {
+                Peer::AnyOf(group) => Vec::from_iter(group.members()),
+                _ => Vec::from_iter(peer.rank()),
+            };
+            if !goal.waits && ranks == [me] {
+                return false;
+            }
+            for rank in ranks.into_iter().filter(|&rank| rank != me) {
+                if !self.link(rank).has_ended {
+                    match self.wire.next(Some(rank), Some(patience)) {
+                        Ok(arrival) => {
+                            self.take_in(arrival);
+                            return true;
+                        }
+                        Err(Silence::TimedOut) => return false,
+                        Err(Silence::Ended) => self.link(rank).has_ended = true,
+                    }
+                }
+                (patience, last) = (ANSWER_TIME, Some(rank));
+            }
+        }
+        for &request in goal.requests.iter().filter(|&&request| request != 0) {
+            let request = self.requests.get(request);
+            if let (Mode::Send | Mode::Buffered, Some((to, serial))) =
+                (request.transfer.mode, request.offer)
+            {
+                self.drop_send(to, serial, Status::EMPTY);
+                return true;
+            }
+        }
+        match (last, self.only_rank(goal)) {
+            (None, _) => fatal!("it waits for a message that only it could send"),
+            (_, Some(rank)) => {
+                fatal!("rank {rank} has ended without sending what this call waits for")
+            }
+            _ => fatal!("every rank that could send what this call waits for has ended"),
+        }
+    }
+}
