@@ -62,7 +62,7 @@ impl Launch {
         }
     }
 
-    /// Each input file, by the name that the job will know it by.
+    /// Each input file or empty folder, by the name that the job will know it by.
     fn input_files(&self) -> Result<BTreeMap<String, PathBuf>, Error> {
         let mut files = BTreeMap::new();
         for input in &self.inputs {
@@ -100,7 +100,13 @@ impl Client {
         let program = self.upload(&launch.program, show)?;
         let inputs = files
             .into_iter()
-            .map(|(name, path)| Ok(InputRef { name, digest: self.upload(&path, show)? }))
+            .map(|(name, path)| {
+                let digest = match name.ends_with('/') {
+                    true => self.upload_contents(Path::new("/dev/null"), show)?,
+                    false => self.upload(&path, show)?,
+                };
+                Ok(InputRef { name, digest })
+            })
             .collect::<Result<_, Error>>()?;
         Ok(Submit {
             key: fresh_key(),
@@ -122,6 +128,10 @@ impl Client {
         if !fs::metadata(path).map_err(Error::file(path))?.is_file() {
             return Err(Error::Invalid(format!("{} is not an ordinary file", path.display())));
         }
+        self.upload_contents(path, show)
+    }
+
+    fn upload_contents(&self, path: &Path, show: &mut dyn FnMut(Upload)) -> Result<Digest, Error> {
         let open = || File::open(path).map_err(Error::file(path));
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(open()?).map_err(Error::file(path))?;
@@ -189,7 +199,11 @@ fn gather(path: &Path, name: String, files: &mut BTreeMap<String, PathBuf>) -> R
         let shown = path.display();
         return Err(Error::Invalid(format!("{shown} is over {DEEPEST_FOLDER} folders deep")));
     }
-    for entry in fs::read_dir(path).map_err(Error::file(path))? {
+    let mut entries = fs::read_dir(path).map_err(Error::file(path))?.peekable();
+    if entries.peek().is_none() {
+        files.insert(format!("{name}/"), path.into());
+    }
+    for entry in entries {
         let inner = entry.map_err(Error::file(path))?.path();
         gather(&inner, format!("{name}/{}", base_name(&inner)?), files)?;
     }

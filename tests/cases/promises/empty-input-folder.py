@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A job must see an empty folder among its inputs, as the program does when it runs by itself.
-Instead the folder does not exist for it, because `gather` in crates/client/src/launch.rs names only files, and so does a submission."""
+"""A job must see an empty folder among its inputs, as the program does when it runs by itself."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("surroundings.c"))

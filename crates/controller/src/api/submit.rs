@@ -95,7 +95,8 @@ fn check(submit: &Submit) -> Result<(), String> {
     }
     let mut seen = BTreeSet::new();
     for name in submit.inputs.iter().map(|input| &input.name) {
-        if name.split('/').any(|part| ["", ".", ".."].contains(&part)) {
+        let path = name.strip_suffix('/').unwrap_or(name);
+        if path.split('/').any(|part| ["", ".", ".."].contains(&part)) {
             return Err(format!("an input's name must be a plain relative path, not {name:?}"));
         } else if !seen.insert(name) {
             return Err(format!("two inputs are both named {name}; rename one"));

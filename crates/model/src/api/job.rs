@@ -36,7 +36,7 @@ pub struct Submit {
     pub recovery: Option<crate::Recovery>,
 }
 
-/// An uploaded file that the job reads at the relative path `name`.
+/// An uploaded file that the job reads at the relative path `name`. A name that ends in `/` is a folder, and its file is ignored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct InputRef {
     pub name: String,

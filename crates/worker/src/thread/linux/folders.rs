@@ -56,9 +56,6 @@ impl Thread {
             }
             Ok(node) => node,
             Err(_) if has(libc::O_CREAT) => {
-                if self.is_in_input_folder(&path) {
-                    self.state.process.tree.last_refused = Some(path.clone());
-                }
                 self.check_can_make(&path, fx)?;
                 self.state.process.tree.create(path.clone())
             }
@@ -107,20 +104,9 @@ impl Thread {
     pub(in crate::thread) fn explain_refused_file(&mut self) {
         if let Some(path) = self.state.process.tree.last_refused.take() {
             self.notice("refused", || {
-                format!(
-                    "it could not open {path} for writing. An input cannot be changed in place, \
-                     and an input's empty folders are not sent"
-                )
+                format!("it could not open {path} for writing, since an input cannot be changed in place")
             });
         }
-    }
-
-    fn is_in_input_folder(&self, path: &str) -> bool {
-        let top = path.strip_prefix(JOB_FOLDER).and_then(|name| name.split_inclusive('/').next());
-        top.filter(|top| top.ends_with('/')).is_some_and(|top| {
-            let next = self.program.files.inputs.by_name.range(top.to_string()..).next();
-            next.is_some_and(|(name, _)| name.starts_with(top))
-        })
     }
 
     pub(super) fn stat(&mut self, (folder, path): PathArg, into: u64, flags: i32) -> Outcome {

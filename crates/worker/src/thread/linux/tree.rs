@@ -8,7 +8,8 @@
 //! ```
 //!
 //! A written file's bytes lie in blocks of the thread's own extents, so they move and roll back
-//! with it. Folders are implied by the paths of what they hold.
+//! with it. Folders are implied by the paths of what they hold, and an input whose name ends in `/`
+//! implies one that is empty.
 
 use crate::job_files::Inputs;
 use crate::space::Block;
@@ -126,7 +127,7 @@ impl Tree {
     pub fn list(&self, folder: &str, inputs: &Inputs) -> BTreeSet<String> {
         let prefix = format!("{}/", folder.trim_end_matches('/'));
         self.below(&prefix, inputs)
-            .filter_map(|rest| rest.split('/').next())
+            .filter_map(|rest| rest.split('/').next().filter(|name| !name.is_empty()))
             .filter(|name| self.find(&format!("{prefix}{name}"), inputs).is_some())
             .map(String::from)
             .collect()
