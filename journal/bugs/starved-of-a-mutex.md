@@ -12,5 +12,4 @@
 
 **A bug in the first fix.** At first every wake ended the turn. A pthread that posted a semaphore under a spin lock then gave way to one that spun on that lock for ever, although such programs had run before. Now a wake ends the turn only if the woken fibre is starved: its waker once ended a turn with that lock taken back. `tests/cases/programs/wake-under-a-spin-lock.py` shows it. Each fibre has three more fields in the record.
 
-**Still open.** A fibre also counts as starved of a semaphore whose poster has once taken a post back. A later post under a spin lock then hangs as above, although such a program ran before these fixes.
-The calls do not tell that use of a semaphore from its use as a lock. `tests/cases/programs/spin-lock-and-a-helping-producer.py` shows it.
+That was not enough, and [a wait for a spin lock now ends a turn](spin-lock-hangs.md).

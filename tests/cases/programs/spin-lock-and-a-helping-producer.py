@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A pthread posts a semaphore under a spin lock, and has once taken a post back itself. The one that it wakes then counts as starved,
-is given the turn at the next post, and spins for ever. The program must finish, as it does on Linux."""
+and is given the turn while the lock is held. The program must finish, as it does on Linux."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("spin-lock-and-a-helping-producer.c"))

@@ -248,7 +248,7 @@ impl Thread {
         self.state.next = match unsafe { station.enter(&mut self.state.registers) } {
             Trap::Fault(fault) => self.on_fault(fault),
             _ if self.has_leapt_to_a_neighbour() => self.on_leap(),
-            Trap::Interrupt => Next::Resume,
+            Trap::Interrupt => self.on_interrupt(),
             Trap::Gate => Next::Gate,
             Trap::Syscall => Next::Syscall,
         };

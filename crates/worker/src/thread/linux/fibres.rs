@@ -3,7 +3,7 @@
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
 //! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
 //! release of one that another fibre is starved of, a sleep, a yield, an exit, or one of many readings
-//! of the clock. Any other call that blocks, blocks all.
+//! of the clock. Any other call that blocks, blocks all. It also ends at a spin lock that is taken: see `spin_locks`.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 

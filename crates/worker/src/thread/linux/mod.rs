@@ -12,6 +12,7 @@ mod machine;
 mod mappings;
 mod robust_mutexes;
 mod signals;
+mod spin_locks;
 mod transfers;
 mod tree;
 
