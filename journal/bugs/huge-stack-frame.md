@@ -9,3 +9,7 @@
 **Test.** `tests/cases/programs/huge-frame.py`.
 
 **Cost.** A frame of over a page touches each of its pages.
+
+**Why the rest cannot be fixed.** Such a frame is one subtraction from the stack pointer, by any amount, followed by ordinary stores. It is a wild pointer, and the same program overwrites another pthread's memory on Linux. Only a fault could stop it.
+No gap is wide enough for every amount. Neighbours cannot be unmapped while a thread runs, since they run at the same time in the same process. Protection keys would tell only 15 threads apart, and many processors have none.
+That leaves a process for each thread, which is another design, or probes, which only the compiler can add.

@@ -5,13 +5,13 @@ parent, its node crashed, and the parent exited. The child was stopped before it
 
 **Cause.** A stopped thread does not replay. And a replay had no end to wait for, since a send that depends on no logged answer leaves no trace in the log.
 
-**Fix.** A child that has files logs each send. When the ranks have finished, the directory asks each such child for a last checkpoint, which it takes once
+**Fix.** A child that has changed its files logs its next send. When the ranks have finished, the directory asks each such child for a last checkpoint, which it takes once
 any replay is over. Only then does the job stop. Until then all threads run, so a replay gets its mail as in any recovery.
 
 Its output is [made safe in another way](lost-child-loses-its-last-lines.md).
 
 **Test.** `tests/cases/programs/lost-child-has-its-files.py`.
 
-**Cost.** Each send of a child with files waits for its log, and a job that leaves such children running takes a checkpoint of each before it ends.
+**Cost.** Such a send waits for its log, and a job that leaves such children running takes a checkpoint of each before it ends.
 Like any checkpoint, that one waits while only one machine of several is up. The job says so, and `cancel` gets the files without it.
 The entry, the directory's ops, the worker's commands and events, and the meaning of a child's log changed.

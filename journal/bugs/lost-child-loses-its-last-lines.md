@@ -5,7 +5,7 @@
 **Cause.** A message could overtake the output before it. A job that is ending replays nothing, so the lines were never printed again.
 
 **Fix.** A child's message leaves only once the lines that it printed before are stored, as its exit already did. So no rank can finish on the word of
-a child whose lines are still at risk. An unfinished line is not waited for, since it may be held back for its end.
+a child whose lines are still at risk. An unfinished line is not waited for, since it may be held back for its end, and is [made safe in another way](unfinished-line-is-lost.md).
 
 **Test.** `tests/cases/programs/lost-child-has-its-lines.py`.
 

@@ -10,7 +10,7 @@ use crate::session::Session;
 use std::mem::replace;
 use std::time::{Duration, Instant};
 use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
-use tidewater_protocol::entry::{Entry, Files, Op};
+use tidewater_protocol::entry::{CatchUp, Entry, Files, Op};
 use tidewater_protocol::job_recovery::Agent;
 use tidewater_protocol::wire::worker::{Command, Need, Stop};
 
@@ -38,14 +38,16 @@ pub struct Wishes {
     /// The worker has been told to stop the thread, and has delivered its output and files.
     stop_told: bool,
     pub stopped: bool,
-    /// The worker has been told to save the thread for its job's success, and has done so.
-    save_last_told: bool,
-    pub saved_last: bool,
+    /// It was stopped before a replay had changed its files again.
+    pub is_behind: bool,
+    /// What the worker has been told about catching up, and whether the thread has done so.
+    catch_up_told: CatchUp,
+    pub caught_up: bool,
     pub broken: Option<String>,
     end_sent: End,
     restored_sent: bool,
     files_sent: bool,
-    saved_last_sent: bool,
+    caught_up_sent: bool,
     stopped_sent: bool,
 }
 
@@ -84,7 +86,7 @@ impl Extents {
 impl Wishes {
     /// The worker will say again whatever it still wants.
     pub fn forget_requests(&mut self) {
-        (self.need, self.stop_told, self.save_last_told) = (None, false, false);
+        (self.need, self.stop_told, self.catch_up_told) = (None, false, CatchUp::NotAsked);
         self.agent = Agent::default();
         self.children.clear();
         self.children_sent = 0;
@@ -103,7 +105,7 @@ impl Wishes {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
         self.agent.repeat();
         (self.restored_sent, self.files_sent, self.stopped_sent) = (false, false, false);
-        self.saved_last_sent = false;
+        self.caught_up_sent = false;
     }
 }
 
@@ -138,7 +140,7 @@ impl Session {
             self.record_children(key);
             self.adjust_extents(key);
             self.record_files(key);
-            self.record_last_save(key);
+            self.record_catch_up(key);
             self.record_end(key);
         }
     }
@@ -177,22 +179,25 @@ impl Session {
         }
     }
 
-    fn record_last_save(&mut self, key: ThreadKey) {
+    fn record_catch_up(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        if !thread.copy.started || !thread.entry().owes_last_save() {
+        let asked @ CatchUp::Asked { must_save } = thread.entry().catch_up else { return };
+        if !thread.copy.started || !thread.entry().must_catch_up() {
             return;
         }
         let wishes = &mut thread.copy.wishes;
-        if wishes.saved_last && !replace(&mut wishes.saved_last_sent, true) {
-            self.petition_now(key, Op::SavedLast);
-        } else if !wishes.saved_last && !replace(&mut wishes.save_last_told, true) {
-            self.command(key, Command::SaveLast);
+        if wishes.caught_up && !replace(&mut wishes.caught_up_sent, true) {
+            self.petition_now(key, Op::CaughtUp);
+        } else if !wishes.caught_up && replace(&mut wishes.catch_up_told, asked) != asked {
+            self.command(key, Command::CatchUp { must_save });
         }
     }
 
     pub fn record_stopped(&mut self, key: ThreadKey) {
-        if !replace(&mut self.thread(key).copy.wishes.stopped_sent, true) {
-            self.petition_now(key, Op::Stopped);
+        let wishes = &mut self.thread(key).copy.wishes;
+        if !replace(&mut wishes.stopped_sent, true) {
+            let is_behind = wishes.is_behind;
+            self.petition_now(key, Op::Stopped { is_behind });
         }
     }
 

@@ -234,7 +234,7 @@ mod tests {
             holders: Vec::new(),
             holders_version: 0,
             files: Default::default(),
-            last_save: Default::default(),
+            catch_up: Default::default(),
             must_stop: false,
             stopped: false,
             cut_short: false,

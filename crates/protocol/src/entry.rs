@@ -41,7 +41,7 @@ pub struct Entry {
     /// nobody's lease. Quota is held back for it until the owner says `Restored`.
     pub restoring: bool,
     pub files: Files,
-    pub last_save: LastSave,
+    pub catch_up: CatchUp,
     /// Its job is ending, and lasts only until its threads' output and files are delivered.
     pub must_stop: bool,
     /// It has obeyed `must_stop`, or never can.
@@ -63,9 +63,10 @@ impl Entry {
         self.must_stop && self.files != Files::Held && self.restored_from().is_empty()
     }
 
-    /// Whether its job's success waits for a checkpoint of it.
-    pub fn owes_last_save(&self) -> bool {
-        !self.exited && self.files == Files::Held && self.last_save == LastSave::Asked
+    /// Whether its job waits for it to catch up.
+    pub fn must_catch_up(&self) -> bool {
+        let is_asked = matches!(self.catch_up, CatchUp::Asked { .. }) && !self.must_stop;
+        is_asked && !self.exited && self.files == Files::Held
     }
 
     /// Whether its job's end waits for it.
@@ -104,18 +105,21 @@ pub enum Files {
     Held,
     /// It has finished or was stopped, and they are stored. No later copy may void them.
     Delivered,
-    /// It cannot be restored.
+    /// It cannot be restored, or could deliver them only as they were before a crash.
     Lost,
 }
 
-/// A stopped thread cannot replay. So before a job that has succeeded stops, each child that is left
-/// saves its files as the ranks knew them.
+/// A stopped thread cannot replay. So before a job stops, each thread with files *catches up*: it
+/// finishes any replay, and then has its files as others knew them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum LastSave {
+pub enum CatchUp {
     #[default]
     NotAsked,
-    Asked,
-    Confirmed,
+    /// For a success it then takes a checkpoint, so that no later crash can change the results.
+    Asked {
+        must_save: bool,
+    },
+    Done,
 }
 
 impl Entry {
@@ -189,10 +193,11 @@ pub enum Op {
     FailJob { reason: String },
     /// The thread is about to make its first file.
     HoldFiles,
-    /// The checkpoint that `last_save` asked for is confirmed.
-    SavedLast,
-    /// The thread has obeyed `must_stop`, and its output and files are stored.
-    Stopped,
+    /// The thread has done what `catch_up` asked.
+    CaughtUp,
+    /// The thread has obeyed `must_stop`, and its output and files are stored. It is behind if a
+    /// replay had yet to change those files again.
+    Stopped { is_behind: bool },
     /// For a job that recovers as a whole.
     Report(Report),
     /// The owner has thrown away a copy from before its job's rollback, and will restore it.

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A thread writes a file and prints that it has. Its node dies, and the job is cancelled before the thread is restored.
-The file should be fetched, since a replay would write it again. Instead the thread is stopped at its last checkpoint, and `fetch` succeeds without the file."""
+The file must be fetched, since a replay writes it again."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("lost-at-the-end.c"))

@@ -7,4 +7,8 @@ program = build(Path(__file__).with_name("surroundings.c"))
 (SCRATCH / "data/settings").write_text("none\n")
 with Cluster(nodes=2) as cluster:
     status, out, err = cluster.call("run", "--input", "data", program, "--", "folder", "data/pending")
-    verdict((status, out) == (0, "present\n"), f"status {status}, and the folder is {out.strip()} {err.strip()}")
+    if (status, out) != (0, "present\n"):
+        verdict(False, f"status {status}, and the folder is {out.strip()} {err.strip()}")
+    (SCRATCH / "case/out").mkdir(parents=True)
+    status, _, err = cluster.call("run", "--input", "case", "--output-dir", "got", build(Path(__file__).parent / "../programs/inputs.c"), "--", "empty-folder")
+    verdict(status == 0 and (SCRATCH / "got/case/out/state").exists(), f"a job that wrote into an empty folder had status {status}. {err.strip()}")

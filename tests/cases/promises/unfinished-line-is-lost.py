@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A child prints its result with no newline and tells its parent, which exits without joining it. The child's node dies before that is stored.
-The job should succeed with the result, as it does with no crash. Instead it exits 0 without it, and only warns, since a child's message waits only for whole lines."""
+The job must succeed with the result, as it does with no crash."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("lost-at-the-end.c"))

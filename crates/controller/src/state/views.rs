@@ -285,10 +285,15 @@ const NO_MAIL_ROOM: &str = "its unreceived mail has filled its tenant's quota of
 
 fn why_waiting(
     job: &JobState,
-    Tally { unplaced, restoring, awaited, .. }: Tally,
+    Tally { unplaced, restoring, awaited, catching_up, .. }: Tally,
     unsaved: u64,
 ) -> Option<String> {
-    if job.history.stopping.is_some() {
+    if job.history.stopping.is_some() && catching_up > 0 {
+        return Some(format!(
+            "it is ending, and {catching_up} threads have yet to bring their files up to date; \
+             `tidewater cancel` takes the files as they are, and with `--force` gives them up"
+        ));
+    } else if job.history.stopping.is_some() {
         return Some(format!(
             "it is ending, and {awaited} threads have yet to deliver their output and files; \
              `tidewater cancel --force` gives them up"

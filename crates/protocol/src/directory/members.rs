@@ -48,9 +48,9 @@ impl Directory {
         self.change_members(job, |_, members| coordinator::roll_back(members));
     }
 
-    /// A job that is stopping stays as it is, since none of its ranks will run again.
+    /// A job that has been told to stop stays as it is, since none of its ranks will run again.
     fn change_members(&mut self, job: JobId, change: impl FnOnce(&[ThreadId], &mut [Member])) {
-        let Some(running) = self.jobs.get(&job).filter(|it| it.stopping.is_none()) else { return };
+        let Some(running) = self.jobs.get(&job).filter(|it| !it.are_told_to_stop) else { return };
         let member = |(thread, entry): (&ThreadId, &Entry)| Some((*thread, *entry.member.clone()?));
         let (threads, mut members): (Vec<_>, Vec<_>) =
             running.entries.iter().map_while(member).unzip();

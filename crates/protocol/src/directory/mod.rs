@@ -54,6 +54,8 @@ struct Threads {
     finished: BTreeSet<ThreadId>,
     /// How the job will end, once its output and files are delivered.
     stopping: Option<Outcome>,
+    /// Its entries say `must_stop`. Until then a job that is stopping waits for threads to catch up.
+    are_told_to_stop: bool,
 }
 
 /// A job's counts. All but `recoveries` follow from its entries.
@@ -67,8 +69,8 @@ pub struct Tally {
     pub unplaced: u64,
     /// Living threads that hold files.
     pub with_files: u64,
-    /// Children whose last checkpoint the job's success waits for.
-    pub owing_saves: u64,
+    /// Threads that must catch up before the job stops.
+    pub catching_up: u64,
     /// Threads that the job's end waits for, once it is stopping.
     pub awaited: u64,
     pub recoveries: u64,
@@ -295,8 +297,8 @@ impl Directory {
 
     /// False if the job has no addresses left for a home. The thread will be one of `among`.
     fn give_birth(&mut self, key: ThreadKey, parent: Option<ThreadId>, among: u64) -> bool {
-        let Threads { addresses, home_bytes, stopping, .. } = self.threads(key.job);
-        let must_stop = stopping.is_some();
+        let Threads { addresses, home_bytes, are_told_to_stop, .. } = self.threads(key.job);
+        let must_stop = *are_told_to_stop;
         let roomy = addresses.reserve(home_class(*home_bytes, among));
         let Some(home) = roomy.or_else(|| addresses.reserve(*home_bytes)) else { return false };
         self.put(key, Some(Entry { extents: vec![home], parent, must_stop, ..Entry::default() }));
@@ -321,6 +323,7 @@ impl Directory {
         self.threads(key.job).tally.recoveries += 1;
         self.put(key, Some(entry));
         self.changed_jobs.insert(key.job);
+        self.catch_up_again(key);
     }
 
     /// Writes or removes an entry, and brings every index up to date.
@@ -375,7 +378,7 @@ impl Tally {
             (&mut self.living_ranks, living && thread.rank().is_some()),
             (&mut self.restoring, entry.restoring),
             (&mut self.with_files, living && entry.files == Files::Held),
-            (&mut self.owing_saves, entry.owes_last_save()),
+            (&mut self.catching_up, entry.must_catch_up()),
             (&mut self.awaited, entry.is_awaited()),
             (&mut self.unplaced, living && entry.owner.is_none()),
         ] {

@@ -1,7 +1,7 @@
 //! What each [`Op`] does to an entry.
 
 use super::{Directory, Outcome};
-use crate::entry::{Entry, Files, LastSave, MOST_EXTENTS, Op, Seat};
+use crate::entry::{CatchUp, Entry, Files, MOST_EXTENTS, Op, Seat};
 use tidewater_model::{Epoch, Exit, ThreadId, ThreadKey};
 
 /// A thread whose worker has died this often, less what has been forgiven, fails its job.
@@ -24,7 +24,7 @@ impl Directory {
         };
         if entitled {
             self.carry_out(asker, key, entry.clone(), op);
-            self.stop_if_succeeded(key.job);
+            self.stop_if_caught_up(key.job);
             self.end_if_stopped(key.job);
         }
     }
@@ -108,17 +108,20 @@ impl Directory {
             Op::RollBack if entry.member.is_some() && entry.intent.is_none() => {
                 (entry.epoch, entry.unbroken_since) = (entry.epoch.settled(), None);
                 entry.restoring = !entry.exited;
+                self.put(key, Some(entry));
+                return self.catch_up_again(key);
             }
             Op::HoldFiles if entry.files == Files::None && !entry.must_stop => {
                 entry.files = Files::Held;
             }
-            Op::SavedLast if entry.last_save == LastSave::Asked => {
-                entry.last_save = LastSave::Confirmed;
-            }
-            Op::Stopped if entry.must_stop && !entry.stopped => {
+            Op::CaughtUp if entry.must_catch_up() => entry.catch_up = CatchUp::Done,
+            Op::Stopped { is_behind } if entry.must_stop && !entry.stopped => {
                 entry.stopped = true;
+                // A success needs only what the thread's last checkpoint has.
+                let has_succeeded = self.threads(key.job).stopping == Some(Outcome::Succeeded);
                 if entry.files == Files::Held {
-                    entry.files = Files::Delivered;
+                    let is_whole = has_succeeded || !is_behind;
+                    entry.files = if is_whole { Files::Delivered } else { Files::Lost };
                 }
             }
             // A repeat, or one that was overtaken.
@@ -149,7 +152,7 @@ impl Directory {
         }
         if key.thread.rank().is_some() {
             self.threads(key.job).finished.insert(key.thread);
-            self.ask_for_last_saves(key.job);
+            self.prepare_to_succeed(key.job);
         }
     }
 
@@ -162,7 +165,7 @@ impl Directory {
         if exit.status != 0 {
             self.stop_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
         } else {
-            self.ask_for_last_saves(key.job);
+            self.prepare_to_succeed(key.job);
         }
     }
 

@@ -1,11 +1,11 @@
 //! However a job ends, it keeps its entries until its threads have delivered their output and files.
 //!
 //! Invariant: a thread makes no file before its entry says [`Files::Held`], and a job succeeds only
-//! if all such files were delivered. Lost threads are restored as ever, but do not run again. So a
-//! job that has succeeded stops only once its children's files are in checkpoints: see [`LastSave`].
+//! if all such files were delivered. A thread that has been told to stop does not run again, even if it
+//! is lost and restored. So threads are told only once those with files have caught up: see [`CatchUp`].
 
 use super::{Directory, Outcome, Threads};
-use crate::entry::{Entry, Files, LastSave};
+use crate::entry::{CatchUp, Entry, Files};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
 
@@ -21,18 +21,32 @@ pub struct Undelivered {
 impl Directory {
     /// Ends a running job as soon as its threads have delivered. Its first outcome stands.
     pub fn stop_job(&mut self, job: JobId, outcome: Outcome) {
-        self.call_off_joining(job);
-        let Some(threads) = self.jobs.get_mut(&job).filter(|it| it.stopping.is_none()) else {
+        let Some(threads) = self.jobs.get_mut(&job).filter(|it| !it.are_told_to_stop) else {
             return;
         };
         if !threads.told_to_stop().any(|(_, entry)| entry.is_awaited()) {
             return self.end_job(job, outcome);
         }
-        threads.stopping = Some(outcome.clone());
+        let may_catch_up = threads.may_catch_up_after(&outcome);
+        if threads.stopping.is_none() {
+            threads.stopping = Some(outcome.clone());
+            self.stopping.push((job, outcome));
+        }
+        if may_catch_up {
+            self.ask_to_catch_up(job, false);
+            self.stop_if_caught_up(job);
+        } else {
+            self.tell_to_stop(job);
+        }
+    }
+
+    fn tell_to_stop(&mut self, job: JobId) {
+        self.call_off_joining(job);
+        let threads = self.threads(job);
+        threads.are_told_to_stop = true;
         for (thread, entry) in Vec::from_iter(threads.told_to_stop()) {
             self.put(ThreadKey { job, thread }, Some(entry));
         }
-        self.stopping.push((job, outcome));
     }
 
     /// Removes all of a running job at once, with whatever its threads still hold. If it was
@@ -75,31 +89,50 @@ impl Directory {
     }
 
     /// Does nothing until every rank has finished.
-    pub(super) fn ask_for_last_saves(&mut self, job: JobId) {
-        let Some(threads) = self.jobs.get(&job).filter(|it| it.have_ranks_finished()) else {
-            return;
-        };
-        let is_due = |(_, entry): &(_, &Entry)| {
-            !entry.exited && entry.files == Files::Held && entry.last_save == LastSave::NotAsked
-        };
-        let due = threads.entries.iter().filter(is_due).map(|(&thread, it)| (thread, it.clone()));
-        for (thread, entry) in Vec::from_iter(due) {
-            self.put(
-                ThreadKey { job, thread },
-                Some(Entry { last_save: LastSave::Asked, ..entry }),
-            );
+    pub(super) fn prepare_to_succeed(&mut self, job: JobId) {
+        if self.jobs.get(&job).is_some_and(Threads::have_ranks_finished) {
+            self.ask_to_catch_up(job, true);
         }
     }
 
-    pub(super) fn stop_if_succeeded(&mut self, job: JobId) {
-        let is_due = |it: &Threads| it.have_ranks_finished() && it.tally.owing_saves == 0;
-        if self.jobs.get(&job).is_some_and(is_due) {
-            self.stop_job(job, Outcome::Succeeded);
+    fn ask_to_catch_up(&mut self, job: JobId, must_save: bool) {
+        let catch_up = CatchUp::Asked { must_save };
+        let is_due = |(_, entry): &(_, &Entry)| {
+            let is_news = entry.catch_up != catch_up && entry.catch_up != CatchUp::Done;
+            is_news && !entry.exited && entry.files == Files::Held
+        };
+        let due = self.threads(job).entries.iter().filter(is_due);
+        for (thread, entry) in Vec::from_iter(due.map(|(&thread, it)| (thread, it.clone()))) {
+            self.put(ThreadKey { job, thread }, Some(Entry { catch_up, ..entry }));
+        }
+    }
+
+    /// The thread's copy is gone. That matters here only if its job is waiting to stop.
+    pub(super) fn catch_up_again(&mut self, key: ThreadKey) {
+        if !self.threads(key.job).is_catching_up() {
+            return;
+        }
+        let entry = self.entry(key).expect("a thread that is lost has an entry").clone();
+        if entry.exited && key.thread.rank().is_some() {
+            // A rank that failed had not saved its mail, and a replay could wait for that for ever.
+            return self.tell_to_stop(key.job);
+        }
+        self.put(key, Some(Entry { catch_up: CatchUp::Asked { must_save: false }, ..entry }));
+    }
+
+    pub(super) fn stop_if_caught_up(&mut self, job: JobId) {
+        match self.jobs.get(&job).filter(|it| it.tally.catching_up == 0) {
+            Some(threads) if threads.is_catching_up() => self.tell_to_stop(job),
+            Some(threads) if threads.have_ranks_finished() => {
+                self.stop_job(job, Outcome::Succeeded)
+            }
+            _ => {}
         }
     }
 
     pub(super) fn end_if_stopped(&mut self, job: JobId) {
-        let delivered = self.jobs.get(&job).filter(|threads| threads.tally.awaited == 0);
+        let delivered =
+            self.jobs.get(&job).filter(|it| it.are_told_to_stop && it.tally.awaited == 0);
         if let Some(outcome) = delivered.and_then(|threads| threads.stopping.clone()) {
             self.end_job(job, outcome);
         }
@@ -115,6 +148,23 @@ impl Directory {
 }
 
 impl Threads {
+    fn is_catching_up(&self) -> bool {
+        self.stopping.is_some() && !self.are_told_to_stop
+    }
+
+    fn may_catch_up_after(&self, outcome: &Outcome) -> bool {
+        let mut entries = self.entries.values();
+        // An earlier leader may have told them already.
+        !entries.clone().any(|entry| entry.must_stop)
+            && match outcome {
+                // Whoever cancels a job that is already ending will wait for no replay.
+                Outcome::Cancelled => self.stopping.is_none(),
+                // A rollback cannot revive a rank that has failed.
+                Outcome::RankFailed { .. } => entries.all(|entry| entry.committed().is_none()),
+                Outcome::Succeeded | Outcome::Broken(_) => false,
+            }
+    }
+
     fn have_ranks_finished(&self) -> bool {
         self.stopping.is_none() && self.tally.living_ranks == self.finished.len() as u64
     }

@@ -140,7 +140,7 @@ fn ending_with_a_child() -> (Directory, ThreadKey) {
     directory.apply(B, child, BORN, &Op::HoldFiles);
     directory.apply(A, KEY, BORN, &Op::Finish);
     assert_eq!(directory.take_changes().stopping, []);
-    directory.apply(B, child, BORN, &Op::SavedLast);
+    directory.apply(B, child, BORN, &Op::CaughtUp);
     assert_eq!(directory.take_changes().stopping, [(JOB, Outcome::Succeeded)]);
     (directory, child)
 }
@@ -148,7 +148,7 @@ fn ending_with_a_child() -> (Directory, ThreadKey) {
 #[test]
 fn a_job_succeeds_only_once_its_children_have_delivered() {
     let (mut directory, child) = ending_with_a_child();
-    directory.apply(B, child, BORN, &Op::Stopped);
+    directory.apply(B, child, BORN, &Op::Stopped { is_behind: false });
     let changes = directory.take_changes();
     assert_eq!((changes.ended, changes.undelivered), (vec![(JOB, Outcome::Succeeded)], vec![]));
 }
@@ -185,13 +185,57 @@ fn a_job_does_not_succeed_without_a_childs_files() {
     assert!(matches!(directory.take_changes().ended[..], [(JOB, Outcome::Broken(_))]));
 }
 
+/// A job whose rank 0 has files and is on `B`, while rank 1 is on `A`.
+fn with_files_on_b() -> Directory {
+    let mut directory = directory(2);
+    directory.sync(A, &[(KEY, BORN, Op::HoldFiles), (KEY, BORN, Op::Intend { to: B })], false);
+    directory.apply(B, KEY, BORN, &Op::Commit);
+    directory
+}
+
+fn say(directory: &mut Directory, key: ThreadKey, op: Op) {
+    let entry = directory.entry(key).unwrap();
+    directory.apply(entry.owner.unwrap(), key, entry.epoch, &op);
+}
+
+fn is_told_to_stop(directory: &Directory) -> bool {
+    directory.entries(JOB).all(|(_, entry)| entry.must_stop)
+}
+
+#[test]
+fn a_cancelled_job_stops_only_once_a_lost_thread_has_its_files_again() {
+    let mut directory = with_files_on_b();
+    directory.stop_job(JOB, Outcome::Cancelled);
+    directory.end_session(B);
+    directory.place(KEY, C);
+    say(&mut directory, KEY, Op::Restored);
+    assert!(!is_told_to_stop(&directory));
+    let mut impatient = directory.clone();
+    say(&mut directory, KEY, Op::CaughtUp);
+    assert!(is_told_to_stop(&directory));
+
+    impatient.stop_job(JOB, Outcome::Cancelled);
+    say(&mut impatient, KEY, Op::Stopped { is_behind: true });
+    say(&mut impatient, ThreadKey { thread: ThreadId(1), ..KEY }, Op::Stopped { is_behind: false });
+    assert_eq!(impatient.take_changes().undelivered[0].1.files, 1);
+}
+
+#[test]
+fn a_failed_job_waits_for_no_replay_once_the_failed_ranks_mail_is_lost() {
+    let mut directory = with_files_on_b();
+    say(&mut directory, ThreadKey { thread: ThreadId(1), ..KEY }, exit(3));
+    assert!(!is_told_to_stop(&directory));
+    directory.end_session(A);
+    assert!(is_told_to_stop(&directory));
+}
+
 #[test]
 fn a_failed_job_waits_for_the_output_of_its_other_ranks() {
     let (mut directory, other) = (directory(2), ThreadKey { thread: ThreadId(1), ..KEY });
     directory.apply(A, KEY, BORN, &exit(3));
     assert_eq!(directory.take_changes().ended, []);
     let mut crashed = directory.clone();
-    directory.apply(A, other, BORN, &Op::Stopped);
+    directory.apply(A, other, BORN, &Op::Stopped { is_behind: false });
     let changes = directory.take_changes();
     assert_eq!((changes.ended.len(), changes.undelivered), (1, vec![]));
 

@@ -59,22 +59,10 @@ impl ThreadIo {
             if io.sending {
                 return Poll::Pending;
             }
-            ready!(io.log_send(fx));
+            ready!(io.mark_before_send(fx));
             io.hold(key, bytes, fx);
             Poll::Ready(Ok(()))
         })
-    }
-
-    /// A message may tell a rank that this child's files are written, and the job may then succeed.
-    /// With the send in the log, a copy whose replay is over has written them too.
-    fn log_send(&mut self, fx: &mut Effects) -> Poll<()> {
-        if self.parent.is_none() || !self.files_recorded {
-            return Poll::Ready(());
-        }
-        match ready!(self.decide(Entry::Observed(0), fx)) {
-            Entry::Observed(0) => Poll::Ready(()),
-            _ => self.asked_otherwise(fx),
-        }
     }
 
     /// A child's id, without waiting for its birth. `None`: see [`Self::refusal`].
@@ -130,6 +118,7 @@ impl ThreadIo {
             if !bytes.is_empty() {
                 let point = if planted(Bug::ShowUnstableOutput) { 0 } else { io.need_certainty() };
                 io.output.write(stream, bytes, point, fx.now);
+                io.results.has_unfinished_line = io.parent.is_some() && !bytes.ends_with(b"\n");
             }
             Poll::Ready(bytes.len())
         })
@@ -251,7 +240,7 @@ impl ThreadIo {
     }
 
     /// Logs `fresh` and returns it, unless a replay has the answer.
-    fn decide(&mut self, fresh: Entry, fx: &mut Effects) -> Poll<Entry> {
+    pub(super) fn decide(&mut self, fresh: Entry, fx: &mut Effects) -> Poll<Entry> {
         let answer = ready!(self.replayed(fx)).unwrap_or(fresh);
         Poll::Ready(self.commit(answer))
     }

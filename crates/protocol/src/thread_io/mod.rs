@@ -30,6 +30,7 @@ mod outgoing;
 mod output;
 mod post;
 mod receive;
+mod results;
 mod saves;
 mod slack;
 mod stop;
@@ -54,6 +55,7 @@ use outbox::Outbox;
 use output::Output;
 use post::{Identity, Key, Post};
 use receive::Wait;
+use results::Results;
 use saves::{Captured, Saves};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -77,11 +79,7 @@ pub struct ThreadIo {
     /// the exit is recorded.
     exit_message: Option<u64>,
     output: Output,
-    /// The directory knows that the thread has files.
-    files_recorded: bool,
-    /// Its job's success waits for a checkpoint of it. The node says so again after a move.
-    #[serde(skip)]
-    owes_last_save: bool,
+    results: Results,
     children: Children,
     /// Until when its log waits for more children, so that one write and one commit cover them all.
     #[serde(skip)]
@@ -120,7 +118,7 @@ struct Held {
     /// Any message may carry a child's id, so it waits for all the children before it.
     children: u64,
     /// A child's message may let its job succeed, which waits for no replay. So the lines that it
-    /// printed before are stored first.
+    /// printed before are stored first. An unfinished one is kept like a file: see `results`.
     output_offset: u64,
     key: Key,
     upto: u64,
@@ -196,8 +194,7 @@ impl ThreadIo {
             held: VecDeque::new(),
             exit_message: None,
             output: Output::default(),
-            files_recorded: false,
-            owes_last_save: false,
+            results: Results::default(),
             children: Children::default(),
             gather_until: None,
             saves: Saves::default(),
@@ -325,10 +322,10 @@ impl ThreadIo {
                 (Command::Cut(cut), _) => {
                     io.coupling.iter_mut().for_each(|it| it.set_next_cut(cut))
                 }
-                (Command::SaveLast, _) => io.owes_last_save = true,
+                (Command::CatchUp { must_save }, _) => io.results.catch_up = Some(must_save),
                 (Command::TellParent, _) => io.tell_parent_of_exit(fx),
                 (Command::FilesRecorded, Some(Need::Files)) => {
-                    (io.need, io.files_recorded, fx.wake) = (None, true, true);
+                    (io.need, io.results.are_recorded, fx.wake) = (None, true, true);
                 }
                 (Command::Epoch(epoch), _) => io.set_epoch(epoch),
                 (Command::Logged(offset), _) => {
@@ -466,8 +463,7 @@ impl ThreadIo {
         let Some(captured) = self.saves.confirm() else { return };
         self.log.checkpointed(captured.log_end);
         if captured.is_last {
-            self.owes_last_save = false;
-            fx.events.push(Event::SavedLast);
+            self.say_caught_up(fx);
         }
         fx.wake = true;
         self.coupling.iter_mut().for_each(|coupling| coupling.saved(is_awaited));
@@ -504,7 +500,7 @@ impl ThreadIo {
             self.children.flush(&self.log, &mut fx.events);
             self.flush_output(fx);
             self.advance_exit(fx);
-            self.ask_for_last_save(fx);
+            self.catch_up(fx);
             self.report_to_job(fx);
             let is_spawning = self.wait.is_none() && !self.children.is_full();
             self.gather_until.take_if(|until| !is_spawning || *until <= fx.now);

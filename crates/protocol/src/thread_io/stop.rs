@@ -11,34 +11,10 @@ use super::exit::Life;
 use super::output::Output;
 use super::{Effects, ThreadIo};
 use crate::wire::control::{Mark, Stream};
-use crate::wire::worker::{Event, Need};
+use crate::wire::worker::Event;
 use std::task::Poll;
 
 impl ThreadIo {
-    /// Blocks until the directory knows that the thread has files. It must before it makes one.
-    pub fn try_record_files(&mut self, fx: &mut Effects) -> Poll<()> {
-        self.call(fx, |io, fx| {
-            if io.files_recorded {
-                return Poll::Ready(());
-            }
-            if io.need.replace(Need::Files).is_none() {
-                fx.events.push(Event::Need(Need::Files));
-            }
-            Poll::Pending
-        })
-    }
-
-    /// Only once any replay is over does the thread have all the files that others have heard of.
-    pub(super) fn is_ready_for_last_save(&self) -> bool {
-        self.owes_last_save && !self.log.is_replaying()
-    }
-
-    pub(super) fn ask_for_last_save(&mut self, fx: &mut Effects) {
-        if self.is_ready_for_last_save() && !self.saves.is_under_way() {
-            self.saves.ask(true, &mut fx.events);
-        }
-    }
-
     pub fn is_stopped(&self) -> bool {
         matches!(self.life, Life::Stopping | Life::Stopped)
     }
@@ -104,7 +80,7 @@ impl ThreadIo {
         }
         self.output.flush(&mut fx.events);
         if self.life == Life::Stopped && self.output.is_stored() {
-            fx.events.push(Event::Stopped);
+            fx.events.push(Event::Stopped { is_behind: self.is_behind() });
         }
     }
 }

@@ -123,8 +123,10 @@ pub enum Command {
     /// Answers `Need::Files`.
     FilesRecorded,
     Stop(Stop),
-    /// Its job's ranks have finished. Once any replay is over, it asks for a checkpoint.
-    SaveLast,
+    /// Its job is about to stop. It says `CaughtUp` once any replay is over, and perhaps a checkpoint after that.
+    CatchUp {
+        must_save: bool,
+    },
     /// The recovery of the thread's whole job has got this far. One follows each `Birth` or `Land`.
     Progress(Progress),
     /// The next capture for a checkpoint is for this cut.
@@ -238,10 +240,13 @@ pub enum Event {
     Whole {
         stalled: Duration,
     },
-    /// After `Stop`: all of the thread's output and files are stored.
-    Stopped,
-    /// After `SaveLast`: that checkpoint is confirmed.
-    SavedLast,
+    /// After `Stop`: all of the thread's output and files are stored. It is behind if a replay had yet
+    /// to change those files again.
+    Stopped {
+        is_behind: bool,
+    },
+    /// Answers `CatchUp`.
+    CaughtUp,
     /// The log is safe up to `log_end`, which is where it was when the thread heard of this round.
     Reached {
         round: u64,

@@ -40,7 +40,7 @@ impl Thread {
                     self.notice("replace", text);
                 }
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
-                self.state.process.tree.create(path.clone())
+                self.create(path.clone())
             }
             // Fortran tries to update every file that it opens, and then settles for reading it.
             Ok(Node::Input(_)) if has(libc::O_RDWR) && !has(libc::O_APPEND) => {
@@ -57,7 +57,7 @@ impl Thread {
             Ok(node) => node,
             Err(_) if has(libc::O_CREAT) => {
                 self.check_can_make(&path, fx)?;
-                self.state.process.tree.create(path.clone())
+                self.create(path.clone())
             }
             Err(missing) => {
                 if is_writable(&path) {
@@ -80,6 +80,11 @@ impl Thread {
             flags & (libc::O_ACCMODE | libc::O_APPEND),
         );
         Ok(number.into())
+    }
+
+    fn create(&mut self, path: String) -> Node {
+        self.io.note_changed_file();
+        self.state.process.tree.create(path)
     }
 
     /// Programs look for many files that they can do without, so this is said only on a failure.
@@ -261,6 +266,7 @@ impl Thread {
     }
 
     fn forget_name(&mut self, path: &str, fx: &mut Effects) -> Outcome {
+        self.io.note_changed_file();
         let tree = &mut self.state.process.tree;
         if let Some(node @ Node::Written(file)) = tree.made.remove(path) {
             tree.contents.entry(file).and_modify(|contents| contents.named = false);

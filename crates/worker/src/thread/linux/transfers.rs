@@ -123,6 +123,7 @@ impl Thread {
     fn write_stream(&mut self, stream: &Stream, buffers: Vec<Buffer>, fx: &mut Effects) -> Outcome {
         let buffers = limit(buffers, LARGEST_TRANSFER_BYTES);
         buffers.iter().try_for_each(|&[address, len]| self.space.bytes(address, len).map(drop))?;
+        ready(self.io.try_mark_files(fx))?;
         while self.state.process.streamed_bytes < total(&buffers) {
             let rest = skip(buffers.clone(), self.state.process.streamed_bytes);
             let mut bytes = Vec::new();
@@ -158,6 +159,7 @@ impl Thread {
             }
             offset += len;
         }
+        self.io.note_changed_file();
         Ok(end - start)
     }
 
@@ -220,6 +222,7 @@ impl Thread {
             self.settle(fx);
         }
         self.contents(file).len = len;
+        self.io.note_changed_file();
         Ok(())
     }
 
