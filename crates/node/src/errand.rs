@@ -9,6 +9,7 @@ use crate::lazy::Unloaded;
 use crate::record::Import;
 use crate::resident::Resident;
 use crate::session::{Handle, Session};
+use crate::warden::is_within_charge;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -107,6 +108,8 @@ pub struct Errand {
     pub key: ThreadKey,
     /// The thread's job recovered as a whole when this began, so its ranks wait for one another.
     pub is_coupled: bool,
+    /// What the thread counted for against its quota then.
+    granted_bytes: u64,
     ticket: u64,
     session: Handle,
     tracker: Arc<Mutex<Tracker>>,
@@ -230,7 +233,18 @@ impl Errand {
         })
     }
 
+    /// A worker can make the kernel list pages that take no memory. They would take room on disks and
+    /// on other nodes, so one that shows more than its thread was granted is killed.
     pub fn scan(&self) -> Result<Scan, CalledOff> {
+        let scan = self.scan_unchecked()?;
+        let bytes = scan.present.bytes();
+        let is_believed = scan.has_zeros
+            || is_within_charge(bytes, self.granted_bytes)
+            || self.query(move |session, key| session.believes_pages(key, bytes))?;
+        if is_believed { Ok(scan) } else { Err(CalledOff) }
+    }
+
+    fn scan_unchecked(&self) -> Result<Scan, CalledOff> {
         self.access(|tracker, memory| {
             let scan = memory.scan(&tracker.extents);
             // A scan that failed may have cleared marks that it never reported.
@@ -331,7 +345,8 @@ impl Session {
         assert!(copy.duty.is_none(), "a thread has one errand at a time");
         copy.duty = Some(Duty { ticket, kind, waiting: None, import: Import::Idle });
         copy.tracker.lock().ticket = ticket;
-        Errand { key, is_coupled, ticket, session, tracker: copy.tracker.clone() }
+        let granted_bytes = copy.quota_bytes();
+        Errand { key, is_coupled, granted_bytes, ticket, session, tracker: copy.tracker.clone() }
     }
 
     /// Ends or calls off the thread's errand, and lets the thread run if the errand had stopped it.

@@ -21,6 +21,8 @@ const PATROL: Duration = Duration::from_secs(5);
 /// The worker's own code, buffers and tables, which are no excess.
 const WORKER_BYTES: u64 = 128 << 20;
 const THREAD_BYTES: u64 = 256 << 10;
+/// For what a faulty program writes to addresses that it has not mapped.
+const STRAY_BYTES: u64 = 1 << 20;
 /// Below this, a rough count of what the node keeps for a worker will do.
 const ROUGH_BACKLOG_BYTES: u64 = 16 << 20;
 
@@ -68,7 +70,24 @@ fn is_past_quota(heap_bytes: u64, excess_bytes: u64, quota_bytes: u64) -> bool {
     excess_bytes > quota_bytes || heap_bytes.saturating_add(excess_bytes) > most_bytes
 }
 
+/// Whether a scan can honestly find that many bytes of pages. A running thread may free some that the
+/// scan has passed, and fill others that it has yet to reach.
+pub fn is_within_charge(page_bytes: u64, charge_bytes: u64) -> bool {
+    page_bytes <= 2 * charge_bytes + STRAY_BYTES
+}
+
 impl Session {
+    /// Kills the worker if not.
+    pub fn believes_pages(&mut self, key: ThreadKey, bytes: u64) -> bool {
+        let charge_bytes = self.thread(key).copy.quota_bytes();
+        let is_believed = is_within_charge(bytes, charge_bytes);
+        if !is_believed {
+            let (pages, charge) = (Size(bytes), Size(charge_bytes));
+            self.kill_worker(key.job, &format!("showed {pages} of pages for a thread of {charge}"));
+        }
+        is_believed
+    }
+
     /// Needs no timer of its own, since the governor steps often while there is a worker.
     pub fn watch_workers(&mut self, now: Instant) {
         if now < self.warden.next_round {

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A worker that has been taken over, of a tenant with one thread and 16 MiB, marks 512 MiB of untouched addresses and checkpoints.
-SECURITY.md says that a thread's checkpoint is bounded by its memory. Instead both holders write all 512 MiB, and the worker can make it
-64 GiB before its page tables are noticed.
+A thread's checkpoint is bounded by its memory, so the worker must be killed, and no holder may write those pages.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -26,12 +24,14 @@ with Cluster(nodes=2) as cluster:
     job = cluster.detach(program, "--", "marks", 512, config=config)
     most_mib = 0
 
+    is_caught = lambda: any("of pages for a thread" in cluster.log(node) for node in cluster.nodes)
+
     def is_over():
         global most_mib
         most_mib = max(most_mib, *(disk_mib(cluster.folder / node / "chains") for node in cluster.nodes))
-        return most_mib > 400 or cluster.listing("jobs")[0]["ended_at"] or "saved" in cluster.call("logs", job)[1]
+        return most_mib > 400 or is_caught() or cluster.listing("jobs")[0]["ended_at"] or "saved" in cluster.call("logs", job)[1]
 
     until(is_over, 60)
     if "no such marks" in cluster.call("logs", job)[1]:
         cannot_tell("this needs Linux 6.7")
-    verdict(most_mib < 256, f"a thread with a quota of 16 MiB had {most_mib} MiB on a node's disk")
+    verdict(most_mib < 32 and is_caught(), f"a thread with a quota of 16 MiB had {most_mib} MiB on a node's disk")

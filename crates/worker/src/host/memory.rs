@@ -25,6 +25,8 @@ pub struct Scan {
     pub present: PageSet,
     /// Those of them that were written since the last scan.
     pub written: PageSet,
+    /// The kernel is too old to leave out pages that have only been read.
+    pub has_zeros: bool,
 }
 
 /// Every call blocks, and fails if the worker has died or has not yet answered anything.
@@ -57,7 +59,7 @@ impl Memory {
     pub fn scan(&self, extents: &[Extent]) -> io::Result<Scan> {
         let Handles { pagemap, tracker, .. } = self.handles()?;
         let writes = if tracker.is_some() { Writes::Take } else { Writes::Assume };
-        let (mut present, mut written) = (Vec::new(), Vec::new());
+        let (mut present, mut written, mut has_zeros) = (Vec::new(), Vec::new(), false);
         for extent in extents {
             let range = in_extent_space(extent.base..extent.base.saturating_add(extent.len))?;
             let mut found = |run: Range<u64>, was_written| {
@@ -66,13 +68,14 @@ impl Memory {
             };
             match pagemap.scan(range.clone(), writes, &mut found) {
                 Err(error) if error.raw_os_error() == Some(libc::ENOTTY) => {
+                    has_zeros = true;
                     pagemap.walk(range, |page| found(page, true))?;
                 }
                 other => other?,
             }
         }
         pagemap.check_alive()?;
-        Ok(Scan { present: present.into(), written: written.into() })
+        Ok(Scan { present: present.into(), written: written.into(), has_zeros })
     }
 
     /// Copies `pages`, in order, into `bytes`. The thread may be running: a page that it has
