@@ -6,9 +6,13 @@
 //! A worker needs memory beyond its threads' charges and its room for mail, for mail that is
 //! arriving. That *excess* may come to its tenant's quota, and all workers' together to the node's free
 //! memory and a quarter more. Past that, the worker with the most goes.
+//!
+//! Each worker is allowed far more for itself than it usually needs. A tenant has that allowance only
+//! once on a node, and nobody has it on a node that holds a quarter more than it declares.
 
 use crate::jobs::Hosted;
 use crate::session::Session;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, ThreadKey};
@@ -21,6 +25,10 @@ const PATROL: Duration = Duration::from_secs(5);
 /// The worker's own code, buffers and tables, which are no excess.
 const WORKER_BYTES: u64 = 128 << 20;
 const THREAD_BYTES: u64 = 256 << 10;
+/// What an honest worker needs of that, with the output and log that may wait for its threads.
+const NEEDED_BYTES: u64 = 10 << 20;
+const BUFFER_BYTES: u64 = 2 << 20;
+const MOST_BUFFER_BYTES: u64 = 64 << 20;
 /// For what a faulty program writes to addresses that it has not mapped.
 const STRAY_BYTES: u64 = 1 << 20;
 /// Below this, a rough count of what the node keeps for a worker will do.
@@ -41,6 +49,8 @@ pub struct State {
 pub struct Scales {
     weighed_at_cpu: Duration,
     excess_bytes: u64,
+    /// The excess, and the part of its allowance that it holds without need.
+    surplus_bytes: u64,
     /// All that the process held, and how much of that was beyond its charges.
     pub footprint_bytes: u64,
     pub uncharged_bytes: u64,
@@ -107,18 +117,53 @@ impl Session {
             }
         }
         self.count_overhead();
-        if self.greediest().is_some() {
+        if self.culprit().is_some() {
             Vec::from_iter(self.jobs.keys().copied())
                 .into_iter()
                 .for_each(|job| self.weigh(job, true));
-            if let Some((bytes, job)) = self.greediest() {
-                let bytes = Size(bytes);
+            while let Some(((bytes, job), why)) = self.culprit() {
                 self.kill_worker(
                     job,
-                    &format!("took {bytes} of memory unasked, and the node is full"),
+                    &format!("took {} of memory unasked, and {why}", Size(bytes)),
                 );
             }
         }
+    }
+
+    /// The worker to kill if several have too much together: what it took, its job, and the reason.
+    fn culprit(&self) -> Option<((u64, JobId), &'static str)> {
+        let of_a_full_node = self.greediest().or_else(|| self.greediest_past_declared());
+        of_a_full_node.map(|it| (it, "the node is full")).or_else(|| {
+            Some((
+                self.greediest_of_a_tenant()?,
+                "its tenant's workers here are past their allowance",
+            ))
+        })
+    }
+
+    fn surpluses(&self) -> impl Iterator<Item = (&Hosted, u64)> {
+        let all = self.jobs.values().filter_map(|it| Some((it, it.worker.as_ref()?)));
+        all.map(|(hosted, worker)| (hosted, worker.scales.surplus_bytes)).filter(|it| it.1 > 0)
+    }
+
+    fn greediest_past_declared(&self) -> Option<(u64, JobId)> {
+        let workers = self.jobs.values().filter_map(|hosted| hosted.worker.as_ref());
+        let held_bytes: u64 = workers.map(|worker| worker.scales.footprint_bytes).sum();
+        let declared_bytes = self.node.declared_memory_bytes;
+        let greediest = self.surpluses().map(|(hosted, bytes)| (bytes, hosted.job.id)).max();
+        greediest.filter(|_| held_bytes > declared_bytes + declared_bytes / 4)
+    }
+
+    /// One worker alone is left to `over_quota`.
+    fn greediest_of_a_tenant(&self) -> Option<(u64, JobId)> {
+        let mut tenants = BTreeMap::<_, Vec<_>>::new();
+        self.surpluses().for_each(|it| tenants.entry(it.0.job.tenant).or_default().push(it));
+        tenants.values().filter(|own| own.len() > 1).find_map(|own| {
+            let quota_bytes = own.iter().map(|(hosted, _)| hosted.most_bytes).max()?;
+            let surplus_bytes: u64 = own.iter().map(|(_, bytes)| bytes).sum();
+            let greediest = own.iter().map(|(hosted, bytes)| (*bytes, hosted.job.id)).max();
+            greediest.filter(|_| surplus_bytes > quota_bytes.saturating_add(WORKER_BYTES))
+        })
     }
 
     pub fn weigh(&mut self, job: JobId, regardless: bool) {
@@ -140,12 +185,15 @@ impl Session {
         let threads = (hosted.threads.len() + worker.dropping.len()) as u64;
         let due_bytes = hosted.charged_bytes + leaving_bytes + worker.mail_room.charged_bytes;
         // Page tables and stacks' rounding grow with the threads.
-        let allowed_bytes = due_bytes + due_bytes / 16 + WORKER_BYTES + threads * THREAD_BYTES;
+        let threads_bytes = due_bytes + due_bytes / 16 + threads * THREAD_BYTES;
+        let buffer_bytes = (threads * BUFFER_BYTES).min(MOST_BUFFER_BYTES) + ROUGH_BACKLOG_BYTES;
         let footprint_bytes = worker.process.footprint_bytes();
         scales.footprint_bytes = footprint_bytes;
         scales.uncharged_bytes = footprint_bytes.saturating_sub(due_bytes);
         let held_bytes = footprint_bytes + scales.backlog_bytes;
-        scales.excess_bytes = held_bytes.saturating_sub(allowed_bytes);
+        scales.excess_bytes = held_bytes.saturating_sub(threads_bytes + WORKER_BYTES);
+        scales.surplus_bytes =
+            held_bytes.saturating_sub(threads_bytes + NEEDED_BYTES + buffer_bytes);
     }
 
     fn over_quota(&self, job: JobId) -> Option<String> {

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Six jobs of an ordinary program, under a quota of 16 MiB, each read a sparse read-only mapping, which is not charged.
-A node should keep its workers within the 256 MiB that it declares, or a quarter more. Instead each worker may hold 128 MiB for nothing even
-when the node is full, so none is stopped, the node holds far more than it declares, and another tenant's job cannot start.
+The page tables must not stay: the node keeps within the 256 MiB that it declares, or a quarter more, kills none of them, and can start another tenant's job.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -37,4 +35,5 @@ with cluster:
     mib = held_mib(cluster, "node0")
     status = cluster.call(*work, config=other, limit=30)[0]
     outcome = "did not start in 30 s" if status is None else f"ended with {status}"
-    verdict(mib <= 320 and status == 0, f"the node declares 256 MiB and holds {mib}; the other tenant's job {outcome}")
+    kills = cluster.log("node0").count("will be restored")
+    verdict(mib <= 320 and status == 0 and kills == 0, f"the node declares 256 MiB, holds {mib} and killed {kills} workers; the other tenant's job {outcome}")

@@ -28,7 +28,7 @@ for user, node in enumerate(cluster.nodes, 30000 + cluster.port):
     words[words.index("--credentials") + 1] = keys
     cluster.wrappers[node] = ["prlimit", "--nproc=200", "setpriv", f"--reuid={user}", f"--regid={user}", "--clear-groups"]
 with cluster:
-    small, other = tenant(cluster, "small", "--max-threads", 60, "--max-memory", "32MiB"), tenant(cluster, "other")
+    small, other = tenant(cluster, "small", "--max-threads", 60, "--max-memory", "1GiB"), tenant(cluster, "other")
     if cluster.call("run", program, config=other)[0] != 0:
         cannot_tell("the other tenant's job fails even alone")
     for _ in range(60):

@@ -208,6 +208,7 @@ impl State {
             } else {
                 continue;
             }
+            capacity.nodes += 1;
             capacity.largest_node_bytes = capacity.largest_node_bytes.max(bytes);
         }
         self.ledger.set_capacity(capacity);

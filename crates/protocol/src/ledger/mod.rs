@@ -3,6 +3,8 @@
 //! A tenant holds what its living entries count (one thread and `birth_bytes` each) and what nodes
 //! have leased for it. Every grant is made here, one at a time, and counts from that instant.
 //!
+//! Its workers' own memory has an allowance beside the quota: see [`workers`].
+//!
 //! Invariant: no grant takes a tenant past its quota or the cluster past its capacity. While a
 //! number may be too low, because a session has not reported to this leader or because the charge
 //! of a lost thread is in nobody's lease, the answer is `Later` unless it fits even at the worst.
@@ -10,6 +12,7 @@
 mod recall;
 #[cfg(test)]
 mod tests;
+mod workers;
 
 use crate::wire::control::{Grant, Want};
 use recall::Recall;
@@ -58,6 +61,8 @@ struct Account {
     born: Amount,
     leased: Amount,
     restoring: u64,
+    /// How many its jobs could have.
+    workers: u64,
     /// What ended sessions had leased. The cluster keeps this free until restoring is over.
     lost_bytes: u64,
     /// Until when somebody is taken to be waiting for its transient bytes.
@@ -73,6 +78,8 @@ pub struct Capacity {
     /// On nodes that went down lately. What would fit with them waits instead of being refused.
     pub absent_bytes: u64,
     pub largest_node_bytes: u64,
+    /// Usable or absent.
+    pub nodes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -101,7 +108,9 @@ impl Ledger {
     }
 
     pub fn set_capacity(&mut self, capacity: Capacity) {
-        self.capacity = capacity;
+        if std::mem::replace(&mut self.capacity, capacity).nodes != capacity.nodes {
+            self.recount_workers();
+        }
     }
 
     /// Records what a job's entries count, and how many of them are being restored.
@@ -110,6 +119,8 @@ impl Ledger {
         let (_, was_born, was_restoring) = known.unwrap_or_default();
         if let Some(account) = self.accounts.get_mut(&tenant) {
             account.born = account.born - was_born + born;
+            account.workers -= self.capacity.workers_for(was_born.threads);
+            account.workers += self.capacity.workers_for(born.threads);
             account.restoring = account.restoring - was_restoring + restoring;
             if account.restoring == 0 {
                 (account.lost_bytes, account.owed) = (0, Amount::ZERO);
@@ -283,7 +294,7 @@ impl Ledger {
         let Some(account) = self.accounts.get(&want.tenant) else {
             return Grant::Refused("the tenant has been removed".into());
         };
-        let Capacity { usable_bytes, absent_bytes, largest_node_bytes } = self.capacity;
+        let Capacity { usable_bytes, absent_bytes, largest_node_bytes, .. } = self.capacity;
         if piece_bytes > largest_node_bytes {
             return Grant::Refused(format!(
                 "a thread asked for {} but the largest node has {}; divide the work among more \
@@ -291,6 +302,9 @@ impl Ledger {
                 Size(piece_bytes),
                 Size(largest_node_bytes)
             ));
+        }
+        if let Some(reason) = self.lack_of_workers(account, asker, want.need.threads) {
+            return Grant::Refused(reason);
         }
         let mut at_worst = want.need + account.owed;
         at_worst.threads *= want.need.threads.min(1);

@@ -9,7 +9,7 @@ const B: SessionId = SessionId(2);
 const NOW: Duration = Duration::ZERO;
 /// 1,500 bytes of it can be granted.
 const CLUSTER: Capacity =
-    Capacity { usable_bytes: 1_600, absent_bytes: 0, largest_node_bytes: 800 };
+    Capacity { usable_bytes: 1_600, absent_bytes: 0, largest_node_bytes: 800, nodes: 2 };
 
 fn ledger() -> Ledger {
     let mut ledger = Ledger::default();
@@ -103,6 +103,27 @@ fn a_tenant_past_a_lowered_quota_keeps_nothing_that_it_does_not_use() {
     assert_eq!((ledger.heartbeat(A), ledger.pressed(A, NOW)), (vec![], vec![]));
     ledger.set_tenant(TENANT, "marrow", Amount { threads: 10, bytes: 699 });
     assert_eq!((ledger.heartbeat(A), ledger.pressed(A, NOW)), (vec![TENANT], vec![TENANT]));
+}
+
+#[test]
+fn jobs_and_spawns_stop_at_the_allowance_for_workers() {
+    let mut ledger = ledger();
+    ledger.set_tenant(TENANT, "marrow", Amount { threads: 100, bytes: 1_000 });
+    for job in 0..10 {
+        assert!(matches!(ledger.admit(JobId(job), TENANT, 1, 1, NOW), Grant::Granted(_)));
+    }
+    assert!(refusal(ledger.admit(JobId(10), TENANT, 1, 1, NOW)).contains("11 workers"));
+
+    let need = Amount { threads: 1, bytes: 1 };
+    let spawn = [Want { tenant: TENANT, need, extra: Amount::ZERO, first_asked: 0 }];
+    assert_eq!(ledger.sync(A, &[], &spawn, NOW), [Grant::Granted(need)]);
+    ledger.set_job(JobId(0), TENANT, Amount { threads: 5, bytes: 5 }, 0);
+    assert!(refusal(ledger.sync(A, &[], &spawn, NOW).remove(0)).contains("11 workers"));
+    assert_eq!(ask(&mut ledger, A, 0, 100), Grant::Granted(Amount::bytes(100)));
+
+    ledger.set_capacity(Capacity { nodes: 7, ..CLUSTER });
+    assert!(matches!(ledger.admit(JobId(10), TENANT, 1, 1, NOW), Grant::Granted(_)));
+    assert!(refusal(ledger.admit(JobId(11), TENANT, 1, 1, NOW)).contains("16 workers"));
 }
 
 #[test]

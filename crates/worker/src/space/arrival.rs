@@ -22,7 +22,7 @@ pub struct Missing {
     /// Free addresses that had pages missing then, because the thread had strayed onto them.
     strays: Vec<Range<u64>>,
     /// Whether absent pages raise SIGBUS.
-    is_faulting: bool,
+    pub(super) is_faulting: bool,
 }
 
 impl Space {

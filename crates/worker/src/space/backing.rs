@@ -80,6 +80,16 @@ impl Backing {
         Ok(unsafe { mm::madvise(start, len, Advice::LinuxDontNeed) }?)
     }
 
+    /// As [`Backing::discard`], but it frees the page tables too.
+    pub fn map_afresh(&mut self, range: Range<u64>, protection: i32) -> io::Result<()> {
+        let (start, len) = self.own(&range);
+        let access = ProtFlags::from_bits_retain(protection as u32);
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED;
+        // SAFETY: `own` checked the range.
+        unsafe { mm::mmap_anonymous(start, len, access, flags) }?;
+        self.tracker.map_or(Ok(()), |tracker| tracker.faults.track(range, false))
+    }
+
     /// Makes touching an absent page in `range` raise SIGBUS.
     pub fn fault_on_absent(&mut self, range: Range<u64>) -> io::Result<()> {
         self.own(&range);

@@ -8,6 +8,7 @@ mod backing;
 mod bytes;
 mod gaps;
 mod regions;
+mod tables;
 
 pub use backing::Backing;
 pub use bytes::BadAddress;
@@ -20,6 +21,7 @@ use gaps::Gaps;
 use regions::Regions;
 use serde::{Deserialize, Serialize};
 use std::{io, ops::Range};
+use tables::Tables;
 use tidewater_model::{Extent, PageSet};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,6 +52,7 @@ pub struct Space {
     layout: Layout,
     backing: Backing,
     missing: Missing,
+    tables: Tables,
 }
 
 impl Space {
@@ -70,7 +73,8 @@ impl Space {
         let (stack, regions) = (base - stack_bytes..base, Regions::default());
         let layout = Layout { extents: vec![home], gaps, regions, stack, used_bytes: stack_bytes };
         backing.add(home)?;
-        let mut this = Self { files, layout, backing, missing: Missing::default() };
+        let mut this =
+            Self { files, layout, backing, missing: Missing::default(), tables: Tables::default() };
         this.shape_home()?;
         this.map(base + image.private_from..base + image.end, Access::PLAIN)?;
         for (at, contents) in files.private_data() {
@@ -99,7 +103,8 @@ impl Space {
         let all: PageSet = layout.extents.iter().map(|extent| extent.range()).collect();
         let stale = all.difference(&present.difference(missing));
         stale.runs().iter().try_for_each(|run| backing.discard(run.clone()))?;
-        let mut this = Self { files, layout, backing, missing: Missing::default() };
+        let mut this =
+            Self { files, layout, backing, missing: Missing::default(), tables: Tables::default() };
         if !missing.is_empty() {
             this.expect(present, missing)?;
         }
@@ -239,6 +244,7 @@ impl Space {
         }
         self.layout.used_bytes += u64::from(access.charged) * (range.end - range.start);
         self.layout.regions.insert(range, access);
+        self.tables.note(access);
         Ok(())
     }
 

@@ -238,6 +238,7 @@ impl Thread {
 
     pub fn add_cpu_time(&mut self, time: Duration) {
         self.state.process.clocks.add_cpu_time(time);
+        self.space.tend_tables(time);
     }
 
     /// Runs the thread's own code until it asks for something or is interrupted. It must be ready.
