@@ -385,6 +385,8 @@ impl World {
     fn carry_out(&mut self, at: usize, thread: ThreadId, fx: Effects) {
         fx.packets.into_iter().for_each(|packet| self.route(at, packet));
         let (mut needs_child, may_change_recovery) = (false, self.checker.may_change_recovery);
+        let seat = self.session(at).seat;
+        let is_replaced = !self.controller.directory.is_live(seat);
         for event in fx.events {
             let copy = self.copy(at, thread).expect("it has just acted");
             match event {
@@ -401,8 +403,10 @@ impl World {
                 Event::Reached { round, log_end } => copy.wishes.agent.on_reached(round, log_end),
                 Event::WantRound { after } => copy.wishes.agent.on_want_round(after),
                 Event::Vote if may_change_recovery => copy.wishes.agent.on_vote(),
-                Event::Vote | Event::Replayed => {}
+                Event::Vote | Event::Replayed | Event::Shrunk { .. } => {}
                 Event::Veto(veto) => copy.wishes.agent.on_veto(veto),
+                // A sender may have retired on the word of a newer copy. This one cannot fail the job.
+                Event::Broken(why) if is_replaced && why.contains("sent fewer") => {}
                 Event::Drained => copy.wishes.drained = true,
                 other => self
                     .checker

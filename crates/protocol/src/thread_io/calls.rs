@@ -268,8 +268,16 @@ impl ThreadIo {
                 return Poll::Pending;
             }
         }
+        self.check_sends(fx);
+        if self.is_broken() {
+            return Poll::Pending;
+        }
         if self.log.is_replaying() {
             let Some(entry) = self.log.unread().next() else { return self.asked_otherwise(fx) };
+            if matches!(entry, Entry::Sent { .. }) {
+                self.diverged(self.me(), "sent fewer messages", fx);
+                return Poll::Pending;
+            }
             return Poll::Ready(Some(entry));
         }
         let (length, bound) = (self.log.bytes_since_checkpoint(), log_bytes(self.size_bytes));

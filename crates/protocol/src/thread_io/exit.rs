@@ -15,6 +15,7 @@ use crate::wire::worker::Event;
 use serde::{Deserialize, Serialize};
 use tidewater_abi::{join, port};
 use tidewater_model::Exit;
+use twox_hash::XxHash3_64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Life {
@@ -70,12 +71,24 @@ impl ThreadIo {
             (io.life, io.wait, io.sending) = (Life::Flushing(exit), None, false);
             io.output.finish_line();
             io.inbox.close(&mut fx.post(io.identity));
+            if io.parent.is_none() && io.inbox.first_unlogged().is_some() {
+                // The node may not hear of the exit before a sender's replay has had this memory.
+                fx.events.push(Event::Shrunk { charge_bytes: 0 });
+            }
         });
     }
 
     pub(super) fn advance_exit(&mut self, fx: &mut Effects) {
         if !self.has_exited() || self.awaits_fresh_checkpoint() {
             return;
+        }
+        // A rollback may revive a coupled rank, and its hashes with it.
+        let may_be_revived = self.mode().rolls_back();
+        let unlogged = self.inbox.first_unlogged().filter(|_| !may_be_revived);
+        if unlogged.is_some() {
+            self.inbox.keep_asking_to_log(&mut fx.post(self.identity));
+        } else if self.may_depart() && !std::mem::replace(&mut self.identity.departed, true) {
+            self.inbox.ack_all(&mut fx.post(self.identity));
         }
         let must_be_certain = self.parent.is_some() || self.waits_for_rounds();
         let is_certain = !must_be_certain || {
@@ -95,7 +108,8 @@ impl ThreadIo {
             self.life = Life::Ended(exit.clone(), Told::Nothing);
             if let Some(peer) = self.parent {
                 let key = Key { peer, port: port::JOIN };
-                match self.outbox.push(key, &status, false, &mut fx.post(self.identity)) {
+                let digest = XxHash3_64::oneshot(&status);
+                match self.outbox.push(key, &status, digest, false, &mut fx.post(self.identity)) {
                     Ok(upto) => self.exit_message = Some(upto),
                     Err(_) => return self.diverged(self.me(), "sent other messages", fx),
                 }
@@ -115,14 +129,19 @@ impl ThreadIo {
         {
             self.say_farewell(fx);
         }
-        let may_be_revived = self.mode().rolls_back();
         let Life::Ended(exit, told) = &mut self.life else { return };
-        // A rollback may revive a coupled rank, so it stays for as long as its job does.
-        let holds_mail = self.outbox.bytes() > 0 || may_be_revived;
+        // A job's success waits until its ranks have compared. A child's exit must not, since its
+        // parent's replay may be waiting to hear of it.
+        let may_end_job = exit.status == 0 && self.parent.is_none();
+        if may_end_job && unlogged.is_some_and(|sender| sender.rank().is_some()) {
+            return;
+        }
+        // A coupled rank stays for as long as its job does.
+        let holds_mail = self.outbox.bytes() > 0 || may_be_revived || unlogged.is_some();
         if *told == Told::Nothing {
             *told = Told::Exited;
             fx.events.push(Event::Exited { exit: exit.clone(), holds_mail });
-            if holds_mail && !self.identity.departed && !may_be_revived {
+            if holds_mail && !self.is_exit_saved && !may_be_revived {
                 self.saves.ask(false, &mut fx.events);
             }
         }
@@ -130,6 +149,11 @@ impl ThreadIo {
             *told = Told::Drained;
             fx.events.push(Event::Drained);
         }
+    }
+
+    /// Whether senders may forget their streams to it.
+    pub(super) fn may_depart(&self) -> bool {
+        self.is_exit_saved && self.inbox.first_unlogged().is_none()
     }
 
     pub(super) fn tell_parent_of_exit(&mut self, fx: &mut Effects) {

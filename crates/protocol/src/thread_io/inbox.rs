@@ -5,7 +5,7 @@
 
 use super::id_set::IdSet;
 use super::incoming::{Answer, Incoming};
-use super::limits::{ACK_DELAY, INBOX_BYTES};
+use super::limits::{ACK_DELAY, Backoff, INBOX_BYTES};
 use super::luggage::Body;
 use super::post::{Diverged, Key, Post};
 use crate::wire::mail::{Ack, Haste, Offer};
@@ -13,7 +13,9 @@ use crate::wire::worker::Packet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 use std::time::Duration;
+use tidewater_abi::port;
 use tidewater_model::ThreadId;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,6 +42,11 @@ pub struct Inbox {
     serial: u64,
     /// The thread has exited, so mail is admitted and thrown away.
     closed: bool,
+    /// Once it has, the streams whose senders have yet to log what it received: see `sends`.
+    unlogged: BTreeSet<Key>,
+    /// When to ask them next, and how often they have been asked.
+    #[serde(skip)]
+    log_requests: Option<(Duration, u32)>,
 }
 
 impl Inbox {
@@ -160,6 +167,9 @@ impl Inbox {
         }
         let (free_bytes, closed) = (self.free_bytes(), self.closed);
         let admit = |stream: &mut Incoming| {
+            if closed {
+                stream.close();
+            }
             stream.sender_departed |= packet.head.departed;
             let answer = stream.admit(&offer, packet.body, free_bytes, serial);
             if closed {
@@ -215,11 +225,47 @@ impl Inbox {
         self.closed = true;
         self.claims.clear();
         for key in self.keys() {
-            self.change(key, Incoming::discard);
+            // A child's result is its last word, so nothing of it is left to differ.
+            if key.peer != post.from.me && key.port != port::JOIN {
+                self.unlogged.insert(key);
+            }
+            self.change(key, Incoming::close);
         }
         for key in self.keys() {
             self.feed(key, post);
         }
+    }
+
+    /// The lowest sender that has yet to log what this thread, which has exited, received.
+    pub fn first_unlogged(&self) -> Option<ThreadId> {
+        self.unlogged.first().map(|key| key.peer)
+    }
+
+    /// Asks all such senders, unless they were asked lately.
+    pub fn keep_asking_to_log(&mut self, post: &mut Post) {
+        let (at, tries) = self.log_requests.unwrap_or_default();
+        if at <= post.now {
+            self.ask_to_log(.., post);
+            let next = (post.now + Backoff::UNANSWERED.after(tries), tries.saturating_add(1));
+            self.log_requests = Some(next);
+        }
+    }
+
+    pub fn ask_to_log(&mut self, among: impl RangeBounds<Key>, post: &mut Post) {
+        for key in Vec::from_iter(self.unlogged.range(among).copied()) {
+            let wants_logged = self.streams[&key].used();
+            post.ack(key.peer, Ack { wants_logged, ..self.ack(key).expect("it was just seen") });
+        }
+    }
+
+    /// Whether the thread has had mail from `peer` that no checkpoint of it can have.
+    pub fn has_uncaptured_from(&self, peer: ThreadId) -> bool {
+        self.streams.range(Key::all_with(peer)).any(|(_, stream)| stream.is_uncaptured())
+    }
+
+    /// Lets senders know that the thread has departed.
+    pub fn ack_all(&mut self, post: &mut Post) {
+        self.keys().into_iter().for_each(|key| self.send_ack(key, false, post));
     }
 
     pub fn capture(&mut self) {
@@ -247,10 +293,14 @@ impl Inbox {
     }
 
     pub fn timer(&self) -> Option<Duration> {
-        self.ack_at
+        let request = self.log_requests.filter(|_| !self.unlogged.is_empty());
+        self.ack_at.into_iter().chain(request.map(|(at, _)| at)).min()
     }
 
     pub fn tick(&mut self, post: &mut Post) {
+        if self.log_requests.is_some() {
+            self.keep_asking_to_log(post);
+        }
         if self.ack_at.take_if(|at| *at <= post.now).is_some() {
             for key in std::mem::take(&mut self.owed) {
                 let Some(stream) = self.streams.get_mut(&key) else { continue };
@@ -315,6 +365,9 @@ impl Inbox {
         } else if !self.starved.is_empty() {
             self.starved.remove(&(port, peer));
         }
+        if !self.unlogged.is_empty() && (!stream.is_unlogged() || stream.is_spent()) {
+            self.unlogged.remove(&key);
+        }
         if stream.is_spent() {
             self.streams.remove(&key);
             self.spent.entry(port).or_default().insert(peer);
@@ -352,5 +405,6 @@ fn all_saved(offer: &Offer, serial: u64) -> Ack {
         round: offer.round,
         resend: false,
         waiting: false,
+        wants_logged: 0,
     }
 }

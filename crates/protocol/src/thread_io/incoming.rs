@@ -27,6 +27,12 @@ pub struct Incoming {
     captured: u64,
     received: u64,
     offered: u64,
+    /// The most that any capture has had, confirmed or not.
+    most_captured: u64,
+    /// How many the sender's log is known to have a hash of.
+    logged: u64,
+    /// How many had been admitted when the thread exited.
+    received_at_exit: Option<u64>,
     /// The count at which the stream ends, once the sender has said.
     end: Option<u64>,
     hash: u32,
@@ -100,6 +106,27 @@ impl Incoming {
         self.unread.iter_mut().map(|piece| &mut piece.bytes)
     }
 
+    /// The thread has exited, so what is admitted from now on makes no difference to it.
+    pub fn close(&mut self) {
+        self.received_at_exit.get_or_insert(self.received);
+        self.discard();
+    }
+
+    /// How many fragments may have made a difference to the thread.
+    pub fn used(&self) -> u64 {
+        self.received_at_exit.unwrap_or(self.received)
+    }
+
+    /// Whether a replay of the sender could change those with nobody else to notice.
+    pub fn is_unlogged(&self) -> bool {
+        self.logged < self.used()
+    }
+
+    /// Whether an honest sender must still be keeping some of them.
+    pub fn is_uncaptured(&self) -> bool {
+        self.most_captured < self.used()
+    }
+
     pub fn discard(&mut self) {
         (self.unread, self.bytes, self.messages) = (VecDeque::new(), 0, 0);
     }
@@ -124,8 +151,12 @@ impl Incoming {
         free_bytes: u64,
         arrival: u64,
     ) -> Result<Answer, Diverged> {
+        if offer.last && offer.end < self.received {
+            return Err(Diverged);
+        }
         let gap = offer.number > self.received;
         let Some(head) = offer.fragment else {
+            self.logged = self.logged.max(offer.logged);
             return Ok(if gap { Answer::Resend } else { Answer::Now });
         };
         if gap {
@@ -145,6 +176,7 @@ impl Incoming {
             return Err(Diverged);
         }
         (self.received, self.hash, self.gap_told) = (self.received + 1, head.hash_after, false);
+        self.logged = self.logged.max(offer.logged.min(self.received));
         self.used_room += cost(&body);
         self.queue(body, head.rest, arrival);
         let room = self.told_room.unwrap_or(FIRST_WINDOW_BYTES);
@@ -165,6 +197,7 @@ impl Incoming {
             round: self.round,
             resend: false,
             waiting: false,
+            wants_logged: 0,
         }
     }
 
@@ -194,7 +227,7 @@ impl Incoming {
 
     /// A sender that has retired has nothing left that a checkpoint here does not cover.
     pub fn sender_retired(&mut self) {
-        (self.end, self.sender_departed) = (Some(self.received), true);
+        (self.end, self.sender_departed, self.logged) = (Some(self.received), true, self.received);
     }
 
     pub fn has_ended(&self) -> bool {
@@ -211,7 +244,7 @@ impl Incoming {
     }
 
     pub fn capture(&mut self) {
-        self.captured = self.received;
+        (self.captured, self.most_captured) = (self.received, self.received);
     }
 
     pub fn abandon_capture(&mut self) {

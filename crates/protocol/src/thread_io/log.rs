@@ -31,6 +31,11 @@ pub enum Entry {
     Shrunk(u64),
     /// The thread has changed its results, and is about to send or print.
     Results,
+    /// The running hash of the thread's first `count` messages. It is no answer: see `sends`.
+    Sent {
+        count: u64,
+        hash: u32,
+    },
 }
 
 impl Entry {
@@ -95,6 +100,11 @@ impl Log {
 
     pub fn buffered_bytes(&self) -> u64 {
         self.tail.len() as u64
+    }
+
+    /// Whether whatever waits for the log now would need a further write.
+    pub fn has_unsent(&self) -> bool {
+        self.end > self.sent.max(self.safe)
     }
 
     pub fn is_restored(&self) -> bool {

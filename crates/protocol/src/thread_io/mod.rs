@@ -32,6 +32,7 @@ mod post;
 mod receive;
 mod results;
 mod saves;
+mod sends;
 mod slack;
 mod stop;
 #[cfg(test)]
@@ -57,6 +58,7 @@ use post::{Identity, Key, Post};
 use receive::Wait;
 use results::Results;
 use saves::{Captured, Saves};
+use sends::Sends;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -73,11 +75,14 @@ pub struct ThreadIo {
     log: Log,
     inbox: Inbox,
     outbox: Outbox,
+    sends: Sends,
     /// Messages that may not leave yet, oldest first.
     held: VecDeque<Held>,
     /// The message that tells its parent of the exit, as a count of that stream's fragments, until
     /// the exit is recorded.
     exit_message: Option<u64>,
+    /// A confirmed checkpoint has the thread as it was after its exit.
+    is_exit_saved: bool,
     output: Output,
     results: Results,
     children: Children,
@@ -122,6 +127,8 @@ struct Held {
     output_offset: u64,
     key: Key,
     upto: u64,
+    /// The log that it waits for has a hash of it.
+    is_logged: bool,
 }
 
 /// The time going in, and what is to be done coming out. The caller drains it.
@@ -191,8 +198,10 @@ impl ThreadIo {
             log: Log::default(),
             inbox: Inbox::default(),
             outbox: Outbox::default(),
+            sends: Sends::default(),
             held: VecDeque::new(),
             exit_message: None,
+            is_exit_saved: false,
             output: Output::default(),
             results: Results::default(),
             children: Children::default(),
@@ -366,6 +375,10 @@ impl ThreadIo {
             }
             let (from, head, me) = (packet.from, packet.head, io.me());
             let mut post = fx.post(io.identity);
+            if head.ack.is_some_and(|ack| ack.resend) {
+                // It may have been restored, and should compare hashes before it gets any further.
+                io.inbox.ask_to_log(Key::all_with(from), &mut post);
+            }
             if head.departed {
                 io.outbox.forget(from);
             }
@@ -384,6 +397,10 @@ impl ThreadIo {
                 io.life = Life::Broken;
                 return fx.events.push(Event::Broken(crate::recovery::lost_state(from)));
             }
+            if let Some(ack) = head.ack.filter(|ack| ack.wants_logged > 0) {
+                io.on_log_request(Key { peer: from, port: ack.port }, ack.wants_logged, fx);
+            }
+            let mut post = fx.post(io.identity);
             if let Some(offer) = head.offer {
                 match io.inbox.offer(packet, offer, &mut post) {
                     Ok(None) => {}
@@ -407,6 +424,10 @@ impl ThreadIo {
         let known = self.outbox.knows(peer) || self.inbox.knows(peer);
         if known && !self.children.is_unrecorded(peer) {
             self.step(fx, |io, fx| {
+                // A coupled rank lets go of mail that no checkpoint has.
+                if io.coupling.is_none() && io.inbox.has_uncaptured_from(peer) {
+                    return io.diverged(peer, "sent fewer messages", fx);
+                }
                 io.outbox.forget(peer);
                 io.inbox.sender_retired(peer);
                 fx.wake |= io.sending || io.wait_is_over();
@@ -470,7 +491,8 @@ impl ThreadIo {
         if self.mode() == Mode::Job {
             return self.outbox.probe_unsaved(&mut fx.post(self.identity));
         }
-        self.identity.departed |= captured.exited && self.mode() == Mode::Thread;
+        self.is_exit_saved |= captured.exited && self.mode() == Mode::Thread;
+        self.identity.departed |= self.may_depart();
         self.inbox.confirm_capture(&mut fx.post(self.identity));
         if captured.exited && self.outbox.is_finished() {
             self.say_farewell(fx);
@@ -489,6 +511,7 @@ impl ThreadIo {
         let first_packet = fx.packets.len();
         let was_replaying = self.log.is_replaying();
         let result = change(self, fx);
+        self.check_sends(fx);
         if was_replaying && !self.log.is_replaying() {
             fx.events.push(Event::Replayed);
         }
@@ -497,6 +520,7 @@ impl ThreadIo {
         }
         if self.life != Life::Broken {
             self.release_mail(fx);
+            self.answer_log_requests(fx);
             self.children.flush(&self.log, &mut fx.events);
             self.flush_output(fx);
             self.advance_exit(fx);
@@ -539,12 +563,19 @@ impl ThreadIo {
 
     /// Keeps a message, to leave once all that it may depend on is safe.
     fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
+        let digest = self.sends.add(key, message);
+        // Its hash may as well go in a write that it waits for anyway.
+        let is_logged =
+            self.mode() == Mode::Thread && self.log.has_unsent() && !self.log.is_replaying();
+        if is_logged {
+            self.log_sends();
+        }
         let log_offset = if self.mode() == Mode::Job { 0 } else { self.log.need() };
         let children = self.children.spawned();
         let output_offset = if self.parent.is_some() { self.output.end_of_lines() } else { 0 };
-        let held = Held { log_offset, children, output_offset, key, upto: 0 };
+        let held = Held { log_offset, children, output_offset, key, upto: 0, is_logged };
         let free = self.held.is_empty() && self.may_release(held);
-        match self.outbox.push(key, message, free, &mut fx.post(self.identity)) {
+        match self.outbox.push(key, message, digest, free, &mut fx.post(self.identity)) {
             Ok(_) if free => {}
             Ok(upto) => self.held.push_back(Held { upto, ..held }),
             Err(_) => self.diverged(self.me(), "sent other messages", fx),
@@ -562,6 +593,9 @@ impl ThreadIo {
             && self.may_release(held)
         {
             self.held.pop_front();
+            if held.is_logged {
+                self.outbox.set_logged(held.key, held.upto);
+            }
             self.outbox.release(held.key, held.upto, &mut fx.post(self.identity));
         }
     }

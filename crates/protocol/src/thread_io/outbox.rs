@@ -117,6 +117,7 @@ impl Outbox {
         &mut self,
         key: Key,
         message: &[u8],
+        digest: u64,
         free: bool,
         post: &mut Post,
     ) -> Result<u64, Diverged> {
@@ -125,7 +126,7 @@ impl Outbox {
         }
         self.streams.entry(key).or_default();
         let pushed = self.change(key, post, |stream, _| {
-            let upto = stream.push(message)?;
+            let upto = stream.push(message, digest)?;
             if free {
                 stream.release(upto);
             }
@@ -136,6 +137,20 @@ impl Outbox {
 
     pub fn release(&mut self, key: Key, upto: u64, post: &mut Post) {
         self.change(key, post, |stream, _| stream.release(upto));
+    }
+
+    /// How many of a stream's fragments the safe log has a hash of, and how many there are.
+    pub fn logged_and_end(&self, key: Key) -> Option<(u64, u64)> {
+        self.streams.get(&key).map(Outgoing::logged_and_end)
+    }
+
+    pub fn set_logged(&mut self, key: Key, upto: u64) {
+        self.streams.get_mut(&key).into_iter().for_each(|stream| stream.set_logged(upto));
+    }
+
+    pub fn tell_logged(&mut self, key: Key, upto: u64, post: &mut Post) {
+        self.set_logged(key, upto);
+        self.streams.get(&key).inspect(|stream| stream.probe(key, self.standing, post));
     }
 
     pub fn hear(

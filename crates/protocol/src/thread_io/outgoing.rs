@@ -30,6 +30,8 @@ pub struct Outgoing {
     /// The cost and the running hash of all `end` fragments.
     total_bytes: u64,
     hash: u32,
+    /// How many fragments the sender's safe log has a hash of.
+    logged: u64,
     /// The latest message that is larger than the backlog's bound: where it ends, and its cost.
     oversize: (u64, u64),
     /// The newest ack, and its epoch.
@@ -84,8 +86,9 @@ impl Outgoing {
         len <= BACKLOG_STREAM_BYTES && self.backlog_bytes() < BACKLOG_STREAM_BYTES + huge_bytes
     }
 
-    /// Numbers and keeps a message. Returns the count of fragments that releases it.
-    pub fn push(&mut self, message: &[u8]) -> Result<u64, Diverged> {
+    /// Numbers and keeps a message, whose hash is `digest`. Returns the count of fragments that
+    /// releases it.
+    pub fn push(&mut self, message: &[u8], digest: u64) -> Result<u64, Diverged> {
         let start = self.total_bytes;
         let mut rest = message;
         loop {
@@ -95,7 +98,7 @@ impl Outgoing {
             let head = FragmentHead {
                 rest: rest.len() as u32,
                 hash_before: self.hash,
-                hash_after: XxHash3_64::oneshot_with_seed(seed, bytes) as u32,
+                hash_after: XxHash3_64::oneshot_with_seed(seed, &digest.to_le_bytes()) as u32,
             };
             if self.end >= self.saved {
                 let bytes = self.copy(bytes).into();
@@ -138,6 +141,14 @@ impl Outgoing {
 
     pub fn release(&mut self, upto: u64) {
         self.released = upto;
+    }
+
+    pub fn logged_and_end(&self) -> (u64, u64) {
+        (self.logged, self.end)
+    }
+
+    pub fn set_logged(&mut self, upto: u64) {
+        self.logged = self.logged.max(upto);
     }
 
     pub fn hear(&mut self, epoch: Epoch, ack: Ack) -> Result<(), Diverged> {
@@ -194,7 +205,8 @@ impl Outgoing {
         let window_end = self.position(self.acked) + self.room();
         while self.sent < self.released && self.position(self.sent) < window_end {
             let fragment = &self.kept[(self.sent - self.first()) as usize];
-            let offer = Offer { fragment: Some(fragment.head), ..self.offer(key, standing) };
+            let (head, logged) = (Some(fragment.head), self.logged);
+            let offer = Offer { fragment: head, logged, ..self.offer(key, standing) };
             post.offer(key.peer, offer, Bytes::clone(&fragment.bytes));
             self.sent += 1;
         }
@@ -247,6 +259,7 @@ impl Outgoing {
             last: standing.finished,
             round: standing.round,
             ask: self.ask,
+            logged: if self.fell_short() { 0 } else { self.logged.min(self.acked) },
         }
     }
 

@@ -52,6 +52,9 @@ pub struct Offer {
     /// The job's count of recoveries, as the sender knows it.
     pub round: u64,
     pub ask: Option<Ask>,
+    /// How many fragments the sender's safe log has a hash of. A probe counts only those that have
+    /// been compared with the receiver's hash.
+    pub logged: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,4 +101,6 @@ pub struct Ack {
     pub resend: bool,
     /// The thread waits on this stream, and would like to know if it has ended.
     pub waiting: bool,
+    /// The thread has exited, and stays until [`Offer::logged`] comes to this.
+    pub wants_logged: u64,
 }

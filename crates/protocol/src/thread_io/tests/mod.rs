@@ -143,9 +143,17 @@ fn a_slow_receiver_blocks_its_sender_and_a_long_stream_keeps_little() {
 
 #[test]
 fn a_named_ping_pong_is_one_packet_each_way_and_logs_nothing() {
+    let mut programs = ping_pong(200, 8);
+    programs.iter_mut().for_each(|program| program.calls.push_back(ANYONE));
+    let mut world = World::new(0, CALM, programs);
+    world.run_for(Duration::from_secs(60));
+    assert!(world.threads.values().all(|thread| thread.program.calls.len() == 1));
+    assert!(world.counts.packets < 2 * 200 + 30, "{:?}", world.counts);
+    assert_eq!(world.counts.log_bytes, 0);
+
+    // An exit costs the other thread one entry, and a question and its answer.
     let counts = finished(0, CALM, &ping_pong(200, 8)).counts;
-    assert!(counts.packets < 2 * 200 + 30, "{counts:?}");
-    assert_eq!(counts.log_bytes, 0);
+    assert!(counts.packets < 2 * 200 + 30 + 4 && counts.log_bytes <= 2 * 8, "{counts:?}");
 }
 
 #[test]
@@ -283,4 +291,47 @@ fn a_replay_that_escapes_the_log_fails_loudly() {
     says(send(1, 8), "sent other messages");
     says(Call::Print("STATE".into()), "wrote other output");
     says(Call::Memory, "made other calls");
+}
+
+/// Rank 0 escapes the log and sends, and is restored with `again` in place of those sends.
+fn strays(first: &[Call], again: &[Call], receiver: Program, pause_ms: u64) -> Option<String> {
+    let sender = |sends: &[Call]| Program::of([&[Call::Escape], sends, &[pause(2, 5)]].concat());
+    let programs = [sender(first), receiver, Program::of([pause(3, 60)]), Program::of([ANYONE])];
+    let mut world = World::new(0, Weather { escapes: true, ..CALM }, programs);
+    world.run_for(Duration::from_millis(pause_ms));
+    world.lose_checkpoint(ThreadId(0), sender(again));
+    world.run_for(Duration::from_secs(50));
+    world.broken
+}
+
+#[test]
+fn a_replay_that_strays_fails_loudly_though_its_receiver_has_ended() {
+    let elsewhere = Call::Send { to: ThreadId(1), port: 99, len: 0, hops: 0 };
+    let (empty, ends) = ([send(1, 0)], || Program::of([receive(0)]));
+    // From before the receiver has asked for the sends to be logged, to long after it has retired.
+    for pause_ms in [1, 2, 3, 5, 10, 30, 1_500] {
+        assert_eq!(strays(&empty, &empty, ends(), pause_ms), None);
+        assert!(strays(&[send(1, 8)], &[send(1, 8)], ends(), pause_ms).is_some());
+        for again in [&[][..], &[send(3, 0)], std::slice::from_ref(&elsewhere)] {
+            assert!(strays(&empty, again, ends(), pause_ms).is_some(), "{again:?} {pause_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_replay_that_ends_without_a_message_that_was_received_fails_loudly() {
+    let receiver = Program::of([receive(0), pause(2, 20)]);
+    assert!(strays(&[send(1, 0)], &[], receiver, 1_000).is_some());
+}
+
+#[test]
+fn a_parent_that_is_lost_with_its_children_replays_its_joins() {
+    let parent = Program::of(times(3, &[Call::Spawn, Call::Print("joined\n".into())]));
+    for lost_at_ms in 0..100 {
+        let mut world = World::new(0, CALM, [parent.clone()]);
+        world.run_for(Duration::from_millis(lost_at_ms));
+        Vec::from_iter(world.threads.keys().copied()).into_iter().for_each(|id| world.crash(id));
+        world.run();
+        assert_eq!(world.broken, None);
+    }
 }
