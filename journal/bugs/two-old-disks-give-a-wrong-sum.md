@@ -11,7 +11,10 @@ there are fewer. A sender fails the job if a receiver lacks what it had said was
 
 **Tests.** `tests/cases/state/two-old-disks-give-a-wrong-sum.py`, and `a_receiver_that_goes_back_behind_its_checkpoint_fails_the_job_instead_of_waiting`.
 
-**Still open.** If the lost mail's sender has retired, and the receiver has not spawned since, nothing is left to compare with
-(`two-old-disks-lose-retired-mail.py`). The directory would have to record the receiver's checkpoint before a sender may retire on its word.
+**If the senders had retired.** Then nothing was left to compare with, and the receiver was told that they had ended. Now each packet carries its
+sender's *watermark*, which is the number of its newest confirmed checkpoint and the length of its safe log. A thread that retires first raises its peers'
+watermarks in the directory, and a thread that is restored from behind its own fails the job. See `two-old-disks-lose-retired-mail.py` and
+`so_does_one_whose_sender_has_retired_since`. A thread passes on at most 4,096 watermarks, and the comparison is made only when a thread starts.
 
-**Cost.** None. No format changed.
+**Cost.** A packet's head has two more numbers, and a retirement may rewrite its peers' entries. The protocols of mail, workers and nodes, the record and the
+catalog's entry changed.

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
 use tidewater_protocol::entry::{CatchUp, Entry, Files, Op};
 use tidewater_protocol::job_recovery::Agent;
+use tidewater_protocol::recovery::Watermark;
 use tidewater_protocol::wire::worker::{Command, Need, Stop};
 
 /// For a child that has run longer than this, the wait for the directory is a small part of its life.
@@ -35,6 +36,8 @@ pub struct Wishes {
     /// The worker has been told to let the parent know, since it last spoke of the exit.
     pub exit_told: bool,
     pub drained: bool,
+    /// What it knew to be saved of its peers when it was drained.
+    pub watermarks: Vec<(ThreadId, Watermark)>,
     /// The worker has been told to stop the thread, and has delivered its output and files.
     stop_told: bool,
     pub stopped: bool,
@@ -289,6 +292,9 @@ impl Session {
             }
             if wishes.drained && wishes.end_sent < End::Final {
                 wishes.end_sent = End::Final;
+                if !wishes.watermarks.is_empty() {
+                    ops.push(Op::RaiseWatermarks(wishes.watermarks.clone()));
+                }
                 ops.push(Op::Retire);
             }
         }

@@ -238,6 +238,7 @@ mod tests {
             must_stop: false,
             stopped: false,
             cut_short: false,
+            watermark: Default::default(),
             member: None,
             extents: Vec::new(),
             extents_version: 0,

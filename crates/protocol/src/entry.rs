@@ -7,6 +7,7 @@
 //! afterwards, and acts on that. An op whose conditions fail changes nothing.
 
 use crate::job_recovery::{Member, Point, Report};
+use crate::recovery::Watermark;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, Exit, Extent, NodeId, SessionId, ThreadId};
 
@@ -34,6 +35,8 @@ pub struct Entry {
     pub parent: Option<ThreadId>,
     /// How many threads this one has spawned.
     pub spawned: u64,
+    /// What threads that have retired knew to be saved of this one.
+    pub watermark: Watermark,
     pub moves: u64,
     /// An exited thread keeps its entry while it holds mail that a receiver may yet need.
     pub exited: bool,
@@ -202,4 +205,7 @@ pub enum Op {
     Report(Report),
     /// The owner has thrown away a copy from before its job's rollback, and will restore it.
     RollBack,
+    /// Raises these threads' `watermark`s. It goes before `Retire`, after which this thread could not
+    /// tell that one of them had gone back.
+    RaiseWatermarks(Vec<(ThreadId, Watermark)>),
 }

@@ -7,7 +7,30 @@
 use crate::chain::{Stamp, Summary};
 use crate::entry::Holder;
 use crate::job_recovery::Point;
+use serde::{Deserialize, Serialize};
 use tidewater_model::{NodeId, ThreadId};
+
+/// How much of a thread's history is saved. Within the fault model, no restore goes back behind it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Watermark {
+    /// The checkpoint's number among the thread's captures, and the length of the log.
+    pub checkpoint: u64,
+    pub log_end: u64,
+}
+
+impl Watermark {
+    #[must_use]
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            checkpoint: self.checkpoint.max(other.checkpoint),
+            log_end: self.log_end.max(other.log_end),
+        }
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.join(other) == self
+    }
+}
 
 /// What a thread was charged when this record was captured.
 pub fn captured_charge(record: &[u8]) -> u64 {

@@ -70,6 +70,7 @@ pub struct Wishes {
     output: Vec<OutputChunk>,
     exit: Option<Exit>,
     drained: bool,
+    watermarks: Option<Op>,
     pub agent: Agent,
 }
 
@@ -316,6 +317,7 @@ impl World {
                 program: Default::default(),
             },
         };
+        let is_behind = !guest.io.watermark().covers(entry.watermark);
         let mut keeper = Keeper::new(history.starting_under(&entry));
         keeper.observe(&entry);
         resident.custody.started();
@@ -327,6 +329,8 @@ impl World {
             writes: Writes::new(serial, 0),
             wishes: Wishes::default(),
         });
+        self.checker
+            .require(!is_behind, || Violation::P2(format!("{thread} is behind its watermark")));
         self.carry_out(at, thread, fx);
         self.serve_job_recovery(at, thread);
     }
@@ -407,6 +411,9 @@ impl World {
                 Event::Veto(veto) => copy.wishes.agent.on_veto(veto),
                 // A sender may have retired on the word of a newer copy. This one cannot fail the job.
                 Event::Broken(why) if is_replaced && why.contains("sent fewer") => {}
+                Event::Watermarks(peers) => {
+                    copy.wishes.watermarks = Some(Op::RaiseWatermarks(peers))
+                }
                 Event::Drained => copy.wishes.drained = true,
                 other => self
                     .checker
@@ -465,6 +472,7 @@ impl World {
                 .map(Op::Exit),
         );
         ops.extend(wishes.exit.as_ref().filter(|exit| exit.status == 0).map(|_| Op::Finish));
+        ops.extend(wishes.watermarks.clone());
         ops.extend(wishes.drained.then_some(Op::Retire));
         // Real nodes let the parents of some children know before the directory does.
         let is_early = wishes.exit.is_some() && entry.parent.is_some() && thread.0 % 2 == 1;

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Past one bad disk "a job may fail with a clear error, but it never finishes with a wrong answer" (ARCHITECTURE.md).
-Both of a rank's holders come back with old disks, so it goes back behind mail whose senders have retired since. The job should fail, or have the
-right sum. Instead the rank is told that they have ended, and nothing is left that could show the difference.
+Both of a rank's holders come back with old disks, so it goes back behind mail whose senders have retired since. The job must fail, or have the
+right sum.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

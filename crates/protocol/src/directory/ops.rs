@@ -97,6 +97,16 @@ impl Directory {
                 self.sizes.insert(key, *bytes);
                 return self.give_up(key, asker);
             }
+            Op::RaiseWatermarks(peers) => {
+                for &(thread, mark) in peers {
+                    let key = ThreadKey { thread, ..key };
+                    if let Some(peer) = self.entry(key).filter(|it| !it.watermark.covers(mark)) {
+                        let watermark = peer.watermark.join(mark);
+                        self.put(key, Some(Entry { watermark, ..peer.clone() }));
+                    }
+                }
+                return;
+            }
             Op::Retire if entry.exited => return self.put(key, None),
             Op::FailJob { reason } => {
                 if entry.restoring {

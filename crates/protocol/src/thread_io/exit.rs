@@ -11,7 +11,7 @@
 
 use super::post::Key;
 use super::{Effects, ThreadIo};
-use crate::wire::worker::Event;
+use crate::wire::worker::{Event, MOST_WATERMARKS};
 use serde::{Deserialize, Serialize};
 use tidewater_abi::{join, port};
 use tidewater_model::Exit;
@@ -138,6 +138,10 @@ impl ThreadIo {
         }
         // A coupled rank stays for as long as its job does.
         let holds_mail = self.outbox.bytes() > 0 || may_be_revived || unlogged.is_some();
+        if *told != Told::Drained && !holds_mail && !self.watermarks.is_empty() {
+            let peers = self.watermarks.iter().map(|(&peer, &mark)| (peer, mark));
+            fx.events.push(Event::Watermarks(peers.take(MOST_WATERMARKS).collect()));
+        }
         if *told == Told::Nothing {
             *told = Told::Exited;
             fx.events.push(Event::Exited { exit: exit.clone(), holds_mail });

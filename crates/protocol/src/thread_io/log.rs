@@ -94,6 +94,10 @@ impl Log {
         self.end
     }
 
+    pub fn safe_end(&self) -> u64 {
+        self.safe
+    }
+
     pub fn bytes_since_checkpoint(&self) -> u64 {
         self.end - self.checkpointed
     }

@@ -43,6 +43,7 @@ pub use luggage::{LostLuggage, Luggage};
 pub use receive::Envelope;
 
 use crate::job_recovery::Mode;
+use crate::recovery::Watermark;
 use crate::wire::mail::Haste;
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
@@ -60,7 +61,7 @@ use results::Results;
 use saves::{Captured, Saves};
 use sends::Sends;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewater_abi::error;
 use tidewater_model::{Epoch, ThreadId};
@@ -76,6 +77,8 @@ pub struct ThreadIo {
     inbox: Inbox,
     outbox: Outbox,
     sends: Sends,
+    /// What it has heard is saved of each peer that may yet be restored.
+    watermarks: BTreeMap<ThreadId, Watermark>,
     /// Messages that may not leave yet, oldest first.
     held: VecDeque<Held>,
     /// The message that tells its parent of the exit, as a count of that stream's fragments, until
@@ -199,6 +202,7 @@ impl ThreadIo {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             sends: Sends::default(),
+            watermarks: BTreeMap::new(),
             held: VecDeque::new(),
             exit_message: None,
             is_exit_saved: false,
@@ -243,6 +247,11 @@ impl ThreadIo {
     /// Whether the thread's next answer will come from the log.
     pub fn is_replaying(&self) -> bool {
         self.log.is_replaying()
+    }
+
+    /// How far its newest capture and its log go. After a restore, all of that was on a disk.
+    pub fn watermark(&self) -> Watermark {
+        Watermark { checkpoint: self.saves.captures, log_end: self.log.end() }
     }
 
     /// The memory that its mail takes.
@@ -381,6 +390,10 @@ impl ThreadIo {
             }
             if head.departed {
                 io.outbox.forget(from);
+                io.watermarks.remove(&from);
+            } else if head.saved != Watermark::default() && !io.outbox.has_departed(from) {
+                let known = io.watermarks.entry(from).or_default();
+                *known = known.join(head.saved);
             }
             if let Some(chase) = head.chase {
                 io.outbox.on_chase(chase, &mut post);
@@ -429,6 +442,7 @@ impl ThreadIo {
                     return io.diverged(peer, "sent fewer messages", fx);
                 }
                 io.outbox.forget(peer);
+                io.watermarks.remove(&peer);
                 io.inbox.sender_retired(peer);
                 fx.wake |= io.sending || io.wait_is_over();
             });
@@ -545,8 +559,14 @@ impl ThreadIo {
             // It has been restored, and does not know in which incarnation.
             fx.packets.truncate(first_packet);
         }
+        let saved = match self.mode() {
+            Mode::Thread => {
+                Watermark { checkpoint: self.saves.confirmed, log_end: self.log.safe_end() }
+            }
+            _ => Watermark::default(),
+        };
         for packet in &mut fx.packets[first_packet..] {
-            packet.head.position = position;
+            (packet.head.position, packet.head.saved) = (position, saved);
             packet.head.ack = packet.head.ack.or_else(|| self.inbox.owed_ack(packet.to));
         }
         Some(result)

@@ -52,6 +52,10 @@ impl Outbox {
         self.streams.range(Key::all_with(peer)).next().is_some()
     }
 
+    pub fn has_departed(&self, peer: ThreadId) -> bool {
+        self.departed.contains(peer)
+    }
+
     /// Whether a message may be sent now. Asks for the checkpoints that keep the answer yes.
     pub fn admits(&mut self, key: Key, len: u64, thread_bytes: u64, post: &mut Post) -> bool {
         if self.unsaved_bytes >= most_kept_bytes(thread_bytes) {

@@ -13,6 +13,9 @@ pub struct Saves {
     asked: Option<bool>,
     unconfirmed: Option<Captured>,
     call: Call,
+    /// The numbers of the newest capture, and of the newest that was confirmed.
+    pub captures: u64,
+    pub confirmed: u64,
     #[serde(skip)]
     ask_at: Option<Duration>,
 }
@@ -74,6 +77,7 @@ impl Saves {
 
     pub fn capture(&mut self, captured: Captured) {
         (self.asked, self.ask_at, self.unconfirmed) = (None, None, Some(captured));
+        self.captures += 1;
         if self.call == Call::Made {
             self.call = Call::Captured;
         }
@@ -83,7 +87,7 @@ impl Saves {
         if self.call == Call::Captured {
             self.call = Call::Confirmed;
         }
-        self.unconfirmed.take()
+        self.unconfirmed.take().inspect(|_| self.confirmed = self.captures)
     }
 
     /// The node may have forgotten what it was asked, and will confirm nothing that it captured.

@@ -3,6 +3,7 @@
 //! A stream is a sender, a receiver and a port. Its messages are cut into fragments, which are
 //! numbered from 0. Every head describes a state rather than a change, so any may be lost.
 
+use crate::recovery::Watermark;
 use serde::{Deserialize, Serialize};
 use tidewater_model::ThreadId;
 
@@ -17,6 +18,8 @@ pub struct Head {
     /// Set once the sender has been told of its job's [`Progress`](crate::job_recovery::Progress).
     pub position: Option<Position>,
     pub chase: Option<Chase>,
+    /// What is saved of the packet's sender, if it recovers alone.
+    pub saved: Watermark,
 }
 
 /// Passes from each blocked sender to the thread that it waits for, to find a cycle of them.

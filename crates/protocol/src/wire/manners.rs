@@ -4,7 +4,7 @@
 //! has a bound, and offsets stay far from where sums would overflow.
 
 use super::control::Stream;
-use super::worker::{Event, FromWorker, Need, PART_BYTES};
+use super::worker::{Event, FromWorker, MOST_WATERMARKS, Need, PART_BYTES};
 use crate::entry::MOST_EXTENTS;
 use tidewater_model::EXTENT_SPACE;
 
@@ -41,6 +41,7 @@ impl FromWorker {
                 Need::Memory { charge_bytes: number, .. } | Need::Regain { charge_bytes: number },
             ) => *number < LARGEST_NUMBER,
             Event::Fault { wanted, .. } => !wanted.is_empty() && wanted.end <= EXTENT_SPACE.end,
+            Event::Watermarks(peers) => peers.len() <= MOST_WATERMARKS,
             _ => true,
         };
         if fits { Ok(()) } else { Err("sent an event that is out of bounds") }

@@ -8,6 +8,7 @@
 use super::control::{Mark, OutputChunk};
 use super::mail::Head;
 use crate::job_recovery::{Progress, Veto};
+use crate::recovery::Watermark;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -16,6 +17,9 @@ use tidewater_model::{Epoch, Exit, Extent, PageSet, ThreadId};
 
 /// The grain of [`Event::Mail`]. It is coarse, so that a stream of messages seldom wakes the node.
 pub const MAIL_REPORT_BYTES: u64 = 8 << 20;
+
+/// The longest list in [`Event::Watermarks`].
+pub const MOST_WATERMARKS: usize = 4096;
 
 /// A record has all its thread's mail, so it leaves a worker in parts of this size.
 pub const PART_BYTES: u64 = 512 << 10;
@@ -188,6 +192,8 @@ pub enum Event {
         final_bytes: Option<u64>,
         peak_bytes: u64,
         children: u64,
+        /// How far the record and the log that it started from go.
+        watermark: Watermark,
     },
     Frozen(Capture),
     /// The next part of the latest capture's record. All but the last are full.
@@ -269,6 +275,8 @@ pub enum Event {
         least_bytes: u64,
         waited: Duration,
     },
+    /// Just before the thread is drained: what it knows to be saved of its peers.
+    Watermarks(Vec<(ThreadId, Watermark)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

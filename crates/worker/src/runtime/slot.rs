@@ -301,7 +301,9 @@ impl Seat {
                 let (charge_bytes, children) =
                     (thread.charge_bytes(), thread.io.promised_children());
                 let (final_bytes, peak_bytes) = (thread.io.final_charge(), thread.io.peak_charge());
-                let started = Event::Started { charge_bytes, final_bytes, peak_bytes, children };
+                let watermark = thread.io.watermark();
+                let started =
+                    Event::Started { charge_bytes, final_bytes, peak_bytes, children, watermark };
                 fx.events.insert(0, started);
                 self.occupant = Occupant::Thread(Box::new(thread));
             }

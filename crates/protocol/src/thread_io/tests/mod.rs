@@ -212,6 +212,17 @@ fn a_receiver_that_goes_back_behind_its_checkpoint_fails_the_job_instead_of_wait
 }
 
 #[test]
+fn so_does_one_whose_sender_has_retired_since() {
+    let receiver = Program::of([receive(0), Call::Checkpoint, ANYONE]);
+    let mut world = World::new(0, CALM, [Program::of([send(1, 8)]), receiver.clone()]);
+    world.run_for(Duration::from_secs(5));
+    assert!(world.threads[&ThreadId(0)].retired);
+    world.lose_checkpoint(ThreadId(1), receiver);
+    world.run_for(Duration::from_secs(5));
+    assert!(world.broken.as_ref().is_some_and(|why| why.contains("old disks")));
+}
+
+#[test]
 fn waiting_for_a_sender_that_has_ended_or_never_was_is_an_error() {
     let fail = |from, error| Call::Fail { from: ThreadId(from), timeout: None, error };
     let programs = [

@@ -3,6 +3,7 @@
 //! It panics as soon as a thread takes back anything that it let out, passes a bound, or hangs.
 
 use super::program::Program;
+use crate::recovery::{Watermark, lost_state};
 use crate::thread_io::{Effects, Luggage, ThreadIo};
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
@@ -72,6 +73,7 @@ pub struct Thread {
     saving: bool,
     wants_save: bool,
     luggage: Luggage,
+    watermark: Watermark,
 }
 
 #[derive(Clone)]
@@ -286,6 +288,12 @@ impl World {
                 return self.save_if_wanted(id);
             }
             Event::Exited { .. } => Command::TellParent,
+            Event::Watermarks(peers) => {
+                for (peer, mark) in peers {
+                    self.thread(peer).watermark = self.thread(peer).watermark.join(mark);
+                }
+                return;
+            }
             Event::Drained => {
                 (thread.io, thread.retired, thread.epoch) = (None, true, thread.epoch.settled());
                 return;
@@ -332,6 +340,7 @@ impl World {
             saving: false,
             wants_save: false,
             luggage: Luggage::default(),
+            watermark: Watermark::default(),
         };
         assert!(self.threads.insert(id, thread).is_none(), "thread {id} was born twice");
         self.start(id, None, None);
@@ -352,6 +361,9 @@ impl World {
                 io
             }
         };
+        if !io.watermark().covers(thread.watermark) {
+            fx.events.push(Event::Broken(lost_state(id)));
+        }
         io.recoveries(recoveries, &mut fx);
         (thread.io, thread.alarm, thread.blocked) = (Some(io), None, true);
         (thread.saving, thread.wants_save, fx.wake) = (false, false, true);

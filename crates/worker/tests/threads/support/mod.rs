@@ -268,7 +268,8 @@ impl Rig {
             Event::Exited { exit, .. } => return seen.exit = Some(exit),
             // The thread asks again wherever it lands.
             _ if seen.moving || seen.place != place => return,
-            Event::Drained | Event::Mail { .. } | Event::Replayed | Event::NoRoom { .. } => return,
+            Event::Drained | Event::Watermarks(_) => return,
+            Event::Mail { .. } | Event::Replayed | Event::NoRoom { .. } => return,
             Event::Vote => Vec::new(),
             Event::Reached { .. } | Event::WantRound { .. } | Event::Veto(_) => {
                 panic!("no job is coupled here")
