@@ -7,9 +7,11 @@ with no reason.
 
 **Fix.** Nodes report the refusal, and the job says what it waits for. It goes on once the quota is raised.
 
-**Test.** `tests/cases/mail/mail-waits-for-quota.py`.
+One node cannot tell such a deadlock from a receiver that is busy, a checkpoint that is slow or a link that is cut. So the controller decides
+(`state/stalls.rs`), from the reports that [find a job that stands still](waits-through-a-receive.md). It fails the job once every one of its threads has waited for
+30 s with no mail moving, the tenant's own quota is what was refused, and every other job of the tenant is stuck likewise. The newest fails first.
+A job that waits for memory which other tenants hold goes on waiting.
 
-**Still open.** The job does not fail (`mail-past-quota.py`). One node cannot tell such a deadlock from a receiver that is busy, a checkpoint that is slow or
-a link that is cut, and failing a right program would be worse than waiting.
+**Tests.** `tests/cases/mail/mail-waits-for-quota.py`, `mail-past-quota.py`, and `mail-waits-for-others.py`, whose jobs must not be failed.
 
-**Cost.** None. `JobLoad` has a new field.
+**Cost.** `JobLoad` has new fields.

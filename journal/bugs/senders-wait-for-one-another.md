@@ -12,8 +12,6 @@ stays bounded.
 
 **Tests.** `tests/cases/mail/small-messages.py`, `tests/cases/mpi/exchange-deadlocks-past-1gib.py`, and `threads_that_each_send_far_past_every_bound_before_they_receive_all_finish`.
 
-**Still open.** A cycle that passes through a receive is not found, as when a thread reads a second port first (`tests/cases/mail/second-port-first.py`).
-Mail that passes the quota still waits
-instead of failing the job (`tests/cases/mail/mail-past-quota.py`).
+Cycles that pass through a receive were [fixed later](waits-through-a-receive.md).
 
 **Cost.** A packet's head has one more byte, and a blocked sender sends a small packet after 50 ms, and then up to 1.6 s apart. The protocol of mail changed.

@@ -58,6 +58,7 @@ mod restore;
 mod saves;
 mod session;
 mod spending;
+mod stalls;
 mod streams;
 mod sync;
 mod tending;

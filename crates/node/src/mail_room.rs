@@ -108,8 +108,9 @@ impl Room {
         FREE_BYTES + self.charged_bytes
     }
 
-    pub fn is_refused(&self) -> bool {
-        self.refusal.is_some() && self.lacking_bytes() > 0
+    /// What the worker cannot do without, if that has been refused.
+    pub fn refused_bytes(&self) -> u64 {
+        if self.refusal.is_some() { self.lacking_bytes() } else { 0 }
     }
 
     pub fn margin_bytes(&self) -> u64 {

@@ -5,7 +5,7 @@ use crate::resident::Resident;
 use crate::session::Session;
 use crate::workers::Running;
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::deal::is_notable;
@@ -18,6 +18,7 @@ use tidewater_sabotage::{Bug, planted};
 impl Session {
     pub fn heartbeat(&mut self) -> Heartbeat {
         self.read_meters();
+        self.watch_for_stalls(Instant::now());
         let mut also_jobs = self.node.chains.jobs();
         also_jobs.extend(self.locations.jobs());
         also_jobs.retain(|&job| !self.jobs.contains_key(&job) && !self.node.is_set_aside(job));
@@ -75,7 +76,8 @@ impl Session {
             is_refused_mail_room: hosted
                 .worker
                 .as_ref()
-                .is_some_and(|it| it.mail_room.is_refused()),
+                .is_some_and(|it| it.mail_room.refused_bytes() > 0),
+            stall: self.stall_of(hosted),
             ..JobLoad::default()
         };
         let (mut warm, mut exposed) = (BTreeMap::new(), 0);
@@ -168,7 +170,8 @@ impl Session {
     }
 
     fn on_job_advice(&mut self, advice: JobAdvice) {
-        let JobAdvice { job, recoveries, weight, most_bytes, has_quota, retreat } = advice;
+        let JobAdvice { job, recoveries, weight, most_bytes, has_quota, is_stalled, retreat } =
+            advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
         hosted.has_quota = has_quota;
@@ -176,6 +179,9 @@ impl Session {
             self.keys_of(job).into_iter().for_each(|key| self.stir(key));
         }
         self.on_recoveries(job, recoveries);
+        if is_stalled {
+            self.on_job_stalled(job);
+        }
     }
 
     pub fn inspect(&self, job: JobId) -> Vec<ThreadStatus> {

@@ -24,6 +24,7 @@ pub struct Running {
     pub moves: u64,
     pub meter: tidewater_scheduler::Meter,
     pub mail_room: mail_room::Room,
+    pub stall_watch: crate::stalls::Watch,
     pub links: crate::direct::Links,
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
     pub dropping: HashMap<ThreadId, Dropping>,
@@ -78,6 +79,7 @@ impl Session {
             sender,
             serial,
             threads: 0,
+            stall_watch: Default::default(),
             moves: 0,
             meter: Default::default(),
             mail_room: Default::default(),

@@ -42,6 +42,11 @@ pub struct Fields {
     pub thread_times: ThreadTimes,
     pub progress: AtomicU64,
     pub mail_bytes: AtomicU64,
+    /// How many threads are not [waiting](tidewater_protocol::thread_io::Waiting), and how many wait to send.
+    pub active_threads: AtomicU64,
+    pub blocked_senders: AtomicU64,
+    /// Mail has moved since the node last cleared this.
+    pub has_mail_moved: AtomicBool,
     /// About how many of the worker's mappings its threads take, and how many threads those are.
     pub mappings: AtomicU64,
     pub mapped_threads: AtomicU64,

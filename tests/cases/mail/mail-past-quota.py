@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Twelve ranks each send 2 MiB to every other and then receive, which is within every documented limit on sends. Their tenant's quota is 128 MiB.
-The job should end, or fail with an error that names the quota. Instead it waits for a larger quota for ever.
+The job can never go on, so it must fail with an error that names the quota.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from rig import *
@@ -16,4 +15,4 @@ with Cluster(nodes=3) as cluster:
         cannot_tell("the tenant was not added")
     status, out, err = cluster.call("run", "--tenant", "small", *words, limit=100)
     job = cluster.listing("jobs")[-1]
-    verdict(status is not None, f"status {status}; the job is {job['state']}, and its reason for waiting is {job['waiting']}")
+    verdict(status == 125 and "--max-memory" in err, f"status {status}; the job is {job['state']}, and waits for {job['waiting']}. {err.strip()}")

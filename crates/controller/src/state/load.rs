@@ -141,6 +141,7 @@ impl State {
             next_plan: now,
             plans: 0,
             lags: Default::default(),
+            stalls: Default::default(),
             next_capacity_check: now,
             next_housekeeping: now + HOUSEKEEPING_EVERY,
             decisions: Default::default(),

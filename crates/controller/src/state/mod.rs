@@ -21,6 +21,7 @@ mod placement;
 mod published;
 mod rounds;
 mod sessions;
+mod stalls;
 mod stopping;
 mod storage;
 mod tenants;
@@ -90,6 +91,7 @@ pub struct State {
     /// What no controller held when all of them last answered.
     lost: BTreeSet<Item>,
     stopping: stopping::Stops,
+    stalls: stalls::Stalls,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
@@ -128,6 +130,7 @@ impl State {
         self.save_lags();
         self.age_uploads();
         self.end_stalled_stops();
+        self.check_stalls();
         if self.now >= self.next_capacity_check {
             self.check_capacity();
         }

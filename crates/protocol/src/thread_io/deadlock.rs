@@ -1,14 +1,16 @@
-//! Finds senders that wait for one another, and lets one of them get further ahead.
+//! Finds threads that wait for one another, and lets a sender among them get further ahead.
 //!
 //! A sender blocks when its receiver is far behind, so that a fast producer does not fill memory. That
 //! must not stop threads which each send a lot before they receive. So a sender that stays blocked
-//! sends a [`Chase`] to the thread that it waits for, which passes it on if it is blocked in a send too.
-//! The marker moves at each power of two, as in Brent's algorithm, so a chase that enters a cycle ends.
+//! sends a [`Chase`] to the thread that it waits for, which passes it on if it is blocked too: in a send,
+//! or in a receive that names its sender and has no timeout. The marker moves at each power of two, as
+//! in Brent's algorithm, so a chase that enters a cycle ends. A receive from anyone has no one thread to
+//! pass it to, so such a cycle is broken only once the whole job stands still: see `stall`.
 //!
 //! A thread cannot tell whether a call blocked, so none of this is logged, or kept in its record.
 
 use super::limits::Backoff;
-use super::post::Post;
+use super::post::{Key, Post};
 use crate::wire::mail::Chase;
 use std::time::Duration;
 use tidewater_model::ThreadId;
@@ -59,19 +61,41 @@ impl Deadlock {
             blocked.tries = blocked.tries.saturating_add(1);
             blocked.chase_at = post.now + Backoff::UNANSWERED.after(blocked.tries);
             let me = post.from.me;
-            post.chase(blocked.on, Chase { origin: me, marker: me, hops: 0 });
+            post.chase(blocked.on, Chase { origin: me, marker: me, hops: 0, awaited_port: None });
         }
     }
 
-    /// Only the chase of a cycle's highest thread need get round it, so others are dropped.
-    pub fn on_chase(&mut self, chase: Chase, backlog_bytes: u64, post: &mut Post) {
-        let me = post.from.me;
-        let Some(blocked) = self.blocked.as_ref().filter(|_| chase.origin >= me) else { return };
-        if chase.marker == me {
+    pub fn is_blocked(&self) -> bool {
+        self.blocked.is_some()
+    }
+
+    /// Lets a blocked sender go on.
+    pub fn give_way(&mut self, backlog_bytes: u64) {
+        if self.is_blocked() {
             self.allowed_bytes = backlog_bytes.saturating_mul(GROWTH);
+        }
+    }
+
+    /// `awaited` is the stream that the thread is blocked on, if it is in such a receive.
+    pub fn on_chase(
+        &mut self,
+        chase: Chase,
+        awaited: Option<Key>,
+        backlog_bytes: u64,
+        post: &mut Post,
+    ) {
+        let me = post.from.me;
+        let (next, awaited_port) = match (&self.blocked, awaited) {
+            (_, Some(key)) => (key.peer, Some(key.port)),
+            // Only the chase of a cycle's highest sender need get round it, so others are dropped.
+            (Some(blocked), None) if chase.origin >= me => (blocked.on, None),
+            _ => return,
+        };
+        if chase.marker == me || chase.origin == me {
+            self.give_way(backlog_bytes);
         } else if let Some(hops) = chase.hops.checked_add(1) {
             let marker = if hops.is_power_of_two() { me } else { chase.marker };
-            post.chase(blocked.on, Chase { marker, hops, ..chase });
+            post.chase(next, Chase { marker, hops, awaited_port, ..chase });
         }
     }
 }

@@ -25,6 +25,9 @@ pub struct Inbox {
     spent: BTreeMap<u64, IdSet>,
     /// The sum over `streams`.
     bytes: u64,
+    /// Rises whenever that changes.
+    #[serde(skip)]
+    pub changes: u64,
     /// The streams that have a whole message, by port and then by its arrival. It is kept
     /// only once the thread has asked for anyone's.
     ready: Option<BTreeSet<(u64, u64, ThreadId)>>,
@@ -352,6 +355,7 @@ impl Inbox {
         let result = change(stream);
 
         self.bytes = self.bytes - bytes + stream.bytes;
+        self.changes += u64::from(bytes != stream.bytes);
         if let Some(ready) = &mut self.ready
             && next != stream.next()
         {

@@ -34,6 +34,7 @@ mod results;
 mod saves;
 mod sends;
 mod slack;
+mod stall;
 mod stop;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ mod tests;
 pub(crate) use log::final_charge;
 pub use luggage::{LostLuggage, Luggage};
 pub use receive::Envelope;
+pub use stall::Waiting;
 
 use crate::job_recovery::Mode;
 use crate::recovery::Watermark;
@@ -396,7 +398,8 @@ impl ThreadIo {
                 *known = known.join(head.saved);
             }
             if let Some(chase) = head.chase {
-                io.outbox.on_chase(chase, &mut post);
+                let awaited = io.awaited_stream();
+                io.outbox.on_chase(from, chase, awaited, &mut post);
             }
             if let Some(ack) = head.ack
                 && io.outbox.hear(from, packet.epoch, ack, io.size_bytes, &mut post).is_err()

@@ -27,6 +27,10 @@ pub struct Outbox {
     /// The sums over `streams`.
     backlog_bytes: u64,
     unsaved_bytes: u64,
+    unsettled_streams: u64,
+    /// Rises whenever a stream is sent on, received from or let go of.
+    #[serde(skip)]
+    pub changes: u64,
     /// The lowest that `unsaved_bytes` has been since checkpoints were last asked for.
     asked_at_bytes: u64,
     /// They were asked for with [`Haste::Now`], and nothing has been let go since.
@@ -77,8 +81,30 @@ impl Outbox {
         self.deadlock.allows(waits_for, self.backlog_bytes, post.now)
     }
 
-    pub fn on_chase(&mut self, chase: Chase, post: &mut Post) {
-        self.deadlock.on_chase(chase, self.backlog_bytes, post);
+    pub fn on_chase(
+        &mut self,
+        from: ThreadId,
+        chase: Chase,
+        awaited: Option<Key>,
+        post: &mut Post,
+    ) {
+        // A receiver whose message is on its way does not wait for this thread.
+        let stream =
+            chase.awaited_port.and_then(|port| self.streams.get(&Key { peer: from, port }));
+        if stream.is_none_or(|stream| stream.backlog_bytes() == 0) {
+            self.deadlock.on_chase(chase, awaited, self.backlog_bytes, post);
+        }
+    }
+
+    /// Whether only another thread's next call can change anything here.
+    pub fn is_settled(&self) -> bool {
+        self.unsettled_streams == 0 && self.slack.timer().is_none()
+    }
+
+    /// The whole job stands still.
+    pub fn break_stall(&mut self, post: &mut Post) {
+        self.deadlock.give_way(self.backlog_bytes);
+        self.urge(post);
     }
 
     /// A thread is blocked until there is less kept here.
@@ -198,6 +224,8 @@ impl Outbox {
         for (_, stream) in self.streams.extract_if(Key::all_with(peer), |_, _| true) {
             self.backlog_bytes -= stream.backlog_bytes();
             self.unsaved_bytes -= stream.unsaved_bytes();
+            self.unsettled_streams -= u64::from(stream.is_unsettled());
+            self.changes += 1;
             self.urged = false;
         }
         self.asked_at_bytes = self.asked_at_bytes.min(self.unsaved_bytes);
@@ -309,12 +337,17 @@ impl Outbox {
     ) -> Option<T> {
         let stream = self.streams.get_mut(&key)?;
         let (backlog, unsaved) = (stream.backlog_bytes(), stream.unsaved_bytes());
+        let was_unsettled = stream.is_unsettled();
         let result = change(stream, post);
         stream.pump(key, self.standing, post);
 
         self.backlog_bytes = self.backlog_bytes - backlog + stream.backlog_bytes();
         self.unsaved_bytes = self.unsaved_bytes - unsaved + stream.unsaved_bytes();
         self.asked_at_bytes = self.asked_at_bytes.min(self.unsaved_bytes);
+        self.unsettled_streams += u64::from(stream.is_unsettled());
+        self.unsettled_streams -= u64::from(was_unsettled);
+        self.changes +=
+            u64::from((backlog, unsaved) != (stream.backlog_bytes(), stream.unsaved_bytes()));
         self.urged &= stream.unsaved_bytes() >= unsaved;
         if let Some(at) = stream.probe_at
             && stream.alarm_at.is_none_or(|armed| at < armed)

@@ -39,6 +39,8 @@ pub struct Outgoing {
     ask: Option<Ask>,
     /// The receiver knows that there is more for it than it has room for.
     stall_told: bool,
+    /// How many probes in a row have had no answer.
+    unanswered: u8,
     /// Where the next small fragments go.
     #[serde(skip)]
     sheet: BytesMut,
@@ -158,7 +160,7 @@ impl Outgoing {
         if ack.received != self.acked || (self.room() == 0 && ack.room > 0) {
             (self.tries, self.probe_at, self.stall_told) = (0, None, false);
         }
-        self.heard = Some((epoch, ack));
+        (self.heard, self.unanswered) = (Some((epoch, ack)), 0);
         self.saved = self.saved.max(ack.saved);
         self.acked = ack.received.max(self.saved);
         // What was in flight when the receiver ran out of room has been refused.
@@ -183,6 +185,11 @@ impl Outgoing {
     /// Whether the receiver now lacks what it had once said was saved.
     pub fn is_receiver_behind(&self) -> bool {
         self.heard.is_some_and(|(_, ack)| ack.hash.is_some() && ack.received < self.saved)
+    }
+
+    /// Whether it waits for a checkpoint of the receiver, or for a receiver that cannot be reached.
+    pub fn is_unsettled(&self) -> bool {
+        (self.ask.is_some() && self.saved < self.acked) || self.unanswered > 1
     }
 
     /// Asks for a checkpoint. Returns whether that is news to the receiver.
@@ -228,6 +235,7 @@ impl Outgoing {
     pub fn retry(&mut self, key: Key, standing: Standing, post: &mut Post) {
         if self.backoff(standing).is_some() {
             self.probe(key, standing, post);
+            self.unanswered = self.unanswered.saturating_add(1);
             (self.tries, self.probe_at) = (self.tries.saturating_add(1), None);
         }
     }

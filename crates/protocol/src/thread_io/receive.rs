@@ -152,6 +152,17 @@ impl ThreadIo {
         self.wait.as_ref().is_some_and(|wait| is_it(wait) && wait.deadline.is_none())
     }
 
+    /// Whether the thread is blocked in a receive that nothing but another thread can end.
+    pub(super) fn waits_for_ever(&self) -> bool {
+        self.wait.as_ref().is_some_and(|wait| wait.deadline.is_none()) && !self.wait_is_over()
+    }
+
+    /// The stream of such a receive, if it names its sender.
+    pub(super) fn awaited_stream(&self) -> Option<Key> {
+        let wait = self.wait.as_ref().filter(|_| self.waits_for_ever())?;
+        Some(Key { peer: wait.from?, port: wait.port })
+    }
+
     pub(super) fn wait_is_over(&self) -> bool {
         self.wait.as_ref().is_some_and(|wait| self.outcome(wait.from, wait.port).is_some())
     }

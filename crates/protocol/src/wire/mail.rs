@@ -22,13 +22,15 @@ pub struct Head {
     pub saved: Watermark,
 }
 
-/// Passes from each blocked sender to the thread that it waits for, to find a cycle of them.
+/// Passes from each blocked thread to the one that it waits for, to find a cycle with a sender in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chase {
     pub origin: ThreadId,
     /// A thread that it has passed. If it comes back to that one, there is a cycle.
     pub marker: ThreadId,
     pub hops: u32,
+    /// Set if the thread that passed it on waits for a message on this port.
+    pub awaited_port: Option<u64>,
 }
 
 /// Where a packet's sender stood in [its job's recovery](crate::job_recovery).

@@ -48,6 +48,8 @@ pub enum ToWorker {
     Recoveries(u64),
     /// No more room for mail can be had for now, so every thread should keep less.
     Cramped,
+    /// All the job's threads, on every node, wait for one another.
+    Stalled,
     /// A connection to another worker of the job has just been passed, as a descriptor.
     Link {
         id: LinkId,

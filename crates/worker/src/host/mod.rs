@@ -59,6 +59,9 @@ pub struct Load {
     /// The units of work reported by threads while they were here.
     pub progress: u64,
     pub mail_bytes: u64,
+    /// Threads that do not only wait for other threads or for room for mail, and those that wait to send.
+    pub active_threads: u64,
+    pub blocked_senders: u64,
     /// About how many of the worker's mappings its threads take, and how many threads those are.
     pub mappings: u64,
     pub mapped_threads: u64,
@@ -259,9 +262,16 @@ impl Worker {
         load.spun_time = Duration::from_nanos(self.page.spun_ns.load(Relaxed));
         load.progress = self.page.progress.load(Relaxed);
         load.mail_bytes = self.page.mail_bytes.load(Relaxed);
+        load.active_threads = self.page.active_threads.load(Relaxed);
+        load.blocked_senders = self.page.blocked_senders.load(Relaxed);
         load.mappings = self.page.mappings.load(Relaxed);
         load.mapped_threads = self.page.mapped_threads.load(Relaxed);
         *load
+    }
+
+    /// Whether any mail has moved since the last call, by the worker's own word.
+    pub fn has_mail_moved(&self) -> bool {
+        self.page.has_mail_moved.swap(false, Relaxed)
     }
 
     /// How long each of a few dozen threads has run here, by the worker's own word.

@@ -129,6 +129,7 @@ impl Control {
             }
             ToWorker::Route(thread, epoch, link) => self.world.links.set_route(thread, epoch, link),
             ToWorker::Cramped => self.broadcast(|| Input::Cramped),
+            ToWorker::Stalled => self.broadcast(|| Input::Stalled),
             ToWorker::Recoveries(count) => {
                 if self.world.recoveries.swap(count, SeqCst) != count {
                     self.world.links.forget_routes();

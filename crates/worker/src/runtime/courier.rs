@@ -258,6 +258,7 @@ impl Courier {
             _ => (0, 0, 0),
         };
         seat.publish_mappings(page);
+        seat.publish_waiting(page);
         if mail_bytes.abs_diff(seat.reported_mail_bytes) > MAIL_REPORT_BYTES {
             seat.reported_mail_bytes = mail_bytes;
             self.world.uplink.push(&FromWorker::Thread(id, Event::Mail { bytes: mail_bytes }));

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::{io, mem, time::Duration};
 use tidewater_model::ThreadId;
-use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo};
+use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo, Waiting};
 use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose, Stop};
 
 pub struct Slot {
@@ -65,6 +65,7 @@ pub enum Input {
     Gone(ThreadId),
     Recoveries,
     Cramped,
+    Stalled,
     /// A packet was dropped, because its message needs this much room.
     NoRoom {
         from: ThreadId,
@@ -94,6 +95,9 @@ pub struct Seat {
     pub counted_runnable: bool,
     pub counted_mail_bytes: u64,
     counted_mappings: u64,
+    counted_active: bool,
+    counted_blocked_sender: bool,
+    seen_mail_changes: u64,
     pub counted_buffered_bytes: u64,
     /// What the node was last told of its mail.
     pub reported_mail_bytes: u64,
@@ -137,6 +141,29 @@ impl Seat {
         }
     }
 
+    pub fn publish_waiting(&mut self, page: &SharedPage) {
+        let (is_active, is_blocked_sender, changes) = match &self.occupant {
+            Occupant::Thread(thread) => {
+                let waiting = thread.io.waiting();
+                (waiting.is_none(), waiting == Some(Waiting::ToSend), thread.io.mail_changes())
+            }
+            _ => (false, false, 0),
+        };
+        if mem::replace(&mut self.seen_mail_changes, changes) != changes
+            && !page.has_mail_moved.load(Relaxed)
+        {
+            page.has_mail_moved.store(true, Relaxed);
+        }
+        for (count, counted, now) in [
+            (&page.active_threads, &mut self.counted_active, is_active),
+            (&page.blocked_senders, &mut self.counted_blocked_sender, is_blocked_sender),
+        ] {
+            if mem::replace(counted, now) != now {
+                count.fetch_add(u64::from(now).wrapping_sub(u64::from(!now)), Relaxed);
+            }
+        }
+    }
+
     /// The thread, unless it has been captured for a move, after which nothing may change it.
     pub fn thread(&mut self) -> Option<&mut Thread> {
         match &mut self.occupant {
@@ -166,6 +193,7 @@ impl Seat {
                 thread.io.recoveries(world.recoveries.load(SeqCst), fx)
             }
             (Input::Cramped, Some(thread)) => thread.io.cramped(fx),
+            (Input::Stalled, Some(thread)) => thread.io.break_stall(fx),
             (Input::NoRoom { from, port, least_bytes }, Some(thread)) => {
                 let event = Event::NoRoom { least_bytes, waited: Duration::ZERO };
                 fx.events.extend(thread.io.waits_for(from, port).then_some(event));

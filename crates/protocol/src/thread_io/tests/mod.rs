@@ -4,7 +4,7 @@ mod program;
 mod world;
 
 use super::limits::*;
-use super::{Effects, MailError, ThreadIo};
+use super::{Effects, MailError, ThreadIo, Waiting};
 use crate::wire::worker::{Command, Event};
 use program::{Call, Program, receive, send};
 use std::iter::{repeat_n, repeat_with};
@@ -345,4 +345,33 @@ fn a_parent_that_is_lost_with_its_children_replays_its_joins() {
         world.run();
         assert_eq!(world.broken, None);
     }
+}
+
+#[test]
+fn a_sender_gets_ahead_of_a_receiver_that_waits_for_it_on_another_port_or_through_others() {
+    let word = |to| Call::Send { to: ThreadId(to), port: 17, len: 1, hops: 0 };
+    let hear = |from| Call::Receive { from: Some(ThreadId(from)), port: 17 };
+    for ranks in [2, 3, 9] {
+        // The word goes from the last rank down to rank 0, to which the last first sends a lot.
+        let last = ranks - 1;
+        let mut programs =
+            vec![Program::of([hear(1)].into_iter().chain(repeat_n(receive(last), 60)))];
+        programs.extend((1..last).map(|rank| Program::of([hear(rank + 1), word(rank - 1)])));
+        programs.push(Program::of(repeat_n(send(0, 2_000), 60).chain([word(last - 1)])));
+        in_all_weathers(&programs, |_| ());
+    }
+}
+
+#[test]
+fn a_thread_counts_as_waiting_only_if_time_will_not_help_it() {
+    let waiting = |weather, sender: Program| {
+        let other_port = Program::of([Call::Receive { from: None, port: 17 }]);
+        let mut world = World::new(0, weather, [sender, other_port]);
+        world.run_for(Duration::from_secs(20));
+        Vec::from_iter(world.threads.values().map(|thread| thread.io.as_ref().unwrap().waiting()))
+    };
+    let (flood, receiver) = (Program::of(repeat_n(send(1, 2_000), 60)), Some(Waiting::ToReceive));
+    assert_eq!(waiting(CALM, flood.clone()), [Some(Waiting::ToSend), receiver]);
+    assert_eq!(waiting(Weather { loss: 1.0, ..CALM }, flood), [None, receiver], "cut off");
+    assert_eq!(waiting(CALM, Program::of([pause(1, 99)])), [None, receiver]);
 }
