@@ -8,6 +8,7 @@
 
 **Test.** `tests/cases/mail/many-ports.py`.
 
-**Still open.** Streams between two living threads are still kept, and are charged to nobody (`tests/cases/mail/ports-between-threads.py`).
+**Streams between two threads** must keep their numbers while both live, since either may be rolled back. They were charged to nobody. Now each end beyond
+a thread's first 512 counts for 640 bytes of its mail, so the node makes room for it and the quota bounds it (`tests/cases/mail/ports-between-threads.py`).
 
 **Cost.** One more allocation for each message that a thread sends itself. No format changed.

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One rank sends another one byte on each of 200,000 ports, and few are ever unread. Their worker should stay small, or be charged.
-Instead both keep every stream for as long as they live, so enough ports get the worker killed.
+"""One rank sends another one byte on each of 200,000 ports, and few are ever unread. Their worker must stay small, or be charged.
+Otherwise enough ports would get it killed.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

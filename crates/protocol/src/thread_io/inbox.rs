@@ -61,6 +61,10 @@ impl Inbox {
         self.streams.get(&key).map_or(0, |stream| stream.bytes)
     }
 
+    pub fn stream_count(&self) -> usize {
+        self.streams.len()
+    }
+
     pub fn knows(&self, peer: ThreadId) -> bool {
         self.streams.range(Key::all_with(peer)).next().is_some()
     }

@@ -10,6 +10,16 @@ pub const FRAGMENT_BYTES: u64 = 64 * KIB;
 /// What a fragment costs to keep, beyond its payload. All bounds on mail count it.
 pub const FRAGMENT_OVERHEAD_BYTES: u64 = 96;
 
+/// Each end of a stream is kept for as long as both threads live. It takes about this much when it is empty.
+const STREAM_END_BYTES: u64 = 640;
+/// So many of a thread's are part of its worker's own memory, so that the free room is left for messages.
+const FREE_STREAM_ENDS: u64 = 512;
+
+/// What so many ends of streams count for in a thread's mail.
+pub fn streams_bytes(ends: usize) -> u64 {
+    (ends as u64).saturating_sub(FREE_STREAM_ENDS) * STREAM_END_BYTES
+}
+
 /// What may be in flight on a stream, before its receiver has been heard from and after.
 pub const FIRST_WINDOW_BYTES: u64 = 256 * KIB;
 pub const WINDOW_BYTES: u64 = 2 * MIB;

@@ -258,7 +258,8 @@ impl ThreadIo {
 
     /// The memory that its mail takes.
     pub fn mail_bytes(&self) -> u64 {
-        self.inbox.bytes() + self.outbox.bytes()
+        let ends = self.inbox.stream_count() + self.outbox.stream_count();
+        self.inbox.bytes() + self.outbox.bytes() + limits::streams_bytes(ends)
     }
 
     /// The memory that its waiting output and log take, which nobody is charged for.

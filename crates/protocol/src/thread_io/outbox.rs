@@ -52,6 +52,10 @@ impl Outbox {
         self.standing.finished
     }
 
+    pub fn stream_count(&self) -> usize {
+        self.streams.len()
+    }
+
     pub fn knows(&self, peer: ThreadId) -> bool {
         self.streams.range(Key::all_with(peer)).next().is_some()
     }
