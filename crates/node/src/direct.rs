@@ -175,7 +175,9 @@ impl Session {
                 let usage = usages.entry(hosted.job.tenant).or_default();
                 usage.sent_bytes_per_s += sent as f64 / elapsed.as_secs_f64();
                 (usage.weight, usage.sockets) = (hosted.weight, usage.sockets + 1);
+                // Workers that are fenced are not idle, and could not let go of the link's memory.
                 if sent + received > 0
+                    || self.cpu.fenced
                     || open.memory.as_mut().is_some_and(|it| it.memory().was_used())
                 {
                     open.used_at = now;

@@ -5,6 +5,7 @@
 //! under the lock that revokes it. So a copy is never torn by a thaw, and a late write never
 //! lands in a thread that has since been restored at the same addresses.
 
+use crate::answer_deadline::AnswerDeadline;
 use crate::lazy::Unloaded;
 use crate::record::Import;
 use crate::resident::Resident;
@@ -21,10 +22,6 @@ use tidewater_worker::host::{Memory, Scan};
 
 /// How many pages are read, sent or filled at a time: few enough to stay in a core's cache.
 pub const CHUNK_BYTES: u64 = 512 << 10;
-
-/// A worker that takes longer than this to answer is killed. It is counted in waits of a second,
-/// so that time for which the whole node was paused does not count.
-const WORKER_DEADLINE_S: u32 = 30;
 
 /// The errand has been called off, or cannot go on.
 #[derive(Debug)]
@@ -138,25 +135,28 @@ impl Errand {
         &self,
         ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
     ) -> Result<T, CalledOff> {
-        self.wait_longer(&mut 0, ask)
+        self.wait_longer(&mut AnswerDeadline::default(), ask)
     }
 
     /// As [`Errand::wait`], for one of several answers that share a deadline.
     pub fn wait_longer<T: Send + 'static>(
         &self,
-        waited_s: &mut u32,
+        deadline: &mut AnswerDeadline,
         ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
     ) -> Result<T, CalledOff> {
         let (answer, answered) = mpsc::channel();
         self.post(move |session, key| ask(session, key, answer));
+        deadline.begin_answer();
         loop {
             match answered.recv_timeout(Duration::from_secs(1)) {
                 Ok(value) => return Ok(value),
                 Err(RecvTimeoutError::Disconnected) => return Err(CalledOff),
                 Err(RecvTimeoutError::Timeout) => {
-                    let at_worker = self.query_is_waiting_for_worker();
-                    *waited_s = if at_worker { *waited_s + 1 } else { 0 };
-                    if *waited_s == WORKER_DEADLINE_S {
+                    let Some(is_stopped) = self.query_awaited_worker() else {
+                        *deadline = AnswerDeadline::default();
+                        continue;
+                    };
+                    if deadline.count_second(is_stopped) {
                         self.post(|session, key| {
                             session.kill_worker(key.job, "did not answer in time")
                         });
@@ -166,10 +166,11 @@ impl Errand {
         }
     }
 
-    fn query_is_waiting_for_worker(&self) -> bool {
+    /// If it is the worker that has yet to answer: whether the node has stopped it.
+    fn query_awaited_worker(&self) -> Option<bool> {
         let (key, ticket) = (self.key, self.ticket);
         let waiting = move |session: &mut Session| {
-            !session.cpu.fenced
+            let is_awaited = !session.cpu.fenced
                 && session.duty(key, ticket).is_some_and(|duty| {
                     matches!(
                         duty.waiting,
@@ -180,9 +181,10 @@ impl Errand {
                                 | Waiting::Landing(_)
                         )
                     )
-                })
+                });
+            is_awaited.then(|| session.is_worker_stopped(key.job))
         };
-        self.session.query_blocking(waiting) == Some(true)
+        self.session.query_blocking(waiting).flatten()
     }
 
     /// Has the worker make `extents` ready to be filled.

@@ -22,6 +22,7 @@
 //! words.
 
 mod affiliation;
+mod answer_deadline;
 mod args;
 mod blobs;
 mod claims;

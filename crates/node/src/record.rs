@@ -2,6 +2,7 @@
 //!
 //! Invariant: the node never holds more than a few parts of one, whatever the worker sends.
 
+use crate::answer_deadline::AnswerDeadline;
 use crate::errand::{CalledOff, Errand, Waiting};
 use crate::session::Session;
 use bytes::Bytes;
@@ -36,10 +37,10 @@ impl Errand {
         mut left_bytes: u64,
         mut sink: impl FnMut(Bytes) -> Result<(), E>,
     ) -> Result<Bytes, E> {
-        let (mut part, mut waited_s) = (first, 0);
+        let (mut part, mut deadline) = (first, AnswerDeadline::default());
         while left_bytes > 0 {
             sink(part)?;
-            part = self.wait_longer(&mut waited_s, |session, key, answer| {
+            part = self.wait_longer(&mut deadline, |session, key, answer| {
                 session.await_on(key, Waiting::Part(answer));
                 session.pass_part_on(key);
             })?;

@@ -1,0 +1,16 @@
+# Workers that their own node had stopped were killed for it
+
+**How it showed.** A tenant with a very small share and much mail called `checkpoint()`, and its worker was killed because it "did not answer in time". And
+after the controller had been paused for 45 s, a worker died as it resumed. Each was seen once, and cost a restore.
+
+**Cause.** All the parts of a record shared one deadline of 30 s, which ran on while the node had stopped the worker for passing its rate. And two nodes of one machine
+took their fenced workers' link for idle, closed it, and truncated its memory before the workers could unmap it.
+
+**Fix.** The shared deadline leaves out the time for which the worker is stopped. Each single answer still has 30 s, so a worker that spins is killed as before.
+A link does not count as idle while its node is fenced.
+
+**Tests.** `a_worker_that_its_node_throttles_is_not_killed_while_it_keeps_answering`, and `tests/cases/mail/link-outlasts-a-fence.py`.
+
+**What is left.** If only one of the two nodes is fenced or paused, the other still truncates the memory.
+
+**Cost.** A hostile worker that spins can take 30 s over each part of its record, which holds up a drain for longer. No format changed.
