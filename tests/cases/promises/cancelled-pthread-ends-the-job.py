@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A program cancels a pthread that sleeps, and joins it. It must go on, as it does natively. Instead glibc's signal for the cancellation ends the job."""
+"""A program cancels a pthread that sleeps, and joins it. It must go on, as it does natively."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("ordinary.c"), "-fopenmp")

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Two pthreads each add 10 to a total, under a mutex with priority inheritance. The total must be 20.
-Instead the call that waits for the mutex fails with ENOSYS, glibc takes that for having got it, and the job succeeds with a smaller total."""
+"""Two pthreads each add 10 to a total, under a mutex with priority inheritance. The total must be 20."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("ordinary.c"), "-fopenmp")

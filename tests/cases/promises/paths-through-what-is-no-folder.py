@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A path that goes through a missing folder, or takes a file for a folder, must fail as it does natively. Instead it is shortened first, and so finds or makes a file."""
+"""A path that goes through a missing folder, or takes a file for a folder, must fail as it does natively."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("ordinary.c"), "-fopenmp")

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One pthread calls `access` until another has made a file. The job must end, as the program does natively.
-Instead the first never gives up its turn, although it makes a system call each time round."""
+"""One pthread calls `access` until another has made a file. The job must end, as the program does natively."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("ordinary.c"), "-fopenmp")

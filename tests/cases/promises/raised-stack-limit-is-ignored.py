@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A program raises its stack's limit to 256 MiB, and then uses 45 MiB. The call must either work or fail. Instead it returns 0, and the stack overflows at 16 MiB."""
+"""A program raises its stack's limit to 256 MiB, and then uses 45 MiB. The call must either work or fail."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("ordinary.c"), "-fopenmp")

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A program takes 100 steps unless a pthread that waits in `sigwait` tells it to stop. No signal comes, so it must take them all.
-Instead `sigwait` fails at once, and the job succeeds after one step."""
+"""A program takes 100 steps unless a pthread that waits in `sigwait` tells it to stop. No signal comes, so it must take them all."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("ordinary.c"), "-fopenmp")

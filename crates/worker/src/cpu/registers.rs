@@ -45,6 +45,10 @@ impl Registers {
         (this[Reg::Rip], this[Reg::Rsp], this[Reg::Flags]) = (entry, stack, PLAIN_FLAGS);
         this
     }
+
+    pub fn general(&self) -> &[u64] {
+        &self.general
+    }
 }
 
 impl Index<Reg> for Registers {

@@ -96,7 +96,10 @@ impl Thread {
 
     /// A system call may be handed a buffer in stack that the thread has claimed but not touched.
     pub(super) fn cover_red_zone(&mut self, fx: &mut Effects) -> Outcome<()> {
-        let lowest = self.state.registers[Reg::Rsp].saturating_sub(RED_ZONE_BYTES);
+        self.cover_stack(self.state.registers[Reg::Rsp].saturating_sub(RED_ZONE_BYTES), fx)
+    }
+
+    pub(super) fn cover_stack(&mut self, lowest: u64, fx: &mut Effects) -> Outcome<()> {
         if self.stack_may_reach(lowest) { self.grow_stack(lowest, fx) } else { Ok(()) }
     }
 

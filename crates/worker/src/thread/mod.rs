@@ -80,6 +80,8 @@ enum Next {
     AwaitPage(u64),
     /// The fibre that ran has given up its turn.
     Switch,
+    /// The fibre that has the turn was cancelled while it waited for one.
+    Cancel,
     /// Hand over the written files, and end.
     Exit(Exit),
     Nothing,
@@ -318,6 +320,7 @@ impl Thread {
                 }
             }
             Next::Switch => self.switch_fibres(fx)?,
+            Next::Cancel => self.enter_cancel_handler(fx)?,
             Next::GrowStack(address) => {
                 self.grow_stack(address, fx)?;
                 self.state.next = Next::Resume;

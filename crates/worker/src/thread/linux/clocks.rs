@@ -8,6 +8,7 @@
 //! A sleep tells the thread nothing, so no answer depends on logging it. But time that a crash takes
 //! back would have to be slept again, so every [`NOTED_SLEEP_NS`] of sleep the clock is put in the log.
 
+use super::fibres::Awaited;
 use super::{TICKS_PER_SECOND, fail};
 use crate::cpu::Reg;
 use crate::thread::{Outcome, Stop, Thread, ready};
@@ -171,7 +172,7 @@ impl Thread {
     /// `None` is for ever.
     pub(super) fn sleep_for(&mut self, time_ns: Option<u64>, fx: &mut Effects) -> Outcome {
         if self.state.process.fibres.are_several() {
-            return self.wait_as_fibre(None, time_ns, false, fx);
+            return self.wait_as_fibre(Awaited::Time, time_ns, false, fx);
         }
         let (clocks, time_ns) = (&self.state.process.clocks, time_ns.ok_or(Stop::Blocked)?);
         if let Some(at_ns) = clocks.wake_at_ns {

@@ -3,10 +3,11 @@
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
 //! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
 //! release of one that another fibre is starved of, a sleep, a yield, an exit, or one of many readings
-//! of the clock. Any other call that blocks, blocks all. It also ends at a spin lock that is taken: see `spin_locks`.
+//! of the clock or of a file's state. Any other call that blocks, blocks all. It also ends at a spin lock that is taken: see `spin_locks`.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
+use super::signals::FibreSignals;
 use super::{Args, fail};
 use crate::cpu::{Reg, Registers};
 use crate::space::{BadAddress, Space};
@@ -21,18 +22,20 @@ use tidewater_protocol::thread_io::Effects;
 const MOST_FIBRES: usize = 1024;
 /// A fibre that works until some time comes must let the one that keeps the time run.
 const CLOCK_READS_PER_TURN: u32 = 64;
-/// What a fibre that wants an `flock` waits on. No futex can have this address.
-const FILE_LOCKS: u64 = 0;
-const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
+/// So must one that does nothing but look for a change.
+const LOOKS_PER_TURN: u32 = 64;
+pub(super) const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
 const THREAD_FLAGS: i32 = libc::CLONE_VM | libc::CLONE_THREAD | libc::CLONE_SETTLS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Fibres {
-    running: Fibre,
+    pub(super) running: Fibre,
     /// The one that has waited longest for a turn is first.
-    others: VecDeque<(Fibre, Registers)>,
+    pub(super) others: VecDeque<(Fibre, Registers)>,
     started: u32,
     clock_reads: u32,
+    /// How many of the latest calls in a row have changed nothing.
+    looks: u32,
     /// Why the running fibre is giving up its turn, until it has.
     pub leaving: Option<Leaving>,
 }
@@ -44,14 +47,15 @@ pub enum Leaving {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Fibre {
+pub(super) struct Fibre {
     /// Its thread id, less the process's.
-    number: u32,
+    pub number: u32,
     /// The word that is cleared and woken when it ends, or 0.
     id_address: u64,
     /// The head of its list of the robust mutexes that it holds, or 0.
     robust_list: u64,
-    wait: Option<Wait>,
+    pub wait: Option<Wait>,
+    pub signals: FibreSignals,
     /// What the futex held when it last began to wait on one.
     waited_at: u32,
     /// The futex on which the running fibre has woken it, and what that held then.
@@ -61,10 +65,19 @@ struct Fibre {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Wait {
-    /// The futex, or `None` for a sleep.
-    word: Option<u64>,
+pub(super) struct Wait {
+    pub on: Awaited,
     until_ns: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Awaited {
+    Time,
+    Futex(u64),
+    /// To be made the owner of the mutex with this futex.
+    Ownership(u64),
+    FileLock,
+    Signal,
 }
 
 impl Fibres {
@@ -78,15 +91,33 @@ impl Fibres {
     }
 
     pub fn wake_for_file_lock(&mut self) {
-        if self.wake(FILE_LOCKS, None, usize::MAX) > 0 {
+        if self.repeat_calls(Awaited::FileLock, Sysno::flock) {
             self.leaving = Some(Leaving::ForNow);
+        }
+    }
+
+    /// Has each fibre that waits for this make its call again. Says whether there was one.
+    pub(super) fn repeat_calls(&mut self, on: Awaited, call: Sysno) -> bool {
+        let mut has_woken = false;
+        for (fibre, registers) in self.others.iter_mut().filter(|(fibre, _)| fibre.awaits(on)) {
+            registers[Reg::Rip] -= SYSCALL_INSTRUCTION_BYTES;
+            (registers[Reg::Rax], fibre.wait, has_woken) = (call.id() as u64, None, true);
+        }
+        has_woken
+    }
+
+    /// A call has ended. Other calls end no turn, since the fibre may hold a spin lock of its own making.
+    pub(super) fn count_call(&mut self, has_only_looked: bool) {
+        self.looks = if has_only_looked { (self.looks + 1) % LOOKS_PER_TURN } else { 0 };
+        if has_only_looked && self.looks == 0 && self.are_several() {
+            self.leaving.get_or_insert(Leaving::ForNow);
         }
     }
 
     /// The waker keeps its turn, since it may hold a spin lock that the woken fibre takes next. But it
     /// gives way to one that is starved, or it could take the lock back every time.
     fn wake(&mut self, word: u64, value: Option<u32>, most: usize) -> u64 {
-        let waits = |fibre: &Fibre| fibre.wait.is_some_and(|wait| wait.word == Some(word));
+        let waits = |fibre: &Fibre| fibre.awaits(Awaited::Futex(word));
         let mut woken = 0;
         for (fibre, _) in self.others.iter_mut().filter(|(fibre, _)| waits(fibre)).take(most) {
             (fibre.wait, fibre.woken_on) = (None, value.map(|value| (word, value)));
@@ -109,10 +140,16 @@ impl Fibres {
 }
 
 impl Fibre {
+    pub fn awaits(&self, on: Awaited) -> bool {
+        self.wait.is_some_and(|wait| wait.on == on)
+    }
+
     fn time_out(&mut self, registers: &mut Registers, now_ns: u64) {
         let due = self.wait.take_if(|wait| wait.until_ns.is_some_and(|ns| ns <= now_ns));
-        if due.is_some_and(|wait| wait.word.is_some()) {
-            registers[Reg::Rax] = -libc::ETIMEDOUT as u64;
+        match due.map(|wait| wait.on) {
+            None | Some(Awaited::Time) => {}
+            Some(Awaited::Signal) => registers[Reg::Rax] = -libc::EAGAIN as u64,
+            Some(_) => registers[Reg::Rax] = -libc::ETIMEDOUT as u64,
         }
     }
 }
@@ -126,27 +163,28 @@ impl Thread {
         fx: &mut Effects,
     ) -> Option<Outcome> {
         let [a, b, c, d, ..] = args;
-        let fibres = &mut self.state.process.fibres;
         Some(match call {
             Sysno::clone if a as i32 & THREAD_FLAGS == THREAD_FLAGS => self.start_fibre(args),
             Sysno::gettid => Ok(self.fibre_id()),
             Sysno::set_tid_address => {
-                fibres.running.id_address = a;
+                self.state.process.fibres.running.id_address = a;
                 Ok(self.fibre_id())
             }
             Sysno::set_robust_list => {
-                fibres.running.robust_list = a;
+                self.state.process.fibres.running.robust_list = a;
                 Ok(0)
             }
-            _ if fibres.others.is_empty() => return None,
+            Sysno::futex if let Some(outcome) = self.inheriting_mutex_call(a, b as i32, d, fx) => {
+                outcome
+            }
+            _ if !self.state.process.fibres.are_several() => return None,
             Sysno::exit => self.end_fibre(),
             Sysno::futex => self.futex_among_fibres(a, b as i32, c as u32, d, fx),
             Sysno::clock_nanosleep if b as i32 & libc::TIMER_ABSTIME != 0 => {
-                self.timeout(c).and_then(|at_ns| self.wait_as_fibre(None, at_ns, true, fx))
+                self.timeout(c).and_then(|at_ns| self.wait_as_fibre(Awaited::Time, at_ns, true, fx))
             }
-            Sysno::pause => self.wait_as_fibre(None, None, false, fx),
             Sysno::sched_yield => {
-                fibres.leaving = Some(Leaving::ForNow);
+                self.state.process.fibres.leaving = Some(Leaving::ForNow);
                 return None;
             }
             Sysno::clock_gettime
@@ -185,7 +223,8 @@ impl Thread {
             let left = (mem::replace(&mut fibres.running, fibre), mem::replace(registers, theirs));
             fibres.others.extend(Some(left).filter(|_| fibres.leaving == Some(Leaving::ForNow)));
         }
-        (fibres.leaving, self.state.next) = (None, Next::Resume);
+        let next = if fibres.running.signals.is_cancelled() { Next::Cancel } else { Next::Resume };
+        (fibres.leaving, self.state.next) = (None, next);
         Ok(())
     }
 
@@ -203,7 +242,7 @@ impl Thread {
         Ok(())
     }
 
-    fn fibre_id(&self) -> u64 {
+    pub(super) fn fibre_id(&self) -> u64 {
         self.pid() + u64::from(self.state.process.fibres.running.number)
     }
 
@@ -231,7 +270,10 @@ impl Thread {
         let id_address = if has(libc::CLONE_CHILD_CLEARTID) { own_copy } else { 0 };
         let fibres = &mut self.state.process.fibres;
         fibres.started = number;
-        fibres.others.push_back((Fibre { number, id_address, ..Fibre::default() }, registers));
+        let signals = fibres.running.signals.inherited();
+        fibres
+            .others
+            .push_back((Fibre { number, id_address, signals, ..Fibre::default() }, registers));
         Ok(id)
     }
 
@@ -239,6 +281,7 @@ impl Thread {
         let list = self.state.process.fibres.running.robust_list;
         for word in self.abandon_mutexes(list, self.fibre_id() as u32)? {
             self.state.process.fibres.wake(word, None, 1);
+            self.hand_mutex_over(word, libc::FUTEX_OWNER_DIED)?;
         }
         let fibres = &mut self.state.process.fibres;
         // As on Linux, a bad address is ignored.
@@ -265,13 +308,18 @@ impl Thread {
                 }
                 let time_ns = self.timeout(timeout)?;
                 self.state.process.fibres.running.waited_at = value;
-                self.wait_as_fibre(Some(word), time_ns, operation == libc::FUTEX_WAIT_BITSET, fx)
+                self.wait_as_fibre(
+                    Awaited::Futex(word),
+                    time_ns,
+                    operation == libc::FUTEX_WAIT_BITSET,
+                    fx,
+                )
             }
             libc::FUTEX_WAKE => self.wake_futex(word, value as usize),
             libc::FUTEX_WAKE_BITSET | libc::FUTEX_REQUEUE | libc::FUTEX_CMP_REQUEUE => {
                 self.wake_futex(word, usize::MAX)
             }
-            _ => self.unsupported("a priority-inheriting or combined futex call", libc::ENOSYS),
+            _ => self.unsupported("a combined futex call", libc::ENOSYS),
         }
     }
 
@@ -282,15 +330,14 @@ impl Thread {
 
     /// The fibre makes its call again once some lock has been given up.
     pub(super) fn wait_for_file_lock(&mut self) -> Outcome {
-        self.state.process.fibres.wait(Wait { word: Some(FILE_LOCKS), until_ns: None });
-        self.state.registers[Reg::Rip] -= SYSCALL_INSTRUCTION_BYTES;
-        Ok(self.state.registers[Reg::Rax])
+        self.state.process.fibres.wait(Wait { on: Awaited::FileLock, until_ns: None });
+        Ok(0)
     }
 
     /// Returns what the call gives a fibre that is woken, or that has slept its time.
     pub(super) fn wait_as_fibre(
         &mut self,
-        word: Option<u64>,
+        on: Awaited,
         time_ns: Option<u64>,
         is_absolute: bool,
         fx: &mut Effects,
@@ -299,13 +346,13 @@ impl Thread {
             Some(ns) if !is_absolute => Some(self.now_ns(fx)?.saturating_add(ns)),
             until_ns => until_ns,
         };
-        self.state.process.fibres.wait(Wait { word, until_ns });
+        self.state.process.fibres.wait(Wait { on, until_ns });
         Ok(0)
     }
 }
 
 /// `None` if it has been unmapped, as a lock may be once it is released.
-fn futex_value(space: &Space, word: u64) -> Outcome<Option<u32>> {
+pub(super) fn futex_value(space: &Space, word: u64) -> Outcome<Option<u32>> {
     match space.bytes(word, 4) {
         Err(BadAddress::Forbidden) => Ok(None),
         bytes => Ok(Some(u32::from_le_bytes(bytes?.as_chunks().0[0]))),

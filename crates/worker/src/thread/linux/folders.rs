@@ -23,6 +23,9 @@ impl Thread {
         if flags & libc::O_TMPFILE == libc::O_TMPFILE {
             return fail(libc::EOPNOTSUPP);
         }
+        if flags & libc::O_CREAT != 0 && self.read_path(path.1)?.ends_with('/') {
+            return fail(libc::EISDIR);
+        }
         let (path, writes) = (self.resolve(path)?, flags & libc::O_ACCMODE != libc::O_RDONLY);
         let number = self.state.process.descriptors.lowest_free(0)?;
         let has = |flag| flags & flag == flag;
@@ -323,13 +326,15 @@ impl Thread {
 
     fn resolve(&mut self, (folder, address): PathArg) -> Outcome<String> {
         let path = self.read_path(address)?;
-        let path = if path.starts_with('/') || folder as i32 == libc::AT_FDCWD {
-            tree::join(&self.state.process.tree.current_folder, &path)
+        let start = if path.starts_with('/') || folder as i32 == libc::AT_FDCWD {
+            self.state.process.tree.current_folder.clone()
         } else if let Node::Folder(folder) = &self.open_file(folder)?.node {
-            tree::join(folder, &path)
+            folder.clone()
         } else {
             return fail(libc::ENOTDIR);
         };
+        self.check_folders(&start, &path)?;
+        let path = tree::join(&start, &path);
         if path.split('/').any(|part| part.len() > LONGEST_PART_BYTES) {
             return fail(libc::ENAMETOOLONG);
         }
@@ -338,6 +343,22 @@ impl Thread {
             return self.unsupported(&what, libc::ENAMETOOLONG);
         }
         Ok(path)
+    }
+
+    /// [`tree::join`] drops each `.` and `..` and a last `/`, though they say that a name is a folder.
+    fn check_folders(&self, start: &str, path: &str) -> Outcome<()> {
+        for (at, _) in path.match_indices('/').filter(|&(at, _)| at > 0) {
+            let is_dots = matches!(path[at + 1..].split('/').next(), Some("." | ".."));
+            if is_dots || at + 1 == path.len() {
+                match self.find(&tree::join(start, &path[..at])) {
+                    Ok(Node::Folder(_)) => {}
+                    Ok(_) => return fail(libc::ENOTDIR),
+                    Err(missing) if is_dots => return Err(missing),
+                    Err(_) => {}
+                }
+            }
+        }
+        Ok(())
     }
 
     fn read_path(&self, address: u64) -> Outcome<String> {

@@ -30,6 +30,15 @@ impl Random {
     }
 }
 
+fn limit(resource: u64) -> u64 {
+    match resource as _ {
+        libc::RLIMIT_STACK => STACK_LIMIT_BYTES,
+        libc::RLIMIT_NOFILE => MOST_DESCRIPTORS.into(),
+        libc::RLIMIT_CORE => 0,
+        _ => libc::RLIM_INFINITY,
+    }
+}
+
 impl Thread {
     pub(super) fn pid(&self) -> u64 {
         1000 + self.io.me().0 % 4_000_037
@@ -86,13 +95,15 @@ impl Thread {
     }
 
     pub(super) fn getrlimit(&mut self, resource: u64, into: u64) -> Outcome {
-        let limit = match resource as _ {
-            libc::RLIMIT_STACK => STACK_LIMIT_BYTES,
-            libc::RLIMIT_NOFILE => MOST_DESCRIPTORS.into(),
-            libc::RLIMIT_CORE => 0,
-            _ => libc::RLIM_INFINITY,
-        };
-        self.put_if_wanted(into, &[limit, limit])
+        self.put_if_wanted(into, &[limit(resource); 2])
+    }
+
+    /// As on Linux, a hard limit cannot be raised. A lower one is accepted, but binds nothing.
+    pub(super) fn setrlimit(&mut self, resource: u64, limits: u64) -> Outcome {
+        if limits != 0 && self.space.words::<2>(limits)?.iter().any(|&it| it > limit(resource)) {
+            return self.unsupported("raising a hard limit", libc::EPERM);
+        }
+        Ok(0)
     }
 
     pub(super) fn getcpu(&mut self, cpu: u64, node: u64) -> Outcome {

@@ -4,10 +4,12 @@
 //! ENOSYS, and says so once on the thread's standard error.
 
 mod arrival;
+mod cancellation;
 mod clocks;
 mod fibres;
 mod files;
 mod folders;
+mod inheriting_mutexes;
 mod machine;
 mod mappings;
 mod robust_mutexes;
@@ -78,6 +80,16 @@ fn fail<T>(errno: i32) -> Outcome<T> {
     Err(Stop::Errno(errno))
 }
 
+/// Whether a call that succeeded is one that a program repeats while it waits for a file to change.
+fn has_only_looked(call: Sysno, result: u64) -> bool {
+    match call {
+        Sysno::stat | Sysno::lstat | Sysno::fstat | Sysno::newfstatat => true,
+        Sysno::access | Sysno::faccessat | Sysno::faccessat2 => true,
+        Sysno::read | Sysno::pread64 => result == 0,
+        _ => false,
+    }
+}
+
 impl Thread {
     pub(super) fn syscall(&mut self, fx: &mut Effects) -> Outcome {
         let registers = &self.state.registers;
@@ -101,10 +113,17 @@ impl Thread {
             Self::clock_call,
             Self::process_call,
         ];
-        match families.iter().find_map(|family| family(self, call, args, fx)) {
+        let result = match families.iter().find_map(|family| family(self, call, args, fx)) {
             Some(outcome) => outcome,
             None => self.unsupported(&format!("the system call `{call}`"), libc::ENOSYS),
-        }
+        };
+        let (result, has_only_looked) = match result {
+            Err(Stop::Errno(errno)) => (-i64::from(errno) as u64, true),
+            Err(other) => return Err(other),
+            Ok(result) => (result, has_only_looked(call, result)),
+        };
+        self.state.process.fibres.count_call(has_only_looked);
+        Ok(result)
     }
 
     fn memory_call(&mut self, call: Sysno, args: Args, fx: &mut Effects) -> Option<Outcome> {
@@ -206,7 +225,8 @@ impl Thread {
             Sysno::clock_nanosleep => self.nanosleep(b as i32, c, fx),
             Sysno::futex => self.futex(a, b as i32, c as u32, d, fx),
             Sysno::select | Sysno::pselect6 if a as i32 == 0 => self.select_nothing(call, fx),
-            Sysno::pause => Err(Stop::Blocked),
+            Sysno::pause | Sysno::rt_sigsuspend => self.sleep_for(None, fx),
+            Sysno::rt_sigtimedwait => self.sigtimedwait(a, b, c, fx),
             _ => return None,
         })
     }
@@ -230,16 +250,19 @@ impl Thread {
             Sysno::uname => self.uname(a),
             Sysno::sysinfo => self.sysinfo(a),
             Sysno::getrlimit => self.getrlimit(a, b),
-            Sysno::prlimit64 => self.getrlimit(b, d),
+            Sysno::prlimit64 => self.setrlimit(b, c).and_then(|_| self.getrlimit(b, d)),
             Sysno::sched_getaffinity => self.put_if_wanted(c, &[1]).and(Ok(8)),
             Sysno::getcpu => self.getcpu(a, b),
             Sysno::rt_sigaction => self.sigaction(a, b, c),
             Sysno::rt_sigprocmask => self.sigprocmask(a as i32, b, c),
             Sysno::sigaltstack => self.sigaltstack(a, b),
-            Sysno::kill => self.kill(a, b as i32),
-            Sysno::tkill => self.kill(0, b as i32),
-            Sysno::tgkill => self.kill(a, c as i32),
-            Sysno::setrlimit | Sysno::sched_setaffinity => Ok(0),
+            Sysno::rt_sigpending => self.sigpending(a),
+            Sysno::rt_sigreturn => self.sigreturn(),
+            Sysno::kill => self.kill(a, None, b as i32),
+            Sysno::tkill => self.kill(0, Some(a), b as i32),
+            Sysno::tgkill => self.kill(a, Some(b), c as i32),
+            Sysno::setrlimit => self.setrlimit(a, b),
+            Sysno::sched_setaffinity => Ok(0),
             Sysno::getpriority => Ok(20),
             Sysno::setpriority | Sysno::sched_getscheduler => Ok(0),
             Sysno::prctl if a as i32 == libc::PR_SET_NAME => Ok(0),

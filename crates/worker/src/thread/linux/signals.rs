@@ -1,21 +1,61 @@
-//! Signals. A thread may set handlers and masks, and reads back what it set, but no handler ever
-//! runs: a fault, or a signal that it sends itself, ends it with a reason.
+//! Signals. A thread may set handlers and masks, and reads back what it set, but none of its handlers
+//! ever runs. A signal that it sends itself is kept while it is blocked, for `sigwait`, and otherwise
+//! ends it with a reason.
 
-use super::fail;
+use super::fibres::{Awaited, Fibre};
+use super::{USER_ID, fail};
+use crate::cpu::{Reg, Registers};
 use crate::thread::{Outcome, Stop, Thread, faults::killed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use syscalls::Sysno;
+use tidewater_protocol::thread_io::Effects;
 
+/// glibc keeps this one for `pthread_cancel`.
+pub const CANCEL: i32 = 32;
 const SIGNAL_COUNT: i32 = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Signals {
     /// The kernel's `sigaction`, whose first word is the handler.
     actions: BTreeMap<u8, [u64; 4]>,
-    mask: u64,
+    /// Those that were sent to no fibre in particular, and that all block.
+    pending: u64,
     /// The kernel's `stack_t`. All zeros says that there is one, which keeps Rust from making its
     /// own, with a guard page that would cost every thread two more of the worker's mappings.
     alternate_stack: [u64; 3],
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct FibreSignals {
+    mask: u64,
+    pending: u64,
+    /// Its registers, while the handler of [`CANCEL`] runs.
+    pub interrupted: Option<Registers>,
+}
+
+fn bit(signal: i32) -> u64 {
+    1 << (signal - 1)
+}
+
+impl Signals {
+    pub fn action(&self, signal: i32) -> [u64; 4] {
+        self.actions.get(&(signal as u8)).copied().unwrap_or_default()
+    }
+}
+
+impl FibreSignals {
+    pub fn inherited(&self) -> Self {
+        Self { mask: self.mask, ..Self::default() }
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.pending & !self.mask & bit(CANCEL) != 0
+    }
+
+    pub fn interrupt(&mut self, registers: Registers) {
+        (self.pending, self.interrupted) = (self.pending & !bit(CANCEL), Some(registers));
+    }
 }
 
 impl Thread {
@@ -32,7 +72,7 @@ impl Thread {
     }
 
     pub(super) fn sigprocmask(&mut self, how: i32, new: u64, old: u64) -> Outcome {
-        let mask = &mut self.state.process.signals.mask;
+        let mask = &mut self.state.process.fibres.running.signals.mask;
         let before = *mask;
         if new != 0 {
             let [set] = self.space.words(new)?;
@@ -41,7 +81,11 @@ impl Thread {
                 libc::SIG_UNBLOCK => before & !set,
                 libc::SIG_SETMASK => set,
                 _ => return fail(libc::EINVAL),
-            };
+            } & !bit(libc::SIGKILL);
+        }
+        let unblocked = !*mask & !bit(CANCEL);
+        while let Some((signal, _)) = self.take_pending(unblocked) {
+            self.act_on(signal)?;
         }
         self.put_if_wanted(old, &[before])
     }
@@ -55,19 +99,93 @@ impl Thread {
         self.put_if_wanted(old, &before)
     }
 
-    pub(super) fn kill(&mut self, target: u64, signal: i32) -> Outcome {
-        if target as u32 != self.pid() as u32 && target as u32 != 0 {
-            return self.unsupported("a signal to another process", libc::EPERM);
+    pub(super) fn sigpending(&mut self, into: u64) -> Outcome {
+        let process = &self.state.process;
+        self.put_if_wanted(
+            into,
+            &[process.signals.pending | process.fibres.running.signals.pending],
+        )
+    }
+
+    pub(super) fn sigtimedwait(
+        &mut self,
+        set: u64,
+        info: u64,
+        timeout: u64,
+        fx: &mut Effects,
+    ) -> Outcome {
+        let ([set], timeout_ns) = (self.space.words(set)?, self.timeout(timeout)?);
+        if let Some((signal, code)) = self.take_pending(set) {
+            return self
+                .put_if_wanted(info, &self.signal_info(signal, code))
+                .and(Ok(signal as u64));
         }
-        let action = self.state.process.signals.actions.get(&(signal as u8));
-        let ignored = action.is_some_and(|action| action[0] == libc::SIG_IGN as u64);
+        match self.state.process.fibres.are_several() {
+            true => self.wait_as_fibre(Awaited::Signal, timeout_ns, false, fx),
+            false => self.sleep_for(timeout_ns, fx).and(fail(libc::EAGAIN)),
+        }
+    }
+
+    /// The start of the kernel's `siginfo_t`.
+    pub(super) fn signal_info(&self, signal: i32, code: i32) -> [u64; 3] {
+        [signal as u64, u64::from(code as u32), self.pid() | USER_ID << 32]
+    }
+
+    /// `fibre` is a thread id, if the signal is for one fibre.
+    pub(super) fn kill(&mut self, process: u64, fibre: Option<u64>, signal: i32) -> Outcome {
+        if process as u32 != self.pid() as u32 && process as u32 != 0 {
+            return self.unsupported("a signal to another process", libc::EPERM);
+        } else if !(0..=SIGNAL_COUNT).contains(&signal) {
+            return fail(libc::EINVAL);
+        }
+        let number = fibre.map(|id| (id as u32).wrapping_sub(self.pid() as u32));
+        let (fibres, signals) = (&mut self.state.process.fibres, &mut self.state.process.signals);
+        let others = fibres.others.iter_mut().map(|(fibre, registers)| (fibre, Some(registers)));
+        let all = others.chain([(&mut fibres.running, None)]);
+        let mut targets =
+            Vec::from_iter(all.filter(|(it, _)| number.is_none_or(|n| n == it.number)));
+        match &mut targets[..] {
+            [] => return fail(libc::ESRCH),
+            _ if signal == 0 => return Ok(0),
+            [(fibre, Some(registers))] if signal == CANCEL => cancel(fibre, registers),
+            all if all.iter().any(|(fibre, _)| fibre.signals.mask & bit(signal) == 0) => {
+                return self.act_on(signal);
+            }
+            [(fibre, _)] if number.is_some() => fibre.signals.pending |= bit(signal),
+            _ => signals.pending |= bit(signal),
+        }
+        fibres.repeat_calls(Awaited::Signal, Sysno::rt_sigtimedwait);
+        Ok(0)
+    }
+
+    /// The lowest signal of the set that is kept for the running fibre, and how it was sent.
+    fn take_pending(&mut self, set: u64) -> Option<(i32, i32)> {
+        let process = &mut self.state.process;
+        let own = (&mut process.fibres.running.signals.pending, libc::SI_TKILL);
+        let mut kept = [own, (&mut process.signals.pending, libc::SI_USER)].into_iter();
+        let (pending, code) = kept.find(|(pending, _)| **pending & set != 0)?;
+        let signal = (*pending & set).trailing_zeros() as i32 + 1;
+        *pending &= !bit(signal);
+        Some((signal, code))
+    }
+
+    fn act_on(&mut self, signal: i32) -> Outcome {
+        let is_ignored = self.state.process.signals.action(signal)[0] == libc::SIG_IGN as u64;
         let what = match signal {
             libc::SIGABRT => "aborted".into(),
-            0 | libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH => return Ok(0),
-            1..=SIGNAL_COUNT if ignored && signal != libc::SIGKILL => return Ok(0),
-            1..=SIGNAL_COUNT => format!("it sent itself signal {signal}, and handlers are not run"),
-            _ => return fail(libc::EINVAL),
+            libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH => return Ok(0),
+            _ if is_ignored && signal != libc::SIGKILL => return Ok(0),
+            _ => format!("it sent itself signal {signal}, and handlers are not run"),
         };
         Err(Stop::Exit(killed(signal, format!("{what}, {}", self.whereabouts()))))
+    }
+}
+
+/// A wait for a lock is not cut short, since the fibre would take that for having got the lock.
+fn cancel(fibre: &mut Fibre, registers: &mut Registers) {
+    fibre.signals.pending |= bit(CANCEL);
+    let is_cut_short = |on| !matches!(on, Awaited::Ownership(_) | Awaited::FileLock);
+    if fibre.signals.is_cancelled() && fibre.wait.take_if(|wait| is_cut_short(wait.on)).is_some() {
+        registers[Reg::Rax] = -libc::EINTR as u64;
     }
 }
