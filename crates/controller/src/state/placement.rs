@@ -80,6 +80,10 @@ impl State {
 
     fn try_to_place(&mut self, job: JobId) {
         let why = self.place_job(job).err().map(|wait| wait.to_string());
+        if why.is_some() {
+            // Its own threads may have the room, and free it only when they stop.
+            self.directory.give_up_on_catching_up(job);
+        }
         self.jobs.entry(job).and_modify(|job| job.unplaceable = why);
     }
 

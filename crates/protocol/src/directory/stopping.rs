@@ -40,6 +40,13 @@ impl Directory {
         }
     }
 
+    /// Does nothing unless the job is stopping, and waits for threads to catch up.
+    pub fn give_up_on_catching_up(&mut self, job: JobId) {
+        if self.jobs.get(&job).is_some_and(Threads::is_catching_up) {
+            self.tell_to_stop(job);
+        }
+    }
+
     fn tell_to_stop(&mut self, job: JobId) {
         self.call_off_joining(job);
         let threads = self.threads(job);
