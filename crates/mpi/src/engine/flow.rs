@@ -9,8 +9,9 @@
 //! only offered stays in its sender's buffer until a receive matches it, and then comes straight
 //! into the receiver's, no faster than that asks for it. A short one also goes once there is room.
 //!
-//! Invariant: what a rank has on its way to another, or waiting there, is bounded by the window and
-//! by what was asked for, however long the messages are. Only [`super::stall`] widens that.
+//! Invariant: what a rank has on its way to another, or waiting there, is bounded by the window, by
+//! what was asked for, and by a little for each send that it starts while it is held back, however long
+//! the messages are. Only [`super::stall`] widens that.
 
 use super::{Engine, Mode, Payload, Status, Transfer, Unexpected};
 use crate::buffer::Cursor;
@@ -25,6 +26,8 @@ pub const WINDOW_BYTES: usize = 512 << 10;
 const CREDIT_BYTES: usize = WINDOW_BYTES / 4;
 /// What keeping a message costs beyond its payload.
 const OVERHEAD_BYTES: usize = 128;
+/// An offer costs about as much as a message of this length.
+const SLIGHT_BYTES: usize = 2 * OVERHEAD_BYTES;
 /// Short enough that one part is on its way while the next is being copied.
 const PART_BYTES: usize = 256 << 10;
 /// What a rank may have asked for and not yet had. Its senders share that, so that one which is
@@ -130,7 +133,9 @@ impl Engine {
         let may_go_unasked = mode != Mode::Synchronous && !is_own;
         let needs_window = may_go_unasked && len <= SHORT_BYTES;
         self.polls.begin_afresh();
-        if needs_window && self.make_room(to, len) {
+        // Behind a send that the program must wait for anyway, nothing is gained by holding a slight one.
+        let is_slight = |link: &mut Link| len <= SLIGHT_BYTES && !link.queued.is_empty();
+        if needs_window && (self.make_room(to, len) || is_slight(self.link(to))) {
             self.link(to).used_bytes += cost(len);
             self.post(to, Frame::Whole { envelope, len }, &buffer.packed());
             return self.complete(request, Status::EMPTY);
