@@ -103,7 +103,7 @@ pub struct Receive {
     /// A thread's id, or [`Receive::ANYONE`].
     pub from: u64,
     pub port: u64,
-    /// Or [`Receive::FOREVER`].
+    /// Or [`Receive::FOREVER`], or [`Receive::UNTIL_STALLED`].
     pub timeout_ns: u64,
     /// Not 0: describe the message, but leave it.
     pub peek: u64,
@@ -118,4 +118,7 @@ pub struct Receive {
 impl Receive {
     pub const ANYONE: u64 = u64::MAX;
     pub const FOREVER: u64 = u64::MAX;
+    /// Times out once every thread of the job waits for another, or else after [`Self::PATIENCE_NS`].
+    pub const UNTIL_STALLED: u64 = u64::MAX - 1;
+    pub const PATIENCE_NS: u64 = 60_000_000_000;
 }

@@ -3,15 +3,17 @@
 //! Messages of different threads may pass one another, so a count of senders could touch zero while
 //! a clone's announcement is still on its way. Instead the senders share a weight of 1. A clone
 //! takes half of its original's, and a dropped sender posts its weight back, behind its messages.
-//! The channel is disconnected exactly when the receiver has all of it.
+//! The channel is disconnected exactly when the receiver has all of it. Nothing more can arrive then, so
+//! its port is used again once the receiver has been dropped: a worker keeps a stream for every port.
 
 use crate::error::or_panic;
+use crate::leftovers::{self, Leftover};
 use crate::port::{FIRST_CHANNEL, Port};
 use crate::{Error, ThreadId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Mutex;
@@ -19,8 +21,28 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{RecvError, RecvTimeoutError, SendError, TryRecvError};
 use std::time::Duration;
 
-/// The ports of this thread's receivers that have not been dropped.
-static OPEN: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
+/// About what an inbox holds. Other threads may send for ever, so no more is thrown away at one time.
+const DRAINED_BYTES: usize = 16 << 20;
+
+static PORTS: Mutex<Ports> =
+    Mutex::new(Ports { next: FIRST_CHANNEL, free: Vec::new(), closed: BTreeMap::new() });
+
+/// The ports of this thread's channels.
+struct Ports {
+    next: u64,
+    free: Vec<u64>,
+    /// Those whose receivers have been dropped, each with the weight that has come back.
+    closed: BTreeMap<u64, Weight>,
+}
+
+impl Ports {
+    fn take(&mut self) -> Port {
+        Port(self.free.pop().unwrap_or_else(|| {
+            self.next += 1;
+            self.next - 1
+        }))
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 enum Letter<T> {
@@ -32,9 +54,9 @@ enum Letter<T> {
 /// Makes a channel like [`std::sync::mpsc::channel`], whose senders can be sent to other threads.
 ///
 /// It differs in three ways. A sender blocks when it is megabytes ahead. A sender in another thread
-/// is not told that the receiver was dropped, so it too blocks in the end, until the receiver's thread
-/// exits. And a thread that crashes or exits without dropping its senders leaves the channel
-/// connected; one that panics or returns drops them.
+/// is not told that the receiver was dropped: its values are thrown away when the receiver's thread next
+/// uses a channel or spawns, and it may block until then. And a thread that crashes or exits without
+/// dropping its senders leaves the channel connected; one that panics or returns drops them.
 ///
 /// ```no_run
 /// fn square((results, n): (tidewater::Sender<u64>, u64)) {
@@ -51,13 +73,32 @@ enum Letter<T> {
 /// # })
 /// ```
 #[track_caller]
-pub fn channel<T>() -> (Sender<T>, Receiver<T>) {
-    static NEXT_PORT: AtomicU64 = AtomicU64::new(FIRST_CHANNEL);
+pub fn channel<T: DeserializeOwned>() -> (Sender<T>, Receiver<T>) {
     or_panic(crate::gate::worker());
-    let port = Port(NEXT_PORT.fetch_add(1, Relaxed));
-    OPEN.lock().unwrap().insert(port.0);
-    let receiver = Receiver { port, returned: RefCell::default(), values: PhantomData };
+    leftovers::clear_some();
+    let port = PORTS.lock().unwrap().take();
+    let (returned, drain) = (RefCell::default(), drain::<T>);
+    let receiver = Receiver { port, returned, drain, values: PhantomData };
     (Sender::from_parts((crate::me(), port.0, 0)), receiver)
+}
+
+/// Drops the values that have reached a closed port. Frees it, and says so, if no more can.
+fn drain<T: DeserializeOwned>(port: u64) -> bool {
+    let mut drained_bytes = 0;
+    while !PORTS.lock().unwrap().closed[&port].is_whole() {
+        let has_time = drained_bytes < DRAINED_BYTES;
+        let next = has_time.then(|| Port(port).recv(None, Some(Duration::ZERO)));
+        let Some(Ok((from, letter))) = next else { return false };
+        drained_bytes += if from == crate::me() { 0 } else { letter.len() + 64 };
+        // A value may hold senders, so it is decoded to be dropped.
+        if let Ok(Letter::<T>::Dropped(halvings)) = postcard::from_bytes(&letter) {
+            PORTS.lock().unwrap().closed.entry(port).or_default().add(halvings);
+        }
+    }
+    let mut ports = PORTS.lock().unwrap();
+    ports.closed.remove(&port);
+    ports.free.push(port);
+    true
 }
 
 /// The sending half of a [`channel`].
@@ -99,7 +140,7 @@ impl<T> Sender<T> {
     }
 
     fn is_closed(&self) -> bool {
-        self.owner == crate::me() && !OPEN.lock().unwrap().contains(&self.port.0)
+        self.owner == crate::me() && PORTS.lock().unwrap().closed.contains_key(&self.port.0)
     }
 
     fn post(&self, letter: &Letter<impl Serialize>) -> Result<(), Error> {
@@ -115,9 +156,7 @@ impl<T> Clone for Sender<T> {
 
 impl<T> Drop for Sender<T> {
     fn drop(&mut self) {
-        if !self.is_closed() {
-            or_panic(self.post(&Letter::<()>::Dropped(self.halvings.load(Relaxed))));
-        }
+        or_panic(self.post(&Letter::<()>::Dropped(self.halvings.load(Relaxed))));
     }
 }
 
@@ -137,6 +176,7 @@ impl<'de, T> Deserialize<'de> for Sender<T> {
 pub struct Receiver<T> {
     port: Port,
     returned: RefCell<Weight>,
+    drain: fn(u64) -> bool,
     values: PhantomData<fn() -> T>,
 }
 
@@ -171,7 +211,7 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     fn next(&self, timeout: Option<Duration>) -> Result<T, RecvTimeoutError> {
         while !self.returned.borrow().is_whole() {
-            let (_, letter) = match self.port.recv(None, timeout) {
+            let (_, letter) = match leftovers::recv(self.port, None, timeout) {
                 Err(Error::TimedOut) => return Err(RecvTimeoutError::Timeout),
                 result => or_panic(result),
             };
@@ -186,7 +226,10 @@ impl<T: DeserializeOwned> Receiver<T> {
 
 impl<T> Drop for Receiver<T> {
     fn drop(&mut self) {
-        OPEN.lock().unwrap().remove(&self.port.0);
+        PORTS.lock().unwrap().closed.insert(self.port.0, self.returned.take());
+        if !(self.drain)(self.port.0) {
+            leftovers::add(Leftover { clear: self.drain, of: self.port.0 });
+        }
     }
 }
 

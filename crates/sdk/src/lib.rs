@@ -28,6 +28,7 @@
 mod channel;
 mod error;
 mod gate;
+mod leftovers;
 mod mail;
 pub mod port;
 mod spawn;

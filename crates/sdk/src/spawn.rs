@@ -13,15 +13,14 @@
 
 use crate::error::or_panic;
 use crate::gate::{Plain, worker};
+use crate::leftovers::{self, Leftover};
 use crate::port::Port;
 use crate::thread::INHERITED_RANK;
 use crate::{Error, ThreadId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
-use std::collections::VecDeque;
 use std::marker::PhantomData;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fmt, mem, panic, process, ptr};
@@ -29,9 +28,6 @@ use tidewater_abi::{MAX_MESSAGE_BYTES, join, port};
 
 /// Whether [`main`] was called. Offsets are measured from its address.
 static WRAPPED: AtomicBool = AtomicBool::new(false);
-
-/// Children whose handles were dropped before they had been heard to exit.
-static DETACHED: Mutex<VecDeque<ThreadId>> = Mutex::new(VecDeque::new());
 
 #[derive(Serialize, Deserialize)]
 struct Start {
@@ -92,7 +88,7 @@ where
     if !WRAPPED.load(Relaxed) {
         return Err(Error::MainNotWrapped);
     }
-    reap_detached();
+    leftovers::clear_some();
     let start = Start {
         rank: crate::rank(),
         run: offset_of(run::<A, R> as Run as *const ()),
@@ -107,12 +103,13 @@ where
     // Senders that were serialised into the message keep their channels open until they are dropped.
     let id = ThreadId(child.inspect_err(|_| drop(postcard::from_bytes::<(Start, A)>(&message)))?);
     Port(port::START).send(id, &message)?;
-    Ok(JoinHandle { id, result: PhantomData })
+    Ok(JoinHandle { id, reap: reap::<R>, result: PhantomData })
 }
 
 /// The right to wait for a spawned thread. Dropping it leaves the thread running.
 pub struct JoinHandle<R> {
     id: ThreadId,
+    reap: fn(u64) -> bool,
     result: PhantomData<fn() -> R>,
 }
 
@@ -135,7 +132,7 @@ impl<R: DeserializeOwned> JoinHandle<R> {
     pub fn join(self) -> Result<R, Error> {
         let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
         let id = mem::ManuallyDrop::new(self).id;
-        let next = || Port(port::JOIN).recv(Some(id), None).map(|(_, message)| message);
+        let next = || leftovers::recv(Port(port::JOIN), Some(id), None).map(|(_, message)| message);
         let first = next()?;
         let result = match &first[..] {
             [join::RETURNED, value @ ..] => postcard::from_bytes(value).map_err(Error::from),
@@ -154,7 +151,7 @@ impl<R: DeserializeOwned> JoinHandle<R> {
 
 impl<R> Drop for JoinHandle<R> {
     fn drop(&mut self) {
-        DETACHED.lock().unwrap().push_back(self.id);
+        leftovers::add(Leftover { clear: self.reap, of: self.id.0 });
     }
 }
 
@@ -164,17 +161,16 @@ impl<R> fmt::Debug for JoinHandle<R> {
     }
 }
 
-/// Throws away results that nobody will join, which would fill the inbox. Looking at two children
-/// for each spawn keeps ahead of them.
-fn reap_detached() {
-    let mut detached = DETACHED.lock().unwrap();
-    for _ in 0..2 {
-        let Some(child) = detached.pop_front() else { return };
-        let next = || Port(port::JOIN).recv(Some(child), Some(Duration::ZERO)).ok();
-        if !std::iter::from_fn(next).any(|(_, message)| message.first() == Some(&join::EXITED)) {
-            detached.push_back(child);
+/// Drops a result that nobody will join, if it has come. Returns whether the child has exited.
+fn reap<R: DeserializeOwned>(child: u64) -> bool {
+    while let Ok((_, message)) = Port(port::JOIN).recv(Some(ThreadId(child)), Some(Duration::ZERO)) {
+        match &message[..] {
+            [join::RETURNED, value @ ..] => drop(postcard::from_bytes::<R>(value)),
+            [join::EXITED, ..] => return true,
+            _ => {}
         }
     }
+    false
 }
 
 /// The life of a spawned thread. Returns its exit code.

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""One thread makes short-lived channels, one at a time, under a quota of 64 MiB; with std's channels each run would need no memory
-and end at once. Here channels that were read to their end pile up until the worker is killed, values left in a dropped
-Receiver are kept until the thread blocks for ever, and a Sender left in one keeps its own channel connected for ever.
+"""Threads make short-lived channels, one at a time, under a quota of 64 MiB. As with std's channels, those that were read to their end must
+not pile up, values left in a dropped Receiver must be freed, and a Sender left in one, or in a result that nobody joins, must be dropped.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -16,7 +14,7 @@ program = subprocess.check_output([BIN, "build"], cwd=crate, text=True).strip()
 
 with Cluster(nodes=2, cpus=1) as cluster:
     jobs, wrong = {}, []
-    for use in ("drained", "unread", "reply"):
+    for use in ("drained", "unread", "reply", "late-reply", "detached", "answered"):
         cluster.call("tenant", "add", use, "--max-memory", "64MiB")
         jobs[use] = cluster.detach("--tenant", use, program, "--", use)
     deadline = time.time() + 90
