@@ -12,7 +12,8 @@ The collectives send and receive at the same time, gather and scatter long block
 Listening to anyone is logged, so a wait does that only while another rank may need an answer (`engine/progress.rs`). A rank with a few short receives posted does not listen.
 Their senders have a reserve beyond the window, which is what keeps MPI's rule of progress.
 
-Programs that count on buffering ran before, though the standard does not promise it. `engine/stall.rs` keeps the usual ones running.
+Programs that count on buffering ran before, though the standard does not promise it. `engine/stall.rs` keeps them running. It chases cycles of sends, and otherwise waits until
+the whole job has stood still for a while. For that a receive may have the timeout `UNTIL_STALLED`, which the SDK uses too. Such a wait does not hide a stall, as any other timeout would.
 
 **Tests.** In `tests/cases/mpi`: `collecting-in-order-hangs.py`, `exchange-deadlocks-on-mail-room.py`, `polling-swallows-the-producer.py`, `long-calls-fit-the-quota.py` and
 `sends-that-need-buffering.py`. `tests/programs/mpi/mixed.c` draws random traffic, and is compared with Open MPI and run under moves and crashes.
@@ -27,4 +28,4 @@ Microseconds for one way of a ping-pong between two nodes on one busy machine, t
 | before, `--recovery thread` | 17 | 24 | 157 | 210 | 753 | 1,694 | 48,676 |
 | after, `--recovery thread` | 11 | 17 | 114 | 211 | 3,968 | 4,104 | 22,649 |
 
-The frames between ranks changed. They are private to the library, which is linked into each program, so no format of the cluster changed.
+The frames between ranks changed. They are private to the library, which is linked into each program, so only `UNTIL_STALLED` changed a format: a thread's record has one more flag.

@@ -8,4 +8,4 @@
 
 **Test.** `tests/cases/mpi/waiting-for-ended-ranks-hangs.py`.
 
-**Cost.** A rank that waits for anyone wakes after a second, and then up to a minute apart. A rank that only polls for ranks that left without `MPI_Finalize` now fails, as it does in Open MPI.
+**Cost.** A rank that waits for anyone wakes after a second, and then once a minute or when its job stands still. A rank that only polls for ranks that left without `MPI_Finalize` now fails, as it does in Open MPI.

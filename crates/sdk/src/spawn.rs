@@ -163,7 +163,8 @@ impl<R> fmt::Debug for JoinHandle<R> {
 
 /// Drops a result that nobody will join, if it has come. Returns whether the child has exited.
 fn reap<R: DeserializeOwned>(child: u64) -> bool {
-    while let Ok((_, message)) = Port(port::JOIN).recv(Some(ThreadId(child)), Some(Duration::ZERO)) {
+    while let Ok((_, message)) = Port(port::JOIN).recv(Some(ThreadId(child)), Some(Duration::ZERO))
+    {
         match &message[..] {
             [join::RETURNED, value @ ..] => drop(postcard::from_bytes::<R>(value)),
             [join::EXITED, ..] => return true,

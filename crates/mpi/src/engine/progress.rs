@@ -5,11 +5,13 @@
 //! to anyone only if it awaits several ranks, or if another may be waiting for this one.
 
 use super::flow::{SHORT_BYTES, WINDOW_BYTES, cost};
+use super::stall::Standstill;
 use super::{Engine, Mode, Peer, Phase};
 use crate::process::give_way;
 use crate::wire::{self, Frame, Silence};
 use alloc::collections::BTreeMap;
 use core::time::Duration;
+use tidewater_abi::Receive;
 
 /// A poll that has failed `n` times in a row looks for mail once in `n / POLL_PATIENCE` calls.
 /// Each look is logged; this keeps the log short, and adds under 2% to a wait.
@@ -19,10 +21,11 @@ const MOST_POLLS_SKIPPED: u32 = 255;
 const CALLS_BETWEEN_LOOKS: u32 = 16;
 /// One in so many looks that find nothing asks why.
 const LOOKS_BETWEEN_CHECKS: u32 = 16;
-/// A wait asks why after as long again as it has lasted, but within these bounds.
+/// A wait asks why after as long again as it has lasted. From its first roll call on, it does so
+/// only when the job stands still, or a minute has passed.
 const FIRST_CHECK: Duration = Duration::from_millis(20);
 const FIRST_ROLL_CALL: Duration = Duration::from_secs(1);
-const LONGEST_GAP: Duration = Duration::from_secs(60);
+const UNTIL_STALLED: Duration = Duration::from_nanos(Receive::UNTIL_STALLED);
 /// Posted receives for this much need no attention: a sender can finish them without an answer.
 const UNATTENDED_BYTES: usize = WINDOW_BYTES / 2;
 
@@ -32,13 +35,20 @@ pub struct Goal<'a> {
     pub probed: Option<&'a Peer>,
     /// Otherwise the call is a poll.
     pub waits: bool,
-    /// The sum of its timeouts.
-    pub waited: Duration,
+    /// The sum of its timeouts, up to the first roll call.
+    waited: Duration,
+    pub standstill: Standstill,
 }
 
 impl<'a> Goal<'a> {
     pub fn requests(requests: &'a [i32], waits: bool) -> Self {
-        Self { requests, probed: None, waits, waited: Duration::ZERO }
+        Self {
+            requests,
+            probed: None,
+            waits,
+            waited: Duration::ZERO,
+            standstill: Standstill::default(),
+        }
     }
 
     pub fn message(from: &'a Peer, waits: bool) -> Self {
@@ -136,7 +146,9 @@ impl Engine {
         });
         let first = has_unmatched_send.then_some(FIRST_CHECK);
         let first = first.or(from.is_none().then_some(FIRST_ROLL_CALL));
-        let timeout = first.map(|first| goal.waited.clamp(first, LONGEST_GAP));
+        let is_long = goal.waited >= FIRST_ROLL_CALL;
+        let timeout =
+            first.map(|first| if is_long { UNTIL_STALLED } else { goal.waited.max(first) });
         match self.wire.next(from, timeout) {
             Ok(arrival) => {
                 let (sender, frame) = (arrival.sender, arrival.frame);
@@ -145,6 +157,10 @@ impl Engine {
                 if let Frame::Chase(chase) = frame {
                     self.on_chase(sender, chase, goal);
                 }
+            }
+            Err(Silence::TimedOut) if is_long => {
+                let _ =
+                    self.ease_sends(goal) || self.call_the_roll(goal) || self.end_standstill(goal);
             }
             Err(Silence::TimedOut) => {
                 goal.waited += timeout.unwrap_or_default();

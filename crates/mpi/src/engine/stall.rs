@@ -1,12 +1,13 @@
 //! What a call does when nothing comes: it eases flow control, or finds that nothing ever will.
 //!
 //! A program may not count on a standard send being buffered, but many do. So a send that waits for
-//! its receive goes without it in three cases:
+//! its receive goes without it in four cases:
 //!
 //! - It is short, and fits in a reserve beyond the window. Its receive may be posted already, at a
 //!   rank that is not listening.
 //! - It is tiny, and has waited for a time that grows with the window. Other MPIs never hold those back.
 //! - A [`Chase`] has proved that it waits for itself, so that nothing else could end the wait.
+//! - The whole job has stood still for a long time, as when its receiver waits for a third rank.
 //!
 //! Every time that this depends on is logged, so a replay decides the same.
 
@@ -25,8 +26,37 @@ const WIDENING_BYTES_A_SECOND: f64 = 5e6;
 const SECONDS_BETWEEN_ROLL_CALLS: f64 = 5.0;
 /// Once one rank has ended, a roll call waits so long for each other to say that it has.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
+/// A wait is woken about once a second while its job stands still. A job that only lacks room for
+/// mail gets that well before so many wakes, and must not be made to send more.
+const WAKES_OF_A_DEADLOCK: u32 = 20;
+const MOST_SECONDS_BETWEEN_WAKES: f64 = 5.0;
+const WIDE_BYTES: usize = 64 << 20;
+
+/// Counts a wait's wakes in a row.
+#[derive(Clone, Copy, Default)]
+pub struct Standstill {
+    wakes: u32,
+    last_at: f64,
+}
 
 impl Engine {
+    /// A long wait has timed out. Returns whether one of its sends has gone.
+    pub(super) fn end_standstill(&mut self, goal: &mut Goal) -> bool {
+        let Some((to, serial)) = goal.requests.iter().find_map(|&it| self.unmatched_send(it))
+        else {
+            return false;
+        };
+        let (now, Standstill { wakes, last_at }) = (seconds(), goal.standstill);
+        let wakes = if now - last_at < MOST_SECONDS_BETWEEN_WAKES { wakes + 1 } else { 0 };
+        goal.standstill = Standstill { wakes, last_at: now };
+        if wakes >= WAKES_OF_A_DEADLOCK {
+            // Such a deadlock takes long to find, so the window is not widened step by step.
+            self.link(to).widened_bytes += WIDE_BYTES;
+            self.release(to, serial);
+        }
+        wakes >= WAKES_OF_A_DEADLOCK
+    }
+
     /// A poll has failed for some time. Returns whether anything has changed.
     pub(super) fn check_poll(&mut self, goal: &Goal) -> bool {
         if self.ease_sends(goal) {

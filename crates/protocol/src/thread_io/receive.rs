@@ -12,6 +12,7 @@ use crate::wire::worker::Event;
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
 use std::time::Duration;
+use tidewater_abi::Receive;
 use tidewater_model::ThreadId;
 
 /// Describes a message that is ready to be taken.
@@ -26,6 +27,8 @@ pub struct Wait {
     from: Option<ThreadId>,
     port: u64,
     deadline: Option<Duration>,
+    /// The deadline comes early if the whole job stands still.
+    ends_at_stall: bool,
     /// The deadline has passed, and the thread has been woken for it.
     expired: bool,
     /// When to ask a named sender whether it has ended.
@@ -118,6 +121,9 @@ impl ThreadIo {
             Some(peer) => self.inbox.await_stream(Key { peer, port }, &mut post),
             None => self.inbox.await_port(port, &mut post),
         }
+        let ends_at_stall = timeout == Some(Duration::from_nanos(Receive::UNTIL_STALLED));
+        let timeout =
+            if ends_at_stall { Some(Duration::from_nanos(Receive::PATIENCE_NS)) } else { timeout };
         let same = |wait: &Wait| {
             (wait.from, wait.port, wait.deadline.is_some()) == (from, port, timeout.is_some())
         };
@@ -125,6 +131,7 @@ impl ThreadIo {
             from,
             port,
             deadline: timeout.map(|timeout| fx.now.saturating_add(timeout)),
+            ends_at_stall,
             expired: false,
             poll_at: from.map(|_| fx.now + Backoff::WAITING.after(0)),
             polls: 0,
@@ -157,7 +164,18 @@ impl ThreadIo {
         self.wait.as_ref().is_some_and(|wait| wait.deadline.is_none()) && !self.wait_is_over()
     }
 
-    /// The stream of such a receive, if it names its sender.
+    /// Whether the thread is blocked in a receive that ends if its job stands still.
+    pub(super) fn waits_for_stall(&self) -> bool {
+        self.wait.as_ref().is_some_and(|it| it.ends_at_stall && !it.expired) && !self.wait_is_over()
+    }
+
+    pub(super) fn end_wait_for_stall(&mut self, fx: &mut Effects) {
+        if let Some(wait) = self.wait.as_mut().filter(|wait| wait.ends_at_stall) {
+            (wait.deadline, wait.expired, fx.wake) = (Some(fx.now), true, true);
+        }
+    }
+
+    /// The stream of a receive that waits for ever, if it names its sender.
     pub(super) fn awaited_stream(&self) -> Option<Key> {
         let wait = self.wait.as_ref().filter(|_| self.waits_for_ever())?;
         Some(Key { peer: wait.from?, port: wait.port })

@@ -12,6 +12,8 @@ pub enum Waiting {
     ToSend,
     /// Or it has exited, and keeps mail for others.
     ToReceive,
+    /// To receive, but it may be able to help if the job stands still, and is woken then.
+    ForStall,
 }
 
 impl ThreadIo {
@@ -24,6 +26,7 @@ impl ThreadIo {
         match self.life {
             _ if !is_settled => None,
             Life::Running if self.sending => Some(Waiting::ToSend),
+            Life::Running if self.waits_for_stall() => Some(Waiting::ForStall),
             Life::Running if self.waits_for_ever() => Some(Waiting::ToReceive),
             Life::Ended(_, Told::Nothing | Told::Exited) if self.exit_message.is_none() => {
                 Some(Waiting::ToReceive)
@@ -47,6 +50,7 @@ impl ThreadIo {
                 io.inbox.poll(key, &mut post);
             }
             fx.wake |= io.sending;
+            io.end_wait_for_stall(fx);
         });
     }
 }

@@ -145,7 +145,8 @@ impl Seat {
         let (is_active, is_blocked_sender, changes) = match &self.occupant {
             Occupant::Thread(thread) => {
                 let waiting = thread.io.waiting();
-                (waiting.is_none(), waiting == Some(Waiting::ToSend), thread.io.mail_changes())
+                let can_be_helped = matches!(waiting, Some(Waiting::ToSend | Waiting::ForStall));
+                (waiting.is_none(), can_be_helped, thread.io.mail_changes())
             }
             _ => (false, false, 0),
         };
