@@ -19,13 +19,17 @@ the whole job has stood still for a while. For that a receive may have the timeo
 `sends-that-need-buffering.py`. `tests/programs/mpi/mixed.c` draws random traffic, and is compared with Open MPI and run under moves and crashes.
 
 **Cost.** A long message takes one more round trip, and moves only while its sender is in an MPI call. With `--recovery thread` it also waits for the log.
-Microseconds for one way of a ping-pong between two nodes on one busy machine, the best of five:
+Microseconds for a message between two nodes on one busy machine, the best of five, before and after the fix, run side by side:
 
-| bytes | 8 | 4 KiB | 64 KiB | 128 KiB | 256 KiB | 1 MiB | 16 MiB |
+| | 8 B | 4 KiB | 64 KiB | 128 KiB | 256 KiB | 1 MiB | 16 MiB |
 |---|---|---|---|---|---|---|---|
-| before | 32 | 18 | 67 | 109 | 271 | 1,047 | 9,997 |
-| after | 11 | 14 | 57 | 96 | 174 | 458 | 6,893 |
-| before, `--recovery thread` | 17 | 24 | 157 | 210 | 753 | 1,694 | 48,676 |
-| after, `--recovery thread` | 11 | 17 | 114 | 211 | 3,968 | 4,104 | 22,649 |
+| ping-pong, one way | 13, 14 | 16, 17 | 60, 62 | 86, 112 | 151, 201 | 442, 604 | 7,145, 7,769 |
+| a stream | 1.9, 2.3 | 3.7, 7.7 | 35, 36 | 57, 63 | 109, 163 | 419, 519 | 7,059, 7,882 |
+| ping-pong, `--recovery thread` | 17, 13 | 24, 20 | 105, 137 | 232, 238 | 370, 6,025 | 1,030, 6,117 | 27,671, 38,081 |
+| a stream, `--recovery thread` | 1.8, 4.5 | 8, 31 | 77, 313 | 181, 789 | 323, 1,459 | 1,357, 2,166 | 25,487, 18,131 |
+
+Jobs of more than 128 ranks recover thread by thread too.
+
+**What is left.** Mail still needs some room. 64 ranks that each sent 128 KiB to every other at once finished with 8 MiB of quota to spare for each, but waited for quota with 3 MiB.
 
 The frames between ranks changed. They are private to the library, which is linked into each program, so only `UNTIL_STALLED` changed a format: a thread's record has one more flag.
