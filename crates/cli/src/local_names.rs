@@ -1,7 +1,8 @@
 //! Chooses where each of a job's files goes in the output folder.
 //!
 //! Invariant: whatever names a job chose, no two files get the same path, no file's path is another's
-//! folder, and every part of a path is short enough for a disk and safe to print.
+//! folder, and every part of a path is short enough for a disk and safe to print. No part starts
+//! with a dot, since other programs take such files as their owner's orders.
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -27,7 +28,9 @@ impl LocalNames {
         let (mut path, mut chosen) = (PathBuf::new(), Vec::new());
         for (index, part) in parts.iter().enumerate() {
             let is_file = index + 1 == parts.len();
-            let mut part = with_suffix(&part.replace(char::is_control, "_"), "");
+            let shown = if part.starts_with('.') { "_" } else { "" };
+            let mut part =
+                with_suffix(&format!("{shown}{part}").replace(char::is_control, "_"), "");
             while self.is_taken(&path.join(&part), is_file) {
                 part = with_suffix(&part, &format!(".thread-{thread}"));
             }
@@ -74,6 +77,12 @@ mod tests {
         let stays_inside = |name| LocalNames::default().choose(name, 0).is_some();
         assert!(["out.sam", "./a/b.png"].into_iter().all(stays_inside));
         assert!(!["", ".", "/etc/passwd", "../x", "a/../../x"].into_iter().any(stays_inside));
+    }
+
+    #[test]
+    fn a_job_cannot_make_a_hidden_file_or_write_in_a_hidden_folder() {
+        let names = chosen(&[".bash_profile", "./.ssh/authorized_keys", "code/.git/config", "a.b"]);
+        assert_eq!(names, ["_.bash_profile", "_.ssh/authorized_keys", "code/_.git/config", "a.b"]);
     }
 
     #[test]
