@@ -16,7 +16,11 @@ def exposed(folder):
 
 os.umask(0o022)
 program = build(HERE / "ordinary.c")
-with Cluster(nodes=2) as cluster:
+cluster = Cluster(nodes=2)
+# As an administrator or an earlier release may have left them.
+for folder in ["head0/blobs", "head0/output", "node0/blobs", "node0/chains"]:
+    (cluster.folder / folder).mkdir(parents=True)
+with cluster:
     job = cluster.detach("--stdin", "-", "--env", "PASSWORD=hunter2", program, "--", "show", "/dev/stdin", "say", "", "rest", input=b"hunter2")
     until(lambda: "hunter2" in cluster.call("logs", job)[1], 20)
     found = [file for member in cluster.running for file in exposed(cluster.folder / member)]
