@@ -31,6 +31,7 @@ pub use direct::{DirectLink, Invitation};
 pub use endpoint::{Endpoint, Options};
 pub use error::Error;
 pub use inbox::{Inbound, Incoming};
+pub use listener::host_of;
 pub use message::Responder;
 pub use pace::measure_link;
 

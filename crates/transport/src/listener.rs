@@ -1,7 +1,7 @@
 //! Accepts connections, and hands each to whatever serves its purpose.
 //!
 //! A stranger can cost only a bounded number of sockets, for a bounded time. When too many
-//! handshakes are under way the oldest is dropped, so idle strangers cannot lock members out.
+//! handshakes are under way the address with the most loses its oldest, so a flood displaces only its own.
 
 use crate::bulk::Streams;
 use crate::error::warn_sparingly;
@@ -9,7 +9,10 @@ use crate::inbox::Inbox;
 use crate::pace::Meter;
 use crate::tls::{self, Name, Purpose};
 use crate::{Credentials, DirectLink, Inbound, message};
-use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::cmp::Reverse;
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
+use std::{io, sync::Arc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
@@ -40,19 +43,20 @@ pub(crate) fn bind(address: SocketAddr) -> io::Result<std::net::TcpListener> {
 impl Listener {
     pub async fn run(self, socket: TcpListener) {
         let mut handshakes = JoinSet::new();
-        let mut oldest_first = VecDeque::<AbortHandle>::new();
+        let mut oldest_first = VecDeque::<(IpAddr, AbortHandle)>::new();
         // Dropping this ends the connections that run on the owner's runtime.
         let mut served = JoinSet::new();
         loop {
             tokio::select! {
                 accepted = socket.accept() => match accepted {
                     Ok((socket, from)) => {
-                        oldest_first.retain(|task| !task.is_finished());
+                        oldest_first.retain(|(_, task)| !task.is_finished());
                         if oldest_first.len() == MAX_HANDSHAKES {
-                            oldest_first.pop_front().inspect(AbortHandle::abort);
+                            let at = first_of_the_commonest(oldest_first.iter().map(|it| it.0));
+                            oldest_first.remove(at).inspect(|(_, task)| task.abort());
                         }
                         let greeting = greet(socket, from, self.credentials.clone(), self.name.clone());
-                        oldest_first.push_back(handshakes.spawn(greeting));
+                        oldest_first.push_back((host_of(from.ip()), handshakes.spawn(greeting)));
                     }
                     Err(error) => {
                         warn_sparingly(format_args!("cannot accept a connection: {error}"));
@@ -101,6 +105,20 @@ impl Listener {
             Purpose::Bulk { tether } => served.spawn(self.streams.clone().accept(tether, channel)),
         };
     }
+}
+
+/// What stands for the machine that has this address. One IPv6 host can have every address of its network.
+pub fn host_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),
+        address => address,
+    }
+}
+
+fn first_of_the_commonest(hosts: impl Iterator<Item = IpAddr>) -> usize {
+    let mut found = HashMap::new();
+    hosts.enumerate().for_each(|(at, host)| found.entry(host).or_insert((0, Reverse(at))).0 += 1);
+    found.into_values().max().map_or(0, |(_, Reverse(at))| at)
 }
 
 async fn greet(

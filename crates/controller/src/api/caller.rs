@@ -41,13 +41,14 @@ impl Caller {
     /// As [`Leader::decide`], and charges the time to the caller's tenant.
     pub async fn decide<T>(&self, decision: impl FnOnce(&mut State) -> T) -> Result<T> {
         let Some(limits) = &self.limits else { return self.leader.decide(decision).await };
-        let turn = limits.leader_time.turn().await;
+        let turns = limits.leader_turns().await;
         let mut began = Duration::ZERO;
         let held = self.leader.hold(|state| {
             began = clock::now();
             decision(state)
         });
-        turn.charge(began, clock::now());
+        let ended = clock::now();
+        turns.into_iter().for_each(|turn| turn.charge(began, ended));
         self.leader.release(held).await
     }
 

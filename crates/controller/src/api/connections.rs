@@ -2,16 +2,19 @@
 //!
 //! A new connection is always accepted. It is a stranger's until it shows a valid token, and strangers
 //! have a limit of their own, so they displace only one another. Past either limit, whoever has the most
-//! connections loses its oldest.
+//! connections loses its oldest. Among equals, an address that has shown a token before comes last, so
+//! a flood from very many addresses cannot take its only connection.
 
 use crate::state::Scope;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use tidewater_model::TenantId;
 use tokio::sync::Notify;
+
+const MOST_FAMILIAR_ADDRESSES: usize = 4096;
 
 pub struct Connections(Mutex<Table>);
 
@@ -25,6 +28,7 @@ struct Table {
 /// Each party's connections by their serial numbers, and how to close them.
 struct Pool<Party> {
     parties: BTreeMap<Party, BTreeMap<u64, Arc<Notify>>>,
+    familiar: BTreeSet<Party>,
     count: usize,
     limit: usize,
 }
@@ -46,11 +50,7 @@ impl Connections {
     }
 
     pub fn accept(self: &Arc<Self>, from: IpAddr) -> Connection {
-        // One IPv6 host can have every address of its network.
-        let from = match from.to_canonical() {
-            IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),
-            address => address,
-        };
+        let from = tidewater_transport::host_of(from);
         let (mut table, evicted) = (self.0.lock(), Arc::new(Notify::new()));
         table.accepted += 1;
         let serial = table.accepted;
@@ -65,6 +65,7 @@ impl Connection {
         if known_as.is_none() {
             *known_as = Some(scope);
             let mut table = self.connections.0.lock();
+            table.strangers.get_to_know(self.from);
             if let Some(evicted) = table.strangers.remove(self.from, self.serial) {
                 table.known.insert(scope.tenant(), self.serial, evicted);
             }
@@ -89,7 +90,7 @@ impl Drop for Connection {
 
 impl<Party: Copy + Ord> Pool<Party> {
     fn new(limit: usize) -> Self {
-        Self { parties: BTreeMap::new(), count: 0, limit }
+        Self { parties: BTreeMap::new(), familiar: BTreeSet::new(), count: 0, limit }
     }
 
     fn insert(&mut self, party: Party, serial: u64, evicted: Arc<Notify>) {
@@ -97,10 +98,17 @@ impl<Party: Copy + Ord> Pool<Party> {
         self.count += 1;
         if self.count > self.limit {
             let oldest = self.parties.iter().filter_map(|(party, theirs)| {
-                Some((theirs.len(), Reverse(*theirs.first_key_value()?.0), *party))
+                let claim = (theirs.len(), !self.familiar.contains(party));
+                Some((claim, Reverse(*theirs.first_key_value()?.0), *party))
             });
             let (_, Reverse(serial), party) = oldest.max().expect("one was just added");
             self.remove(party, serial).inspect(|evicted| evicted.notify_one());
+        }
+    }
+
+    fn get_to_know(&mut self, party: Party) {
+        if self.familiar.insert(party) && self.familiar.len() > MOST_FAMILIAR_ADDRESSES {
+            self.familiar.pop_first();
         }
     }
 
@@ -122,6 +130,16 @@ mod tests {
 
     fn is_evicted(connection: &Connection) -> bool {
         connection.evicted().now_or_never().is_some()
+    }
+
+    #[test]
+    fn a_flood_from_many_addresses_displaces_no_client_that_has_been_here_before() {
+        let connections = Connections::new(4, 4);
+        let open = |host: u8| connections.accept([10, 0, 0, host].into());
+        open(1).identify(Scope::Admin);
+        let again = open(1);
+        let _flood = Vec::from_iter((2..100).map(open));
+        assert!(!is_evicted(&again));
     }
 
     #[test]

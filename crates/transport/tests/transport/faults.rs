@@ -8,7 +8,7 @@ use tidewater_transport::{
     Authority, Class, Endpoint, Error, Flow, Inbound, Invitation, Options, Role,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -32,6 +32,27 @@ async fn garbage_and_silent_strangers_are_dropped_and_harm_nobody() {
     for mut stranger in strangers {
         let _ = timeout(DEADLINE, stranger.read_to_end(&mut Vec::new())).await.unwrap();
     }
+}
+
+/// Two idle connections stand for handshakes that are slow: a member's, and then a stranger's.
+#[tokio::test]
+async fn a_flood_of_handshakes_displaces_only_its_own() {
+    let (_, server) = Peer::pair().await;
+    let dial = async |host| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        socket.connect(server.endpoint.local_addr()).await.unwrap()
+    };
+    let began = std::time::Instant::now();
+    let (mut member, mut stranger, mut flood) = (dial(1).await, dial(2).await, Vec::new());
+    for _ in 0..512 {
+        flood.push(dial(2).await);
+    }
+
+    let _ = timeout(DEADLINE, stranger.read(&mut [0])).await.unwrap();
+    let _ = timeout(DEADLINE, member.read(&mut [0])).await.unwrap();
+
+    assert!(began.elapsed() >= A_LONG_WAIT, "the member's was closed before its deadline");
 }
 
 #[tokio::test]
