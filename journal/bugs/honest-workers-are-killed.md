@@ -6,11 +6,11 @@ after the controller had been paused for 45 s, a worker died as it resumed. Each
 **Cause.** All the parts of a record shared one deadline of 30 s, which ran on while the node had stopped the worker for passing its rate. And two nodes of one machine
 took their fenced workers' link for idle, closed it, and truncated its memory before the workers could unmap it.
 
-**Fix.** The shared deadline leaves out the time for which the worker is stopped. Each single answer still has 30 s, so a worker that spins is killed as before.
+**Fix.** Deadlines leave out the time for which the worker is stopped, and [count its CPU time instead](throttled-worker-is-killed.md), so a worker that spins is still killed.
 A link does not count as idle while its node is fenced.
 
 **Tests.** `a_worker_that_its_node_throttles_is_not_killed_while_it_keeps_answering`, and `tests/cases/mail/link-outlasts-a-fence.py`.
 
 **What is left.** If only one of the two nodes is fenced or paused, the other still truncates the memory.
 
-**Cost.** A hostile worker that spins can take 30 s over each part of its record, which holds up a drain for longer. No format changed.
+**Cost.** A hostile worker can hold up a drain for somewhat longer. No format changed.

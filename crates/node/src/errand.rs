@@ -5,7 +5,6 @@
 //! under the lock that revokes it. So a copy is never torn by a thaw, and a late write never
 //! lands in a thread that has since been restored at the same addresses.
 
-use crate::answer_deadline::AnswerDeadline;
 use crate::lazy::Unloaded;
 use crate::record::Import;
 use crate::resident::Resident;
@@ -13,8 +12,7 @@ use crate::session::{Handle, Session};
 use crate::warden::is_within_charge;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::Duration;
 use tidewater_model::{Extent, PageSet, ThreadKey};
 use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
@@ -71,6 +69,8 @@ pub struct Duty {
     pub kind: Kind,
     pub waiting: Option<Waiting>,
     pub import: Import,
+    /// How long its worker has kept it waiting, as the warden counts time.
+    pub waited: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,6 +95,11 @@ pub enum Waiting {
 }
 
 impl Duty {
+    pub fn is_waiting_for_worker(&self) -> bool {
+        use Waiting::{Frozen, Landing, Part, Prepared};
+        matches!(self.waiting, Some(Prepared(_) | Frozen(_) | Part(_) | Landing(_)))
+    }
+
     pub fn is_departure(&self) -> bool {
         self.kind == Kind::Departure
     }
@@ -135,56 +140,9 @@ impl Errand {
         &self,
         ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
     ) -> Result<T, CalledOff> {
-        self.wait_longer(&mut AnswerDeadline::default(), ask)
-    }
-
-    /// As [`Errand::wait`], for one of several answers that share a deadline.
-    pub fn wait_longer<T: Send + 'static>(
-        &self,
-        deadline: &mut AnswerDeadline,
-        ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
-    ) -> Result<T, CalledOff> {
         let (answer, answered) = mpsc::channel();
         self.post(move |session, key| ask(session, key, answer));
-        deadline.begin_answer();
-        loop {
-            match answered.recv_timeout(Duration::from_secs(1)) {
-                Ok(value) => return Ok(value),
-                Err(RecvTimeoutError::Disconnected) => return Err(CalledOff),
-                Err(RecvTimeoutError::Timeout) => {
-                    let Some(is_stopped) = self.query_awaited_worker() else {
-                        *deadline = AnswerDeadline::default();
-                        continue;
-                    };
-                    if deadline.count_second(is_stopped) {
-                        self.post(|session, key| {
-                            session.kill_worker(key.job, "did not answer in time")
-                        });
-                    }
-                }
-            }
-        }
-    }
-
-    /// If it is the worker that has yet to answer: whether the node has stopped it.
-    fn query_awaited_worker(&self) -> Option<bool> {
-        let (key, ticket) = (self.key, self.ticket);
-        let waiting = move |session: &mut Session| {
-            let is_awaited = !session.cpu.fenced
-                && session.duty(key, ticket).is_some_and(|duty| {
-                    matches!(
-                        duty.waiting,
-                        Some(
-                            Waiting::Prepared(_)
-                                | Waiting::Frozen(_)
-                                | Waiting::Part(_)
-                                | Waiting::Landing(_)
-                        )
-                    )
-                });
-            is_awaited.then(|| session.is_worker_stopped(key.job))
-        };
-        self.session.query_blocking(waiting).flatten()
+        answered.recv().map_err(|_| CalledOff)
     }
 
     /// Has the worker make `extents` ready to be filled.
@@ -345,7 +303,13 @@ impl Session {
         let Resident { entry, copy, .. } = self.thread(key);
         let is_coupled = entry.as_ref().is_some_and(|entry| entry.committed().is_some());
         assert!(copy.duty.is_none(), "a thread has one errand at a time");
-        copy.duty = Some(Duty { ticket, kind, waiting: None, import: Import::Idle });
+        copy.duty = Some(Duty {
+            ticket,
+            kind,
+            waiting: None,
+            import: Import::Idle,
+            waited: Duration::ZERO,
+        });
         copy.tracker.lock().ticket = ticket;
         let granted_bytes = copy.quota_bytes();
         Errand { key, is_coupled, granted_bytes, ticket, session, tracker: copy.tracker.clone() }

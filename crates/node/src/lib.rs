@@ -15,20 +15,20 @@
 //! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`], [`unfit`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
-//! | limits | [`cpu`], [`headroom`], [`quota`], [`warden`], [`pool`] |
+//! | limits | [`cpu`], [`demand_check`], [`headroom`], [`quota`], [`shortage`], [`warden`], [`pool`] |
 //! | the disk | [`holder`], [`tending`], [`disk_watch`] |
 //!
 //! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
 //! words.
 
 mod affiliation;
-mod answer_deadline;
 mod args;
 mod blobs;
 mod claims;
 mod clock;
 mod controllers;
 mod cpu;
+mod demand_check;
 mod direct;
 mod disk_watch;
 mod dispatch;
@@ -58,6 +58,7 @@ mod resident;
 mod restore;
 mod saves;
 mod session;
+mod shortage;
 mod spending;
 mod stalls;
 mod streams;

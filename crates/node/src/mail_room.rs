@@ -52,6 +52,8 @@ pub struct Room {
     not_before: Option<Instant>,
     /// Why the controller last refused, unless it has granted since.
     refusal: Option<String>,
+    /// When it last tried to grow, the node had more for it than its tenant's quota did.
+    lacks_quota: bool,
 }
 
 /// How much more a room could use.
@@ -136,9 +138,11 @@ impl Session {
         bytes.min(worker.scales.uncharged_bytes).min(self.overhead.beyond_reserve_bytes)
     }
 
-    /// How much more of the node's memory the job's mail cannot do without.
+    /// How much more of the node's memory the job's mail cannot do without. Mail that has no quota for
+    /// what is free here would gain nothing from more.
     pub fn mail_shortfall_bytes(&self, job: JobId) -> u64 {
-        let lacking_bytes = self.worker(job).map_or(0, |worker| worker.mail_room.lacking_bytes());
+        let room = self.worker(job).map(|worker| &worker.mail_room).filter(|it| !it.lacks_quota);
+        let lacking_bytes = room.map_or(0, Room::lacking_bytes);
         lacking_bytes.saturating_sub(self.mail_beyond_room_bytes(job))
     }
 
@@ -192,7 +196,9 @@ impl Session {
         self.hosted(job).worker.as_mut().expect("it has a room").scales.uncharged_bytes -=
             held_bytes;
         self.set_mail_charge(job, |charged| charged + granted);
-        granted < most_bytes
+        let lacks_quota = granted < most_bytes;
+        self.room(job).expect("it has a room").lacks_quota = lacks_quota;
+        lacks_quota
     }
 
     fn set_mail_charge(&mut self, job: JobId, change: impl FnOnce(u64) -> u64) {

@@ -2,9 +2,9 @@
 //!
 //! Invariant: the node never holds more than a few parts of one, whatever the worker sends.
 
-use crate::answer_deadline::AnswerDeadline;
 use crate::errand::{CalledOff, Errand, Waiting};
 use crate::session::Session;
+use crate::warden::time_allowed_for;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use tidewater_model::ThreadKey;
@@ -37,10 +37,10 @@ impl Errand {
         mut left_bytes: u64,
         mut sink: impl FnMut(Bytes) -> Result<(), E>,
     ) -> Result<Bytes, E> {
-        let (mut part, mut deadline) = (first, AnswerDeadline::default());
+        let mut part = first;
         while left_bytes > 0 {
             sink(part)?;
-            part = self.wait_longer(&mut deadline, |session, key, answer| {
+            part = self.wait(|session, key, answer| {
                 session.await_on(key, Waiting::Part(answer));
                 session.pass_part_on(key);
             })?;
@@ -71,6 +71,7 @@ impl Session {
                 duty.waiting.take_if(|it| matches!(it, Waiting::Part(_)))
         {
             let _ = answer.send(parts.pop_front().expect("there is one"));
+            duty.waited = duty.waited.saturating_sub(time_allowed_for(PART_BYTES));
             self.command(key, Command::NextPart);
         }
     }

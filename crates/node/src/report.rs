@@ -24,10 +24,9 @@ impl Session {
         also_jobs.retain(|&job| !self.jobs.contains_key(&job) && !self.node.is_set_aside(job));
         let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
         let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
-        let mail_bytes = self.jobs.keys().map(|&job| self.mail_shortfall_bytes(job));
-        let mail_bytes = mail_bytes.fold(0, u64::saturating_add).min(self.node.spec.memory_bytes);
-        let (loads, exposed): (Vec<_>, Vec<_>) =
+        let (mut loads, exposed): (Vec<_>, Vec<_>) =
             self.jobs.values().map(|hosted| self.load_of(hosted)).unzip();
+        let memory_wanted_bytes = self.shortage_bytes(&mut loads);
         let report = Report {
             jobs: loads.into_iter().chain(left).collect(),
             cpu_used: self.cpu_used(),
@@ -35,10 +34,7 @@ impl Session {
             cpu_charged: self.cpu.governor.charged(),
             memory_bytes: self.used_bytes(),
             undelivered: self.cpu.governor.undelivered(),
-            memory_wanted_bytes: self
-                .quota
-                .wanted_bytes()
-                .saturating_add(mail_bytes.saturating_sub(self.soon_free_bytes())),
+            memory_wanted_bytes,
             exposed_threads: exposed.into_iter().sum(),
             unfit_for: self.unfit.report(),
             is_disk_hung: self.node.disk.is_hung(),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tidewater_model::{Amount, Epoch, Extent, Job, NodeId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::custody::{Custody, Phase, Verdict};
@@ -35,8 +35,8 @@ pub struct LocalCopy {
     pub in_worker: bool,
     /// The worker has said that it runs.
     pub started: bool,
-    /// For how many of the warden's patrols it has been expected to.
-    pub patrols_awaited: u32,
+    /// For how long it has been expected to, as the warden counts time.
+    pub awaited_for: Duration,
     /// Where its log began at the last capture, or when it first sent any here, and where it ends.
     pub logged: Option<Range<u64>>,
     pub extents: Vec<Extent>,
@@ -83,7 +83,7 @@ impl LocalCopy {
         Self {
             in_worker: false,
             started: false,
-            patrols_awaited: 0,
+            awaited_for: Duration::ZERO,
             logged: None,
             child_numbers: (0..0, 0),
             extents: Vec::new(),

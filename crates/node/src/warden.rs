@@ -13,6 +13,7 @@
 use crate::jobs::Hosted;
 use crate::session::Session;
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, ThreadKey};
@@ -34,10 +35,12 @@ const STRAY_BYTES: u64 = 1 << 20;
 /// Below this, a rough count of what the node keeps for a worker will do.
 const ROUGH_BACKLOG_BYTES: u64 = 16 << 20;
 
-/// How long a worker has to start or drop a thread. It gets longer if it has many or large ones.
+/// How long a worker has to start, freeze or drop a thread. It gets longer if it has many or large ones.
 const DEADLINE: Duration = Duration::from_secs(30);
 const DEADLINE_PER_THREAD: Duration = Duration::from_millis(100);
 const SLOWEST_BYTES_PER_S: u64 = 1 << 20;
+/// While a worker is stopped, each second of CPU that it has had counts as this many towards a deadline.
+const CPU_TIME_FACTOR: u32 = 30;
 
 pub struct State {
     next_round: Instant,
@@ -48,6 +51,7 @@ pub struct State {
 #[derive(Default)]
 pub struct Scales {
     weighed_at_cpu: Duration,
+    patrolled_at_cpu: Duration,
     excess_bytes: u64,
     /// The excess, and the part of its allowance that it holds without need.
     surplus_bytes: u64,
@@ -64,7 +68,7 @@ pub struct Dropping {
     pub unanswered: u32,
     /// The memory that it may hold until then.
     pub charge_bytes: u64,
-    patrols: u32,
+    waited: Duration,
 }
 
 impl Default for State {
@@ -84,6 +88,16 @@ fn is_past_quota(heap_bytes: u64, excess_bytes: u64, quota_bytes: u64) -> bool {
 /// scan has passed, and fill others that it has yet to reach.
 pub fn is_within_charge(page_bytes: u64, charge_bytes: u64) -> bool {
     page_bytes <= 2 * charge_bytes + STRAY_BYTES
+}
+
+pub fn time_allowed_for(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S as f64)
+}
+
+/// How much of the time between two patrols counts against a worker. A stopped one cannot answer, so
+/// it is judged by its CPU time, or one that spins would have itself stopped to gain time.
+fn time_to_answer(stopped_for: Duration, cpu_time: Duration) -> Duration {
+    (PATROL.saturating_sub(stopped_for) + cpu_time * CPU_TIME_FACTOR).min(PATROL)
 }
 
 impl Session {
@@ -115,6 +129,9 @@ impl Session {
             if let Some(offence) = offence {
                 self.kill_worker(job, &offence);
             }
+        }
+        if patrol {
+            self.cpu.stopped_for.clear();
         }
         self.count_overhead();
         if self.culprit().is_some() {
@@ -218,27 +235,36 @@ impl Session {
         all.clone().max().filter(|_| all.map(|(bytes, _)| bytes).sum::<u64>() > room_bytes)
     }
 
-    /// Errands keep deadlines of their own. These are the answers that none of them waits for.
     fn overdue(&mut self, job: JobId) -> Option<String> {
         let hosted = self.jobs.get_mut(&job)?;
         let worker = hosted.worker.as_mut()?;
         let deadline =
             DEADLINE + DEADLINE_PER_THREAD * (hosted.threads.len() + worker.dropping.len()) as u32;
-        let is_late = |patrols: &mut u32, bytes: u64| {
-            *patrols += 1;
-            PATROL * *patrols > deadline + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S)
+        let cpu_time = worker.process.cpu_time();
+        let elapsed = time_to_answer(
+            self.cpu.stopped_for.get(&worker.serial).copied().unwrap_or_default(),
+            cpu_time.saturating_sub(replace(&mut worker.scales.patrolled_at_cpu, cpu_time)),
+        );
+        let is_late = |waited: &mut Duration, bytes: u64| {
+            *waited += elapsed;
+            *waited > deadline + time_allowed_for(bytes)
         };
         for (thread, dropping) in &mut worker.dropping {
-            if is_late(&mut dropping.patrols, 0) {
+            if is_late(&mut dropping.waited, 0) {
                 return Some(format!("did not drop thread {thread} in time"));
             }
         }
         for &thread in &hosted.threads {
             let resident = self.threads.get_mut(&ThreadKey { job, thread })?;
             let copy = &mut resident.copy;
+            if let Some(duty) = copy.duty.as_mut().filter(|duty| duty.is_waiting_for_worker())
+                && is_late(&mut duty.waited, 0)
+            {
+                return Some("did not answer in time".into());
+            }
             let awaited = resident.custody.is_live()
                 && (!copy.started || copy.arrival.as_ref().is_some_and(|it| it.is_in_transit()));
-            if awaited && is_late(&mut copy.patrols_awaited, copy.charge_bytes) {
+            if awaited && is_late(&mut copy.awaited_for, copy.charge_bytes) {
                 return Some(format!("did not start thread {thread} in time"));
             }
         }
@@ -249,6 +275,27 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewater_protocol::wire::worker::PART_BYTES;
+
+    #[test]
+    fn a_worker_that_its_node_throttles_is_not_killed_while_it_keeps_answering() {
+        let (step, earned) = (Duration::from_millis(20), time_allowed_for(PART_BYTES));
+        // It sends one part of a record in each patrol.
+        assert!(time_to_answer(PATROL - step, step / 2) < earned);
+        assert!(time_to_answer(Duration::ZERO, step) > earned, "it trickles of its own accord");
+        assert!(
+            time_to_answer(PATROL - step, step) > Duration::ZERO,
+            "it spins, and never answers"
+        );
+    }
+
+    #[test]
+    fn time_for_which_a_worker_is_stopped_counts_only_by_the_cpu_that_it_has_had() {
+        let ms = Duration::from_millis;
+        assert_eq!(time_to_answer(Duration::ZERO, Duration::ZERO), PATROL);
+        assert_eq!(time_to_answer(PATROL - ms(20), ms(10)), ms(320));
+        assert_eq!(time_to_answer(PATROL - ms(500), ms(500)), PATROL);
+    }
 
     #[test]
     fn heaps_and_excess_together_stop_a_little_over_twice_the_quota() {

@@ -17,6 +17,9 @@ use tidewater_protocol::wire::worker::{Command, Need, Stop};
 
 /// For a child that has run longer than this, the wait for the directory is a small part of its life.
 const SHORT_REPLAY: Duration = Duration::from_millis(500);
+/// So many of a thread's children may be on their way to the directory with no ticket. The leader
+/// fails a job that forges them, but only after it has recorded all that one request has.
+const UNTICKETED_CHILDREN: usize = 16;
 
 #[derive(Default)]
 pub struct Wishes {
@@ -206,12 +209,13 @@ impl Session {
 
     fn record_children(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        let spawned = thread.entry().spawned;
+        let (spawned, tickets) = (thread.entry().spawned, thread.quota.threads as usize);
         let wishes = &mut thread.copy.wishes;
         let recorded = wishes.children.iter().take_while(|(ordinal, _)| *ordinal < spawned).count();
         wishes.children.drain(..recorded);
-        let unsent = wishes.children[wishes.children_sent.saturating_sub(recorded)..].to_vec();
-        wishes.children_sent = wishes.children.len();
+        let sent = wishes.children_sent.saturating_sub(recorded);
+        wishes.children_sent = (sent + tickets).max(UNTICKETED_CHILDREN).min(wishes.children.len());
+        let unsent = wishes.children[sent..wishes.children_sent].to_vec();
         if recorded > 0 {
             self.command(key, Command::Spawned(spawned));
         }

@@ -23,6 +23,7 @@ pub struct Running {
     /// How many have moved in or out.
     pub moves: u64,
     pub meter: tidewater_scheduler::Meter,
+    pub demand_check: crate::demand_check::DemandCheck,
     pub mail_room: mail_room::Room,
     pub stall_watch: crate::stalls::Watch,
     pub links: crate::direct::Links,
@@ -82,6 +83,7 @@ impl Session {
             stall_watch: Default::default(),
             moves: 0,
             meter: Default::default(),
+            demand_check: Default::default(),
             mail_room: Default::default(),
             links: Default::default(),
             dropping: HashMap::new(),

@@ -17,6 +17,7 @@ pub const MAX_LANES: usize = 8;
 pub const MOST_OUTGOING: usize = 48;
 pub const MOST_TO_ONE_NODE: usize = 16;
 /// A destination turns away any more than this. Their threads stay, and are sent again later.
+/// Past any of these three, a tenant that has no lane still gets one.
 pub const MOST_INCOMING: usize = 64;
 
 const WINDOW_THREADS: usize = 64;

@@ -81,8 +81,12 @@ impl World {
             let node = NodeId(((at + self.rng.random_range(1..NODES)) % NODES) as u32);
             let session = self.session(at).roster.live(node).and_then(|member| member.session);
             if let (Some(session), None) = (session, self.dispatcher(at).route(key(thread))) {
-                let route =
-                    Route { job: JOB, to: Seat { node, session }, order: Some(self.serial()) };
+                let route = Route {
+                    tenant: Default::default(),
+                    job: JOB,
+                    to: Seat { node, session },
+                    order: Some(self.serial()),
+                };
                 self.dispatcher(at).add(route, &[migrant(thread)]);
             }
         }

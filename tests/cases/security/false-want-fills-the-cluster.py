@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A tenant with three threads and 16 MiB has its workers say that their mail needs a TiB. No more than its quota should be believed.
-Instead each node reports that it is out of memory, so no other tenant's job can be placed and no node can be drained,
-although three quarters of the memory are free. With one such thread, the others' threads are moved about without end.
+"""A tenant with three threads and 16 MiB has its workers say that their mail needs a TiB. No more than its quota may be believed.
+Three quarters of the memory are free, so another tenant's new job must run, and its threads must not be moved about.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """One tenant's worker tells its node that a child has exited, and keeps that child alive. Then the tenant asks for more than its quota.
-That should concern no other tenant. Instead the leader's one recall of quota never ends, so from then on no other tenant's
-request that needs a recall is answered: neither one past its quota, nor one within it.
+That must concern no other tenant, whose requests must be answered even if they need a recall of quota. Nor may it block a drain.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -33,6 +31,8 @@ with Cluster(nodes=2) as cluster:
         cannot_tell("the other tenant's first job did not run")
     within = cluster.call("run", "-n", 60, ordinary, config=other, limit=45)[0]
     past = cluster.call("run", ordinary, "--", "take", 100, config=other, limit=45)[0]
+    cluster.call("undrain", "node1")
+    drained = cluster.call("drain", "node0", limit=45)[0]
     said = lambda status: "hung for 45 s" if status is None else f"ended with {status}"
-    verdict((within, past) == (0, 3),
-            f"the other tenant's job of 18 MiB {said(within)}, and its allocation past the quota {said(past)}")
+    verdict((within, past, drained) == (0, 3, 0),
+            f"the other tenant's job of 18 MiB {said(within)}, its allocation past the quota {said(past)}, and a drain {said(drained)}")

@@ -26,7 +26,8 @@
 #define RAW(...) RAW6(__VA_ARGS__, 0, 0, 0, 0, 0, 0, 0)
 #define RAW6(n, a, b, c, d, e, f, ...) raw(n, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
 
-static char **args, *gadget;
+static char **args, *gadget, *libc_code;
+static long libc_code_bytes;
 
 static long raw(long number, long a, long b, long c, long d, long e, long f) {
     register long r10 asm("r10") = d, r8 asm("r8") = e, r9 asm("r9") = f;
@@ -54,16 +55,32 @@ static void take_over(void) {
     Elf64_Ehdr *elf = (void *)libc;
     Elf64_Phdr *parts = (void *)(libc + elf->e_phoff);
     for (Elf64_Phdr *part = parts; part < parts + elf->e_phnum; part++)
-        if (part->p_type == PT_LOAD && part->p_flags & PF_X)
-            gadget = memmem(libc + part->p_vaddr, part->p_filesz, "\x0f\x05\xc3", 3) ?: gadget;
+        if (part->p_type == PT_LOAD && part->p_flags & PF_X) {
+            libc_code = libc + part->p_vaddr, libc_code_bytes = part->p_filesz;
+            gadget = memmem(libc_code, libc_code_bytes, "\x0f\x05\xc3", 3) ?: gadget;
+        }
     if (!gadget) exit(70);
+}
+
+static void stop_timers(void) {
+    struct itimerspec never = {0};
+    for (int timer = 0; timer < 256; timer++) RAW(SYS_timer_settime, timer, 0, &never);
+}
+
+/* Makes these 16 bytes the start of every function in the worker's libc, so its other kernel threads
+ * soon run them. This thread can then use nothing but `raw`. */
+static void replace_libc(const char *code) {
+    char *start = libc_code - (long)libc_code % PAGE;
+    stop_timers();
+    RAW(SYS_mprotect, start, libc_code + libc_code_bytes - start, PROT_READ | PROT_WRITE | PROT_EXEC);
+    for (char *at = start; at + 16 <= libc_code + libc_code_bytes; at += 16)
+        if (at + 16 <= gadget || at >= gadget + 3) memcpy(at, code, 16);
 }
 
 /* Interrupts that land at the worker's addresses are ignored, so this loop cannot be preempted.
  * It first writes its last words to the node. */
 static void spin_for_ever(const char *words, long len) {
-    struct itimerspec never = {0};
-    for (int timer = 0; timer < 256; timer++) RAW(SYS_timer_settime, timer, 0, &never);
+    stop_timers();
     char *loop = (char *)RAW(SYS_mmap, 0, PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1);
     /* mov $SYS_write, %eax; syscall; jmp . */
     memcpy(loop, "\xb8\x01\0\0\0" "\x0f\x05" "\xeb\xfe", 9);
@@ -138,12 +155,24 @@ static void scribble(void) {
         ((volatile long *)page)[noise >> 60] = noise & 256 ? noise : noise >> 20 & 1 ? -1 : 0;
 }
 
-/* hoard touch|tables: takes up to 1.5 GiB behind the worker's back, as pages or as page tables. */
+/* Has the worker's first kernel thread exit, after which /proc shows no memory for the process. */
+static void behead(void) {
+    /* A frame that the node answers: `Need::Files`, of thread 0. */
+    static const char ask[] = {4, 0, 0, 0, 0, 0, 7, 3};
+    struct timespec pause = {1};
+    /* mov $SYS_exit, %eax; syscall; jmp . */
+    replace_libc("\xb8\x3c\0\0\0" "\x0f\x05" "\xeb\xfe" "\0\0\0\0\0\0");
+    RAW(SYS_write, CHANNEL, ask, sizeof ask);
+    RAW(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause);
+}
+
+/* hoard touch|tables|headless: takes up to 1.5 GiB behind the worker's back, as pages or as page tables. */
 static void hoard(void) {
     int tables = !strcmp(args[0], "tables");
     long step = tables ? 2 << 20 : PAGE, bytes = (3l << 29) / PAGE * step;
     int access = tables ? PROT_READ : PROT_WRITE, flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
     say("attacking");
+    if (!strcmp(args[0], "headless")) behead();
     for (long at = 0; at < bytes; at += step) {
         char *page = (char *)(40l << 40) + at;
         if (RAW(SYS_mmap, page, PAGE, access, flags | MAP_FIXED | MAP_POPULATE, -1) < 0) exit(72);
@@ -174,6 +203,20 @@ static void stall(void) {
     long len = read(open("frames", O_RDONLY), frames, sizeof frames);
     say("attacking");
     spin_for_ever(frames, len);
+}
+
+/* deaf: rank 0 puts the rest of its worker to sleep for good, and speaks for it. It writes the input
+ * file `frames` to the node, a frame a second. Other ranks only sleep. */
+static void deaf(void) {
+    char frames[4096];
+    long len = read(open("frames", O_RDONLY), frames, sizeof frames);
+    struct timespec pause = {1};
+    while (tw_me()) sleep(1000);
+    say("attacking");
+    /* xor %edi, %edi; xor %esi, %esi; xor %edx, %edx; xor %r10d, %r10d; mov $SYS_ppoll, %eax; syscall */
+    replace_libc("\x31\xff\x31\xf6\x31\xd2\x45\x31\xd2" "\xb8\x0f\x01\0\0" "\x0f\x05");
+    for (long at = 0;; RAW(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause))
+        if (at < len) at += RAW(SYS_write, CHANNEL, frames + at, 4 + *(uint32_t *)(frames + at));
 }
 
 static void exchange(long rounds) {
@@ -251,6 +294,7 @@ int main(int argc, char **argv) {
     if (!strcmp(what, "scribble")) scribble();
     if (!strcmp(what, "hoard")) hoard();
     if (!strcmp(what, "speak")) speak();
+    if (!strcmp(what, "deaf")) deaf();
     if (!strcmp(what, "stall")) stall();
     if (!strcmp(what, "spin")) say("attacking"), spin_for_ever(NULL, 0);
     return 2;

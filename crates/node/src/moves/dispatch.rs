@@ -132,7 +132,9 @@ impl Session {
         let migrants =
             threads.into_iter().map(|thread| self.migrant(ThreadKey { job, thread }, 0.0));
         let migrants = Vec::from_iter(migrants);
-        self.dispatcher().add(Route { job, to, order }, &migrants)
+        // A job that is not here has no threads to move.
+        let tenant = self.jobs.get(&job).map(|hosted| hosted.job.tenant).unwrap_or_default();
+        self.dispatcher().add(Route { tenant, job, to, order }, &migrants)
     }
 
     fn migrant(&self, key: ThreadKey, cpus: f64) -> Migrant {

@@ -75,7 +75,7 @@ pub fn receive(
 ) -> io::Result<()> {
     let counted = node
         .lanes
-        .count_incoming()
+        .count_incoming(job.tenant)
         .ok_or_else(|| io::Error::other("too many moves are arriving"))?;
     let started = lane_thread().spawn(move || {
         let _counted = counted;

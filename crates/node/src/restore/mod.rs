@@ -16,7 +16,7 @@ use crate::session::Session;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tidewater_model::{Epoch, Extent, NodeId, ThreadKey};
+use tidewater_model::{Epoch, Extent, NodeId, TenantId, ThreadKey};
 use tidewater_protocol::durability::{History, Keeper};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::job_recovery::Point;
@@ -25,6 +25,7 @@ use tidewater_protocol::wire::worker::Command;
 use tidewater_transport::{Class, Flow};
 
 /// Threads restored together, and such batches at once. These bound the storm that a failure makes.
+/// A batch waits for its workers, so it has one tenant's threads, and any tenant may have one under way.
 const BATCH: usize = 16;
 const BATCHES: usize = 6;
 const RETRY: Duration = Duration::from_millis(250);
@@ -38,11 +39,36 @@ const REBIRTHS_AHEAD: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct State {
-    waiting: Vec<Patient>,
-    batches: usize,
+    /// Only tenants with threads waiting.
+    waiting: BTreeMap<TenantId, Vec<Patient>>,
+    /// Only tenants with batches under way.
+    batches: BTreeMap<TenantId, usize>,
     replays: replay::State,
     /// When the node's CPUs will have had time for the rebirths so far.
     rebirths_paid_at: Option<Instant>,
+}
+
+impl State {
+    /// The next batch of the tenant that has the fewest under way, if it may begin.
+    fn begin_batch(&mut self) -> Option<(TenantId, Vec<Patient>)> {
+        let under_way = |&tenant: &TenantId| (*self.batches.get(&tenant).unwrap_or(&0), tenant);
+        let (own, tenant) = self.waiting.keys().map(under_way).min()?;
+        if own > 0 && self.batches.values().sum::<usize>() >= BATCHES {
+            return None;
+        }
+        // Threads with the same holders go together, so a silent holder delays no others.
+        let waiting = self.waiting.get_mut(&tenant)?;
+        let holders = waiting[0].holders.clone();
+        let batch = waiting.extract_if(.., |it| it.holders == holders).take(BATCH).collect();
+        self.waiting.retain(|_, waiting| !waiting.is_empty());
+        self.batches.insert(tenant, own + 1);
+        Some((tenant, batch))
+    }
+
+    fn end_batch(&mut self, tenant: TenantId) {
+        self.batches.entry(tenant).and_modify(|batches| *batches -= 1);
+        self.batches.retain(|_, batches| *batches > 0);
+    }
 }
 
 /// A thread that waits to be restored.
@@ -107,7 +133,7 @@ impl Session {
             return self.hand_back_if_hopeless(key);
         }
         let errand = self.begin_errand(key, Kind::Restore);
-        self.restores.waiting.push(Patient {
+        self.restores.waiting.entry(flow.tenant).or_default().push(Patient {
             errand,
             flow,
             epoch: entry.epoch,
@@ -163,14 +189,8 @@ impl Session {
     }
 
     pub fn start_restores(&mut self) {
-        while self.restores.batches < BATCHES && !self.restores.waiting.is_empty() {
-            // Threads with the same holders go together, so a silent holder delays no others.
-            let (holders, mut room) = (self.restores.waiting[0].holders.clone(), BATCH);
-            let same = |patient: &mut Patient| {
-                patient.holders == holders
-                    && room.checked_sub(1).inspect(|left| room = *left).is_some()
-            };
-            let batch: Vec<_> = self.restores.waiting.extract_if(.., same).collect();
+        while let Some((tenant, batch)) = self.restores.begin_batch() {
+            let holders = batch[0].holders.clone();
             let address = |holder: &Holder| {
                 let member = self.roster.get(holder.node).filter(|member| !member.forgotten)?;
                 Some((holder.node, (holder.node != self.seat.node).then(|| member.spec.contact())))
@@ -182,10 +202,9 @@ impl Session {
             };
             let known = holders.iter().map(before_asking).collect();
             let (node, handle) = (self.node.clone(), self.handle.clone());
-            self.restores.batches += 1;
             tokio::spawn(async move {
                 fetch::restore(node, batch, addresses, known).await;
-                handle.post(|session| session.restores.batches -= 1);
+                handle.post(move |session| session.restores.end_batch(tenant));
             });
         }
     }

@@ -72,6 +72,16 @@ impl Session {
         bytes.min(cap).min(1 << 46).max(hosted.job.birth_bytes)
     }
 
+    /// The same goes for the children that a log names. They take quota that nobody has granted.
+    pub fn believed_tickets(&mut self, key: ThreadKey, tickets: u64) -> u64 {
+        if self.thread(key).entry().restored_from().is_empty() {
+            return 0;
+        }
+        let most_bytes = self.hosted(key.job).most_bytes.saturating_mul(OVERDRAFT_FACTOR);
+        let left_bytes = most_bytes.saturating_sub(self.purse(key).used().bytes);
+        tickets.min(left_bytes / self.hosted(key.job).job.birth_bytes)
+    }
+
     /// Whether the threads of the job's tenant here may be charged `bytes` more without a grant.
     pub fn is_within_overdraft(&self, job: JobId, bytes: u64) -> bool {
         let Some(hosted) = self.jobs.get(&job).filter(|it| it.most_bytes < u64::MAX) else {

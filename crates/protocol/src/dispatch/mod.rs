@@ -7,7 +7,8 @@
 //!
 //! Invariants: a thread is in at most one batch, and in at most one lane of it. An order is done only
 //! when every thread that it took has left or stayed, wherever it was sent. The lanes are bounded
-//! however many batches there are, and the oldest batch that waits for one gets the next.
+//! however many batches there are, and the oldest batch that waits for one gets the next. A lane waits for its
+//! workers, so a tenant that has no lane may always open one.
 
 mod batch;
 mod progress;
@@ -21,7 +22,7 @@ use batch::Batch;
 use progress::Progress;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_model::{JobId, NodeId, TenantId, ThreadId, ThreadKey};
 
 #[derive(Debug, Default)]
 pub struct Dispatcher {
@@ -51,6 +52,7 @@ pub struct LaneId {
 /// Where a batch goes, and on whose word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
+    pub tenant: TenantId,
     pub job: JobId,
     pub to: Seat,
     /// The planner's order. A user's batch has none.
@@ -218,7 +220,12 @@ impl Dispatcher {
         let batch = &self.batches[&id];
         let to_its_node = self.lanes.get(&batch.route.to.node).copied().unwrap_or(0);
         let in_all: usize = self.lanes.values().sum();
-        let spare = (lanes::MOST_TO_ONE_NODE - to_its_node).min(lanes::MOST_OUTGOING - in_all);
+        let spare = lanes::MOST_TO_ONE_NODE.saturating_sub(to_its_node);
+        let mut spare = spare.min(lanes::MOST_OUTGOING.saturating_sub(in_all));
+        let is_served = |it: &Batch| it.route.tenant == batch.route.tenant && it.lanes() > 0;
+        if spare == 0 && !self.batches.values().any(is_served) {
+            spare = 1;
+        }
         if batch.lanes() + spare < wanted {
             self.short_of_lanes.insert(id);
         }
@@ -252,7 +259,7 @@ impl Dispatcher {
     /// The batch's destination has taken so many more bytes.
     pub fn on_sent(&mut self, id: BatchId, bytes: u64) {
         let route = self.batches.get(&id).map(|batch| batch.route);
-        if let Some(Route { job, to, order: Some(_) }) = route {
+        if let Some(Route { job, to, order: Some(_), .. }) = route {
             self.progress.entry(job).and_modify(|progress| progress.on_sent(to.node, bytes));
         }
     }

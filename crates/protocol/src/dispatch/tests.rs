@@ -31,7 +31,10 @@ impl Source {
                 is_bound: false,
             }));
             let to = Seat { node, session: Default::default() };
-            dispatcher.add(Route { job: JOB, to, order: Some(node.0.into()) }, &migrants);
+            dispatcher.add(
+                Route { tenant: TenantId(1), job: JOB, to, order: Some(node.0.into()) },
+                &migrants,
+            );
             here.extend(migrants.into_iter().map(|it| (it.thread, it)));
         }
         let streams = vec![Default::default(); destinations as usize];
@@ -153,7 +156,8 @@ fn storm(jobs: u64, to: impl Fn(u64) -> u32) -> Dispatcher {
     for job in 0..jobs {
         let to = Seat { node: NodeId(to(job)), session: Default::default() };
         let migrant = Migrant { thread: ThreadId(0), bytes: MB, warm: Vec::new(), is_bound: false };
-        dispatcher.add(Route { job: JobId(job), to, order: Some(job) }, &[migrant]);
+        dispatcher
+            .add(Route { tenant: TenantId(1), job: JobId(job), to, order: Some(job) }, &[migrant]);
     }
     dispatcher
 }
@@ -186,6 +190,18 @@ fn a_storm_of_orders_opens_few_lanes_at_a_time_and_all_are_carried_out() {
 fn a_destination_that_takes_nothing_leaves_lanes_for_the_others() {
     let mut dispatcher = storm(500, |job| u32::from(job == 499));
     assert!(begun(&mut dispatcher).iter().any(|key| key.job == JobId(499)));
+}
+
+#[test]
+fn a_tenant_whose_moves_hold_every_lane_leaves_one_for_another() {
+    let mut dispatcher = storm(500, |_| 0);
+    let stalled = begun(&mut dispatcher)[0];
+    for job in [JobId(1000), JobId(1001)] {
+        let route = Route { tenant: TenantId(2), job, ..dispatcher.route(stalled).unwrap() };
+        let migrant = Migrant { thread: ThreadId(0), bytes: MB, warm: Vec::new(), is_bound: false };
+        dispatcher.add(route, &[migrant]);
+    }
+    assert_eq!(begun(&mut dispatcher), [ThreadKey { job: JobId(1000), thread: ThreadId(0) }]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ mod tests;
 mod workers;
 
 use crate::wire::control::{Grant, Want};
-use recall::Recall;
+use recall::{Recalls, Round};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::units::Size;
@@ -40,7 +40,7 @@ pub struct Ledger {
     /// Sessions from before this leader that have yet to say what they hold.
     unreported: BTreeSet<SessionId>,
     capacity: Capacity,
-    recall: Recall,
+    recall: Recalls,
     /// Askers that did not fit.
     tickets: BTreeMap<(Asker, TenantId), Ticket>,
 }
@@ -48,7 +48,7 @@ pub struct Ledger {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Ticket {
     /// The recall that it waits for, and when it last had to.
-    round: u64,
+    round: Round,
     asked: Duration,
     /// The request has since looked as if it would fit in time, so that recall cannot justify a refusal.
     was_promising: bool,

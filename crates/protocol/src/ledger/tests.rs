@@ -250,3 +250,24 @@ fn what_a_node_that_died_unheard_may_have_held_is_not_granted_again_by_a_new_lea
     ledger.set_job(JobId(1), TENANT, born, 0);
     assert_eq!(ask(&mut ledger, B, 0, 1), Grant::Granted(Amount::bytes(1)));
 }
+
+#[test]
+fn a_tenant_that_is_slow_to_free_quota_holds_up_no_other_tenants_answer() {
+    let mut ledger = ledger();
+    let held = [(OTHER, Amount::bytes(100))];
+    let greedy = Want {
+        tenant: OTHER,
+        need: Amount { threads: 11, bytes: 0 },
+        extra: Amount::ZERO,
+        first_asked: 0,
+    };
+    assert_eq!(ledger.sync(B, &held, &[greedy], NOW), [Grant::Later]);
+    (0..2).for_each(|_| drop(ledger.heartbeat(B)));
+    ledger.set_freeing(B, &[OTHER]);
+    ledger.sync(B, &held, &[], NOW);
+    ledger.take_pokes();
+
+    assert_eq!(ask(&mut ledger, A, 700, 400), Grant::Later);
+    answer_recall(&mut ledger, A, 700);
+    refusal(ask(&mut ledger, A, 700, 400));
+}

@@ -17,7 +17,8 @@ use seccompiler::{
 use std::collections::BTreeMap;
 use std::error::Error;
 
-const ALWAYS_ALLOWED: [i64; 22] = [
+/// No kernel thread may exit by itself. Once the first has, `/proc` shows no memory for the process.
+const ALWAYS_ALLOWED: [i64; 21] = [
     libc::SYS_read,
     libc::SYS_write,
     libc::SYS_writev,
@@ -38,7 +39,6 @@ const ALWAYS_ALLOWED: [i64; 22] = [
     libc::SYS_getrandom,
     libc::SYS_getpid,
     libc::SYS_gettid,
-    libc::SYS_exit,
     libc::SYS_exit_group,
 ];
 

@@ -12,7 +12,7 @@ use tidewater_protocol::wire::{
     worker::{Capture, Event, FromWorker, MailWant, Need, Packet},
 };
 
-fn frames(messages: impl IntoIterator<Item = FromWorker>) -> Vec<u8> {
+pub fn frames(messages: impl IntoIterator<Item = FromWorker>) -> Vec<u8> {
     let frame = |message| {
         let body = postcard::to_stdvec(&message).unwrap();
         [&(body.len() as u32).to_le_bytes(), &body[..]].concat()
@@ -21,11 +21,11 @@ fn frames(messages: impl IntoIterator<Item = FromWorker>) -> Vec<u8> {
 }
 
 /// As if from the job's own thread.
-fn events(events: impl IntoIterator<Item = Event>) -> Vec<u8> {
+pub fn events(events: impl IntoIterator<Item = Event>) -> Vec<u8> {
     frames(events.into_iter().map(|event| FromWorker::Thread(ThreadId(0), event)))
 }
 
-fn output(offset: u64, stream: Stream, bytes: Vec<u8>) -> Event {
+pub fn output(offset: u64, stream: Stream, bytes: Vec<u8>) -> Event {
     Event::Output(OutputChunk { offset, stream, bytes: bytes.into() })
 }
 
@@ -39,7 +39,7 @@ impl Scene {
         self.cluster.submit(&self.with_frames(frames, &["speak", &times.to_string()]))
     }
 
-    fn with_frames(&self, frames: &[u8], args: &[&str]) -> Launch {
+    pub fn with_frames(&self, frames: &[u8], args: &[&str]) -> Launch {
         fs::write(self.cluster.path("frames"), frames).unwrap();
         let inputs = vec![self.cluster.path("frames")];
         Launch { inputs, ..hostile(args) }

@@ -4,6 +4,8 @@
 
 mod api;
 mod channel;
+mod deadlines;
+mod lies;
 mod links;
 mod peers;
 mod resources;

@@ -35,6 +35,21 @@ fn blocking_preemption_or_forging_the_shared_page_wins_no_cpu() {
 }
 
 #[test]
+fn claiming_threads_to_run_and_running_none_takes_no_cpu_from_others() {
+    let scene = Scene::with(1, "", |layout| layout.nodes[0].cpus = 0.2);
+    let honest = scene.cluster.submit(&launch(&behave(), 1, &["spin"]));
+    let job = scene.cluster.submit(&scene.with_frames(&[], &["deaf"]));
+    scene.cluster.lines(job, 1);
+    // Time enough for its tenant to run up a lag.
+    std::thread::sleep(Duration::from_secs(20));
+
+    let got @ [honest, bystander] = cpus(&scene, [honest, scene.bystander]);
+
+    assert!(honest + bystander > 0.097, "{got:.3?}");
+    scene.assert_unharmed();
+}
+
+#[test]
 fn a_worker_that_ignores_its_lease_is_stopped_from_outside() {
     let scene = Scene::start();
     let job = scene.attack(&["spin"]);
@@ -76,6 +91,13 @@ fn memory_that_was_never_granted_ends_the_worker_at_the_tenants_quota() {
     for kind in ["touch", "tables"] {
         scene.caught(scene.attack(&["hoard", kind]), "took");
     }
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_worker_cannot_hide_its_memory_by_ending_its_first_kernel_thread() {
+    let scene = Scene::start();
+    scene.caught(scene.attack(&["hoard", "headless"]), "took");
     scene.assert_unharmed();
 }
 

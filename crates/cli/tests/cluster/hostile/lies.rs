@@ -1,0 +1,81 @@
+//! Events that are well formed and false. `journal/bugs/what-a-worker-can-lie-about.md` lists them all.
+
+use super::Scene;
+use super::channel::{events, frames, output};
+use crate::support::until;
+use std::{thread, time::Duration};
+use tidewater_client::Launch;
+use tidewater_model::{Exit, SessionId, ThreadId};
+use tidewater_protocol::wire::control::Stream;
+use tidewater_protocol::wire::worker::{Event, FromWorker, MailWant, Need};
+
+fn child(number: u64) -> ThreadId {
+    ThreadId::spawned(SessionId(9), number)
+}
+
+/// For a deaf worker, which cannot print.
+fn last_words() -> Event {
+    output("attacking\n".len() as u64, Stream::Stdout, b"spoken\n".into())
+}
+
+#[test]
+fn a_false_exit_is_found_out_by_the_next_checkpoint() {
+    let scene = Scene::start();
+    let exit = Event::Exited { exit: Exit { status: 0, reason: None }, holds_mail: true };
+    let liar = scene.with_frames(&events([exit]), &["speak", "1"]);
+    let job = scene.cluster.submit(&Launch { ranks: 2, ..liar });
+    scene.caught(job, "kept running a thread that it had said had exited");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_false_want_of_room_for_mail_does_not_make_a_node_look_full() {
+    let scene = Scene::start();
+    let want = FromWorker::MailWant(MailWant { total_bytes: 1 << 40, message_bytes: 0 });
+    let job = scene.cluster.submit(&scene.with_frames(&frames(vec![want; 250]), &["deaf"]));
+    scene.cluster.lines(job, 1);
+    thread::sleep(Duration::from_secs(3));
+    scene.assert_unharmed();
+    assert_eq!(scene.workers(job).len(), 1);
+}
+
+#[test]
+fn children_that_were_never_promised_take_none_of_the_clusters_memory() {
+    let scene = Scene::start();
+    let start = Event::Started {
+        charge_bytes: 0,
+        final_bytes: None,
+        peak_bytes: 0,
+        children: 4000,
+        watermark: Default::default(),
+    };
+    let lies = [
+        FromWorker::Thread(ThreadId(0), Event::Spawn { ordinal: 0, child: child(1) }),
+        FromWorker::Mail(Vec::new()),
+        FromWorker::Thread(child(1), start),
+        // The node says what it holds when it next asks for something.
+        FromWorker::Thread(ThreadId(0), Event::Need(Need::Files)),
+        FromWorker::Thread(ThreadId(0), last_words()),
+    ];
+    let job = scene.cluster.submit(&scene.with_frames(&frames(lies), &["deaf"]));
+    scene.cluster.lines(job, 2);
+
+    let tenants = scene.cluster.client().tenants().unwrap();
+    let mallory = tenants.iter().find(|tenant| tenant.name == "mallory").unwrap();
+    assert!(mallory.memory_bytes <= 64 << 20, "{mallory:?}");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_flood_of_forged_spawns_reaches_the_leader_a_few_at_a_time() {
+    let scene = Scene::start();
+    let spawns = events((0..4000).map(|n| Event::Spawn { ordinal: n, child: child(n) }));
+    let job = scene.cluster.submit(&scene.with_frames(&spawns, &["speak", "1"]));
+
+    let reason = scene.cluster.ended(job).reason.unwrap();
+
+    let born: u64 = reason.split(' ').find_map(|word| word.parse().ok()).unwrap();
+    assert!(born <= 2 * 8 + 16, "{reason}");
+    until("its workers are gone", || scene.workers(job).is_empty());
+    scene.assert_unharmed();
+}

@@ -1,0 +1,120 @@
+//! Checks a worker's claim that it has threads to run against what the kernel has seen.
+//!
+//! CPU is set aside for such a claim, and a tenant that is not served runs up a lag that others must
+//! pay back. So a worker that goes on leaving its rate unused, without waiting for a core, is taken to
+//! want only what it uses. Its rate is not lowered, so it can prove itself at any time.
+
+use std::time::Duration;
+use tidewater_scheduler::Sample;
+
+const WINDOW: Duration = Duration::from_secs(1);
+/// An honest worker runs or waits for a core for more than this part of the CPU time that it claims.
+const LEAST_USE: f64 = 0.7;
+/// What it falls short of that is added up, in seconds at its rate. These are the bounds of the
+/// sum, and the point past which the worker is doubted.
+const MOST_CREDIT: f64 = 10.0;
+const MOST_SHORTFALL: f64 = 3.5;
+const DOUBTED_PAST: f64 = 3.0;
+
+#[derive(Default)]
+pub struct DemandCheck {
+    /// The CPUs that the worker is free to use.
+    pub rate: f64,
+    last: Sample,
+    /// What has been left out of its runnable and its busy time.
+    discounts: [Duration; 2],
+    window: Window,
+    queued_time: Duration,
+    shortfall: f64,
+}
+
+#[derive(Default)]
+struct Window {
+    began: Duration,
+    claimed_s: f64,
+    used_s: f64,
+}
+
+impl DemandCheck {
+    /// Returns what is believed of the sample. `queued_time` is how long the worker has waited for cores.
+    pub fn check(
+        &mut self,
+        now: Duration,
+        said: Sample,
+        queued_time: impl FnOnce() -> Duration,
+    ) -> Sample {
+        let last = std::mem::replace(&mut self.last, said);
+        let used = said.cpu_time.saturating_sub(last.cpu_time);
+        let runnable = said.runnable_time.saturating_sub(last.runnable_time);
+        let busy = said.busy_time.saturating_sub(last.busy_time);
+        self.window.claimed_s += runnable.as_secs_f64().min(busy.as_secs_f64() * self.rate);
+        self.window.used_s += used.as_secs_f64();
+        if now >= self.window.began + WINDOW {
+            let was_doubted = self.is_doubted();
+            self.end_window(now, queued_time);
+            if self.is_doubted() && !was_doubted {
+                tracing::info!("the worker of job {} leaves the CPU that it claims idle", said.job);
+            }
+        }
+        let is_doubted = self.is_doubted();
+        if is_doubted {
+            for (discount, claimed) in self.discounts.iter_mut().zip([runnable, busy]) {
+                *discount += claimed.saturating_sub(used);
+            }
+        }
+        Sample {
+            runnable_time: said.runnable_time.saturating_sub(self.discounts[0]),
+            busy_time: said.busy_time.saturating_sub(self.discounts[1]),
+            runnable_now: if is_doubted { 0 } else { said.runnable_now },
+            ..said
+        }
+    }
+
+    fn is_doubted(&self) -> bool {
+        self.shortfall > DOUBTED_PAST
+    }
+
+    fn end_window(&mut self, now: Duration, queued_time: impl FnOnce() -> Duration) {
+        let Window { claimed_s, mut used_s, .. } =
+            std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
+        if used_s < LEAST_USE * claimed_s {
+            let before = std::mem::replace(&mut self.queued_time, queued_time());
+            used_s += self.queued_time.saturating_sub(before).as_secs_f64();
+        }
+        // A kernel that does not count waits cannot show that a claim is false.
+        if claimed_s > 0.0 && !self.queued_time.is_zero() {
+            let offered_s = claimed_s.max(self.rate * WINDOW.as_secs_f64());
+            self.shortfall += (LEAST_USE * claimed_s - used_s) / offered_s;
+            self.shortfall = self.shortfall.clamp(-MOST_CREDIT, MOST_SHORTFALL);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The threads believed runnable in the last second, of four that are always claimed. The worker has
+    /// a rate of one CPU, and in each second runs and waits for a core for so many milliseconds.
+    fn believed(seconds: impl IntoIterator<Item = (u64, u64)>) -> f64 {
+        let mut check = DemandCheck { rate: 1.0, ..DemandCheck::default() };
+        let (mut said, mut queued) = (Sample::default(), Duration::from_millis(1));
+        let mut totals = [Duration::ZERO; 2];
+        for (used_ms, queued_ms) in seconds {
+            said.cpu_time += Duration::from_millis(used_ms);
+            queued += Duration::from_millis(queued_ms);
+            said.busy_time += WINDOW;
+            said.runnable_time += 4 * WINDOW;
+            totals = [totals[1], check.check(said.busy_time, said, || queued).runnable_time];
+        }
+        (totals[1] - totals[0]).as_secs_f64()
+    }
+
+    #[test]
+    fn a_claim_is_doubted_only_while_the_worker_neither_runs_nor_waits_for_a_core() {
+        assert_eq!(believed([(0, 0); 6]), 0.0);
+        assert_eq!(believed([(500, 0); 20]), 0.5);
+        assert_eq!(believed([(100, 900); 60]), 4.0);
+        assert_eq!(believed([(0, 0); 60].into_iter().chain([(1000, 0); 2])), 4.0);
+    }
+}
