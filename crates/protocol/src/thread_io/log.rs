@@ -29,8 +29,8 @@ pub enum Entry {
     Wrote(u32),
     /// The thread's charge fell to this. It is logged so that a restore knows what it held at the end.
     Shrunk(u64),
-    /// The thread has changed its results, and is about to send or print.
-    Results,
+    /// The thread has changed its results, and is about to send or print. It has changed its files this often.
+    Results(u64),
     /// The running hash of the thread's first `count` messages. It is no answer: see `sends`.
     Sent {
         count: u64,

@@ -13,12 +13,20 @@ use std::task::{Poll, ready};
 pub struct Results {
     /// The directory knows that the thread has some.
     pub are_recorded: bool,
-    /// Each is set from a change until its mark.
-    has_changed_files: bool,
+    /// How often it has changed its files, in all and by its last mark.
+    changes: u64,
+    marked_changes: u64,
+    /// It is set from such a line until its mark.
     pub has_unfinished_line: bool,
     /// Its job waits for it to catch up, and whether with a checkpoint. The node says so again after a move.
     #[serde(skip)]
     pub catch_up: Option<bool>,
+}
+
+impl Results {
+    fn has_unmarked_files(&self) -> bool {
+        self.changes > self.marked_changes
+    }
 }
 
 impl ThreadIo {
@@ -29,19 +37,19 @@ impl ThreadIo {
 
     /// When this is called must depend on the thread's history alone.
     pub fn note_changed_file(&mut self) {
-        self.results.has_changed_files = self.results.are_recorded;
+        self.results.changes += u64::from(self.results.are_recorded);
     }
 
     /// To be called before the program prints.
     pub fn try_mark_files(&mut self, fx: &mut Effects) -> Poll<()> {
-        match self.results.has_changed_files {
+        match self.results.has_unmarked_files() {
             true => self.call(fx, Self::mark_results),
             false => Poll::Ready(()),
         }
     }
 
     pub(super) fn mark_before_send(&mut self, fx: &mut Effects) -> Poll<()> {
-        if !self.results.has_changed_files && !self.results.has_unfinished_line {
+        if !self.results.has_unmarked_files() && !self.results.has_unfinished_line {
             return Poll::Ready(());
         }
         ready!(self.record_results(fx));
@@ -59,16 +67,19 @@ impl ThreadIo {
     }
 
     fn mark_results(&mut self, fx: &mut Effects) -> Poll<()> {
-        if ready!(self.decide(Entry::Results, fx)) != Entry::Results {
+        let changes = self.results.changes;
+        let Entry::Results(_) = ready!(self.decide(Entry::Results(changes), fx)) else {
             return self.asked_otherwise(fx);
-        }
-        (self.results.has_changed_files, self.results.has_unfinished_line) = (false, false);
+        };
+        (self.results.marked_changes, self.results.has_unfinished_line) = (changes, false);
         Poll::Ready(())
     }
 
-    /// Whether others may have heard of results that this copy has yet to make again.
+    /// Whether others may have heard of files that this copy has yet to make again.
     pub(super) fn is_behind(&self) -> bool {
-        self.log.unread().any(|entry| entry == Entry::Results)
+        self.log
+            .unread()
+            .any(|entry| matches!(entry, Entry::Results(changes) if changes > self.results.changes))
     }
 
     pub(super) fn is_ready_for_last_save(&self) -> bool {

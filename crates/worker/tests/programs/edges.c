@@ -159,9 +159,10 @@ static void clone_and_exit(const uint64_t *args) {
 /* Makes calls at random, with arguments that are often nearly right. */
 static void fuzz(void) {
     static const int spared[] = {SYS_exit, SYS_exit_group, SYS_kill, SYS_tkill, SYS_tgkill, SYS_arch_prctl, SYS_brk,
-        SYS_pause, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_futex, SYS_nanosleep, SYS_clock_nanosleep};
+        SYS_pause, SYS_rt_sigsuspend, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_futex, SYS_nanosleep, SYS_clock_nanosleep};
     static const int favoured[] = {SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_open, SYS_write, SYS_read,
         SYS_pwrite64, SYS_ftruncate, SYS_lseek, SYS_rename, SYS_unlink, SYS_mkdir, SYS_dup2, SYS_close, SYS_getdents64};
+    static const struct timespec no_time;
     /* Far from anything that this program needs, and fenced by lengths that are small or absurd. */
     uint64_t arena = (uint64_t)map(NULL, 16 << 20, WRITABLE) + (8 << 20);
     const uint64_t values[] = {0, 1, 2, 3, 4, 5, 0x22, 0x32, 0x42, 0x242, PAGE, 3 * PAGE, -1, -100, 1ull << 63, -PAGE,
@@ -173,6 +174,8 @@ static void fuzz(void) {
         /* An address taken as a length would reach this program's own memory. */
         int ranged = call == SYS_mmap || call == SYS_munmap || call == SYS_mprotect || call == SYS_madvise;
         if (ranged && args[1] >> 40 && !(args[1] >> 47)) continue;
+        /* It would rightly wait for ever. */
+        if (call == SYS_rt_sigtimedwait) args[2] = (uint64_t)&no_time;
         if (call == SYS_clone) clone_and_exit(args);
         else syscall(call, args[0], args[1], args[2], args[3], args[4], args[5]);
     }
