@@ -30,6 +30,6 @@ Microseconds for a message between two nodes on one busy machine, the best of fi
 
 Jobs of more than 128 ranks recover thread by thread too.
 
-**What is left.** Mail still needs some room. 64 ranks that each sent 128 KiB to every other at once finished with 8 MiB of quota to spare for each, but waited for quota with 3 MiB.
+**What is left.** Mail still needs some room. 64 ranks that each sent 128 KiB to every other at once finished with 8 MiB of quota to spare for each, but not with 2 MiB (`short-sends-to-everyone.py`).
 
 The frames between ranks changed. They are private to the library, which is linked into each program, so only `UNTIL_STALLED` changed a format: a thread's record has one more flag.
