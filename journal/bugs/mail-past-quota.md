@@ -10,6 +10,7 @@ with no reason.
 One node cannot tell such a deadlock from a receiver that is busy, a checkpoint that is slow or a link that is cut. So the controller decides
 (`state/stalls.rs`), from the reports that [find a job that stands still](waits-through-a-receive.md). It fails the job once every one of its threads has waited for
 30 s with no mail moving, the tenant's own quota is what was refused, and every other job of the tenant is stuck likewise. The newest fails first.
+While a job stands still, its rooms may take the last of the quota at once.
 A job that waits for memory which other tenants hold goes on waiting.
 
 **Tests.** `tests/cases/mail/mail-waits-for-quota.py`, `mail-past-quota.py`, and `mail-waits-for-others.py`, whose jobs must not be failed.

@@ -44,7 +44,7 @@ pub struct Room {
     hopeless_since: Option<Instant>,
     /// Since when neither the room nor the mail in it has changed.
     still_since: Option<Instant>,
-    /// When a send last said that it has waited for longer than `STUCK`.
+    /// When a send last said that it has waited for longer than `STUCK`, or the whole job stood still.
     starved_at: Option<Instant>,
     empty_since: Option<Instant>,
     /// When next to tell the worker to keep less, if it is still short then.
@@ -115,6 +115,10 @@ impl Room {
         if self.refusal.is_some() { self.lacking_bytes() } else { 0 }
     }
 
+    pub fn note_starved(&mut self) {
+        self.starved_at = Some(Instant::now());
+    }
+
     pub fn margin_bytes(&self) -> u64 {
         self.charged_bytes / 2
     }
@@ -166,7 +170,7 @@ impl Session {
     /// The thread is blocked until its worker has that much room.
     pub fn on_no_room(&mut self, key: ThreadKey, least_bytes: u64, waited: Duration) {
         if let Some(room) = self.room(key.job).filter(|_| waited > STUCK) {
-            room.starved_at = Some(Instant::now());
+            room.note_starved();
         }
         let largest_bytes = self.roster.largest_memory_bytes().max(self.node.spec.memory_bytes);
         let copy = &mut self.thread(key).copy;

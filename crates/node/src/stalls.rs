@@ -56,6 +56,7 @@ impl Session {
         let watch = &mut worker.stall_watch;
         if watch.lasted >= watch.told_after + TELL_EVERY {
             watch.told_after = watch.lasted;
+            worker.mail_room.note_starved();
             worker.sender.send(ToWorker::Stalled);
         }
     }
