@@ -16,5 +16,8 @@ the worker's own clock uses it, the fault tests use it to see rollbacks, and `rd
 **Tests.** `tests/cases/programs/stray-replay.py`, `a_replay_that_strays_fails_loudly_though_its_receiver_has_ended`, and
 `a_replay_that_ends_without_a_message_that_was_received_fails_loudly`. The test that a named ping-pong logs nothing now measures that before the exits, and bounds what they add.
 
+**Still open.** If a replay sends nothing more on a stream and retires, while the receiver lives on with the message in a checkpoint, nobody compares
+(`known_issue_so_does_one_whose_living_receiver_has_that_message_in_a_checkpoint`). A sender would have to log its sends before any receiver's checkpoint has them.
+
 **Cost.** A rank's exit is recorded one write of a log later, and waits while a rank that sent to it is being restored. A write that a send waits for is
 about eight bytes longer. The protocol of mail, the log and the record changed.

@@ -335,6 +335,14 @@ fn a_replay_that_ends_without_a_message_that_was_received_fails_loudly() {
     assert!(strays(&[send(1, 0)], &[], receiver, 1_000).is_some());
 }
 
+/// The receiver cannot tell this sender from an honest one, and the sender has never heard of it.
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_so_does_one_whose_living_receiver_has_that_message_in_a_checkpoint() {
+    let receiver = Program::of([receive(0), Call::Checkpoint, pause(2, 20)]);
+    assert!(strays(&[send(1, 0)], &[], receiver, 1_000).is_some());
+}
+
 #[test]
 fn a_parent_that_is_lost_with_its_children_replays_its_joins() {
     let parent = Program::of(times(3, &[Call::Spawn, Call::Print("joined\n".into())]));
