@@ -17,7 +17,7 @@ const USAGE: &str = "\
 Usage: cargo xtask COMMAND
 
   demo                                 Run the spike on a local cluster, and write an HTML report
-  test                                 Check formatting and lints, and run every test
+  test [--strict]                      Check formatting and lints, and run every test; if strict, most skips fail
   bench SCENARIO [--json FILE]         Run a scenario, by name or path
   random [SEEDS] [--explain]           Play drawn scenarios on the model, and judge their shares
   pack FOLDER                          Make a folder in which scenarios run without a compiler
@@ -36,7 +36,8 @@ fn main() -> ExitCode {
 
 fn dispatch(args: &[String]) -> Result<()> {
     match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["test"] => test::run_all(),
+        ["test"] => test::run_all(false),
+        ["test", "--strict"] => test::run_all(true),
         ["faults", ref options @ ..] => {
             tools::ensure_etcd().and_then(|()| Err(faults(options)?.exec().into()))
         }

@@ -7,7 +7,7 @@
 use crate::skips::{self, Outcome};
 use crate::{cargo, faults, root, run, target_dir, tools};
 use anyhow::{Result, ensure};
-use std::{fs, path::PathBuf, process::Command, time::Instant};
+use std::{fs, path::PathBuf, process::Command, thread, time::Instant};
 
 /// Tenants' programs are built with other flags than Tidewater is, in workspaces of their own.
 const PROGRAM_FOLDERS: [&str; 3] = ["examples", "tests/programs", "scenarios/programs"];
@@ -28,8 +28,31 @@ const CHECKS: [(&str, &[&str]); 3] = [
     ("tests", &["test", "--workspace", "--no-fail-fast", "--", "--show-output"]),
 ];
 
-/// No case of the audit starts later than this. A machine of 32 cores has started them all by then.
-const AUDIT_MINUTES: &str = "9";
+/// The first two draw new seeds. The three fixed seeds once failed. The last shows that a campaign can fail.
+const CAMPAIGNS: [(&str, &str); 6] = [
+    ("a short fault campaign", "--minutes 1.5"),
+    ("one on coupled jobs", "--minutes 1.5 --coupled"),
+    ("one with stewards", "--minutes 1.5 --cell-nodes 1 --seed 9112"),
+    ("one on coupled jobs, with a fixed seed", "--minutes 1.5 --coupled --seed 9113"),
+    ("one on jobs whose recovery changes", "--minutes 1.5 --changing --seed 8111"),
+    ("one that must catch a planted bug", "--plant skip-mail-dedup --seed 1"),
+];
+/// A campaign judges shares, so it needs cores that nothing else keeps busy.
+const CORES_PER_CAMPAIGN: usize = 8;
+
+/// In a strict run, a check may be skipped only for what the machine itself cannot do, or for
+/// want of a browser. Its reason then has one of these.
+const EXCUSES: [&str; 9] = [
+    "this processor cannot",
+    "this kernel cannot",
+    "I/O here",
+    "does not allow user namespaces",
+    "a loop device",
+    "need root, util-linux and nftables",
+    "need root and nftables",
+    "cases about shares, which need",
+    "chromium",
+];
 
 #[derive(Default)]
 struct Summary {
@@ -57,6 +80,32 @@ impl Summary {
         self.lines.push(format!("{verdict:8} {name} ({} s)", began.elapsed().as_secs()));
         skips.iter().for_each(|what| self.skip(what));
         self.lines.extend(known.iter().map(|what| format!("KNOWN    {what}")));
+    }
+
+    fn campaigns(&mut self) {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        for together in CAMPAIGNS.chunks((cores / CORES_PER_CAMPAIGN).max(1)) {
+            let campaign = |&(name, options): &(&str, &str)| {
+                let mut own = Self::default();
+                own.step(name, || faults(&Vec::from_iter(options.split(' '))));
+                own
+            };
+            thread::scope(|scope| {
+                let running =
+                    Vec::from_iter(together.iter().map(|it| scope.spawn(move || campaign(it))));
+                for own in running.into_iter().map(|it| it.join().expect("a step does not panic")) {
+                    self.lines.extend(own.lines);
+                    self.failures.extend(own.failures);
+                }
+            });
+        }
+    }
+
+    fn fail_unexcused_skips(&mut self) {
+        let skips = self.lines.iter().filter(|line| line.starts_with("SKIPPED"));
+        let unexcused = skips.filter(|line| !EXCUSES.iter().any(|excuse| line.contains(excuse)));
+        self.failures
+            .extend(unexcused.map(|line| format!("── a strict run allows no such skip\n{line}")));
     }
 
     /// Runs the tests in Rust that are expected to fail, and only counts them.
@@ -90,7 +139,7 @@ impl Summary {
     }
 }
 
-pub fn run_all() -> Result<()> {
+pub fn run_all(is_strict: bool) -> Result<()> {
     if let Err(error) = tools::ensure_etcd() {
         eprintln!("{error:#}");
     }
@@ -117,8 +166,7 @@ pub fn run_all() -> Result<()> {
             .skip("storage under power loss, which needs root, a loop device, e2fsprogs and perl");
     }
     if tools::is_installed("etcd") {
-        summary.step("a short fault campaign", || faults(&["--minutes", "1.5"]));
-        summary.step("one on coupled jobs", || faults(&["--minutes", "1.5", "--coupled"]));
+        summary.campaigns();
     } else {
         summary.skip("the fault campaign, because etcd is missing");
     }
@@ -133,6 +181,9 @@ pub fn run_all() -> Result<()> {
         summary.skip(&format!(
             "tests with `{word}` in their names, because {tool} is missing: {remedy}"
         ));
+    }
+    if is_strict {
+        summary.fail_unexcused_skips();
     }
     eprintln!("\n{}", summary.lines.join("\n"));
     summary.failures.iter().for_each(|failure| eprintln!("\n{failure}"));
@@ -156,7 +207,7 @@ fn audit() -> Result<Command> {
     let folder = target_dir().join("audit");
     let _ = fs::remove_dir_all(&folder);
     let mut audit = Command::new(root().join("tests/audit/run"));
-    audit.arg(release_binary()?).arg(folder).args(["--minutes", AUDIT_MINUTES]);
+    audit.arg(release_binary()?).arg(folder);
     Ok(audit)
 }
 
@@ -174,4 +225,18 @@ fn workspaces() -> Vec<PathBuf> {
     }
     found.sort();
     found
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_strict_run_fails_for_a_missing_tool_but_not_for_an_old_processor() {
+        let mut summary = Summary::default();
+        summary.skip("a test, because this processor cannot fault on CPUID");
+        summary.skip("the fault campaign, because etcd is missing");
+        summary.fail_unexcused_skips();
+        assert!(matches!(&summary.failures[..], [failure] if failure.contains("etcd")));
+    }
 }

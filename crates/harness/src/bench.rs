@@ -86,6 +86,9 @@ pub fn main(args: Args) -> Result<()> {
     let folder = path.parent().context("a file has a folder")?;
     let model = args.model.clone().or(scenario.model.as_ref().map(|file| folder.join(file)));
     if scenario.needs_a_firewall() && args.cluster.is_none() && model.is_none() {
+        // Their crates may have to be fetched, and the enclosure has no network.
+        run::workshop::Workshop::new(folder, &scenario.build, seed)?;
+        faults::programs()?;
         enclosure::enter()?;
     }
     let is_witnessed = scenario.witnesses.is_some() && model.is_none();

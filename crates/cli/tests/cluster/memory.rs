@@ -3,7 +3,7 @@
 use crate::support::{
     TestCluster, launch,
     programs::{behave, compiled, rust},
-    system::{read_bytes, status_number},
+    system::{page_faults, read_bytes, status_number},
     until,
 };
 use std::{
@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 use tidewater_client::Launch;
+use tidewater_model::PAGE_BYTES;
 
 const MIB: u64 = 1 << 20;
 
@@ -155,12 +156,16 @@ fn a_node_with_no_room_for_a_threads_mail_says_so_before_any_is_packed() {
     cluster.tidewater("undrain node-0").ok();
 
     let source = cluster.pid("node-1").unwrap();
-    let before = read_bytes(source);
+    let workers = cluster.workers("node-1");
+    let faults = || workers.iter().map(|&pid| page_faults(pid)).sum::<u64>();
+    let (before, faults_before) = (read_bytes(source), faults());
     for _ in 0..20 {
         go("node-0").finish().refused(&["node-0", "no room for thread 0's mail"]);
     }
     let copies = (read_bytes(source) - before) / (200 * MIB);
     assert!(copies < 5, "the node took the mail from its worker {copies} times");
+    let copies = (faults() - faults_before) * PAGE_BYTES / (200 * MIB);
+    assert!(copies < 5, "the worker copied the mail {copies} times");
     go("node-2").finish().ok();
     assert_eq!(cluster.threads_restored(), 0);
 }

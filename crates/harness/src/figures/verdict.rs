@@ -4,7 +4,7 @@ use super::Figures;
 use crate::{faults::ALLOWED_ERROR, scenario::Bystander, trace::Trace};
 
 impl Figures {
-    /// Each way in which the run broke P4, or lacks a figure that its scenario should give.
+    /// Each way in which the run broke P4, lost a lease, or lacks a figure that its scenario should give.
     pub fn failures(&self, trace: &Trace) -> Vec<String> {
         let (spike, has_spike) = (&self.spike, trace.spike.is_some());
         let is_real = self.conditions.tier != "model";
@@ -43,6 +43,9 @@ impl Figures {
         for (key, error) in errors {
             let error = error.filter(|&error| error > ALLOWED_ERROR);
             failures.extend(error.map(|error| format!("P4 was broken: {key} is {error:.3}")));
+        }
+        if trace.leases_lost > 0 {
+            failures.push(format!("{} leases were lost without a fault", trace.leases_lost));
         }
         failures
     }
