@@ -21,6 +21,8 @@ Nodes still stop at twice the quota, but only forged checkpoints get there.
 **Tests.** In `tests/cases`: `security/checkpoints-pass-twice-the-quota.py`, `security/replays-overdraw.py`, `promises/replay-overdraws-quota.py`, and
 `security/peaks-pass-the-cluster.py`, which has no quota, constant moves and both kinds of recovery. The peak and the ledger have unit tests.
 
+Peaks that fit the cluster as a whole need not fit its nodes one by one, or the nodes that are left after a crash. Such a job waits for room, as it did before.
+
 **Cost.** When a quota or the cluster is too full for both, memory passes from one thread to another only after a checkpoint, even with `--checkpoint-every never`. If no checkpoint can be
 taken, the allocation waits. `tenant list` counts peaks. The protocols with workers (`Started`), between nodes (a release) and with controllers (`Advice::pressed`, and the
 meaning of `Sync::transient`) changed.

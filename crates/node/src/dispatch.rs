@@ -98,6 +98,9 @@ fn on_notice(node: &Node, sender: Arc<str>, notice: Notice) {
                 session.on_holding(holder, &sound, &corrupt)
             })
         }
+        Notice::LongLogs { holder, keys } => {
+            post(node, move |session| session.on_long_logs(holder, &keys))
+        }
         Notice::Poke { heartbeat, sync } => post(node, move |session| {
             if heartbeat {
                 session.urge_heartbeat.notify_one();

@@ -40,12 +40,25 @@ fn make_room_if_refused<'a>(
 
 pub fn append(node: &Node, holder: Holder, appends: Vec<(ThreadKey, Append)>) -> Reply {
     let answers = match check(node, holder) {
-        Ok(()) => node.disk.time(|| node.chains.append(appends)),
+        Ok(()) => append_what_fits(node, appends),
         Err(refusal) => vec![Err(refusal); appends.len()],
     };
     make_room_if_refused(node, &answers);
     reach(Step::HolderAppended);
     Reply::Appended(answers)
+}
+
+fn append_what_fits(
+    node: &Node,
+    mut appends: Vec<(ThreadKey, Append)>,
+) -> Vec<Result<(), Refusal>> {
+    let fits = node.log_room.admit(&node.chains, &appends);
+    let mut each = fits.iter();
+    appends.retain(|_| each.next() == Some(&true));
+    let mut answers = node.disk.time(|| node.chains.append(appends)).into_iter();
+    let answer =
+        |fits: bool| fits.then(|| answers.next()).flatten().unwrap_or(Err(Refusal::LongLog));
+    fits.into_iter().map(answer).collect()
 }
 
 pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>) -> Reply {

@@ -42,6 +42,7 @@ mod lazy;
 mod lease;
 mod link;
 mod locations;
+mod log_room;
 mod mail;
 mod mail_room;
 mod mappings;
@@ -105,6 +106,7 @@ struct Node {
     controllers: Controllers,
     joined: tokio::sync::Notify,
     chains: Chains,
+    log_room: log_room::LogRoom,
     disk: Arc<disk_watch::DiskWatch>,
     library: blobs::Library,
     session: parking_lot::Mutex<Option<session::Handle>>,
@@ -173,6 +175,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let disk = Arc::<disk_watch::DiskWatch>::default();
     let node = Arc::new(Node {
         loader: Default::default(),
+        log_room: log_room::LogRoom::new(args.declared_memory_bytes()),
         spec,
         declared_memory_bytes: args.declared_memory_bytes(),
         clock: clock::Clock::new(),
@@ -197,6 +200,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     tokio::spawn(disk_watch::keep_watching(node.clone()));
     tokio::spawn(link::keep_measuring(node.clone()));
     tokio::spawn(tending::tend(node.clone()));
+    tokio::spawn(log_room::shorten_logs(node.clone()));
 
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

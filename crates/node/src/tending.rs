@@ -22,7 +22,7 @@ const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Read back at each tending, so that rot is found while the other copy is still good.
 const SCRUB_BYTES: u64 = 64 << 20;
-const KEYS_AT_ONCE: usize = 4096;
+pub const KEYS_AT_ONCE: usize = 4096;
 
 /// Never returns.
 pub async fn tend(node: Arc<Node>) {
@@ -68,7 +68,7 @@ async fn ended(node: &Node, keys: &[ThreadKey]) -> Vec<ThreadKey> {
 }
 
 /// Leaves out the threads of other catalogs.
-async fn locate(node: &Node, keys: &[ThreadKey]) -> Option<Vec<(ThreadKey, Location)>> {
+pub async fn locate(node: &Node, keys: &[ThreadKey]) -> Option<Vec<(ThreadKey, Location)>> {
     let keys = Vec::from_iter(keys.iter().copied().filter(|key| !node.is_set_aside(key.job)));
     let reply = node.controllers.put(&Question::Locate(keys.clone())).await?;
     let Reply::Located(locations) = reply else { return None };

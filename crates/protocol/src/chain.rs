@@ -72,6 +72,8 @@ pub enum Refusal {
     Corrupt,
     #[error("the holder's disk failed: {0}")]
     Disk(String),
+    #[error("the holder has no room for so long a log, and needs a checkpoint instead")]
+    LongLog,
 }
 
 /// All of a chain but its pages and record. The default is a chain that was never written.

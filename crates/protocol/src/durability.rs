@@ -142,6 +142,11 @@ impl Keeper {
         self.history.broken |= !self.holders.is_empty();
     }
 
+    /// A holder has no room for more log, even if it is the first.
+    pub fn stop_logging(&mut self) {
+        self.history.broken = true;
+    }
+
     pub fn unconfirmed_bytes(&self) -> usize {
         self.tail.len()
     }

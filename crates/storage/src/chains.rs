@@ -65,6 +65,19 @@ impl Chains {
         self.store().ledger.lock().table.chain(key).ok()?.read_log(part).map(Vec::from)
     }
 
+    /// The length of each thread's log, which is in memory. Empty ones are left out.
+    pub fn log_lengths(&self) -> Vec<(ThreadKey, u64)> {
+        self.store().ledger.lock().table.log_lengths().collect()
+    }
+
+    /// How long the log would be after `append`, and whether an older checkpoint is kept beside it.
+    pub fn log_after(&self, key: ThreadKey, append: &Append) -> (u64, bool) {
+        let table = &self.store().ledger.lock().table;
+        let from = table.chain(key).map_or(0, |chain| chain.log_from);
+        let end = append.from.saturating_add(append.bytes.len() as u64);
+        (end.saturating_sub(from), table.has_kept(key))
+    }
+
     fn seal_and<T>(
         &self,
         seals: impl IntoIterator<Item = (ThreadKey, Epoch, Option<Stamp>)>,

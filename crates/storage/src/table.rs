@@ -171,6 +171,16 @@ impl Table {
         keys.filter(|key| owner_key(*key) == *key)
     }
 
+    /// The length of every log that is not empty, kept ones aside.
+    pub fn log_lengths(&self) -> impl Iterator<Item = (ThreadKey, u64)> + '_ {
+        let all = self.threads.iter().map(|(key, held)| (*key, held.chain.log.len() as u64));
+        all.filter(|(key, bytes)| *bytes > 0 && owner_key(*key) == *key)
+    }
+
+    pub fn has_kept(&self, key: ThreadKey) -> bool {
+        kept_key(key).is_some_and(|key| self.threads.contains_key(&key))
+    }
+
     /// The spawned threads that were forgotten while they lived. Unlike ranks, there is no end to them.
     pub fn forgotten_spawns(&self) -> impl Iterator<Item = ThreadKey> + '_ {
         let keys = self.tombstones.range(..FIRST_ENDED).map(|(_, key)| *key);

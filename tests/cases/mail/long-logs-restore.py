@@ -8,12 +8,16 @@ from rig import *
 HERE = Path(__file__).resolve().parent
 RANKS = 10
 program = build(HERE / "long-logs-restore.c")
-cluster = Cluster(nodes=2, cpus=2, memory="4GiB")
-cluster.commands["node1"][-1] = "256MiB"  # Too small to run one of these threads, so all are on node0.
+# With less memory a holder would ask for checkpoints, and the logs would be short.
+cluster = Cluster(nodes=2, cpus=2, memory="32GiB")
+words = cluster.commands["node1"]
+words[words.index("--cpus") + 1] = 0.01  # So that all the threads are on node0.
 with cluster:
     job = cluster.detach("-n", RANKS, "--checkpoint-every", "never", program)
+    cluster.call("move", job, "--to", "node0")
     if not until(lambda: cluster.call("logs", job)[1].count("ready") == RANKS, 150):
         cannot_tell("the ranks were not ready in time")
+    cluster.call("drain", "node1")  # And so that they are all restored there.
     cluster.kill("node0")
     cluster.start("node0")
 

@@ -121,6 +121,9 @@ impl Session {
         for (holder, answer) in answers.filter(|(_, answer)| !matches!(answer, Some(Ok(())))) {
             tracing::debug!("{} did not take the log of {key}: {answer:?}", holder.node);
             synced = false;
+            if answer == Some(&Err(Refusal::LongLog)) {
+                self.thread(key).copy.keeper.stop_logging();
+            }
             if matches!(answer, None | Some(Err(Refusal::Disk(_)))) {
                 self.shun(holder.node);
             }

@@ -97,7 +97,7 @@ pub fn write(
                         Fate::Failed
                     }
                     // The thread was called off, has moved on, or belongs to a job that has ended.
-                    None | Some((_, Err(Refusal::Fenced))) => Fate::Failed,
+                    None | Some((_, Err(Refusal::Fenced | Refusal::LongLog))) => Fate::Failed,
                 };
                 *fate = answers.iter().map(judge).max().expect("there is a holder");
             }

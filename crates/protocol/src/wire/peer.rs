@@ -20,6 +20,8 @@ pub enum Notice {
     Forget(Vec<(ThreadKey, Stamp)>),
     /// From a holder to an owner, now and then: the chains that it keeps of the owner's threads.
     Holding { holder: NodeId, sound: Vec<ThreadKey>, corrupt: Vec<ThreadKey> },
+    /// From a holder to an owner: these threads' logs take too much of its memory.
+    LongLogs { holder: NodeId, keys: Vec<ThreadKey> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
