@@ -10,6 +10,9 @@ the same memory again before the first could. Ranks of a job that recovers as a 
 held. The wait is five seconds at first, and doubles each time that it gives way again. A coupled rank now gives way too: its job rolls back, and the
 other rank has a head start.
 
-**Test.** `tests/cases/mail/replays-give-way.py`.
+A restored thread is saved again at once, which may be after its first step. Its next restore then took that memory back without asking for a grant. So the same wait
+applies to a restore whose checkpoint is past that half.
+
+**Tests.** `tests/cases/mail/replays-give-way.py` and `mail/replays-are-saved-halfway.py`.
 
 **Cost.** Each such deadlock costs twenty seconds and the wait, and counts as one of the 25 losses that a thread may have. No format changed.

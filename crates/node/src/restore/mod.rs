@@ -236,6 +236,7 @@ impl Session {
         let eventual_bytes = self.restores.replays.after_growth(needed.final_bytes);
         let room_bytes = eventual_bytes.max(needed.charge_bytes + needed.mail_bytes);
         let fits = needed.bytes() <= self.node.spec.memory_bytes
+            && !self.restores.replays.holds_back(key, needed.charge_bytes)
             && self.is_within_overdraft(key.job, needed.charge_bytes.saturating_sub(charged))
             && self.has_room_again(key, room_bytes.saturating_sub(charged));
         let copy = &mut self.thread(key).copy;

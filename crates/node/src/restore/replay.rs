@@ -43,13 +43,14 @@ struct Backoff {
     /// It waits for `delay` at each grant that takes it past this charge.
     charge_bytes: u64,
     delay: Duration,
+    gave_way_at: Instant,
 }
 
 impl Backoff {
     /// Each time that a replay gives way, it holds back sooner and for longer.
     fn after(last: Option<Self>, held_bytes: u64) -> Self {
         let delay = last.map_or(FIRST_BACKOFF, |last| last.delay.saturating_mul(2));
-        Self { charge_bytes: held_bytes / 2, delay }
+        Self { charge_bytes: held_bytes / 2, delay, gave_way_at: Instant::now() }
     }
 
     fn delays(self, from_bytes: u64, to_bytes: u64, waited: Duration) -> bool {
@@ -58,6 +59,13 @@ impl Backoff {
 }
 
 impl State {
+    /// A replay that has given way may have been saved with that memory, and its restore must then wait too.
+    pub fn holds_back(&self, key: ThreadKey, charge_bytes: u64) -> bool {
+        self.backoffs
+            .get(&key)
+            .is_some_and(|it| it.delays(0, charge_bytes, it.gave_way_at.elapsed()))
+    }
+
     /// What must be free now, for `bytes` to be free when all the replays here have ended.
     pub fn after_growth(&self, bytes: u64) -> u64 {
         bytes.saturating_add_signed(self.growth_bytes)
