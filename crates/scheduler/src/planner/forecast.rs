@@ -37,6 +37,7 @@ impl Forecast {
     /// Revises `believed` in each of the tenant's jobs.
     pub fn update(&mut self, now_s: f64, elapsed_s: f64, present: Present, jobs: &mut [&mut Job]) {
         self.remember(now_s, present.demand);
+        jobs.iter_mut().for_each(|job| job.note_place());
         let believed = jobs.iter().map(|job| job.believed).chain(self.ended.values().copied());
         let believed: f64 = believed.sum();
         let (level, expected) =
@@ -83,8 +84,9 @@ impl Forecast {
 
     /// The job's successor may well want the same place, so it is not given away at once.
     pub fn keep_place_of(&mut self, job: &Job) {
-        for (&node, cell) in &job.cells {
-            let part = ratio(cell.threads as f64, job.threads() as f64);
+        let all: u64 = job.place.iter().map(|&(_, threads)| threads).sum();
+        for &(node, threads) in &job.place {
+            let part = ratio(threads as f64, all as f64);
             *self.ended.entry(node).or_default() += part * job.believed;
         }
     }

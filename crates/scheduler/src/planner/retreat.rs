@@ -38,9 +38,10 @@ impl Retreat {
 
     pub fn follow(&mut self, now_s: f64, survey: &Survey, tenant: usize, home: &Home) {
         let all = home.machines.len();
-        if (all + 1) as f64 >= (1.0 - TOLERANCE) * self.machines.len() as f64 || !home.is_warm {
+        // Only growing back ends the wait. While its threads move, few of their checkpoints are seen.
+        if (all + 1) as f64 >= (1.0 - TOLERANCE) * self.machines.len() as f64 {
             self.shrank_at_s = None;
-        } else if self.shrank_at_s.is_none() {
+        } else if self.shrank_at_s.is_none() && home.is_warm {
             self.shrank_at_s = Some(now_s);
             let is_kept = |at: usize| home.machines.contains(&survey.sites[at].machine);
             self.map.retain(|&node, _| !survey.site(node).is_some_and(is_kept));

@@ -77,6 +77,13 @@ fn the_workers_of_a_pool_each_want_a_cpu_wherever_they_are() {
 }
 
 #[test]
+fn ranks_that_take_turns_on_one_node_each_want_a_cpu() {
+    // Each waits at the barrier once it has had its turn, so only some are ever in the queue.
+    let demand = Scene::new(&[4]).report(15, &[full(2.5, 100.0)]);
+    assert!(demand > 3.9, "four like ranks want {demand}");
+}
+
+#[test]
 fn a_job_never_wants_less_than_it_uses() {
     let mut scene = Scene::new(&[1, 1, 1]);
     let using = |cpus| [Activity { cpus, runnable: cpus, busy: cpus, waits_per_s: 50.0 }; 3];

@@ -4,7 +4,7 @@ mod first_bounds;
 
 use crate::fairness::assert_fair;
 use tidewater_fluid::{Habit, MB, Node, World};
-use tidewater_model::JobId;
+use tidewater_model::{JobId, TenantId, ThreadId, ThreadKey};
 
 const BORROWER: usize = 0;
 const SPIKER: usize = 1;
@@ -136,6 +136,57 @@ fn a_cold_handover_takes_little_more_than_the_wire() {
 fn a_warm_handover_beats_the_wire() {
     let (floor_s, handover_s, regrow_s) = Story::new(true).cycle("warm spike");
     assert!(handover_s <= 0.35 * floor_s + 0.5 && regrow_s <= 1.5 * floor_s);
+}
+
+/// A warm borrower, ten seconds after the spike began.
+fn settled_spike() -> (Story, Vec<JobId>) {
+    let mut story = Story::new(true);
+    let spike = story.spike();
+    story.run(10.0);
+    (story, spike)
+}
+
+#[test]
+fn a_shrunk_borrowers_checkpoints_stay_where_they_are_for_the_way_back() {
+    let (Story { world, borrower, .. }, _) = settled_spike();
+    for node in world.nodes_of(borrower) {
+        assert_eq!(world.planner.retreat(node, borrower), []);
+    }
+}
+
+#[test]
+fn the_place_of_a_job_is_kept_though_its_threads_end_before_it_does() {
+    let (Story { mut world, borrower, .. }, spike) = settled_spike();
+    let issued = world.issued.len();
+    for job in spike {
+        (0..4).for_each(|rank| world.planner.end(ThreadKey { job, thread: ThreadId(rank) }));
+        world.cancel(job);
+    }
+    world.run(0.2);
+    assert!(world.issued[issued..].iter().all(|it| it.order.job != borrower));
+}
+
+#[test]
+fn an_owner_has_whole_jobs_beside_the_borrower_for_weights_to_trade_with() {
+    let (Story { world, borrower, .. }, spike) = settled_spike();
+    let whole = spike.iter().map(|&job| world.nodes_of(job)).filter(|nodes| nodes.len() == 1);
+    let held = Vec::from_iter(whole.flatten());
+    let shared = world.nodes_of(borrower).into_iter().filter(|node| held.contains(node));
+    assert!(shared.count() >= 2, "\n{}", world.picture());
+}
+
+#[test]
+fn an_owner_keeps_its_share_while_it_repays_what_the_borrower_lost_in_moving() {
+    let mut world = World::uniform(16, 1.5, &[2.0, 3.0]);
+    // The owner is on every node, and its threads are too large to pack, so weights alone decide.
+    for tenant in [SPIKER, BORROWER] {
+        world.submit(tenant, 64, 400 * MB, Habit::Busy);
+        world.run(3.0);
+    }
+    world.planner.inherit_lags(&[(TenantId(0), 4.0), (TenantId(1), -4.0)]);
+    world.run(2.0);
+    let used = world.ledger.used(SPIKER, 1.5);
+    assert!(used >= 0.98 * 14.4, "it had {used:.2} of 14.4 CPUs\n{}", world.picture());
 }
 
 /// Each job runs for `cpu_s` and, if `again`, is followed by another after a moment. Returns when the
