@@ -398,3 +398,15 @@ fn waits_that_do_not_end_when_less_is_handed_out_are_not_taken_for_a_quota() {
     run(120, 2.0);
     assert!(run(10, 2.0) > 1.95);
 }
+
+#[test]
+fn a_worker_that_cannot_catch_up_goes_first_only_beside_one_that_can() {
+    let goes_first = |workers: &[(u32, u64)]| {
+        let mut node = Node::new(1.5, &[100.0, 1.0], workers);
+        node.run(2000);
+        Vec::from_iter(node.rates.iter().map(|rate| rate.goes_first))
+    };
+    assert_eq!(goes_first(&[(0, 1), (1, 8)]), [true, false]);
+    assert_eq!(goes_first(&[(0, 4), (1, 8)]), [false, false]);
+    assert_eq!(goes_first(&[(0, 1), (1, 0)]), [false, false]);
+}

@@ -13,7 +13,7 @@ pub use link_memory::LinkMemory;
 pub use memory::{Memory, Scan};
 
 use crate::frame::Greeting;
-use crate::kernel::slice::{Slice, set_idle_class, set_slice};
+use crate::kernel::slice::{Slice, set_favoured, set_idle_class, set_slice};
 use crate::kernel::{self, descriptors, lease_clock};
 use crate::shared_page::SharedPage;
 use parking_lot::Mutex;
@@ -204,6 +204,13 @@ impl Worker {
     /// Puts every runner into the kernel's idle class, or takes it out.
     pub fn set_idle_class(&self, is_idle: bool) {
         self.runners().for_each(|id| _ = set_idle_class(id, is_idle));
+    }
+
+    /// Gives each of its kernel threads most of any core that it shares, or ends that.
+    pub fn set_favoured(&self, is_favoured: bool) {
+        // Runners that have yet to start inherit this from the main thread.
+        set_favoured(self.pid.as_raw_pid(), is_favoured);
+        self.runners().for_each(|id| set_favoured(id, is_favoured));
     }
 
     fn runners(&self) -> impl Iterator<Item = i32> {

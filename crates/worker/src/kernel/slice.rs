@@ -5,6 +5,7 @@
 //! before 6.12 ignore it, and then so do we.
 
 const SHORT_NS: u64 = 100_000;
+const FAVOURED_NICE: i32 = -9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Slice {
@@ -37,6 +38,20 @@ pub fn set_idle_class(kernel_id: i32, is_idle: bool) -> bool {
     let policy = if is_idle { libc::SCHED_IDLE } else { libc::SCHED_OTHER };
     // SAFETY: zeros are a valid `sched_param`, which the call only reads.
     unsafe { libc::sched_setscheduler(kernel_id, policy, &std::mem::zeroed()) == 0 }
+}
+
+/// Gives the thread seven times the usual weight on a core, or the usual weight again. Zero names
+/// the caller. Without `CAP_SYS_NICE` or an `RLIMIT_NICE` of 30, nothing changes.
+pub fn set_favoured(kernel_id: i32, is_favoured: bool) {
+    let nice = if is_favoured { FAVOURED_NICE } else { 0 };
+    // SAFETY: neither call takes a pointer.
+    unsafe {
+        // Any other priority was the operator's choice.
+        let id = kernel_id as libc::id_t;
+        if [0, FAVOURED_NICE].contains(&libc::getpriority(libc::PRIO_PROCESS, id)) {
+            libc::setpriority(libc::PRIO_PROCESS, id, nice);
+        }
+    }
 }
 
 /// Leaving the idle class takes `CAP_SYS_NICE`, or an `RLIMIT_NICE` of 20.
