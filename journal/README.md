@@ -97,18 +97,23 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
 - [A borrower was left on the nodes that it had shrunk to](bugs/borrower-is-stranded.md)
+- [A cancelled `MPI_Issend` could never be waited for](bugs/cancelled-issend-hangs.md)
 - [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
 - [A checkpoint that had returned fitted on no node](bugs/checkpoint-fits-nowhere.md)
 - [A child that crashed as its job succeeded lost its last lines](bugs/lost-child-loses-its-last-lines.md)
 - [A child that was lost as its job succeeded delivered older files](bugs/lost-child-delivers-older-files.md)
+- [A child's last line was lost if it had no newline](bugs/unfinished-line-is-lost.md)
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
 - [A crash made a pthread repeat all its short sleeps](bugs/pthread-repeats-its-sleeps.md)
 - [A deep path got an honest worker killed](bugs/deep-path-kills-the-worker.md)
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
+- [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
+- [A holder passed its declared memory with other threads' logs](bugs/logs-pass-the-holder.md)
 - [A holder whose disk hung stopped checkpoints for ever](bugs/hung-disk-stops-checkpoints.md)
 - [A huge stack frame overwrote another rank's heap](bugs/huge-stack-frame.md)
 - [A job succeeded without its unjoined children's files and output](bugs/unjoined-children-lose-their-results.md)
+- [A job that ended just after a crash delivered old files in silence](bugs/cancel-after-a-crash-loses-files.md)
 - [A job that failed or was cancelled lost what its other ranks had printed](bugs/failed-job-loses-its-last-output.md)
 - [A job within its quota was killed for printing](bugs/printing-is-killed.md)
 - [A key that was used again got the old job's id](bugs/reused-key-gets-old-job-id.md)
@@ -117,33 +122,48 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A long log killed its worker](bugs/long-log-kills-the-worker.md)
 - [A lost reply turned `tenant remove` and `forget` into errors](bugs/lost-reply-becomes-an-error.md)
 - [A lost thread never got room that two small moves would have made](bugs/lost-thread-never-gets-room.md)
+- [A lowered quota never bound a running job](bugs/lowered-quota.md)
 - [A message that fitted on no node had its receiver moved for ever](bugs/message-fits-nowhere.md)
 - [A message was dropped if its receiver's worker died during a move](bugs/message-lost-in-a-move.md)
 - [A misspelt limit was confirmed and ignored, and bad bodies had unlisted statuses](bugs/bad-bodies.md)
+- [A mutex with priority inheritance let two pthreads in](bugs/inheriting-mutex-does-not-exclude.md)
 - [A node did not notice a quota of CPU, and lent a starved worker's CPU](bugs/hidden-quota.md)
 - [A node that could not start a kernel thread went deaf, or wedged a move](bugs/no-kernel-thread.md)
 - [A node with a full disk held threads for ever](bugs/full-disk-holds-threads.md)
 - [A node's certificate passed as a controller's](bugs/node-key-answers-as-controller.md)
 - [A page that could not be read was saved as zeros](bugs/unreadable-page-becomes-zeros.md)
+- [A path could go through what was no folder](bugs/paths-through-what-is-no-folder.md)
 - [A pool of workers was thought to want a fifth of its share](bugs/pool-is-starved.md)
 - [A private mapping went stale without the promised warning](bugs/private-mapping-goes-stale.md)
 - [A pthread could be starved of a mutex for ever](bugs/starved-of-a-mutex.md)
+- [A pthread that polled for a file never gave up its turn](bugs/polling-pthread-keeps-its-turn.md)
 - [A pthread that slept with `select` or `poll` hung its rank](bugs/sleep-by-select-hangs.md)
+- [A pthread that waited for a spin lock hung its job](bugs/spin-lock-hangs.md)
+- [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
+- [A replay that strayed went unnoticed once its receiver had ended](bugs/stray-replay-unnoticed.md)
 - [A replay's overdraft let a cheat hold more than before](bugs/overdraft-helps-a-cheat.md)
 - [A rollback and a stop erased a finished rank's files](bugs/finished-rank-loses-its-files.md)
 - [A send within the quota was starved by its neighbours' small messages](bugs/send-is-starved.md)
+- [A sender waited for ever if its receiver first waited on another port](bugs/waits-through-a-receive.md)
 - [A slow plan, or a thousand waiting jobs, stalled the leader](bugs/slow-plans-stall-the-leader.md)
 - [A storm of moves deadlocked a node](bugs/storm-of-moves-deadlocks.md)
 - [A tenant could use files that it had not uploaded](bugs/uploads-are-shared.md)
+- [A thread of 16 MiB wrote a checkpoint of 600 MiB](bugs/checkpoint-past-memory.md)
 - [A thread that was stolen back landed without its pages](bugs/stolen-back-without-pages.md)
 - [A variable that was given twice had its earlier value](bugs/variable-given-twice.md)
 - [A vast mapping of zeros killed the worker at a warm move](bugs/large-reservation-kills-the-worker.md)
+- [A worker could hide all its memory from its node](bugs/worker-hides-its-memory.md)
+- [A worker that claimed to have a thread to run, and ran none, starved other tenants](bugs/idle-claim-starves-others.md)
 - [A worker that could not start was held against its job](bugs/worker-that-cannot-start.md)
+- [A worker that was slow to answer held up other tenants' restores and moves](bugs/stalled-worker-holds-up-others.md)
 - [After a crash, joined children counted against the quota](bugs/joined-child-takes-quota.md)
 - [After a power loss, one wrong clock cut sleeps short and stayed in the threads](bugs/wrong-clock-after-a-power-loss.md)
 - [After one crash, replays reserved their peaks all at once](bugs/replays-reserve-their-peaks.md)
 - [After two old disks a job succeeded with a wrong sum](bugs/two-old-disks-give-a-wrong-sum.md)
+- [An MPI wait for ranks that had ended hung, unless it named one](bugs/mpi-waits-for-ended-ranks.md)
+- [An honest worker was killed for time that its own node had taken from it](bugs/throttled-worker-is-killed.md)
 - [An input came back after the file that replaced it was removed](bugs/replaced-input-comes-back.md)
+- [An input's empty folder did not exist for the job](bugs/empty-input-folder.md)
 - [Children that had exited kept their places](bugs/exited-children-keep-their-places.md)
 - [Every port on which a thread had sent to itself stayed in its mailbox](bugs/own-ports-leak.md)
 - [Jobs computed from a damaged copy of an input](bugs/cached-input-rots.md)
@@ -152,25 +172,34 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Mail that passed the quota hung its job in silence](bugs/mail-past-quota.md)
 - [Once etcd had reached its quota, the cluster was down for good](bugs/etcd-quota.md)
 - [One awkward name kept all later files from being fetched](bugs/one-name-blocks-fetch.md)
+- [One false want of room for mail made every node look full](bugs/false-want-fills-the-cluster.md)
 - [One flipped bit in one etcd member lost confirmed writes, or the whole catalog](bugs/rot-in-one-etcd-member.md)
 - [One job's output filled the disk, and the whole cluster froze](bugs/output-fills-the-catalogs-disk.md)
 - [One large write to standard output was cut short](bugs/large-write-cut-short.md)
+- [One node's key could speak as any node](bugs/node-key-poses-as-another.md)
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)
 - [Packing, or a crash, drove a healthy job past `vm.max_map_count`](bugs/packing-passes-the-limit-of-mappings.md)
 - [Replays that had each taken half of a node never ended](bugs/replays-give-way-for-ever.md)
+- [Right MPI programs hung or ran out of memory, because every send was eager](bugs/mpi-sends-are-all-eager.md)
 - [Saved files were given up on a timer](bugs/files-given-up-on-a-timer.md)
 - [Seven calls reported success and did something else](bugs/calls-that-did-something-else.md)
 - [Some MPI calls gave numbers that the standard rules out](bugs/mpi-wrong-counts.md)
 - [Some calls were refused without the promised notice](bugs/refused-without-a-notice.md)
+- [Some checks were skipped, or could not fail](bugs/checks-that-could-not-fail.md)
 - [Stores to a shared mapping of a file were lost](bugs/shared-mapping-made-writable.md)
 - [Tenants that nap were paid for their naps](bugs/naps-are-misread.md)
+- [Tenants together could keep the leader busy, and strangers could displace other people's handshakes](bugs/floods-on-the-ports.md)
 - [Tenants' data was readable by every user of the machine](bugs/files-readable-by-all.md)
 - [The CPU time of `times` went back after a restore](bugs/cpu-time-goes-back.md)
+- [The SDK never freed a channel, or what was left in it](bugs/channels-are-never-freed.md)
 - [The leader committed nothing while it read a stored file back](bugs/reading-back-stalls-the-leader.md)
 - [The leader went on serving a rotten upload](bugs/leader-serves-a-rotten-upload.md)
 - [Threads that each sent a lot before they received waited for ever](bugs/senders-wait-for-one-another.md)
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
+- [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)
+- [Workers that their own node had stopped were killed for it](bugs/honest-workers-are-killed.md)
+- [Workers' own memory was outside every quota](bugs/workers-outside-the-quota.md)
 - [`MPI_Waitsome` never completed a receive beside a send](bugs/waitsome-starves-receives.md)
 - [`checkpoint()` never returned if a coupled rank exited at once](bugs/rank-exits-at-birth.md)
 - [`drain` and `move` hung on a rank that had finished](bugs/drain-hangs-on-a-finished-rank.md)
@@ -179,8 +208,11 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`fetch` of lost output hung if the files had been listed before](bugs/fetch-waits-for-lost-output.md)
 - [`flock` excluded nothing](bugs/flock-excluded-nothing.md)
 - [`logs` never got past a job's large files](bugs/logs-never-pass-big-files.md)
+- [`pthread_cancel` ended the job](bugs/cancelled-pthread-ends-the-job.md)
 - [`run` deleted its private cluster with the only copy of the results](bugs/private-cluster-drops-results.md)
 - [`run` reported failure while its job ran](bugs/run-fails-but-job-starts.md)
+- [`setrlimit` reported success and did nothing](bugs/raised-stack-limit-is-ignored.md)
+- [`sigwait` returned at once](bugs/sigwait-does-not-wait.md)
 
 ## Designs that were built and retired
 
