@@ -6,8 +6,13 @@
 
 **Fix.** A job begins to use a file only after a check that began after it asked, and jobs that ask together share one check. Files in use are read back about once a minute, or at 16 MiB/s if that is slower. A job whose file is found damaged while in use fails, because nobody can tell which of its checkpoints were computed from the damage. A worker that finds a file missing has it fetched again.
 
-One gap is left. Damage that appears under a running job is missed if the job leaves the node before the next reading.
+At first that missed damage under a job that ended, or left the node, before the next reading. Now a node reads a job's files back once more when the job has left it (`node::file_use`), and each
+sync lists the jobs for which it has yet to do so. The leader holds a job's success for as long as a live node lists it (`controller::state::file_checks`). A new leader waits to hear from every node.
 
-**Test.** `tests/cases/control/cached-input-rots.py`. `tests/cases/control/input-rots-in-a-short-job.py` shows the gap.
+One gap is left: a node that dies, loses its lease or loses its disk between the damage and the reading. The job does not wait for it, since that machine may be gone for good. To close the gap,
+a node would have to read every input back before each checkpoint, message or line of output left it.
 
-**Cost.** A node hashes a job's program and inputs whenever the job comes to it, which takes about half a second for each gigabyte that is in memory.
+**Tests.** `cached-input-rots.py` and `input-rots-in-a-short-job.py` in `tests/cases/control`. `input-rots-and-its-node-dies.py` shows the gap.
+
+**Cost.** A node hashes a job's program and inputs whenever the job comes to it or leaves it, which takes about half a second for each gigabyte that is in memory. A job succeeds later by that time, and by one more
+commit to the catalog. A sync has two new fields.

@@ -4,11 +4,13 @@
 //! serve it.
 //!
 //! Invariant: a job begins to use a file only after a check that began after the job asked for it.
-//! Files in use are checked again from time to time, since their pages may be read from disk again.
+//! Its pages may be read from disk again, so it is checked from time to time while it is in use, and
+//! [once more](crate::file_use) when the job has left.
 
 use crate::Node;
 use crate::controllers::RETRY;
 use crate::disk_watch::DiskWatch;
+use crate::file_use::Uses;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -25,6 +27,7 @@ use tokio::task::spawn_blocking;
 
 const PIECE_BYTES: u32 = 512 << 10;
 const PIECES_IN_FLIGHT: usize = 4;
+const FILES_AT_ONCE: usize = 4;
 /// How long a blob that no job here uses is kept, in case one comes back.
 const KEPT_FOR: Duration = Duration::from_secs(1800);
 /// How long a source may take to get the blob itself: this, and the blob's time at this speed.
@@ -39,6 +42,7 @@ const SCRUB_BYTES_PER_S: u64 = 16 << 20;
 type Loan = Arc<tokio::sync::Mutex<Option<Instant>>>;
 
 pub struct Library {
+    pub uses: Arc<Uses>,
     blobs: Blobs,
     disk: Arc<DiskWatch>,
     /// Each blob, and when it was last seen in use.
@@ -46,6 +50,7 @@ pub struct Library {
 }
 
 /// A job's files, which stay on disk for as long as this is held.
+#[derive(Clone, Default)]
 pub struct Files {
     pub program: PathBuf,
     pub inputs: Vec<PathBuf>,
@@ -65,7 +70,7 @@ impl Library {
             .unwrap_or_default()
             .into_iter()
             .map(|digest| (digest, (Loan::default(), Instant::now())));
-        Self { loans: Mutex::new(found.collect()), blobs, disk }
+        Self { loans: Mutex::new(found.collect()), blobs, disk, uses: Arc::default() }
     }
 
     /// Keeps trying until it has them all.
@@ -76,21 +81,34 @@ impl Library {
         let borrowing: Vec<_> =
             blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes, asked_at)).collect();
         Files {
-            _loans: stream::iter(borrowing).buffered(4).collect().await,
+            _loans: stream::iter(borrowing).buffered(FILES_AT_ONCE).collect().await,
             program: self.blobs.path(spec.program),
             inputs: spec.inputs.iter().map(|input| self.blobs.path(input.digest)).collect(),
         }
     }
 
+    /// Reads back each of the job's files that has not been read back since `since`.
+    pub async fn check(&self, node: &Node, spec: &JobSpec, since: Instant) {
+        let digests = spec.inputs.iter().map(|input| input.digest).chain([spec.program]);
+        let check = |digest| async move {
+            let loan = self.loan(digest);
+            let mut whole_at = loan.lock().await;
+            let began = Instant::now();
+            if *whole_at < Some(since) && self.is_whole(node, digest).await {
+                *whole_at = Some(began);
+            }
+        };
+        stream::iter(Vec::from_iter(digests)).for_each_concurrent(FILES_AT_ONCE, check).await;
+    }
+
+    fn loan(&self, digest: Digest) -> Loan {
+        let mut loans = self.loans.lock();
+        loans.entry(digest).or_insert_with(|| (Loan::default(), Instant::now())).0.clone()
+    }
+
     /// Returns once the blob has been whole at some time since `since`.
     async fn borrow(&self, node: &Node, digest: Digest, least_bytes: u64, since: Instant) -> Loan {
-        let loan = self
-            .loans
-            .lock()
-            .entry(digest)
-            .or_insert_with(|| (Loan::default(), Instant::now()))
-            .0
-            .clone();
+        let loan = self.loan(digest);
         let mut whole_at = loan.lock().await;
         if *whole_at < Some(since) {
             let began = Instant::now();
@@ -103,19 +121,18 @@ impl Library {
         loan
     }
 
-    /// Removes a copy that has rotted, and tells the jobs that may have read it.
+    /// Removes a copy that has rotted, and fails the jobs that may have read it.
     async fn is_whole(&self, node: &Node, digest: Digest) -> bool {
-        let (blobs, session) = (self.blobs.clone(), node.session.lock().clone());
-        let check = move || {
-            let was_here = blobs.path(digest).exists();
-            let verdict = blobs.verify(digest);
-            if was_here && matches!(verdict, Ok(false)) {
+        let (blobs, disk, uses) = (self.blobs.clone(), self.disk.clone(), self.uses.clone());
+        let (name, session) = (node.spec.name.clone(), node.session.lock().clone());
+        let check = move |on_progress: &dyn Fn()| {
+            blobs.verify_with(digest, on_progress, &|| {
                 tracing::warn!("the copy of {digest} on this disk is damaged");
-                session.inspect(|it| it.post(move |session| session.on_damaged_file(digest)));
-            }
-            verdict
+                uses.note_damage(digest, &name);
+                session.iter().for_each(|it| it.post(|session| session.sync.request()));
+            })
         };
-        matches!(spawn_blocking(check).await, Ok(Ok(true)))
+        matches!(spawn_blocking(move || disk.time_steps(check)).await, Ok(Ok(true)))
     }
 
     async fn copy_from_anywhere(&self, node: &Node, digest: Digest, least_bytes: u64) {
@@ -205,12 +222,12 @@ impl Library {
         while self.loans.lock().get(&digest).is_some_and(is_coming) {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        let blobs = self.blobs.clone();
+        let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
         let read = move || {
             let bytes = blobs.read(digest, offset, len.min(PIECE_BYTES) as usize).ok()?;
             Some((bytes.into(), blobs.path(digest).metadata().ok()?.len()))
         };
-        spawn_blocking(read).await.ok()?
+        spawn_blocking(move || disk.time(read)).await.ok()?
     }
 
     /// Checks the blobs in use that are due. One that is damaged is removed.

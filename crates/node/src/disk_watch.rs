@@ -1,10 +1,11 @@
 //! Notices when this node's disk has stopped answering, so that it is treated as one that gives errors.
 //!
-//! A write that hangs cannot be taken back. Whoever waits for it stops waiting, and further writes are
+//! A read or write that hangs cannot be taken back. Whoever waits for it stops waiting, and further writes are
 //! refused until it returns. Time is counted in ticks, so a pause of the whole node does not count.
 
 use crate::Node;
 use parking_lot::Mutex;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,12 +18,12 @@ const MOST_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
 pub struct DiskWatch {
-    writes: Mutex<Writes>,
+    calls: Mutex<Calls>,
     is_hung: watch::Sender<bool>,
 }
 
 #[derive(Default)]
-struct Writes {
+struct Calls {
     ticks: u64,
     serial: u64,
     /// The tick at which each began, by its serial.
@@ -30,16 +31,28 @@ struct Writes {
     doublings: u32,
 }
 
+impl Calls {
+    fn begin(&mut self) -> u64 {
+        self.serial += 1;
+        self.under_way.insert(self.serial, self.ticks);
+        self.serial
+    }
+}
+
 impl DiskWatch {
-    pub fn time<T>(&self, write: impl FnOnce() -> T) -> T {
-        let serial = {
-            let Writes { ticks, serial, under_way, .. } = &mut *self.writes.lock();
-            *serial += 1;
-            under_way.insert(*serial, *ticks);
-            *serial
-        };
-        let result = write();
-        self.writes.lock().under_way.remove(&serial);
+    pub fn time<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.time_steps(|_| call())
+    }
+
+    /// For work that may rightly take long. It calls its argument whenever the disk has answered.
+    pub fn time_steps<T>(&self, work: impl FnOnce(&dyn Fn()) -> T) -> T {
+        let serial = Cell::new(self.calls.lock().begin());
+        let result = work(&|| {
+            let mut calls = self.calls.lock();
+            let answered = serial.replace(calls.begin());
+            calls.under_way.remove(&answered);
+        });
+        self.calls.lock().under_way.remove(&serial.get());
         result
     }
 
@@ -53,10 +66,10 @@ impl DiskWatch {
     }
 
     fn tick(&self) {
-        let mut writes = self.writes.lock();
-        writes.ticks += 1;
-        let waited = writes.under_way.values().next().map_or(0, |began| writes.ticks - began);
-        let is_hung = waited >= FIRST_TIMEOUT_TICKS << writes.doublings;
+        let mut calls = self.calls.lock();
+        calls.ticks += 1;
+        let waited = calls.under_way.values().next().map_or(0, |began| calls.ticks - began);
+        let is_hung = waited >= FIRST_TIMEOUT_TICKS << calls.doublings;
         if is_hung == self.is_hung() {
             return;
         }
@@ -65,7 +78,7 @@ impl DiskWatch {
             tracing::error!("the disk has not answered for {waited} s; checkpoints go elsewhere");
         } else {
             tracing::warn!("the disk answers again");
-            writes.doublings = MOST_DOUBLINGS.min(writes.doublings + 1);
+            calls.doublings = MOST_DOUBLINGS.min(calls.doublings + 1);
         }
     }
 }

@@ -4,13 +4,14 @@
 use crate::Node;
 use crate::blobs::Files;
 use crate::claims::Claims;
+use crate::file_use::Stay;
 use crate::recoveries::Recoveries;
 use crate::saves::Billets;
 use crate::session::{Handle, Session};
 use crate::workers::Running;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tidewater_model::{Digest, Job, JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_model::{Job, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_transport::{Class, Flow};
 use tokio::task::AbortHandle;
 
@@ -36,6 +37,7 @@ pub struct Hosted {
     pub files: Option<Files>,
     fetch: AbortHandle,
     pub worker: Option<Running>,
+    pub stay: Option<Stay>,
     pub claims: Claims,
 }
 
@@ -90,6 +92,7 @@ impl Session {
                 files: None,
                 fetch,
                 worker: None,
+                stay: None,
                 claims: Claims::default(),
             }
         })
@@ -113,30 +116,6 @@ impl Session {
         }
     }
 
-    /// Nobody can tell which checkpoints were computed from the damage, so none is of any use.
-    pub fn on_damaged_file(&mut self, digest: Digest) {
-        let node = &self.node.spec.name;
-        let mut failures = Vec::new();
-        for hosted in self.jobs.values().filter(|hosted| hosted.files.is_some()) {
-            let spec = &hosted.job.spec;
-            let input = spec.inputs.iter().find(|input| input.digest == digest);
-            let name = input.map(|input| &input.name);
-            if let Some(name) = name.or((spec.program == digest).then_some(&spec.name)) {
-                let reason = format!(
-                    "the disk of {node} damaged its copy of {name} while the job was using it, so \
-                     the job's answer could be wrong; check that disk, and run the job again"
-                );
-                failures.push((hosted.job.id, reason));
-            }
-        }
-        for (job, reason) in failures {
-            for key in self.keys_of(job) {
-                self.thread(key).copy.wishes.broken = Some(reason.clone());
-                self.stir(key);
-            }
-        }
-    }
-
     pub fn keys_of(&self, job: JobId) -> Vec<ThreadKey> {
         let threads = self.jobs.get(&job).into_iter().flat_map(|hosted| &hosted.threads);
         threads.map(|&thread| ThreadKey { job, thread }).collect()
@@ -147,6 +126,10 @@ impl Session {
         self.end_worker(job);
         if let Some(hosted) = self.jobs.remove(&job) {
             self.trim_quota(hosted.job.tenant);
+            // The job's success may be waiting to hear of this. After a stay, its check does that.
+            if hosted.stay.is_none() {
+                self.sync.request();
+            }
         }
     }
 

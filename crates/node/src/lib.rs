@@ -12,7 +12,7 @@
 //! |---|---|
 //! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader, and [`affiliation`] remembers its catalog |
 //! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages; [`link`] measures the link |
-//! | a job | [`jobs`], [`blobs`], [`workers`], [`claims`], [`unfit`]; [`events`] checks what its worker says |
+//! | a job | [`jobs`], [`blobs`], [`file_use`], [`workers`], [`claims`], [`unfit`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
 //! | limits | [`cpu`], [`demand_check`], [`headroom`], [`quota`], [`shortage`], [`warden`], [`pool`] |
@@ -34,6 +34,7 @@ mod disk_watch;
 mod dispatch;
 mod errand;
 mod events;
+mod file_use;
 mod headroom;
 mod holder;
 mod job_recovery;

@@ -3,6 +3,7 @@
 //! A job has a worker for as long as it has threads in memory here. Each worker gets a serial, so
 //! that what an earlier one said is never taken for its successor's.
 
+use crate::file_use::Stay;
 use crate::mail_room;
 use crate::session::{Handle, Session};
 use crate::warden::{Dropping, Scales};
@@ -59,8 +60,10 @@ impl Session {
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
         self.fetch_files_if_missing(job);
+        let node = self.node.clone();
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
+        hosted.stay.get_or_insert_with(|| Stay::begin(node, hosted.job.clone(), files.clone()));
         let (process, sender, receiver) = Worker::spawn(Setup {
             exe: "/proc/self/exe".into(),
             job: &hosted.job,

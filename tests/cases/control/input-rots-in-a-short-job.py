@@ -1,19 +1,40 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A node's copy of an input is damaged after a job has started, and the job reads it and ends before the node next reads the copy back.
-The job should give the right sum, or fail. It succeeds with a wrong one."""
+"""A node's copy of an input is damaged after a job has started, and the job reads it long before the node would next read the copy back.
+The job must give the right sum, or fail and say why. So must one that then moves to a sound node, and one whose leader restarts as it ends."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("late-sum.c"))
 data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
-with Cluster(nodes=1) as cluster:
+with Cluster(nodes=2) as cluster:
+    def start_on_damage(*words):
+        job = cluster.detach("--input", data, program, "--", *words)
+        until(lambda: cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
+        [copy] = [file for file in (cluster.folder / "node0/blobs").iterdir() if file.stat().st_size == 1_000_003]
+        copy.chmod(0o644)
+        with open(copy, "r+b") as file:
+            file.write(bytes([2 ^ 64]))
+        return job
+
+    def judge(job, which):
+        (status, out, err), said = cluster.call("wait", job), cluster.call("logs", job)[1].split()[-1]
+        if (status, said) != (0, "2000006") and "damaged its copy of data.bin" not in out + err:
+            verdict(False, f"a job that {which} ended with {status}, and the sum of 2000006 came out as {said}. {err.strip()}")
+
+    cluster.call("drain", "node1")
     time.sleep(15)  # A node reads its files back most often just after it starts.
-    job = cluster.detach("--input", data, program)
-    until(lambda: cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
-    [copy] = [file for file in (cluster.folder / "node0/blobs").iterdir() if file.stat().st_size == 1_000_003]
-    copy.chmod(0o644)
-    with open(copy, "r+b") as file:
-        file.write(bytes([2 ^ 64]))
-    status, out = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
-    verdict(status not in (0, None) or out.endswith("2000006\n"), f"status {status}, and the sum of 2000006 came out as {out.split()[-1]}")
+    judge(start_on_damage(), "stayed")
+
+    job = start_on_damage()
+    cluster.signal(signal.SIGSTOP, "head0")
+    time.sleep(2.2)
+    cluster.kill("head0")
+    cluster.start("head0")
+    judge(job, "lost its leader")
+
+    job = start_on_damage(5)
+    until(lambda: len(cluster.call("logs", job)[1].split()) > 1, 30)
+    cluster.call("undrain", "node1")
+    cluster.call("drain", "node0")
+    judge(job, "moved")
+    verdict(True, "no job succeeded with a wrong sum")

@@ -96,12 +96,17 @@ impl State {
         }
     }
 
-    pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
-        tracing::info!(job = %id, ?outcome, "job ended");
+    /// The job has no threads left.
+    pub(super) fn free_job(&mut self, id: JobId) {
         self.stopping.remove(id);
         self.ledger.remove_job(id);
         self.planner.remove_job(id);
         self.plan_soon();
+    }
+
+    pub(super) fn record_end(&mut self, id: JobId, outcome: Outcome) {
+        tracing::info!(job = %id, ?outcome, "job ended");
+        self.held_successes.remove(&id);
         self.jobs[&id].ring();
         self.drop_description(id);
         let uptime = self.uptime();
@@ -124,7 +129,8 @@ impl State {
         let history = &mut self.jobs.get_mut(&id).expect("the job is on record").history;
         change(history);
         self.writes.put(Key::History(id), history);
-        self.batch.jobs.insert(id, history.end.is_none().then_some(history.recoveries));
+        let may_have_threads = history.end.is_none() && !self.held_successes.contains(&id);
+        self.batch.jobs.insert(id, may_have_threads.then_some(history.recoveries));
     }
 
     pub(super) fn job_mut(&mut self, id: JobId) -> &mut JobState {

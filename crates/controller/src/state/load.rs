@@ -80,7 +80,7 @@ impl State {
                     return Ok(());
                 }
                 let route = if self.cells.is_leaders(id) { Route::Direct } else { Route::Unknown };
-                let node = Node { route, ..Node::new(member, lease, self.now) };
+                let node = Node { route, unchecked: None, ..Node::new(member, lease, self.now) };
                 if let Some(seat) = node.seat() {
                     self.leases.inherit(seat, node.lease);
                     self.ledger.inherit(seat.session);
@@ -133,6 +133,7 @@ impl State {
             uploads: Uploads::new(now),
             lost: Default::default(),
             stopping: Default::default(),
+            held_successes: Default::default(),
             job_keys: Default::default(),
             gauges: Default::default(),
             gather_until: now,

@@ -4,8 +4,9 @@ use super::State;
 use super::rounds::Route;
 use crate::error::{Error, Result};
 use crate::records::{Key, Membership};
+use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewater_model::{Member, NodeId, NodeSpec};
+use tidewater_model::{JobId, Member, NodeId, NodeSpec};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::entry::Seat;
 use tidewater_protocol::leases::StillLive;
@@ -37,6 +38,8 @@ pub(super) struct Node {
     /// How many of those it had made when it last began to move a thread away.
     pub reports_before_move: u64,
     pub last_sync: Option<u64>,
+    /// The jobs that it may have run since it last read their files back. `None`: any.
+    pub unchecked: Option<BTreeSet<JobId>>,
     pub report: Report,
     pub reported_at: f64,
     /// The Unix time at which this leader's steady clock read zero, by the node's wall clock.
@@ -57,6 +60,7 @@ impl Node {
             reports: 0,
             reports_before_move: 0,
             last_sync: None,
+            unchecked: Some(BTreeSet::new()),
             report: Report::default(),
             reported_at: 0.0,
             clock_origin: None,

@@ -10,6 +10,7 @@ mod absent;
 mod admission;
 mod backlog;
 mod clocks;
+mod file_checks;
 mod gauges;
 mod health;
 mod jobs;
@@ -46,7 +47,7 @@ use tidewater_catalog::Change;
 use tidewater_model::api::Decision;
 use tidewater_model::{JobId, NodeId, SessionId, TenantId};
 use tidewater_protocol::cells::Cells;
-use tidewater_protocol::directory::Directory;
+use tidewater_protocol::directory::{Directory, Outcome};
 use tidewater_protocol::leases::Leases;
 use tidewater_protocol::ledger::Ledger;
 use tidewater_protocol::lineage::{Lineage, Position};
@@ -92,6 +93,8 @@ pub struct State {
     lost: BTreeSet<Item>,
     stopping: stopping::Stops,
     stalls: stalls::Stalls,
+    /// Jobs that have succeeded, unless a node finds their files damaged.
+    held_successes: BTreeSet<JobId>,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
@@ -154,6 +157,7 @@ impl State {
         self.absorb_directory();
         self.place_and_plan();
         self.absorb_directory();
+        self.release_checked_successes();
         self.poke_to_sync.extend(self.directory.take_news().iter().map(|seat| seat.node));
         for session in self.ledger.take_pokes() {
             let pokes = match self.ledger.awaits_report(session) {
@@ -213,7 +217,13 @@ impl State {
         for (job, undelivered) in changes.undelivered {
             self.job_mut(job).history.undelivered = undelivered;
         }
-        changes.ended.into_iter().for_each(|(job, outcome)| self.record_end(job, outcome));
+        for (job, outcome) in changes.ended {
+            self.free_job(job);
+            match outcome {
+                Outcome::Succeeded => self.hold_success(job),
+                outcome => self.record_end(job, outcome),
+            }
+        }
     }
 
     /// For how long the cluster has had a leader, counted on steady clocks. What a leader had not

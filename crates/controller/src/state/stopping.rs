@@ -44,6 +44,7 @@ impl State {
     /// With `force`, the job ends at once, without what its threads still hold.
     pub fn cancel(&mut self, job: JobId, force: bool) {
         match force {
+            true if self.held_successes.contains(&job) => self.record_end(job, Outcome::Cancelled),
             true => self.directory.end_job(job, Outcome::Cancelled),
             false => self.directory.stop_job(job, Outcome::Cancelled),
         }

@@ -181,15 +181,17 @@ impl State {
             memory_bytes: load.memory_bytes,
             progress: history.progress,
             moves: history.moves,
-            waiting: tally.and_then(|tally| {
-                let awaited = (tally.restoring > 0).then(|| self.awaited_nodes(id)).flatten();
-                self.lost_upload(job)
-                    .or(awaited)
-                    .or_else(|| self.why_unfit(id, tally.unplaced))
-                    .or_else(|| self.awaited_room(id))
-                    .or_else(|| why_waiting(job, tally, load.unsaved_threads))
-                    .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))
-            }),
+            waiting: tally
+                .and_then(|tally| {
+                    let awaited = (tally.restoring > 0).then(|| self.awaited_nodes(id)).flatten();
+                    self.lost_upload(job)
+                        .or(awaited)
+                        .or_else(|| self.why_unfit(id, tally.unplaced))
+                        .or_else(|| self.awaited_room(id))
+                        .or_else(|| why_waiting(job, tally, load.unsaved_threads))
+                        .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))
+                })
+                .or_else(|| self.awaited_check(id)),
             exit_status,
             reason,
             undelivered_threads: history.undelivered.files,
