@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A single controller's machine sleeps for 15 days, just after a job has ended. Output is kept for 14 days of the cluster's uptime, so it must still be there.
-Instead the time asleep counts as uptime, and the job is deleted before anybody can fetch it."""
+"""A single controller's machine sleeps for 15 days, just after a job has ended. Output is kept for 14 days of the cluster's uptime, so it must still be there."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import struct
 

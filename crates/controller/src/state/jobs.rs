@@ -109,7 +109,7 @@ impl State {
         self.held_successes.remove(&id);
         self.jobs[&id].ring();
         self.drop_description(id);
-        let uptime = self.uptime();
+        let uptime = self.uptime;
         self.change_history(id, |history| {
             (history.end, history.ended_at_uptime) = (Some((outcome, clock::unix_s())), uptime);
         });
@@ -138,7 +138,7 @@ impl State {
     }
 
     pub(super) fn forget_old_jobs(&mut self) {
-        let uptime = self.uptime();
+        let uptime = self.uptime;
         let is_old = |JobState { history, .. }: &JobState| {
             history.end.is_some() && history.ended_at_uptime + KEPT_FOR < uptime
         };

@@ -71,7 +71,7 @@ impl State {
                 self.leases = Leases::new(self.leases.lease(), self.last_ids.session, self.now);
             }
             Key::Format | Key::Cluster | Key::Term(_) => {}
-            Key::Uptime => self.uptime_at_start.0 = from_bytes(value)?,
+            Key::Uptime => self.uptime = from_bytes(value)?,
             Key::Tenant(id) => self.install_tenant(id, from_bytes(value)?),
             Key::Node(id) => {
                 let Membership { member, lease, version } = from_bytes(value)?;
@@ -114,7 +114,8 @@ impl State {
         Self {
             now,
             lineage: Arc::new(lineage),
-            uptime_at_start: (Duration::ZERO, now),
+            uptime: Duration::ZERO,
+            ticked_at: now,
             wall_clocks: Default::default(),
             next_clock_count: now,
             address: settings.address.clone(),

@@ -55,6 +55,8 @@ use tidewater_protocol::time::Majority;
 use tidewater_scheduler::Planner;
 
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
+/// A longer gap between two ticks means that this controller was paused, or its machine asleep.
+const LONGEST_GAP_AWAKE: Duration = Duration::from_secs(10);
 const COUNT_CLOCKS_EVERY: Duration = Duration::from_secs(1);
 
 /// What a controller was started with.
@@ -68,8 +70,10 @@ pub struct Settings {
 pub struct State {
     now: Duration,
     pub lineage: Arc<Lineage>,
-    /// The cluster's uptime when this term began, and when that was.
-    uptime_at_start: (Duration, Duration),
+    /// For how long the cluster has had a leader that was awake, counted on steady clocks. What a
+    /// leader had not saved is lost with it, so this can only fall short.
+    uptime: Duration,
+    ticked_at: Duration,
     wall_clocks: Majority,
     next_clock_count: Duration,
     address: String,
@@ -125,6 +129,10 @@ impl State {
 
     /// Does what is due by the clock.
     pub fn tick(&mut self) {
+        let gap = self.now.saturating_sub(std::mem::replace(&mut self.ticked_at, self.now));
+        if gap <= LONGEST_GAP_AWAKE {
+            self.uptime += gap;
+        }
         for seat in self.leases.expire(self.now) {
             self.end_session(seat, "its lease ran out");
         }
@@ -147,7 +155,7 @@ impl State {
         if self.now >= self.next_housekeeping {
             self.next_housekeeping = self.now + HOUSEKEEPING_EVERY;
             self.directory.forgive_losses();
-            self.writes.put(Key::Uptime, &self.uptime());
+            self.writes.put(Key::Uptime, &self.uptime);
             self.forget_old_jobs();
         }
     }
@@ -224,12 +232,6 @@ impl State {
                 outcome => self.record_end(job, outcome),
             }
         }
-    }
-
-    /// For how long the cluster has had a leader, counted on steady clocks. What a leader had not
-    /// saved is lost with it, so this can only fall short.
-    fn uptime(&self) -> Duration {
-        self.uptime_at_start.0 + self.now.saturating_sub(self.uptime_at_start.1)
     }
 
     fn plan_soon(&mut self) {

@@ -7,13 +7,17 @@ use tidewater_catalog::{Catalog, Contents};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-/// Leads for `time` from what is `saved`, and returns how many jobs are left.
-fn lead(saved: &mut Contents, time: Duration) -> usize {
+const TICK: Duration = Duration::from_secs(10);
+
+/// Leads for `time` from what is `saved`, with a tick every `tick`. Returns how many jobs are left.
+fn lead(saved: &mut Contents, time: Duration, tick: Duration) -> usize {
     let settings =
         Settings { address: String::new(), lease: LONG_LEASE, cell_nodes: DEFAULT_CELL_NODES };
     let mut state = State::load(saved, 1, &settings, DAY).unwrap();
-    state.set_time(DAY + time);
-    state.tick();
+    for ticks in 1..=time.div_duration_f64(tick) as u32 {
+        state.set_time(DAY + tick * ticks);
+        state.tick();
+    }
     for (key, value) in state.take_batch().into_iter().flat_map(|(changes, _)| changes) {
         saved.retain(|(other, _)| *other != key);
         saved.extend(value.map(|value| (key, value)));
@@ -37,5 +41,6 @@ fn an_ended_job_is_kept_for_two_weeks_of_leading_whatever_the_wall_clock_says() 
     history.end.as_mut().unwrap().1 -= (15 * DAY).as_secs_f64();
     *record = postcard::to_stdvec(&history).unwrap();
 
-    assert_eq!([1, 12, 2].map(|days| lead(&mut saved, days * DAY)), [1, 1, 0]);
+    assert_eq!(lead(&mut saved, 15 * DAY, 15 * DAY), 1, "time asleep does not count");
+    assert_eq!([1, 12, 2].map(|days| lead(&mut saved, days * DAY, TICK)), [1, 1, 0]);
 }
