@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A job's four inputs take 30 minutes each to upload, by the controller's clock. The job must start, however slow the link is.
-Instead the first files are forgotten before the last arrives. `run` sends them all once more, with the same result, and gives up."""
+"""A job's four inputs take 30 minutes each to upload, by the controller's clock. The job must start, however slow the link is, and no file may be sent twice."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import select, struct, threading
 
@@ -42,4 +40,4 @@ with cluster, open(ahead, "r+b") as clocks:
     config.write_text(cluster.call("tenant", "token", "lab", "--config")[1].replace(cluster.urls[0], f"https://127.0.0.1:{cluster.port + 98}"))
     status, out, err = cluster.call("run", "--input", "reads", program, "--", "count", config=config, limit=120)
     sent >> 20 >= FILES * MIB_EACH or cannot_tell(f"the inputs did not go through the relay. {err.strip()}")
-    verdict((status, out) == (0, f"{FILES}\n"), f"status {status}, after {sent >> 20} MiB were sent for inputs of {FILES * MIB_EACH}. {err.strip()}")
+    verdict((status, out) == (0, f"{FILES}\n") and sent >> 20 < (FILES + 1) * MIB_EACH, f"status {status}, after {sent >> 20} MiB were sent for inputs of {FILES * MIB_EACH}. {err.strip()}")

@@ -68,6 +68,7 @@ async fn keep(caller: &Caller, owner: Option<TenantId>, digests: &[Digest]) -> R
 
 pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> Result<StatusCode> {
     let digest = parse(&digest)?;
+    let _sending = caller.leader.decide_at_once(|state| state.begin_sending(caller.scope));
     let (store, declared) = (&caller.leader.store, body.size_hint().exact());
     // Looking for a file keeps it from being collected, so only its owner may. One that is here
     // already is only checked, since a second copy would need room of its own.

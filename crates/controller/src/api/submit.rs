@@ -39,7 +39,12 @@ pub async fn submit(caller: Caller, Json(submit): Json<Submit>) -> Result<Json<J
         (tenant, None) => tenant,
     };
     let digests = [submit.program].into_iter().chain(submit.inputs.iter().map(|it| it.digest));
-    let sizes = keep_again(&caller, Some(tenant), &Vec::from_iter(digests)).await?;
+    let digests = Vec::from_iter(digests);
+    let sizes = keep_again(&caller, Some(tenant), &digests).await?;
+    caller.leader.decide_at_once(|state| {
+        state.end_preparation(caller.scope.tenant(), &digests);
+        state.end_preparation(Some(tenant), &digests);
+    });
     let footprint = inspect(&caller.leader.store, &submit, sizes[0])?;
     let key = if planted(Bug::SkipSubmissionDedup) {
         rand::random::<u64>().to_string()

@@ -3,6 +3,9 @@
 //! Each is in the catalog until nobody has used it for an hour. For that long it is copied to every
 //! controller, and counts against its tenant's limit. One that is still arriving counts too, at the
 //! size that it declared.
+//!
+//! A job's files may take more than an hour to send. So a file that no job has named yet does not
+//! age while its owner is sending another.
 
 use super::{Scope, State};
 use crate::error::{Error, Result};
@@ -24,16 +27,31 @@ pub struct Reservation {
     bytes: u64,
 }
 
+/// Held for as long as a file is being sent.
+pub type Sending = Arc<()>;
+
+/// What one owner has stored for jobs that it has yet to submit. It is not saved: under a new leader
+/// those files age as usual, and at worst are sent again.
+#[derive(Default)]
+struct Preparation {
+    files: BTreeSet<Digest>,
+    sending: Sending,
+    /// Since uploads were last aged.
+    has_sent: bool,
+}
+
 pub(super) struct Uploads {
     /// By tenant. The administrator's are under `None`.
     kept: BTreeMap<Option<TenantId>, BTreeMap<Digest, Upload>>,
     arriving: BTreeMap<TenantId, Vec<Weak<Reservation>>>,
+    preparations: BTreeMap<Option<TenantId>, Preparation>,
     next_ageing: Duration,
 }
 
 impl Uploads {
     pub fn new(now: Duration) -> Self {
-        Self { kept: BTreeMap::new(), arriving: BTreeMap::new(), next_ageing: now + AGE_EVERY }
+        let (kept, arriving, preparations) = Default::default();
+        Self { kept, arriving, preparations, next_ageing: now + AGE_EVERY }
     }
 
     pub fn insert(&mut self, owner: Option<TenantId>, digest: Digest, upload: Upload) {
@@ -81,6 +99,19 @@ impl State {
         scope.tenant().is_some_and(|it| self.uploads.arriving(it).any(|it| it.digest == digest))
     }
 
+    pub fn begin_sending(&mut self, scope: Scope) -> Sending {
+        let preparation = self.uploads.preparations.entry(scope.tenant()).or_default();
+        preparation.has_sent = true;
+        preparation.sending.clone()
+    }
+
+    /// These files have found their job.
+    pub fn end_preparation(&mut self, owner: Option<TenantId>, files: &[Digest]) {
+        if let Some(preparation) = self.uploads.preparations.get_mut(&owner) {
+            files.iter().for_each(|digest| _ = preparation.files.remove(digest));
+        }
+    }
+
     /// Sets aside the caller's room for a file that it is about to send.
     pub fn reserve_upload(
         &mut self,
@@ -119,6 +150,7 @@ impl State {
     pub fn keep_upload(&mut self, owner: Option<TenantId>, digest: Digest, bytes: u64) {
         let upload = Upload { bytes, idle: Duration::ZERO };
         self.lost.remove(&Item::Blob(digest));
+        self.uploads.preparations.entry(owner).or_default().files.insert(digest);
         let before = self.uploads.get(owner, digest);
         // A new record takes over the room that was reserved for it.
         if let Some(tenant) = owner.filter(|_| before.is_none())
@@ -139,12 +171,19 @@ impl State {
         self.uploads.next_ageing = self.now + AGE_EVERY;
         let in_use = BTreeSet::from_iter(self.blobs_in_use());
         for (&owner, uploads) in &mut self.uploads.kept {
+            let preparation = self.uploads.preparations.entry(owner).or_default();
+            let is_sending = std::mem::take(&mut preparation.has_sent)
+                || Arc::strong_count(&preparation.sending) > 1;
             uploads.retain(|&digest, upload| {
+                if is_sending && preparation.files.contains(&digest) {
+                    return true;
+                }
                 let is_used = owner.is_some_and(|tenant| in_use.contains(&(digest, tenant)));
                 let (key, before) = (Key::Upload(owner, digest), upload.idle);
                 upload.idle = if is_used { Duration::ZERO } else { before + AGE_EVERY };
                 if upload.idle > KEPT_FOR {
                     self.writes.delete(key);
+                    preparation.files.remove(&digest);
                 } else if upload.idle != before {
                     self.writes.put(key, upload);
                 }
