@@ -135,6 +135,7 @@ fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
         Request::ReadBlob { digest, offset, len } => drop(tokio::spawn(async move {
             responder.reply(&Reply::Blob(holder.library.lend(digest, offset, len).await))
         })),
+        Request::Ping => responder.reply(&Reply::Pong),
         Request::Seal(keys) => {
             drop(spawn_blocking(move || responder.reply(&holder::seal(&holder, keys))))
         }

@@ -11,7 +11,7 @@
 //! | about | modules |
 //! |---|---|
 //! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader, and [`affiliation`] remembers its catalog |
-//! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages; [`link`] measures the link |
+//! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages; [`link`] measures the link; [`pings`] finds who cannot be reached |
 //! | a job | [`jobs`], [`blobs`], [`file_use`], [`workers`], [`claims`], [`unfit`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
@@ -51,6 +51,7 @@ mod moves;
 mod output;
 mod overhead;
 mod peaks;
+mod pings;
 mod pool;
 mod quota;
 mod record;

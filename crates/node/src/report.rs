@@ -19,6 +19,7 @@ impl Session {
     pub fn heartbeat(&mut self) -> Heartbeat {
         self.read_meters();
         self.watch_for_stalls(Instant::now());
+        self.ping_peers();
         let mut also_jobs = self.node.chains.jobs();
         also_jobs.extend(self.locations.jobs());
         also_jobs.retain(|&job| !self.jobs.contains_key(&job) && !self.node.is_set_aside(job));
@@ -38,6 +39,8 @@ impl Session {
             exposed_threads: exposed.into_iter().sum(),
             unfit_for: self.unfit.report(),
             is_disk_hung: self.node.disk.is_hung(),
+            reached: self.pings.reached(),
+            unreached: self.pings.unreached(),
             outgoing_lanes: self.node.lanes.outgoing() as u64,
             link_bits_per_s: self.node.link_bits_per_s(),
             unloaded_bytes: (self.threads.values())

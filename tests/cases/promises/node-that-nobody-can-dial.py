@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """One node of four can reach the others, but they cannot reach it: a closed port, or a host name that they cannot resolve.
-Jobs should run on the three sound nodes, or say why they wait. It is shown as up and given threads, every job that has one there hangs with no reason, and `health` exits 0."""
+Jobs must finish, whether they start before or after that is known, and `health` must name the node. Once it is mended it must be used again."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("work.c"))
@@ -13,10 +12,19 @@ with cluster:
         cannot_tell("the job does not even run on sound nodes")
     cluster.commands["node3"] = unreachable
     cluster.start("node3")
-    time.sleep(10)
-    job = cluster.detach("-n", 8, program, "--", "ring")
-    status = cluster.call("wait", job, limit=60)[0]
-    why, health = cluster.listing("jobs")[-1]["waiting"], cluster.call("health")[0]
-    state = next((node["state"] for node in cluster.listing("nodes") if node["name"] == "node3"), "absent")
-    verdict(status is not None or "node3" in (why or ""),
-            f"after 60 s the job has {'hung' if status is None else 'ended'}; its reason is {why}, node3 is {state}, and `health` exits {health}")
+    until(lambda: len(cluster.listing("nodes")) == 4, 30) or cannot_tell("node3 did not join")
+    for when in "at once", "later":
+        job = cluster.detach("-n", 8, program, "--", "ring")
+        status = cluster.call("wait", job, limit=60)[0]
+        if status != 0:
+            verdict(False, f"a job that started {when} gave {status}; its reason is {cluster.listing('jobs')[-1]['waiting']}")
+    if not until(lambda: (health := cluster.call("health"))[0] != 0 and "cannot reach node3" in health[1] + health[2], 20):
+        verdict(False, "`health` does not name node3")
+
+    cluster.kill("node3")
+    cluster.commands["node3"] = unreachable[:-2]
+    cluster.start("node3")
+    for node in cluster.nodes:
+        cluster.call("drain", node)
+    status = cluster.call("run", "-n", 2, program, "--", "ring")[0]
+    verdict(status == 0, f"the jobs finished, and one that only the mended node3 could run gave {status}")

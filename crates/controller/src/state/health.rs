@@ -62,6 +62,7 @@ impl State {
             let names = name_some(silent.iter().map(|&id| self.name_of(id)));
             part.risks.push(format!("these nodes hold a lease, and do not answer: {names}"));
         }
+        part.risks.extend(self.unreached_nodes().into_values().take(MOST_NAMED));
         let hung = self.nodes.values().filter(|node| node.report.is_disk_hung);
         part.risks.extend(
             hung.take(MOST_NAMED)

@@ -227,8 +227,7 @@ impl State {
         let membership = Membership { member: member.clone(), lease: *lease, version };
         self.writes.put(Key::Node(id), &membership);
         self.batch.members.insert(id, (version, membership.member));
-        self.planner.set_member(member);
+        self.show_member_to_planner(id);
         self.check_capacity();
-        self.plan_soon();
     }
 }

@@ -26,6 +26,7 @@ mod stalls;
 mod stopping;
 mod storage;
 mod tenants;
+mod unreachable;
 mod uploads;
 mod views;
 
@@ -57,6 +58,7 @@ use tidewater_scheduler::Planner;
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
 /// A longer gap between two ticks means that this controller was paused, or its machine asleep.
 const LONGEST_GAP_AWAKE: Duration = Duration::from_secs(10);
+const CHECK_REACHABILITY_EVERY: Duration = Duration::from_millis(500);
 const COUNT_CLOCKS_EVERY: Duration = Duration::from_secs(1);
 
 /// What a controller was started with.
@@ -89,6 +91,8 @@ pub struct State {
     nodes: BTreeMap<NodeId, Node>,
     node_names: BTreeMap<String, NodeId>,
     sessions: BTreeMap<SessionId, NodeId>,
+    /// The nodes that cannot be reached, each with the uptime at which that was found.
+    shunned: BTreeMap<NodeId, Duration>,
     jobs: BTreeMap<JobId, JobState>,
     /// Each of `jobs`, by the key that its client gave it.
     job_keys: BTreeMap<(TenantId, String), JobId>,
@@ -109,6 +113,7 @@ pub struct State {
     plans: u64,
     lags: lags::Lags,
     next_capacity_check: Duration,
+    next_reachability_check: Duration,
     next_housekeeping: Duration,
     /// The planner's newest orders.
     decisions: VecDeque<Decision>,
@@ -144,6 +149,10 @@ impl State {
         self.check_stalls();
         if self.now >= self.next_capacity_check {
             self.check_capacity();
+        }
+        if self.now >= self.next_reachability_check {
+            self.next_reachability_check = self.now + CHECK_REACHABILITY_EVERY;
+            self.judge_reachability();
         }
         if self.now >= self.next_clock_count {
             self.next_clock_count = self.now + COUNT_CLOCKS_EVERY;

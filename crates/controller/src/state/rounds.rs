@@ -29,7 +29,8 @@ impl State {
         }
         returned.into_iter().for_each(|seat| self.leases.take_back(seat, id));
         let warrants = heartbeats.into_iter().map(|(sender, heartbeat)| {
-            if !self.is_from_its_seat(&sender, &heartbeat) {
+            if !self.is_from_its_seat(&sender, &heartbeat) || self.is_expelled(heartbeat.seat.node)
+            {
                 return None;
             }
             let lease = self.leases.warrant(heartbeat.seat, id, self.now)?;

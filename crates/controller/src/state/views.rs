@@ -186,6 +186,7 @@ impl State {
                     let awaited = (tally.restoring > 0).then(|| self.awaited_nodes(id)).flatten();
                     self.lost_upload(job)
                         .or(awaited)
+                        .or_else(|| self.unreached_host(id))
                         .or_else(|| self.why_unfit(id, tally.unplaced))
                         .or_else(|| self.awaited_room(id))
                         .or_else(|| why_waiting(job, tally, load.unsaved_threads))
@@ -211,7 +212,7 @@ impl State {
         Some(format!("{unplaced} threads have no node, and {why}"))
     }
 
-    fn living_on(&self, node: &Node) -> u64 {
+    pub(super) fn living_on(&self, node: &Node) -> u64 {
         let named = node.seat().into_iter().flat_map(|seat| self.directory.named_in(seat));
         named.filter_map(|key| self.directory.entry(key)).filter(|e| !e.exited).count() as u64
     }

@@ -39,6 +39,8 @@ pub enum Request {
     Seal(Vec<(ThreadKey, Epoch, Option<Stamp>)>),
     /// Up to `len` bytes of a program or input. If you are still fetching it, answer when you have it.
     ReadBlob { digest: Digest, offset: u64, len: u32 },
+    /// Answer, to show that you can be reached.
+    Ping,
 }
 
 impl Notice {
@@ -64,6 +66,7 @@ pub enum Reply {
     Sealed(Holder, Vec<Result<Summary, Refusal>>),
     /// The bytes asked for and the size of the whole, if the node has it.
     Blob(Option<(bytes::Bytes, u64)>),
+    Pong,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,49 @@
+//! Nodes that other nodes cannot reach.
+
+use super::*;
+use crate::state::{Settings, State};
+use tidewater_catalog::Catalog;
+use tidewater_protocol::wire::control::Report;
+
+const NAMES: [&str; 3] = ["first", "second", "third"];
+
+/// Three nodes report for a minute, and the first has a job's thread. `is_cut` says whether one cannot
+/// reach another. Returns which of them still have their leases renewed.
+fn renewed_after_a_minute(is_cut: impl Fn(u32, u32) -> bool) -> Vec<bool> {
+    let (mut rig, first, _) = Rig::with_job(1);
+    let seats = [first, rig.join(NAMES[1], 1).unwrap(), rig.join(NAMES[2], 1).unwrap()];
+    rig.controller = None;
+    let catalog = eventually(|| Catalog::embedded(rig.args.dir.join("catalog")).ok());
+    let saved = rig.nodes.block_on(async { catalog.campaign("test").await.unwrap().load().await });
+    let settings =
+        Settings { address: String::new(), lease: LONG_LEASE, cell_nodes: DEFAULT_CELL_NODES };
+    let mut state = State::load(&saved.unwrap(), 1, &settings, Duration::ZERO).unwrap();
+    let beat = |state: &mut State, name, seat: Seat| {
+        let others = seats.iter().map(|it| it.node).filter(|it| *it != seat.node);
+        let (unreached, reached) = others.partition(|other| is_cut(seat.node.0, other.0));
+        let report = Report { reached, unreached, ..Report::default() };
+        let (turn, wall_clock, members_version, also_jobs) = Default::default();
+        let (boot, seen) = (1, rig.seen());
+        let heartbeat =
+            Heartbeat { seat, boot, seen, turn, wall_clock, members_version, report, also_jobs };
+        state.heartbeat(name, heartbeat).is_some()
+    };
+    let mut renewed = Vec::new();
+    for second in 1..=60 {
+        state.set_time(Duration::from_secs(second));
+        renewed = NAMES.iter().zip(seats).map(|(name, it)| beat(&mut state, name, it)).collect();
+        state.tick();
+    }
+    renewed
+}
+
+#[test]
+fn a_node_that_is_cut_off_with_threads_loses_its_lease_and_its_own_reports_harm_nobody() {
+    assert_eq!(renewed_after_a_minute(|from, to| from == 1 || to == 1), [false, true, true]);
+}
+
+#[test]
+fn no_lease_is_lost_while_somebody_reaches_the_node_or_nobody_reaches_anybody() {
+    assert_eq!(renewed_after_a_minute(|from, to| from + to == 3), [true; 3]);
+    assert_eq!(renewed_after_a_minute(|_, _| true), [true; 3]);
+}

@@ -1,0 +1,74 @@
+//! Finds out whether the next few nodes can be reached, and tells the leader.
+//!
+//! A lease needs only a node's own calls to the controllers, so it says nothing of that.
+
+use crate::session::Session;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use tidewater_model::NodeId;
+use tidewater_protocol::entry::Seat;
+use tidewater_protocol::wire::peer::{Reply, Request};
+
+/// Each node pings so many of those that follow it, in the order of their ids and round again.
+const PEERS: usize = 3;
+const PING_EVERY: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Failures are counted, and not timed, so that a pause of this node is not held against another.
+const FAILURES_IN_A_ROW: u32 = 5;
+
+#[derive(Default)]
+pub struct Pings(BTreeMap<Seat, Peer>);
+
+#[derive(Default)]
+struct Peer {
+    /// Since its last answer. `None` until the first ping has ended.
+    failures: Option<u32>,
+    is_in_flight: bool,
+    pinged_at: Option<Instant>,
+}
+
+impl Pings {
+    pub fn reached(&self) -> Vec<NodeId> {
+        self.with_failures(|failures| failures == 0)
+    }
+
+    pub fn unreached(&self) -> Vec<NodeId> {
+        self.with_failures(|failures| failures >= FAILURES_IN_A_ROW)
+    }
+
+    fn with_failures(&self, is_it: impl Fn(u32) -> bool) -> Vec<NodeId> {
+        let found = self.0.iter().filter(|(_, peer)| peer.failures.is_some_and(&is_it));
+        found.map(|(seat, _)| seat.node).collect()
+    }
+}
+
+impl Session {
+    /// Sends the pings that are due.
+    pub fn ping_peers(&mut self) {
+        let here = self.seat.node;
+        let after = self.roster.all_live().filter(|member| member.id > here);
+        let before = self.roster.all_live().filter(|member| member.id < here);
+        let mut known = std::mem::take(&mut self.pings.0);
+        for member in after.chain(before).take(PEERS) {
+            let seat = Seat { node: member.id, session: member.session.expect("it is live") };
+            let peer = self.pings.0.entry(seat).or_insert(known.remove(&seat).unwrap_or_default());
+            if peer.is_in_flight || peer.pinged_at.is_some_and(|at| at.elapsed() < PING_EVERY) {
+                continue;
+            }
+            (peer.is_in_flight, peer.pinged_at) = (true, Some(Instant::now()));
+            let (node, handle, to) =
+                (self.node.clone(), self.handle.clone(), member.spec.contact());
+            tokio::spawn(async move {
+                let is_answered =
+                    node.endpoint.call::<Reply>(&to, &Request::Ping, TIMEOUT).await.is_ok();
+                handle.post(move |session| session.on_ping_ended(seat, is_answered));
+            });
+        }
+    }
+
+    fn on_ping_ended(&mut self, seat: Seat, is_answered: bool) {
+        let Some(peer) = self.pings.0.get_mut(&seat) else { return };
+        let failures = if is_answered { 0 } else { peer.failures.unwrap_or(0).saturating_add(1) };
+        (peer.failures, peer.is_in_flight) = (Some(failures), false);
+    }
+}
