@@ -26,6 +26,7 @@ While one member is damaged in this way and another is down, nobody leads. A res
 
 **What is left.** A member needs about three seconds to find that it has missed writes. If every head loses power within those, and that member alone has the longest log, the cluster is rebuilt from its database.
 
-**Still open.** A member believes the highest revision that it hears. If one member's revision rots upwards and it resumes after a blackout, the sound member that resumes with it takes itself for the damaged one.
-Asking for a majority would not help, since only those two run, and two revisions do not say which is wrong.
-`known_issue_a_revision_that_rots_upwards_is_not_held_against_the_sound_members` shows it.
+**A second bug that this fix caused.** A member believed the highest revision that it heard. If one member's revision rotted upwards and it resumed after a blackout, the sound member that resumed with it took itself
+for the damaged one. Only those two run, so no majority can settle it. Every transaction that writes now also writes the key `tidewater/writes`, whose version counts them. A member whose revision disagrees with
+that count ranks below any whose revision agrees. That costs one small write in each transaction, and a write to etcd by hand turns the check off.
+The test is `a_revision_that_rots_upwards_is_not_held_against_the_sound_members`.

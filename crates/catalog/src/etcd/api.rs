@@ -37,8 +37,13 @@ rpc! {
 pub struct KeyValue {
     #[prost(string, tag = "1")]
     pub key: String,
+    #[prost(int64, tag = "2")]
+    pub create_revision: i64,
     #[prost(int64, tag = "3")]
     pub mod_revision: i64,
+    /// How often it has been written.
+    #[prost(int64, tag = "4")]
+    pub version: i64,
     #[prost(bytes = "bytes", tag = "5")]
     pub value: Bytes,
 }
@@ -134,7 +139,7 @@ pub struct Txn {
 
 impl Txn {
     pub fn always(ops: Vec<Op>) -> Self {
-        Self { conditions: Vec::new(), ops }
+        Self { conditions: Vec::new(), ops: counted(ops) }
     }
 
     /// Does `ops` if `key` was last written at `revision`. An absent key's is 0.
@@ -142,8 +147,19 @@ impl Txn {
         const MOD_REVISION: i32 = 2;
         let compare =
             Compare { target: MOD_REVISION, key: key.into(), mod_revision: Some(revision) };
-        Self { conditions: vec![compare], ops }
+        Self { conditions: vec![compare], ops: counted(ops) }
     }
+}
+
+/// Every transaction that writes also writes this key. So its version keeps step with the member's
+/// revision, and each is a check on the other.
+pub const WRITES: &str = "tidewater/writes";
+
+fn counted(mut ops: Vec<Op>) -> Vec<Op> {
+    if ops.iter().any(|op| op.range.is_none()) {
+        ops.insert(0, Op::put(WRITES, ""));
+    }
+    ops
 }
 
 #[derive(Clone, Message)]

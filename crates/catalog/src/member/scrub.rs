@@ -1,7 +1,8 @@
 //! Finds damage in this member's database, which etcd itself never checks, and has it replaced.
 //!
-//! Damage shows in two ways. A value fails its checksum; or the member has judged some condition
-//! differently from the others, missed a write, and is left at a lower revision.
+//! Damage shows in three ways. A value fails its checksum; or the member has judged some condition
+//! differently from the others, missed a write, and is left at a lower revision; or its revision has
+//! itself rotted, and no longer agrees with its count of writes.
 //!
 //! Invariant: damage does not spread. A learner is sent the database of whichever member leads etcd,
 //! so it checks its copy before it votes, and a damaged member gives up the lead. That member keeps
@@ -9,7 +10,7 @@
 
 use super::supervisor::{POLL, QUORUM, REQUEST_DEADLINE, Supervisor, WATCH_EVERY, members};
 use crate::Error;
-use crate::etcd::api::{MoveLeader, Op, Range, Status, Txn};
+use crate::etcd::api::{MoveLeader, Op, Range, Ranged, Status, Txn, WRITES};
 use crate::etcd::{self, Client, DAMAGED};
 use anyhow::{Context, Result, bail};
 use rand::seq::IteratorRandom;
@@ -31,14 +32,16 @@ pub(super) struct BadCopy(String);
 impl Supervisor {
     /// For a learner that serves, and so has caught up.
     pub(super) async fn check_copy(&self, others: &Client) -> Result<(), BadCopy> {
-        let own = Range::key(QUORUM).locally();
-        let newest = newest_revision(others).await;
+        let own = Range::key(WRITES).locally();
+        let best = best_progress(others).await;
         let catch_up = async {
-            while self.own_etcd.call(&own).await.header.revision < newest {
+            while Progress::of(&self.own_etcd.call(&own).await) < best {
                 sleep(POLL / 10).await;
             }
         };
-        timeout(CATCH_UP_WITHIN, catch_up).await.map_err(|_| BadCopy("it lacks writes".into()))?;
+        timeout(CATCH_UP_WITHIN, catch_up)
+            .await
+            .map_err(|_| BadCopy("it lacks writes, or has miscounted them".into()))?;
         etcd::verify(&self.own_etcd).await.map_err(|why| BadCopy(cause(why)))
     }
 
@@ -68,14 +71,15 @@ impl Supervisor {
         let (mut looks_behind, mut last_joining, mut next_verify) = (0, None, Instant::now());
         loop {
             sleep(WATCH_EVERY).await;
-            let newest = newest_revision(&self.etcd).await;
-            let own = self.own_etcd.call(&Range::key(QUORUM)).await;
-            looks_behind = if own.header.revision < newest { looks_behind + 1 } else { 0 };
+            let best = best_progress(&self.etcd).await;
+            let own = Progress::of(&self.own_etcd.call(&Range::key(WRITES)).await);
+            looks_behind = if own < best { looks_behind + 1 } else { 0 };
             if looks_behind == LOOKS {
-                return "it lacks writes that another member has".into();
+                return "it lacks writes that another member has, or has miscounted them".into();
             }
             // A member that joins writes this key, and may be about to be sent this database.
-            let joining = Some(own.pairs.first().map(|pair| pair.mod_revision));
+            let quorum = self.own_etcd.call(&Range::key(QUORUM).locally()).await;
+            let joining = Some(quorum.pairs.first().map(|pair| pair.mod_revision));
             let began = Instant::now();
             if std::mem::replace(&mut last_joining, joining) != joining || began >= next_verify {
                 if let Err(why) = etcd::verify(&self.own_etcd).await {
@@ -123,8 +127,26 @@ fn cause(error: Error) -> String {
     if let Error::Damaged(why) = error { why } else { error.to_string() }
 }
 
-/// A sound member that reads through a quorum after this has at least this revision.
-async fn newest_revision(etcd: &Client) -> i64 {
-    let replies = etcd.ask_each(&Range::key(QUORUM), WATCH_EVERY).await;
-    replies.into_iter().filter_map(|(_, reply)| Some(reply?.header.revision)).max().unwrap_or(0)
+/// How far a member has got. A sound one is never behind for long.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Progress {
+    /// Its revision agrees with its count of writes. If an operator has written to etcd by hand that is
+    /// so on no member, and the revisions alone are compared.
+    is_consistent: bool,
+    revision: i64,
+}
+
+impl Progress {
+    /// From a read of [`WRITES`].
+    fn of(reply: &Ranged) -> Self {
+        let revision = reply.header.revision;
+        let counted = reply.pairs.first().and_then(|it| it.create_revision.checked_add(it.version));
+        Self { is_consistent: counted == revision.checked_add(1), revision }
+    }
+}
+
+/// A sound member that reads through a quorum after this has got at least as far.
+async fn best_progress(etcd: &Client) -> Progress {
+    let replies = etcd.ask_each(&Range::key(WRITES), WATCH_EVERY).await;
+    replies.iter().flat_map(|(_, reply)| reply).map(Progress::of).max().unwrap_or_default()
 }

@@ -52,10 +52,9 @@ async fn rot_in_one_etcd_members_beat_does_not_make_two_leaders() {
     runtime.shutdown_background();
 }
 
-/// Only two members resume after a blackout, and each takes the higher revision for the right one.
+/// Only two members resume after a blackout, so no majority can say whose revision is right.
 #[tokio::test]
-#[ignore = "expected to fail"]
-async fn known_issue_a_revision_that_rots_upwards_is_not_held_against_the_sound_members() {
+async fn a_revision_that_rots_upwards_is_not_held_against_the_sound_members() {
     let mut cluster = Cluster::start(3).await;
     save(&cluster.catalog().await, vec![set("key", "value")]).await;
     // The logs become equal, and etcd writes its database.
