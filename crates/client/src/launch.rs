@@ -1,5 +1,6 @@
 //! From files on this machine to a running job. A file that the cluster has is not sent again.
 
+use crate::pack::{Pack, ordinary_file_bytes};
 use crate::{Client, Error, http::LONG_SILENCE};
 use std::{
     collections::BTreeMap,
@@ -9,7 +10,7 @@ use std::{
     time::Duration,
 };
 use tidewater_model::{
-    Digest,
+    Digest, STDIN_VARIABLE,
     api::{InputRef, JobInfo, Submit},
 };
 use ureq::{
@@ -19,6 +20,11 @@ use ureq::{
 
 /// Guards against a folder that links back to itself.
 const DEEPEST_FOLDER: usize = 32;
+
+/// A longer list of inputs would weigh on the job's record, so its files are sent in packs.
+const LONGEST_LIST_BYTES: usize = 32 << 10;
+/// What each input takes of that, apart from its name.
+const LISTED_BYTES: usize = 42;
 
 /// A job as its user describes it.
 #[derive(Clone, Debug, PartialEq)]
@@ -70,6 +76,18 @@ impl Launch {
         }
         Ok(files)
     }
+
+    /// None, or all but the standard input.
+    fn take_files_to_pack(
+        &self,
+        files: &mut BTreeMap<String, PathBuf>,
+    ) -> BTreeMap<String, PathBuf> {
+        let list_bytes: usize = files.keys().map(|name| name.len() + LISTED_BYTES).sum();
+        let stdin = self.env.iter().find(|(name, _)| name == STDIN_VARIABLE).map(|(_, file)| file);
+        files
+            .extract_if(.., |name, _| list_bytes > LONGEST_LIST_BYTES && Some(name) != stdin)
+            .collect()
+    }
 }
 
 /// A key for [`Submit`] that no other submission has.
@@ -96,18 +114,24 @@ impl Client {
 
     /// Uploads what the job needs. The result can be submitted many times, under fresh keys.
     pub fn prepare(&self, launch: &Launch, show: &mut dyn FnMut(Upload)) -> Result<Submit, Error> {
-        let files = launch.input_files()?;
+        let mut files = launch.input_files()?;
+        let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
         let program = self.upload(&launch.program, show)?;
-        let inputs = files
+        let mut inputs: Vec<_> = files
             .into_iter()
             .map(|(name, path)| {
                 let digest = match name.ends_with('/') {
-                    true => self.upload_contents(Path::new("/dev/null"), show)?,
+                    true => self.upload_contents(&path, || Ok(io::empty()), show)?,
                     false => self.upload(&path, show)?,
                 };
-                Ok(InputRef { name, digest })
+                Ok(InputRef { name, digest, is_pack: false })
             })
             .collect::<Result<_, Error>>()?;
+        for pack in packs {
+            let name = pack.name();
+            let digest = self.upload_contents(Path::new(&name), || Ok(pack.open()), show)?;
+            inputs.push(InputRef { name, digest, is_pack: true });
+        }
         Ok(Submit {
             key: fresh_key(),
             tenant: launch.tenant.clone(),
@@ -125,14 +149,18 @@ impl Client {
     }
 
     fn upload(&self, path: &Path, show: &mut dyn FnMut(Upload)) -> Result<Digest, Error> {
-        if !fs::metadata(path).map_err(Error::file(path))?.is_file() {
-            return Err(Error::Invalid(format!("{} is not an ordinary file", path.display())));
-        }
-        self.upload_contents(path, show)
+        ordinary_file_bytes(path)?;
+        self.upload_contents(path, || File::open(path), show)
     }
 
-    fn upload_contents(&self, path: &Path, show: &mut dyn FnMut(Upload)) -> Result<Digest, Error> {
-        let open = || File::open(path).map_err(Error::file(path));
+    /// `path` is only for messages.
+    fn upload_contents<R: Read>(
+        &self,
+        path: &Path,
+        open: impl Fn() -> io::Result<R>,
+        show: &mut dyn FnMut(Upload),
+    ) -> Result<Digest, Error> {
+        let open = || open().map_err(Error::file(path));
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(open()?).map_err(Error::file(path))?;
         let (digest, total_bytes) = (Digest(hasher.finalize().into()), hasher.count());
@@ -158,13 +186,13 @@ impl Client {
 }
 
 /// Reports on a file as it is read.
-struct Watched<'a> {
-    file: io::Take<File>,
+struct Watched<'a, R> {
+    file: io::Take<R>,
     upload: Upload<'a>,
     show: &'a mut dyn FnMut(Upload),
 }
 
-impl Read for Watched<'_> {
+impl<R: Read> Read for Watched<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let len = self.file.read(buffer)?;
         self.upload.sent_bytes += len as u64;

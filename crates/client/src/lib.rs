@@ -16,6 +16,7 @@ mod config;
 mod error;
 mod http;
 mod launch;
+mod pack;
 mod routes;
 
 pub use config::{CONFIG_VARIABLE, Config};

@@ -43,6 +43,8 @@ pub struct Input {
     pub name: String,
     pub digest: Digest,
     pub bytes: u64,
+    /// The job sees the files that are [packed](crate::pack) in it instead, and `name` is only for messages.
+    pub is_pack: bool,
 }
 
 /// An admitted job: all that a node needs to give birth to any of its threads.

@@ -8,7 +8,7 @@ use rustix::mm::{self, MapFlags, ProtFlags};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs::File, io, ops::Range, slice};
-use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES};
+use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES, pack};
 
 pub struct JobFiles {
     pub program: File,
@@ -59,8 +59,9 @@ fn code_windows(image: &Image) -> Vec<(Range<u64>, u64)> {
 
 #[derive(Default)]
 pub struct Inputs {
-    /// In the job's order, which is the order of their addresses, and then the program's own file.
+    /// In the job's order, then the program's own file, and then the files that are in packs.
     contents: Vec<&'static [u8]>,
+    /// Of those that have a mapping to themselves, which are in the order of their addresses.
     ranges: Vec<Range<u64>>,
     /// Each one's place in that order, by its relative path.
     pub by_name: BTreeMap<String, usize>,
@@ -74,24 +75,32 @@ impl Inputs {
             return Err(io::Error::other("the node did not give a path for each input"));
         }
         let (mut this, mut address) = (Self::default(), INPUT_SPACE.start);
-        let specs = specs.iter().map(Some).chain([None]);
-        for (spec, path) in specs.zip(paths.iter().map(PathBuf::as_path).chain([program])) {
+        let files = specs.iter().map(Some).chain([None]);
+        for (spec, path) in files.zip(paths.iter().map(PathBuf::as_path).chain([program])) {
             let (file, len) = open(path)?;
             if spec.is_some_and(|spec| spec.bytes != len) || address + len > INPUT_SPACE.end {
                 let reason = format!("{} has {len} bytes, which it should not", path.display());
                 return Err(io::Error::other(reason));
             }
-            this.by_name.extend(spec.map(|spec| (spec.name.clone(), this.contents.len())));
+            let named = spec.filter(|spec| !spec.is_pack);
+            this.by_name.extend(named.map(|spec| (spec.name.clone(), this.contents.len())));
             this.contents.push(map(&file, address, len, spec.is_some())?);
             this.ranges.push(address..address + len.next_multiple_of(PAGE_BYTES));
             address = (address + len + PAGE_BYTES).next_multiple_of(ALIGN_BYTES);
+        }
+        for (nth, spec) in specs.iter().enumerate().filter(|(_, spec)| spec.is_pack) {
+            let no_pack = || io::Error::other(format!("{} is not a pack", spec.name));
+            for (name, contents) in pack::files(this.contents[nth]).ok_or_else(no_pack)? {
+                this.by_name.insert(name.into(), this.contents.len());
+                this.contents.push(contents);
+            }
         }
         Ok(this)
     }
 
     /// The place of the program's file, which backtraces read for their names.
     pub fn program(&self) -> usize {
-        self.contents.len() - 1
+        self.ranges.len() - 1
     }
 
     pub fn contents(&self, nth: usize) -> &'static [u8] {
@@ -100,7 +109,10 @@ impl Inputs {
 
     /// The whole pages that the input is mapped at.
     pub fn range(&self, nth: usize) -> Range<u64> {
-        self.ranges[nth].clone()
+        self.ranges.get(nth).cloned().unwrap_or_else(|| {
+            let Range { start, end } = self.contents[nth].as_ptr_range();
+            start as u64..(end as u64).next_multiple_of(PAGE_BYTES)
+        })
     }
 
     /// Whether `range` lies in one of them.

@@ -144,8 +144,12 @@ fn specify(submit: Submit, program: Footprint, input_sizes: &[u64]) -> Result<Jo
     });
     let checkpoint_every = every.transpose()?;
     let sized = submit.inputs.into_iter().zip(input_sizes);
-    let inputs =
-        Vec::from_iter(sized.map(|(it, &bytes)| Input { name: it.name, digest: it.digest, bytes }));
+    let inputs = Vec::from_iter(sized.map(|(it, &bytes)| Input {
+        name: it.name,
+        digest: it.digest,
+        bytes,
+        is_pack: it.is_pack,
+    }));
     let (total, most) =
         (inputs.iter().map(|input| input.bytes).sum(), INPUT_SPACE.end - INPUT_SPACE.start);
     if total > most {

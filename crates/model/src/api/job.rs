@@ -43,6 +43,9 @@ pub struct InputRef {
     #[serde(with = "super::hex")]
     #[schema(value_type = String)]
     pub digest: Digest,
+    /// The upload holds many files, each with its own name, and `name` is only for messages.
+    #[serde(default)]
+    pub is_pack: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

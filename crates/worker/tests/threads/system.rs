@@ -16,7 +16,7 @@ async fn files_behave_as_on_linux_and_move_with_their_thread() {
 
     let mut plan = Plan { inputs: vec![input], ..Plan::new(c("edges"), &args) };
     let (name, bytes) = ("data/numbers".into(), numbers.len() as u64);
-    plan.job.spec.inputs = vec![Input { name, digest: Digest([0; 32]), bytes }];
+    plan.job.spec.inputs = vec![Input { name, digest: Digest([0; 32]), bytes, is_pack: false }];
     let mut rig = plan.start();
     rig.shuffle().await;
     let left = ["log", "out/result"]
