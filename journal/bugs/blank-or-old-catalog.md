@@ -24,5 +24,8 @@ that shared etcd but lacked `--peers` failed every job at a failover.
 **Cost.** The wire format and the catalog's format changed. Each commit has one more record of about 25 bytes. Controllers and nodes have a file `cluster`, which a node
 rewrites at most every five seconds. Checkpoints of a catalog that never returns stay on a node's disk until its folder is emptied.
 
-**What is left.** A node that restarts remembers a position up to five seconds old, so a catalog that lost less than that, in the same power cut, is not noticed. An old catalog is not a stranger to a controller's
-folder, so after half an hour it deletes output that is newer than itself, if the folder has any. Both need more than one lost disk, or a single controller's.
+**Newer output.** An old catalog is not a stranger to a controller's folder, so after half an hour it deleted the output that was newer than itself. A controller now keeps output that it found on its disk,
+and that nobody has asked for since, for two weeks of running. The cost is that true garbage from before a restart stays as long. The test is `output_that_an_old_catalog_has_never_named_is_not_garbage`.
+
+**What is left.** A node that restarts remembers a position up to five seconds old, so a catalog that lost less than that, in the same power cut, is not noticed. That needs more than one lost disk, or a single controller's.
+To notice it, every node would have to sync its position to disk before it acted on any reply. `tests/cases/control/old-catalog-in-a-power-cut.py` shows it.

@@ -26,6 +26,9 @@ use tidewater_storage::{BlobWriter, Blobs, folder};
 /// A file that nobody has wanted for this many sweeps is garbage: half an hour or more. It is
 /// counted in sweeps so that no pause, and no one stale leader, can make a wanted file look old.
 pub(super) const GARBAGE_AFTER_SWEEPS: u64 = 360;
+/// Output that was found here, and that nobody has asked for since, is kept for two weeks more, which is as
+/// long as any is. The catalog that overlooks it may be an old copy, and the right one may come back.
+const UNKNOWN_OUTPUT_SWEEPS: u64 = 14 * 48 * GARBAGE_AFTER_SWEEPS;
 /// How much is read back after each sweep, so that rot is found while other copies are good.
 const SCRUB_BYTES: u64 = 16 << 20;
 /// What a small file counts for, in that.
@@ -244,7 +247,8 @@ impl Disk {
             is_known || names.binary_search(name).is_ok()
         });
         for name in names {
-            files.entry(name).or_insert_with(|| (Arc::default(), sweep));
+            let grace = if matches!(name, Name::Output(_)) { UNKNOWN_OUTPUT_SWEEPS } else { 0 };
+            files.entry(name).or_insert_with(|| (Arc::default(), sweep + grace));
         }
         let mut garbage = files.extract_if(.., |_, (slot, wanted)| {
             *wanted + GARBAGE_AFTER_SWEEPS <= sweep && Arc::strong_count(slot) == 1

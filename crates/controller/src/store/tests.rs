@@ -140,6 +140,16 @@ async fn only_what_nobody_has_wanted_for_many_sweeps_is_removed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn output_that_an_old_catalog_has_never_named_is_not_garbage() {
+    let [Peer { store, _dir, .. }, ..] = three_peers().await;
+    fs::write(store.disk.path(EMPTY.id), b"from before this process started").unwrap();
+    for _ in 0..=2 * GARBAGE_AFTER_SWEEPS {
+        store.sweep(None, Vec::new()).await;
+    }
+    assert!(store.disk.path(EMPTY.id).exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_item_is_lost_only_once_every_controller_has_said_that_it_lacks_it() {
     let [a, b, c] = three_peers().await;
     let segment = append(&a.store, EMPTY, &[b"output"]);
