@@ -71,6 +71,39 @@ async fn a_revision_that_rots_upwards_is_not_held_against_the_sound_members() {
     assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
 }
 
+/// The damaged member has the whole log, but has misjudged the end of it, and has had no time to find out.
+#[tokio::test]
+#[ignore = "expected to fail"]
+async fn known_issue_a_blackout_just_after_rot_loses_no_confirmed_write() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog_through(&[1, 2]).await;
+    // Once etcd has dropped the start of its log, it sends new members its database instead.
+    let mut term = lead(&catalog, "writer").await;
+    for _ in 0..2100 {
+        if term.commit(vec![set("key", "old")]).await.is_err() {
+            drop(term);
+            term = lead(&catalog, "writer").await;
+        }
+    }
+    // etcd writes its database a moment after its log.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.signal(0, Signal::STOP);
+    cluster.rot_revision(0, "tidewater/leader");
+    cluster.signal(0, Signal::CONT);
+    term.commit(vec![set("key", "value")]).await.unwrap();
+    drop(term);
+    tokio::time::sleep(Duration::from_millis(700)).await;
+    (0..3).for_each(|member| cluster.signal(member, Signal::STOP));
+    for member in 0..3 {
+        cluster.kill(member).await;
+        // As when the logs differ, one member must rebuild the cluster. Of equal logs, the first is chosen.
+        cluster.forbid_resuming(member);
+    }
+    (0..3).for_each(|member| cluster.revive(member));
+
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+}
+
 #[tokio::test]
 async fn no_flipped_bit_changes_what_the_embedded_catalog_loads() {
     let dir = tempfile::tempdir().unwrap();
