@@ -9,6 +9,7 @@ led, all threads froze, and `cancel --force` failed.
 
 **Test.** `tests/cases/control/output-fills-the-catalogs-disk.py`.
 
-**Still so.** No command deletes output, so no job can print until somebody makes room on the disk.
+**Other jobs.** At first no job could then print at all. A job's first 256 KiB under each leader may now use half of the reserve, and the same case checks that. Larger output waits until somebody makes
+room on the disk, since what is there was confirmed and is never deleted for that. `--max-storage` keeps a tenant from filling it.
 
 **Cost.** That much of each controller's disk, and a `statvfs` for each write. No format changed.

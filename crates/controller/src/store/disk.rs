@@ -35,6 +35,9 @@ const SCRUB_BYTES: u64 = 16 << 20;
 const LEAST_SCRUB_BYTES: u64 = 256 << 10;
 /// Output and uploads leave this much of the disk, or an eighth of a small one, for the catalog.
 const RESERVE_BYTES: u64 = 256 << 20;
+/// A job with no more output than this may use half of the reserve, so one that fills the disk stops
+/// only those that are large too.
+const SMALL_OUTPUT_BYTES: u64 = 256 << 10;
 /// A disk with less room than this is full, since one batch of output may be as large.
 const TRIAL_BYTES: u64 = 4 << 20;
 
@@ -163,10 +166,14 @@ impl Disk {
 
     /// Fails if so many more bytes would eat into the reserve.
     fn check_room(&self, bytes: u64) -> io::Result<()> {
+        self.check_room_leaving(bytes, |reserve| reserve)
+    }
+
+    fn check_room_leaving(&self, bytes: u64, part: fn(u64) -> u64) -> io::Result<()> {
         let disk = statvfs(&self.output_dir)?;
         let [size, free] =
             [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
-        let reserve = RESERVE_BYTES.min(size / 8);
+        let reserve = part(RESERVE_BYTES.min(size / 8));
         // Some file systems give no size.
         if size == 0 || free >= reserve + bytes {
             return Ok(());
@@ -191,7 +198,10 @@ impl Disk {
             let text = format!("the output segment {id:016x} no longer ends at {from}");
             return Err(io::Error::new(ErrorKind::InvalidData, text));
         }
-        self.check_room(frames.len() as u64)?;
+        match frames.len() as u64 {
+            bytes if from + bytes > SMALL_OUTPUT_BYTES => self.check_room(bytes)?,
+            bytes => self.check_room_leaving(bytes, |reserve| reserve / 2)?,
+        }
         let file = File::options().write(true).create(true).truncate(false).open(self.path(id))?;
         let write = || {
             file.write_all_at(frames, from)?;
