@@ -97,6 +97,7 @@ async fn run(args: Args) -> anyhow::Result<()> {
     let settings = Settings { address, lease: args.lease, cell_nodes: args.cell_nodes };
     let controller = Arc::new(Controller::new(settings, admin_token, endpoint, catalog, store));
     tokio::spawn(keep_trimming());
+    tokio::spawn(controller.store.clone().keep_probing());
     tokio::spawn(port::serve(controller.clone(), incoming));
     let _api = api::Server::start(controller.clone(), https, credentials.https_server_config())?;
     tokio::select! {

@@ -190,6 +190,21 @@ impl Disk {
         fs::write(&path, b"trial").and(folder::remove(&path))
     }
 
+    /// Returns once the disk itself has answered a write and a read, well or badly.
+    pub fn probe(&self) -> io::Result<()> {
+        let mut options = File::options();
+        let file = options
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.output_dir.with_file_name("probe"))?;
+        file.write_all_at(&[0], 0)?;
+        file.sync_data()?;
+        fadvise(&file, 0, None, Advice::DontNeed)?;
+        file.read_exact_at(&mut [0], 0)
+    }
+
     /// Writes and syncs frames that follow on from what is here.
     pub fn extend(&self, id: u64, from: u64, frames: &[u8]) -> io::Result<()> {
         let slot = self.slot(Name::Output(id));

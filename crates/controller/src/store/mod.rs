@@ -53,6 +53,7 @@ pub struct Store {
     whole: AtomicBool,
     /// Whether a sweep has ended, and the last one stored all that the others could give.
     caught_up: AtomicBool,
+    is_hung: AtomicBool,
 }
 
 /// The first `len` bytes of one file of output.
@@ -127,9 +128,18 @@ impl Store {
         address: String,
         others: Vec<String>,
     ) -> io::Result<Self> {
-        let (whole, caught_up) = Default::default();
+        let (whole, caught_up, is_hung) = Default::default();
         let identity = Identity::open(dir)?;
-        Ok(Self { identity, disk: Disk::open(dir)?, endpoint, address, others, whole, caught_up })
+        Ok(Self {
+            identity,
+            disk: Disk::open(dir)?,
+            endpoint,
+            address,
+            others,
+            whole,
+            caught_up,
+            is_hung,
+        })
     }
 
     pub fn others(&self) -> impl Iterator<Item = &str> {
@@ -236,7 +246,7 @@ impl Store {
         }
     }
 
-    pub async fn answer(&self, asker: Option<ClusterId>, request: Request) -> Reply {
+    pub async fn answer(self: &Arc<Self>, asker: Option<ClusterId>, request: Request) -> Reply {
         let refuse = |why| Refusal::Failed(format!("{}: {why}", self.address));
         self.identity.accept(asker).map_err(refuse)?;
         let answer = match request {
@@ -248,9 +258,7 @@ impl Store {
                 Ok(Bytes::new())
             }
             Request::Read { item, from } => block_in_place(|| self.piece(item, from)),
-            Request::TryWriting => {
-                block_in_place(|| self.disk.try_writing()).map(|()| Bytes::new())
-            }
+            Request::TryWriting => self.try_writing().await.map(|()| Bytes::new()),
             Request::Survey { items } => {
                 let inventory = block_in_place(|| self.inventory(&items));
                 postcard::to_stdvec(&inventory).map(Bytes::from).map_err(io::Error::other)

@@ -1,20 +1,60 @@
-//! Has a leader give way when its disk takes no more, since all that is stored goes there first.
+//! Has a leader give way when its disk takes no more or does not answer, since all that is stored goes there first.
 //!
 //! Invariant: it gives way only if the other controllers could store without it. So if most disks are
 //! full it stays, and the cluster still takes commands.
 
 use super::{Request, Store};
 use futures::future::join_all;
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const TRY_EVERY: Duration = Duration::from_secs(1);
 const FAILURES_IN_A_ROW: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// Counted in waits of [`TRY_EVERY`], so that a pause of the whole process is not held against the disk.
+const HUNG_AFTER_WAITS: u32 = 20;
 
 impl Store {
+    /// For every controller. Notes whether its disk has stopped answering, and never returns.
+    pub async fn keep_probing(self: Arc<Self>) {
+        loop {
+            sleep(PROBE_EVERY).await;
+            let store = self.clone();
+            let (mut probe, mut waits) = (spawn_blocking(move || store.disk.probe()), 0);
+            while timeout(TRY_EVERY, &mut probe).await.is_err() {
+                waits += 1;
+                if waits == HUNG_AFTER_WAITS {
+                    tracing::error!("this controller's disk has not answered for {waits} s");
+                    self.is_hung.store(true, Relaxed);
+                }
+            }
+            if self.is_hung.swap(false, Relaxed) {
+                tracing::warn!("this controller's disk answers again");
+            }
+        }
+    }
+
+    /// Fails if the disk is full, takes no writes or does not answer.
+    pub(super) async fn try_writing(self: &Arc<Self>) -> io::Result<()> {
+        let store = self.clone();
+        let hung = async {
+            while !self.is_hung.load(Relaxed) {
+                sleep(TRY_EVERY).await;
+            }
+        };
+        let trial = async { spawn_blocking(move || store.disk.try_writing()).await };
+        tokio::select! {
+            biased;
+            () = hung => Err(io::Error::other("it does not answer")),
+            outcome = trial => outcome?,
+        }
+    }
+
     /// For the leader. Returns why it should give way.
     pub async fn outage(self: &Arc<Self>) -> String {
         let (majority, mut failures) = (self.others.len().div_ceil(2) + 1, 0);
@@ -23,8 +63,7 @@ impl Store {
         }
         loop {
             sleep(TRY_EVERY).await;
-            let store = self.clone();
-            let Ok(Err(error)) = spawn_blocking(move || store.disk.try_writing()).await else {
+            let Err(error) = self.try_writing().await else {
                 failures = 0;
                 continue;
             };

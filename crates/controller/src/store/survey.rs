@@ -21,6 +21,7 @@ pub(super) enum Replica {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Inventory {
     caught_up: bool,
+    is_hung: bool,
     /// One for each item, in the order asked.
     replicas: Vec<Replica>,
 }
@@ -79,7 +80,11 @@ impl Store {
 
     pub(super) fn inventory(&self, items: &[Item]) -> Inventory {
         let replicas = items.iter().map(|&item| self.disk.replica(item)).collect();
-        Inventory { caught_up: self.caught_up.load(Relaxed), replicas }
+        Inventory {
+            caught_up: self.caught_up.load(Relaxed),
+            is_hung: self.is_hung.load(Relaxed),
+            replicas,
+        }
     }
 }
 
@@ -87,6 +92,9 @@ fn tally(items: &[Item], answers: &[(&str, Option<Inventory>)]) -> Survey {
     let controllers = answers.len();
     let troubles = answers.iter().filter_map(|(address, answer)| match answer {
         None => Some(format!("the controller at {address} does not answer")),
+        Some(Inventory { is_hung: true, .. }) => {
+            Some(format!("the disk of the controller at {address} does not answer"))
+        }
         Some(Inventory { caught_up: false, .. }) => Some(format!(
             "the controller at {address} has yet to copy and check all files; if this lasts, \
              read its log"
