@@ -8,9 +8,12 @@
 
 **Test.** `hung-disk-wedges-checkpoints.py` and `hung-disk-holds-new-threads.py` in `tests/cases/state`, and the test in `node::disk_watch`.
 
-**Cost.** Checkpoints wait for the timeout. The kernel threads of the hung writes stay until the disk answers. Reads, and the last sync of a program or input, are not timed. A node's report has a new field.
+**Cost.** Checkpoints wait for the timeout. The kernel threads of the hung writes stay until the disk answers. A node's report has a new field.
 
 **A sibling.** Sealing a chain is a write too, and was neither timed nor refused. A thread that was restored on a node with a hung disk waited for that node's own seal for ever, if its other holder had missed the first request. Seals are now treated like appends. `tests/cases/state/hung-disk-wedges-a-restore.py` shows it.
 
 **The last write of a cached file.** `hung-disk-holds-new-threads.py` later failed once in CI, and about once in fifty runs. A small program is written whole when its file is finished,
 and that step was not timed, so the node noticed its disk only if some checkpoint happened to reach it. The step is now timed. `tests/cases/state/hung-disk-holds-a-small-program.py` shows it every time.
+
+**Reads.** A disk that hung only in reads was not noticed, and a restore from it waited for ever. Reads of checkpoints, logs, programs and inputs are now timed too, a piece at a time. When the disk hangs, the node
+breaks the streams that fetch from it, begins its own restores again, and gives up the threads whose pages it has yet to load. `tests/cases/state/disk-hangs-in-reads.py` shows it.

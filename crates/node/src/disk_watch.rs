@@ -4,6 +4,7 @@
 //! refused until it returns. Time is counted in ticks, so a pause of the whole node does not count.
 
 use crate::Node;
+use crate::session::Session;
 use parking_lot::Mutex;
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -88,6 +89,9 @@ pub async fn keep_watching(node: Arc<Node>) {
     loop {
         tokio::time::sleep(TICK).await;
         node.disk.tick();
+        if let Some(session) = node.session.lock().as_ref().filter(|_| node.disk.is_hung()) {
+            session.post(Session::give_up_unloaded_threads);
+        }
     }
 }
 

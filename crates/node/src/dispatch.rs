@@ -145,25 +145,40 @@ fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
 fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
     let sender = stream.peer().name.clone();
     let (writer, mut reader) = stream.split();
+    let abort = reader.abort_handle();
+    let abort = move || abort.abort();
     match reader.recv()? {
         Opening::Move { job, from, to } => {
             moves::receive(node.clone(), *job, (from, sender), to, writer, reader)
         }
         Opening::Save { holder, tenant, keys } => {
-            // The owner would wait for as long as the stream lasts.
-            let (watched, abort) = (node.clone(), reader.abort_handle());
-            let watch = tokio::spawn(async move {
-                watched.disk.hung().await;
-                abort.abort();
-            });
-            let bytes = holder::take_saves(node, holder, &keys, writer, reader);
-            watch.abort();
-            let bytes = bytes?;
+            let take = || holder::take_saves(node, holder, &keys, writer, reader);
+            let bytes = unless_disk_hangs(node, abort, take)?;
             post(node, move |session| session.cpu.spending.count(tenant, Work::Checkpoint, bytes));
             Ok(())
         }
         Opening::Probe => link::absorb(node, writer, reader),
-        Opening::FetchLogs(wanted) => holder::give_logs(node, wanted, writer),
-        Opening::Fetch(wanted) => holder::give_checkpoints(node, wanted, writer),
+        Opening::FetchLogs(wanted) => {
+            unless_disk_hangs(node, abort, || holder::give_logs(node, wanted, writer))
+        }
+        Opening::Fetch(wanted) => {
+            unless_disk_hangs(node, abort, || holder::give_checkpoints(node, wanted, writer))
+        }
     }
+}
+
+/// Breaks the stream if the disk hangs, since the other end would wait for as long as it lasts.
+fn unless_disk_hangs<T>(
+    node: &Node,
+    abort: impl FnOnce() + Send + 'static,
+    serve: impl FnOnce() -> T,
+) -> T {
+    let disk = node.disk.clone();
+    let watch = tokio::spawn(async move {
+        disk.hung().await;
+        abort();
+    });
+    let outcome = serve();
+    watch.abort();
+    outcome
 }

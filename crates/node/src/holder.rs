@@ -5,6 +5,7 @@
 //! checkpoint and the directory has recorded it anew.
 
 use crate::Node;
+use crate::disk_watch::DiskWatch;
 use crate::errand::CHUNK_BYTES;
 use crate::streams::{Committed, Deposit, Head, chunk_buffer, read_pages};
 use bytes::Bytes;
@@ -165,17 +166,26 @@ pub fn take_saves(
 
 /// The thread's checkpoint on this disk, if it is whole as far as is known and `is_it` agrees.
 pub fn open(node: &Node, key: ThreadKey, is_it: impl FnOnce(Stamp) -> bool) -> Option<Checkpoint> {
-    node.chains.open_checkpoint(key).ok()?.filter(|checkpoint| is_it(checkpoint.stamp()))
+    node.disk
+        .time(|| node.chains.open_checkpoint(key))
+        .ok()?
+        .filter(|checkpoint| is_it(checkpoint.stamp()))
 }
 
 /// `None` if the record is corrupt. All of it is checked, since a restore acts on its first bytes.
-pub fn head(checkpoint: &Checkpoint) -> Option<Head> {
+pub fn head(disk: &DiskWatch, checkpoint: &Checkpoint) -> Option<Head> {
     let (mut first, mut record_bytes) = (None, 0);
-    let note = |part: &[u8]| {
+    let mut note = |part: &[u8]| {
         first.get_or_insert_with(|| Bytes::copy_from_slice(part));
         record_bytes += part.len() as u64;
     };
-    checkpoint.scan_record(note).ok()?;
+    let scan = |on_progress: &dyn Fn()| {
+        checkpoint.scan_record(|part| {
+            on_progress();
+            note(part);
+        })
+    };
+    disk.time_steps(scan).ok()?;
     Some(Head { record: first?, record_bytes, present: checkpoint.present().clone() })
 }
 
@@ -191,13 +201,13 @@ pub fn scan_record(checkpoint: &Checkpoint, mut sink: impl FnMut(Bytes)) -> bool
 
 /// Reads one chunk into the front of `buffer`, unless it is corrupt.
 pub fn read<'a>(
+    disk: &DiskWatch,
     checkpoint: &Checkpoint,
     pages: &PageSet,
     buffer: &'a mut [u8],
 ) -> Option<&'a [u8]> {
     let bytes = &mut buffer[..pages.bytes() as usize];
-    checkpoint
-        .read(pages, bytes)
+    disk.time(|| checkpoint.read(pages, bytes))
         .inspect_err(|refusal| tracing::warn!("cannot read a checkpoint: {refusal}"))
         .ok()?;
     Some(bytes)
@@ -209,7 +219,7 @@ pub fn give_logs(
     mut writer: BulkWriter,
 ) -> io::Result<()> {
     for (key, part) in wanted {
-        let log = node.chains.read_log(key, &part);
+        let log = node.disk.time(|| node.chains.read_log(key, &part));
         for piece in log.iter().flat_map(|log| log.chunks(CHUNK_BYTES as usize)) {
             writer.send(&Some(Bytes::copy_from_slice(piece)))?;
         }
@@ -226,7 +236,7 @@ pub fn give_checkpoints(
     let mut buffer = chunk_buffer();
     for (key, stamp) in wanted {
         let checkpoint = open(node, key, |held| held == stamp);
-        let head = checkpoint.as_ref().and_then(head);
+        let head = checkpoint.as_ref().and_then(|it| head(&node.disk, it));
         writer.send(&head)?;
         let (Some(checkpoint), Some(head)) = (checkpoint, head) else { continue };
         if !head.is_whole() {
@@ -242,7 +252,7 @@ pub fn give_checkpoints(
             }
         }
         for pages in checkpoint.present().chunks(CHUNK_BYTES) {
-            let bytes = read(&checkpoint, &pages, &mut buffer);
+            let bytes = read(&node.disk, &checkpoint, &pages, &mut buffer);
             writer.send(&bytes.is_some())?;
             let Some(bytes) = bytes else { break };
             writer.write_all(bytes)?;

@@ -14,6 +14,7 @@ mod loader;
 
 pub use loader::Loader;
 
+use crate::disk_watch::DiskWatch;
 use crate::errand::{CalledOff, Tracker};
 use crate::holder;
 use crate::session::{Handle, Session};
@@ -43,6 +44,7 @@ pub struct Target {
     tenant: TenantId,
     tracker: Weak<Mutex<Tracker>>,
     session: Handle,
+    disk: Arc<DiskWatch>,
     unloaded_bytes: Arc<AtomicU64>,
 }
 
@@ -77,7 +79,7 @@ impl Target {
         let Some((wanted, checkpoint)) = wanted.filter(|(wanted, _)| !wanted.is_empty()) else {
             return Ok(());
         };
-        let loaded = holder::read(&checkpoint, &wanted, buffer)
+        let loaded = holder::read(&self.disk, &checkpoint, &wanted, buffer)
             .ok_or(CalledOff)
             .and_then(|bytes| self.fill(&mut tracker.lock(), &wanted, bytes));
         reach(Step::PagesLoaded);
@@ -129,11 +131,11 @@ impl Session {
     pub fn leave_unloaded(&mut self, key: ThreadKey, mut checkpoint: Checkpoint, pages: PageSet) {
         let Some(worker) = self.worker(key.job).filter(|_| !pages.is_empty()) else { return };
         let (worker, session) = (worker.sender.clone(), self.handle.clone());
-        let tenant = self.hosted(key.job).job.tenant;
+        let (tenant, disk) = (self.hosted(key.job).job.tenant, self.node.disk.clone());
         let copy = &mut self.thread(key).copy;
         let tracker = Arc::downgrade(&copy.tracker);
         let unloaded_bytes = Arc::new(AtomicU64::new(pages.bytes()));
-        let target = Target { key, tenant, tracker, session, unloaded_bytes };
+        let target = Target { key, tenant, tracker, session, disk, unloaded_bytes };
         copy.demand = Some(Box::new(Demand {
             target: target.clone(),
             readahead: Readahead::new(pages.clone()),
@@ -143,6 +145,12 @@ impl Session {
         checkpoint.drop_record();
         let checkpoint = Arc::new(checkpoint);
         copy.tracker.lock().unloaded = Some(Unloaded { pages, checkpoint, worker, target });
+    }
+
+    /// For a disk that has hung. The threads are restored from their other holders.
+    pub fn give_up_unloaded_threads(&mut self) {
+        let demands = self.threads.values().filter_map(|thread| thread.copy.demand.as_ref());
+        demands.filter(|it| it.unloaded_bytes() > 0).for_each(|it| it.target.give_up());
     }
 
     /// The worker has cleared the places of the thread's missing pages, so they may be filled.

@@ -40,7 +40,19 @@ pub(super) async fn restore(
     known.sort_by_key(|(holder, _)| addresses.get(&holder.node) != Some(&None));
     let decisions = consult(&node, &batch, &addresses, known).await;
     reach(Step::Sealed);
-    let _ = spawn_blocking(move || carry_out(&node, batch, decisions, &addresses)).await;
+    let errands: Vec<_> = batch.iter().map(|patient| patient.errand.clone()).collect();
+    let is_here = |holder: &NodeId| addresses[holder].is_none();
+    let reads_this_disk = decisions.iter().any(|decision| {
+        matches!(decision, Recovery::From { sources, log_source, .. }
+            if is_here(log_source) || sources.iter().any(is_here))
+    });
+    let disk = node.disk.clone();
+    tokio::select! {
+        _ = spawn_blocking(move || carry_out(&node, batch, decisions, &addresses)) => {}
+        () = disk.hung(), if reads_this_disk => {}
+    }
+    // A thread that was restored has ended its errand, so this reaches only the others.
+    errands.iter().for_each(|errand| errand.post(Session::retry_restore));
 }
 
 /// Seals the batch's holders, and stops listening as soon as every thread's fate is clear.
@@ -100,7 +112,6 @@ struct Plan {
 }
 
 fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, addresses: &Addresses) {
-    let errands: Vec<_> = batch.iter().map(|patient| patient.errand.clone()).collect();
     let mut by_source: BTreeMap<Option<String>, Vec<Plan>> = BTreeMap::new();
     let mut logs = fetch_logs(node, &batch, &decisions, addresses);
     for (patient, decision) in batch.into_iter().zip(decisions) {
@@ -128,8 +139,6 @@ fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, address
                 .unwrap_or_else(|error| tracing::info!("cannot restore from {address}: {error}")),
         }
     }
-    // A thread that was restored has ended its errand, so this reaches only the others.
-    errands.iter().for_each(|errand| errand.post(Session::retry_restore));
 }
 
 /// The logs that were decided on, but for any that cannot be had now.
@@ -145,7 +154,8 @@ fn fetch_logs(
         let key = patient.errand.key;
         match &addresses[log_source] {
             _ if part.log.is_empty() => logs.extend([(key, Vec::new())]),
-            None => logs.extend(node.chains.read_log(key, part).map(|log| (key, log))),
+            None => logs
+                .extend(node.disk.time(|| node.chains.read_log(key, part)).map(|log| (key, log))),
             Some(address) => {
                 let (_, wanted) = remote.entry(address).or_insert((patient.flow, Vec::new()));
                 wanted.push((key, part.clone()));
@@ -190,7 +200,7 @@ fn load_from_disk(node: &Node, plans: Vec<Plan>) {
         else {
             continue;
         };
-        let Some(head) = holder::head(&checkpoint) else { continue };
+        let Some(head) = holder::head(&node.disk, &checkpoint) else { continue };
         if plan.prepare(&head).is_err()
             || !(head.is_whole() || holder::scan_record(&checkpoint, |part| plan.send_part(part)))
         {
@@ -202,9 +212,10 @@ fn load_from_disk(node: &Node, plans: Vec<Plan>) {
             continue;
         }
         let fill = |pages: PageSet| {
-            plan.patient
-                .errand
-                .fill(&pages, holder::read(&checkpoint, &pages, &mut buffer).ok_or(CalledOff)?)
+            plan.patient.errand.fill(
+                &pages,
+                holder::read(&node.disk, &checkpoint, &pages, &mut buffer).ok_or(CalledOff)?,
+            )
         };
         if head.present.chunks(CHUNK_BYTES).try_for_each(fill).is_ok() {
             plan.land(head, None);
