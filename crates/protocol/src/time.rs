@@ -17,6 +17,8 @@ use std::time::Duration;
 const TOLERANCE: Duration = Duration::from_secs(2);
 /// An answer that took longer than this says too little about the time.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A heartbeat that seems to have waited longer than this shows that a steady clock has stood still.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// A smaller correction could be the noise of measuring.
 const LEAST_CORRECTION: Duration = Duration::from_millis(100);
 
@@ -56,6 +58,29 @@ pub fn is_confirmed(kept: Duration, wall: Reading, agreed: Reading) -> bool {
 
 pub fn agree(origin: Duration, other: Duration) -> bool {
     origin.abs_diff(other) <= TOLERANCE
+}
+
+/// Tells when a node's heartbeats were sent, on the leader's steady clock, however long they then waited.
+///
+/// The two steady clocks differ by a constant, and a wait can only add to that. So the least difference
+/// that has been seen is the best.
+#[derive(Debug, Default)]
+pub struct Transit {
+    /// The node's steady clock and the leader's, as best known, at the last heartbeat.
+    last: Option<(Duration, Duration)>,
+}
+
+impl Transit {
+    /// `steady` is from the heartbeat, and `now` is when the leader took it up.
+    pub fn sent_at(&mut self, steady: Duration, now: Duration) -> Duration {
+        let expected = self.last.map(|(theirs, ours)| {
+            // The leader's clock may run a hundredth faster.
+            ours + steady.saturating_sub(theirs).min(now).mul_f64(1.01)
+        });
+        let sent_at = expected.filter(|&at| at < now && now < at + LONGEST_WAIT).unwrap_or(now);
+        self.last = Some((steady, sent_at));
+        sent_at
+    }
 }
 
 /// What most machines' wall clocks agree on, as the origin of the leader's steady clock.
@@ -99,6 +124,14 @@ mod tests {
             majority.count(count.iter().map(|&(machine, origin_s)| (machine, s(origin_s))));
         }
         majority.unix_at(s(0)).map(|it| it.as_secs())
+    }
+
+    #[test]
+    fn a_heartbeat_that_has_waited_is_dated_by_when_it_was_sent() {
+        let mut transit = Transit::default();
+        let beats = [(10, 1000), (11, 1005), (12, 1006), (13, 1003), (14, 9000), (15, 9001)];
+        let sent = beats.map(|(steady, now)| transit.sent_at(s(steady), s(now)).as_secs());
+        assert_eq!(sent, [1000, 1001, 1002, 1003, 9000, 9001]);
     }
 
     #[test]

@@ -12,6 +12,7 @@ use tidewater_protocol::entry::Seat;
 use tidewater_protocol::leases::StillLive;
 use tidewater_protocol::ledger::Capacity;
 use tidewater_protocol::lineage::Affiliation;
+use tidewater_protocol::time::Transit;
 use tidewater_protocol::wire::control::{Reply, Report};
 
 /// A node that has been down for less than this is expected back.
@@ -44,6 +45,7 @@ pub(super) struct Node {
     pub reported_at: f64,
     /// The Unix time at which this leader's steady clock read zero, by the node's wall clock.
     pub clock_origin: Option<Duration>,
+    pub transit: Transit,
     /// When it last had an order to carry out, or began to drain.
     pub last_ordered: Duration,
 }
@@ -64,6 +66,7 @@ impl Node {
             report: Report::default(),
             reported_at: 0.0,
             clock_origin: None,
+            transit: Transit::default(),
             last_ordered: now,
         }
     }
