@@ -5,11 +5,13 @@ use crate::{
     show::{self, Format},
 };
 use anyhow::{Result, bail};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_client::{Client, Config};
 use tidewater_model::units::Size;
 
 const DRAIN_GLANCE: Duration = Duration::from_millis(500);
+/// When no thread has left for this long, a drain says what it waits for.
+const DRAIN_EXPLAINS_AFTER: Duration = Duration::from_secs(3);
 
 pub const ONE_MACHINE: &str = "this cluster is one machine, so checkpoints have one copy: they survive \
                                a crash or a restart, but not a disk that is lost or rolled back";
@@ -84,7 +86,9 @@ pub fn drain(node: &str) -> Result<()> {
     let at_first = drained.threads_left;
     let bar = show::bar("draining {wide_bar} {pos}/{len} threads");
     bar.set_length(at_first);
+    let (mut changed_at, mut said) = (Instant::now(), None);
     while drained.threads_left > 0 {
+        let left = drained.threads_left;
         bar.set_position(at_first.saturating_sub(drained.threads_left));
         drained = client.drain(node, DRAIN_GLANCE)?;
         if let Some(why) = &drained.stuck {
@@ -93,6 +97,13 @@ pub fn drain(node: &str) -> Result<()> {
                  unless you run `tidewater undrain {node}`",
                 drained.threads_left
             );
+        }
+        if drained.threads_left != left {
+            changed_at = Instant::now();
+        } else if changed_at.elapsed() > DRAIN_EXPLAINS_AFTER && drained.waiting != said {
+            said.clone_from(&drained.waiting);
+            let note = |why| show::note(format_args!("{node} still has {left} threads, and {why}"));
+            bar.suspend(|| said.iter().for_each(note));
         }
     }
     Ok(())

@@ -116,7 +116,28 @@ impl State {
             None
         };
         // Each lane that is open may owe pages to a thread that has left.
-        Ok(Drained { threads_left: living.max(node.report.outgoing_lanes), stuck })
+        Ok(Drained {
+            threads_left: living.max(node.report.outgoing_lanes),
+            stuck,
+            waiting: self.why_threads_stay(node),
+        })
+    }
+
+    fn why_threads_stay(&self, node: &Node) -> Option<String> {
+        let of_job = |load: &JobLoad| {
+            let why =
+                self.job_info(self.jobs.get(&load.job)?, &self.loads(Some(load.job))).waiting?;
+            Some(format!("job {} is waiting: {why}", load.job))
+        };
+        let is_held_up = |load: &&JobLoad| load.restoring_threads + load.unsaved_threads > 0;
+        let is_here = |job: &JobId| node.report.jobs.iter().any(|load| load.job == *job);
+        let mut unfit = self.nodes.values().flat_map(|other| &other.report.unfit_for);
+        let unreached = node.report.unreached.first().map(|&other| {
+            format!("{} cannot reach {}", node.member.spec.name, self.name_of(other))
+        });
+        unreached
+            .or_else(|| node.report.jobs.iter().find(is_held_up).and_then(of_job))
+            .or_else(|| unfit.find(|(job, _)| is_here(job)).map(|(_, why)| why.clone()))
     }
 
     pub fn shares(&self, scope: Scope) -> Vec<ShareInfo> {

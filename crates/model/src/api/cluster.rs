@@ -109,6 +109,9 @@ pub struct Drained {
     pub threads_left: u64,
     /// Set if the rest cannot leave, for want of room, say. The node stays draining.
     pub stuck: Option<String>,
+    /// What is known to hold some of them up for now.
+    #[serde(default)]
+    pub waiting: Option<String>,
 }
 
 /// A tenant's CPU over the last 60 s.
