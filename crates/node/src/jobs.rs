@@ -11,11 +11,16 @@ use crate::session::{Handle, Session};
 use crate::workers::Running;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 use tidewater_model::{Job, JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_transport::{Class, Flow};
 use tokio::task::AbortHandle;
 
 const ENDED_JOBS_KEPT: usize = 1024;
+/// A destination answers an offer once it has the job's files. It gets this long at first, and their time
+/// at this speed.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(30);
+const SLOW_FETCH_BYTES_PER_S: u64 = 4 << 20;
 
 pub struct Hosted {
     pub job: Arc<Job>,
@@ -39,6 +44,8 @@ pub struct Hosted {
     pub worker: Option<Running>,
     pub stay: Option<Stay>,
     pub claims: Claims,
+    /// How long a destination has to answer the offer of one of its threads.
+    pub offer_timeout: Duration,
 }
 
 impl Hosted {
@@ -60,7 +67,7 @@ fn fetch_files(node: Arc<Node>, session: Handle, job: Arc<Job>) -> AbortHandle {
             loop {
                 node.disk.hung().await;
                 session.post(move |session| session.on_hung_disk(id));
-                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                tokio::time::sleep(Duration::from_secs(1)).await;
             }
         };
         tokio::select! {
@@ -78,7 +85,10 @@ impl Session {
         self.jobs.entry(job.id).or_insert_with(|| {
             let job = Arc::new(job.clone());
             let fetch = fetch_files(self.node.clone(), self.handle.clone(), job.clone());
+            let input_bytes: u64 = job.spec.inputs.iter().map(|input| input.bytes).sum();
             Hosted {
+                offer_timeout: OFFER_TIMEOUT
+                    + Duration::from_secs(input_bytes / SLOW_FETCH_BYTES_PER_S),
                 job,
                 threads: BTreeSet::new(),
                 recoveries: Recoveries::default(),

@@ -7,6 +7,7 @@ use super::send::Cargo;
 use crate::errand::{Kind, Waiting};
 use crate::session::Session;
 use crate::streams::{Effects, Offer, OfferId};
+use std::time::Duration;
 use tidewater_model::{NodeId, PageSet, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::entry::{Op, Seat};
@@ -34,7 +35,14 @@ impl Session {
         };
         let warm = copy.warm_nodes().any(|node| node == to.node);
         self.petition(key, intend);
-        Cargo { errand, offer, warm }
+        Cargo { errand, offer, warm, timeout: self.hosted(key.job).offer_timeout }
+    }
+
+    /// The destination may only be slow to fetch the job's files, so the next offer gets longer.
+    pub(super) fn on_unanswered_offer(&mut self, key: ThreadKey, waited: Duration) {
+        tracing::warn!("the offer of thread {key} was not answered in {waited:.0?}");
+        let timeout = &mut self.hosted(key.job).offer_timeout;
+        *timeout = (2 * waited).max(*timeout);
     }
 
     /// It errs on the high side, so that a refusal comes before the mail is packed and not after. The

@@ -16,7 +16,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::{NodeId, PageSet, TenantId, ThreadId};
 use tidewater_sabotage::{Step, reach};
 use tidewater_storage::Block;
@@ -30,6 +30,8 @@ pub struct Cargo {
     pub offer: Offer,
     /// The destination holds a checkpoint of the thread.
     pub warm: bool,
+    /// How long the destination has to answer. Meanwhile the thread takes no checkpoints.
+    pub timeout: Duration,
 }
 
 pub enum Signal {
@@ -66,6 +68,8 @@ impl From<io::Error> for Halt {
 pub(super) struct Berth {
     pub id: OfferId,
     accepted: bool,
+    offered_at: Instant,
+    timeout: Duration,
     /// Whether it can take pages after the release.
     pub post_copy: bool,
     /// It has been told of unchanged pages, and has yet to say which of them it holds.
@@ -169,6 +173,7 @@ impl Lane<'_> {
     fn serve(&mut self) -> io::Result<()> {
         loop {
             self.catch_up()?;
+            self.withdraw_unanswered()?;
             if self.ended && self.parked.is_empty() {
                 return self.writer.send(&Shipment::End).and_then(|()| self.writer.flush());
             }
@@ -182,6 +187,19 @@ impl Lane<'_> {
                 None => self.send_parked()?,
             }
         }
+    }
+
+    fn withdraw_unanswered(&mut self) -> io::Result<()> {
+        let now = Instant::now();
+        let is_late = |berth: &&Berth| !berth.accepted && now > berth.offered_at + berth.timeout;
+        let late = self.berths.iter().filter(is_late).map(|berth| (berth.id, berth.timeout));
+        for (id, timeout) in Vec::from_iter(late) {
+            self.attempt(id, |_, errand| {
+                errand.post(move |session, key| session.on_unanswered_offer(key, timeout));
+                Err(Halt::Thread)
+            })?;
+        }
+        Ok(())
     }
 
     /// A parked thread is stalled, so only one that is to be parked too goes ahead of its pages.
@@ -282,7 +300,7 @@ impl Lane<'_> {
         }
     }
 
-    fn offer(&mut self, Cargo { errand, mut offer, warm }: Cargo) -> io::Result<()> {
+    fn offer(&mut self, Cargo { errand, mut offer, warm, timeout }: Cargo) -> io::Result<()> {
         let id = offer.id;
         // It is back here, so an earlier move of it has failed.
         self.parked.retain(|parked| parked.id.thread != id.thread);
@@ -298,7 +316,16 @@ impl Lane<'_> {
             let bytes = scan.present.bytes() - offer.unchanged.bytes();
             let is_looking = !offer.unchanged.is_empty();
             let (accepted, post_copy, held) = Default::default();
-            lane.berths.push_back(Berth { id, accepted, post_copy, is_looking, bytes, held });
+            lane.berths.push_back(Berth {
+                id,
+                accepted,
+                offered_at: Instant::now(),
+                timeout,
+                post_copy,
+                is_looking,
+                bytes,
+                held,
+            });
             lane.writer.send(&Shipment::Offer(offer))?;
             lane.writer.flush()?;
             reach(Step::Offered);

@@ -1,0 +1,13 @@
+# A thread whose offer was never answered took no more checkpoints
+
+**How it showed.** A destination answers an offer once it has the job's files. If it could get them from nowhere, the thread stayed `moving`, and its `checkpoint()` never returned.
+
+**Cause.** A source saves nothing of a thread that is leaving, and had no deadline for the answer.
+
+**Fix.** It withdraws an offer after 30 s, and a second more for each 4 MiB of inputs. The job's next offers from that node get twice as long, so a destination that is only slow gets its files in the end.
+
+**Test.** `tests/cases/state/offer-is-never-answered.py`.
+
+**Still so.** If the move is asked for again, checkpoints wait again, for longer each time.
+
+**Cost.** A slow destination fetches again the file that it was in the middle of. No format changed.
