@@ -8,5 +8,6 @@
 
 **Tests.** `tests/cases/promises/sleeping-controller-forgets-jobs.py`, and `an_ended_job_is_kept_for_two_weeks_of_leading_whatever_the_wall_clock_says` in the controller.
 That test used to jump days in one tick. It now ticks through the same days, and also checks that a jump deletes nothing.
+`tests/cases/control/reused-key-gets-old-job-id.py` had a job forgotten by such a jump too, and now shortens the two weeks with the hidden flag `--keep-ended-jobs`.
 
 **Cost.** None. No format changed.

@@ -47,6 +47,9 @@ pub struct Args {
     /// cells of this size
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_CELL_NODES)]
     pub cell_nodes: NonZeroU32,
+    /// For tests, which cannot wait for two weeks of uptime
+    #[arg(long, hide = true, value_parser = parse_duration)]
+    pub keep_ended_jobs: Option<Duration>,
 }
 
 impl Args {

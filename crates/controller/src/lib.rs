@@ -94,7 +94,12 @@ async fn run(args: Args) -> anyhow::Result<()> {
     let catalog = open_catalog(&args, &credentials, &store).await?;
     tracing::info!("listening for nodes on {address}, and for clients on {}", https.local_addr()?);
 
-    let settings = Settings { address, lease: args.lease, cell_nodes: args.cell_nodes };
+    let settings = Settings {
+        address,
+        lease: args.lease,
+        cell_nodes: args.cell_nodes,
+        keep_ended_jobs: args.keep_ended_jobs,
+    };
     let controller = Arc::new(Controller::new(settings, admin_token, endpoint, catalog, store));
     tokio::spawn(keep_trimming());
     tokio::spawn(controller.store.clone().keep_probing());

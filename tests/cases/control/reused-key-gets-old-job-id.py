@@ -9,6 +9,7 @@ program, days = build(here / "jobs.c"), SCRATCH / "days"
 subprocess.run(["gcc", "-O2", "-shared", "-fPIC", here / "clocks.c", "-o", SCRATCH / "clocks.so"], check=True)
 cluster = Cluster(nodes=2)
 cluster.env["head0"] = {"LD_PRELOAD": str(SCRATCH / "clocks.so"), "DAYS": str(days)}
+cluster.commands["head0"] += ["--keep-ended-jobs", "1s"]  # A jump of the clock is not uptime. It only makes the leader look for old jobs.
 with cluster:
     cluster.call("run", program, "--", "tick", 0)
     [digest] = [file.name for file in (cluster.folder / "head0/blobs").iterdir()]

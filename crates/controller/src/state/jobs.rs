@@ -139,8 +139,9 @@ impl State {
 
     pub(super) fn forget_old_jobs(&mut self) {
         let uptime = self.uptime;
+        let kept_for = self.keep_ended_jobs.unwrap_or(KEPT_FOR);
         let is_old = |JobState { history, .. }: &JobState| {
-            history.end.is_some() && history.ended_at_uptime + KEPT_FOR < uptime
+            history.end.is_some() && history.ended_at_uptime + kept_for < uptime
         };
         for (id, job) in self.jobs.extract_if(.., |_, job| is_old(job)) {
             self.job_keys.remove(&(job.submission.job.tenant, job.submission.key));

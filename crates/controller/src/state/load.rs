@@ -116,6 +116,7 @@ impl State {
             lineage: Arc::new(lineage),
             uptime: Duration::ZERO,
             ticked_at: now,
+            keep_ended_jobs: settings.keep_ended_jobs,
             wall_clocks: Default::default(),
             next_clock_count: now,
             address: settings.address.clone(),

@@ -67,6 +67,8 @@ pub struct Settings {
     pub address: String,
     pub lease: Duration,
     pub cell_nodes: NonZeroU32,
+    /// For how much uptime, if not for the usual two weeks.
+    pub keep_ended_jobs: Option<Duration>,
 }
 
 pub struct State {
@@ -76,6 +78,7 @@ pub struct State {
     /// leader had not saved is lost with it, so this can only fall short.
     uptime: Duration,
     ticked_at: Duration,
+    keep_ended_jobs: Option<Duration>,
     wall_clocks: Majority,
     next_clock_count: Duration,
     address: String,

@@ -11,8 +11,12 @@ const TICK: Duration = Duration::from_secs(10);
 
 /// Leads for `time` from what is `saved`, with a tick every `tick`. Returns how many jobs are left.
 fn lead(saved: &mut Contents, time: Duration, tick: Duration) -> usize {
-    let settings =
-        Settings { address: String::new(), lease: LONG_LEASE, cell_nodes: DEFAULT_CELL_NODES };
+    let settings = Settings {
+        address: String::new(),
+        lease: LONG_LEASE,
+        cell_nodes: DEFAULT_CELL_NODES,
+        keep_ended_jobs: None,
+    };
     let mut state = State::load(saved, 1, &settings, DAY).unwrap();
     for ticks in 1..=time.div_duration_f64(tick) as u32 {
         state.set_time(DAY + tick * ticks);

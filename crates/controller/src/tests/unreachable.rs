@@ -15,8 +15,12 @@ fn renewed_after_a_minute(is_cut: impl Fn(u32, u32) -> bool) -> Vec<bool> {
     rig.controller = None;
     let catalog = eventually(|| Catalog::embedded(rig.args.dir.join("catalog")).ok());
     let saved = rig.nodes.block_on(async { catalog.campaign("test").await.unwrap().load().await });
-    let settings =
-        Settings { address: String::new(), lease: LONG_LEASE, cell_nodes: DEFAULT_CELL_NODES };
+    let settings = Settings {
+        address: String::new(),
+        lease: LONG_LEASE,
+        cell_nodes: DEFAULT_CELL_NODES,
+        keep_ended_jobs: None,
+    };
     let mut state = State::load(&saved.unwrap(), 1, &settings, Duration::ZERO).unwrap();
     let beat = |state: &mut State, name, seat: Seat| {
         let others = seats.iter().map(|it| it.node).filter(|it| *it != seat.node);
