@@ -6,8 +6,12 @@
 
 **Fix.** A thread that has changed a file marks that in its log before it next sends or prints (`thread_io::results`). A cancel or a failure first asks each thread with files to catch up, which means to finish any replay. All threads run until those have answered, so a replay gets its mail as in any recovery. This is the step that [a success already took](lost-child-delivers-older-files.md), without the checkpoint.
 
-Sometimes no replay can be waited for: after a second `cancel`, when a thread [has no room](cancel-has-no-room.md), when a rank that has exited is lost with its mail, when a rank has failed in a job that recovers as a whole, when Tidewater itself fails the job, or when the crash comes during the delivery. A thread that is stopped before it has made the changes that its log counts then says so, and `fetch` delivers what there is and fails.
+Sometimes no replay can be waited for: after a second `cancel`, when a thread [has no room](cancel-has-no-room.md), when a rank that has exited is lost with its mail, when a rank has failed in a job that recovers as a whole, or when Tidewater itself fails the job. A thread that is stopped before it has made the changes that its log counts then says so, and `fetch` delivers what there is and fails.
 
 **Test.** `tests/cases/promises/cancel-after-a-crash-loses-files.py` and `job-ends-just-after-a-crash.py`; in the directory's tests, `a_cancelled_job_stops_only_once_a_lost_thread_has_its_files_again`.
 
 **Cost.** A message or a line that follows a change to a file waits for the log, as one that follows a reading of the clock does. So it also waits while only one machine of several is up. A child with files no longer logs its other sends. A job with files takes one more exchange to stop, and after a crash its threads run on for as long as the replay takes. The log, the record, the directory's entry and ops, and the worker's commands and events changed.
+
+**A crash during the delivery still lost files,** and now made `fetch` fail, which the audit's storm `cancels_among_blows` showed. So a thread that has caught up also takes a checkpoint before it
+answers, and in a job that recovers as a whole it waits for that cut's commit. Its files are then never older than the start of the job's end. A cancel or a failure waits at most 10 s for this checkpoint, since the files are
+in memory either way. That wait is the cost. `crash-while-a-cancel-delivers.py` shows it.

@@ -118,7 +118,8 @@ pub enum Files {
 pub enum CatchUp {
     #[default]
     NotAsked,
-    /// For a success it then takes a checkpoint, so that no later crash can change the results.
+    /// It then takes a checkpoint, so that no later crash can change the results. Only a success
+    /// waits for that without limit.
     Asked {
         must_save: bool,
     },

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A thread writes a file and prints that it has. The job is cancelled, and the node dies while the file is on its way.
 The whole file must be fetched, since a replay writes it again."""
-# Expected to fail.
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 from concurrent.futures import ThreadPoolExecutor
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A thread writes a file and prints that it has. Its node dies, and the job is cancelled once, but the reply is lost.
 The command line repeats its request, and must end as it would have: with the file, which a replay writes again."""
-# Expected to fail.
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 from relay import relayed
 

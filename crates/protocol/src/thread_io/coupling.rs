@@ -80,7 +80,7 @@ impl Coupling {
         self.captured_cut = self.next_cut;
     }
 
-    /// The newest capture is synced. `is_awaited`: it is the first since a call of `checkpoint()`.
+    /// The newest capture is synced. `is_awaited`: a call of `checkpoint()`, or the job's end, waits for it.
     pub fn saved(&mut self, is_awaited: bool) {
         self.saved_cut = self.captured_cut;
         if is_awaited {

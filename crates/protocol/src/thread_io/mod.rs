@@ -281,7 +281,7 @@ impl ThreadIo {
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> u64 {
         self.captured_at = now;
         if purpose == Purpose::Checkpoint {
-            let (exited, is_last) = (self.has_exited(), self.is_ready_for_last_save());
+            let (exited, is_last) = (self.has_exited(), self.capture_results());
             self.saves.capture(Captured { log_end: self.log.end(), exited, is_last });
             self.inbox.capture();
             self.coupling.iter_mut().for_each(Coupling::capture);
@@ -343,7 +343,7 @@ impl ThreadIo {
                 (Command::Cut(cut), _) => {
                     io.coupling.iter_mut().for_each(|it| it.set_next_cut(cut))
                 }
-                (Command::CatchUp { must_save }, _) => io.results.catch_up = Some(must_save),
+                (Command::CatchUp { must_save }, _) => io.results.begin_catching_up(must_save),
                 (Command::TellParent, _) => io.tell_parent_of_exit(fx),
                 (Command::FilesRecorded, Some(Need::Files)) => {
                     (io.need, io.results.are_recorded, fx.wake) = (None, true, true);
@@ -477,6 +477,7 @@ impl ThreadIo {
             .into_iter()
             .flatten()
             .chain(self.gather_until)
+            .chain(self.results.timer())
             .min()
             .filter(|_| !self.life.is_silent())
     }
@@ -502,10 +503,12 @@ impl ThreadIo {
         let Some(captured) = self.saves.confirm() else { return };
         self.log.checkpointed(captured.log_end);
         if captured.is_last {
-            self.say_caught_up(fx);
+            self.results.saved_last();
         }
         fx.wake = true;
-        self.coupling.iter_mut().for_each(|coupling| coupling.saved(is_awaited));
+        self.coupling
+            .iter_mut()
+            .for_each(|coupling| coupling.saved(is_awaited || captured.is_last));
         if self.mode() == Mode::Job {
             return self.outbox.probe_unsaved(&mut fx.post(self.identity));
         }

@@ -24,7 +24,7 @@ pub struct Saves {
 pub struct Captured {
     pub log_end: u64,
     pub exited: bool,
-    /// It is the one that its job's success waits for.
+    /// It is the one that its job's end waits for.
     pub is_last: bool,
 }
 

@@ -129,7 +129,8 @@ pub enum Command {
     /// Answers `Need::Files`.
     FilesRecorded,
     Stop(Stop),
-    /// Its job is about to stop. It says `CaughtUp` once any replay is over, and perhaps a checkpoint after that.
+    /// Its job is about to stop. It says `CaughtUp` once any replay is over and it has taken a checkpoint,
+    /// for which it waits only a while unless it must save.
     CatchUp {
         must_save: bool,
     },
