@@ -9,7 +9,7 @@ use crate::term::{Office, Order, answer};
 use crate::{Change, Contents, Error, Term};
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{fs, sync::Arc, time::Duration};
 use tokio::sync::oneshot;
@@ -85,6 +85,11 @@ impl Store {
 fn open(path: &Path) -> Result<Database, redb::Error> {
     let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+    // It has jobs' arguments and environments, and its folder may be open to others.
+    let file = fs::File::options().append(true).create(true).mode(0o600).open(path)?;
+    if file.metadata()?.permissions().mode() & 0o077 != 0 {
+        file.set_permissions(fs::Permissions::from_mode(0o600))?;
+    }
     let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
     fs::File::open(dir)?.sync_all()?;
     Ok(database)

@@ -68,7 +68,10 @@ impl Args {
     /// Keeps a second controller out of the folder for as long as the file is open.
     pub(crate) fn lock_dir(&self) -> anyhow::Result<File> {
         let dir = self.dir.display();
-        let lock = tidewater_storage::folder::create(&self.dir)
+        // One that exists may be /tmp, or a disk that others use, so only what goes into it is closed.
+        let made =
+            if self.dir.is_dir() { Ok(()) } else { tidewater_storage::folder::create(&self.dir) };
+        let lock = made
             .and_then(|()| File::create(self.dir.join("lock")))
             .with_context(|| format!("cannot write to {dir}"))?;
         lock.try_lock().with_context(|| format!("another controller is using {dir}"))?;

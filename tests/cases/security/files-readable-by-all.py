@@ -25,6 +25,9 @@ with cluster:
     until(lambda: "hunter2" in cluster.call("logs", job)[1], 20)
     found = [file for member in cluster.running for file in exposed(cluster.folder / member)]
 
+    if (cluster.folder / "head0").stat().st_mode & 0o777 != 0o755:
+        verdict(False, "the controller changed the mode of its --dir, which could be /tmp or a disk that others use")
+
     temporary = SCRATCH / "tmp"
     temporary.mkdir()
     env = os.environ | {"TIDEWATER_CONFIG": str(cluster.config), "TMPDIR": str(temporary)}

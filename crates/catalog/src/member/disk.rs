@@ -16,7 +16,7 @@ use super::admission::{Holding, Position};
 use super::wal;
 use anyhow::Context;
 use parking_lot::Mutex;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io, io::Write, sync::Arc};
 
@@ -30,8 +30,8 @@ pub(super) struct Disk(PathBuf, Arc<Mutex<()>>);
 impl Disk {
     /// The folder is this process's alone for as long as it keeps the file.
     pub fn open(dir: &Path) -> anyhow::Result<(Self, fs::File)> {
-        fs::create_dir_all(dir)
-            .and_then(|()| fs::set_permissions(dir, fs::Permissions::from_mode(0o700)))
+        // One that exists keeps its mode, since others may use it. etcd closes its own files.
+        (fs::DirBuilder::new().recursive(true).mode(0o700).create(dir))
             .with_context(|| format!("cannot make {}", dir.display()))?;
         let lock = fs::File::open(dir)?;
         lock.try_lock().with_context(|| format!("another member is using {}", dir.display()))?;
