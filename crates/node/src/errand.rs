@@ -9,11 +9,10 @@ use crate::lazy::Unloaded;
 use crate::record::Import;
 use crate::resident::Resident;
 use crate::session::{Handle, Session};
-use crate::warden::is_within_charge;
+use crate::warden::{Wait, is_within_charge};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::sync::{Arc, LazyLock, mpsc};
-use std::time::Duration;
 use tidewater_model::{Extent, PageSet, ThreadKey};
 use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
 use tidewater_worker::host::{Memory, Scan};
@@ -69,8 +68,7 @@ pub struct Duty {
     pub kind: Kind,
     pub waiting: Option<Waiting>,
     pub import: Import,
-    /// How long its worker has kept it waiting, as the warden counts time.
-    pub waited: Duration,
+    pub wait: Wait,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -303,13 +301,8 @@ impl Session {
         let Resident { entry, copy, .. } = self.thread(key);
         let is_coupled = entry.as_ref().is_some_and(|entry| entry.committed().is_some());
         assert!(copy.duty.is_none(), "a thread has one errand at a time");
-        copy.duty = Some(Duty {
-            ticket,
-            kind,
-            waiting: None,
-            import: Import::Idle,
-            waited: Duration::ZERO,
-        });
+        copy.duty =
+            Some(Duty { ticket, kind, waiting: None, import: Import::Idle, wait: Wait::default() });
         copy.tracker.lock().ticket = ticket;
         let granted_bytes = copy.quota_bytes();
         Errand { key, is_coupled, granted_bytes, ticket, session, tracker: copy.tracker.clone() }

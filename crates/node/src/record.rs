@@ -4,7 +4,6 @@
 
 use crate::errand::{CalledOff, Errand, Waiting};
 use crate::session::Session;
-use crate::warden::time_allowed_for;
 use bytes::Bytes;
 use std::collections::VecDeque;
 use tidewater_model::ThreadKey;
@@ -71,7 +70,7 @@ impl Session {
                 duty.waiting.take_if(|it| matches!(it, Waiting::Part(_)))
         {
             let _ = answer.send(parts.pop_front().expect("there is one"));
-            duty.waited = duty.waited.saturating_sub(time_allowed_for(PART_BYTES));
+            duty.wait.note_part();
             self.command(key, Command::NextPart);
         }
     }

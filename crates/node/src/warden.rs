@@ -13,10 +13,11 @@
 use crate::jobs::Hosted;
 use crate::session::Session;
 use std::collections::BTreeMap;
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, ThreadKey};
+use tidewater_protocol::wire::worker::PART_BYTES;
 
 const ROUND: Duration = Duration::from_millis(200);
 /// Touching memory takes CPU, so a worker that has used less than this need not be weighed again.
@@ -71,6 +72,29 @@ pub struct Dropping {
     waited: Duration,
 }
 
+/// How long a worker has kept one errand waiting.
+#[derive(Default)]
+pub struct Wait {
+    total: Duration,
+    /// It has sent a part of a record since the last patrol.
+    has_sent_part: bool,
+}
+
+impl Wait {
+    pub fn note_part(&mut self) {
+        self.total = self.total.saturating_sub(time_allowed_for(PART_BYTES));
+        self.has_sent_part = true;
+    }
+
+    /// Adds the time since the last patrol, and returns the total. A worker that is sending is not
+    /// judged by its CPU time, since its threads may have had nearly all of that.
+    fn count(&mut self, stopped_for: Duration, cpu_time: Duration) -> Duration {
+        let cpu_time = if take(&mut self.has_sent_part) { Duration::ZERO } else { cpu_time };
+        self.total += time_to_answer(stopped_for, cpu_time);
+        self.total
+    }
+}
+
 impl Default for State {
     fn default() -> Self {
         Self { next_round: Instant::now(), next_patrol: Instant::now() + PATROL }
@@ -90,7 +114,7 @@ pub fn is_within_charge(page_bytes: u64, charge_bytes: u64) -> bool {
     page_bytes <= 2 * charge_bytes + STRAY_BYTES
 }
 
-pub fn time_allowed_for(bytes: u64) -> Duration {
+fn time_allowed_for(bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S as f64)
 }
 
@@ -241,12 +265,10 @@ impl Session {
         let deadline =
             DEADLINE + DEADLINE_PER_THREAD * (hosted.threads.len() + worker.dropping.len()) as u32;
         let cpu_time = worker.process.cpu_time();
-        let elapsed = time_to_answer(
-            self.cpu.stopped_for.get(&worker.serial).copied().unwrap_or_default(),
-            cpu_time.saturating_sub(replace(&mut worker.scales.patrolled_at_cpu, cpu_time)),
-        );
+        let used = cpu_time.saturating_sub(replace(&mut worker.scales.patrolled_at_cpu, cpu_time));
+        let stopped_for = self.cpu.stopped_for.get(&worker.serial).copied().unwrap_or_default();
         let is_late = |waited: &mut Duration, bytes: u64| {
-            *waited += elapsed;
+            *waited += time_to_answer(stopped_for, used);
             *waited > deadline + time_allowed_for(bytes)
         };
         for (thread, dropping) in &mut worker.dropping {
@@ -258,7 +280,7 @@ impl Session {
             let resident = self.threads.get_mut(&ThreadKey { job, thread })?;
             let copy = &mut resident.copy;
             if let Some(duty) = copy.duty.as_mut().filter(|duty| duty.is_waiting_for_worker())
-                && is_late(&mut duty.waited, 0)
+                && duty.wait.count(stopped_for, used) > deadline
             {
                 return Some("did not answer in time".into());
             }
@@ -275,18 +297,27 @@ impl Session {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_protocol::wire::worker::PART_BYTES;
+
+    /// Whether a worker is killed over so many patrols. It sends one part of a record in each, or none.
+    fn is_killed(patrols: u32, sends: bool, stopped_for: Duration, cpu_time: Duration) -> bool {
+        let mut wait = Wait::default();
+        (0..patrols).any(|_| {
+            if sends {
+                wait.note_part();
+            }
+            wait.count(stopped_for, cpu_time) > DEADLINE
+        })
+    }
 
     #[test]
     fn a_worker_that_its_node_throttles_is_not_killed_while_it_keeps_answering() {
-        let (step, earned) = (Duration::from_millis(20), time_allowed_for(PART_BYTES));
-        // It sends one part of a record in each patrol.
-        assert!(time_to_answer(PATROL - step, step / 2) < earned);
-        assert!(time_to_answer(Duration::ZERO, step) > earned, "it trickles of its own accord");
-        assert!(
-            time_to_answer(PATROL - step, step) > Duration::ZERO,
-            "it spins, and never answers"
-        );
+        let step = Duration::from_millis(20);
+        for runners in [1, 4, 64] {
+            assert!(!is_killed(1_000, true, PATROL - step, runners * step), "{runners} runners");
+        }
+        assert!(is_killed(7, true, Duration::ZERO, step), "it trickles of its own accord");
+        assert!(is_killed(7, false, PATROL - 9 * step, 9 * step), "it spins, and never answers");
+        assert!(is_killed(50, false, PATROL - step, step), "it does so at a tiny rate");
     }
 
     #[test]
