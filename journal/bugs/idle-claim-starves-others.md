@@ -9,4 +9,10 @@ under 70% of its claim for some seconds is taken to want what it uses. Its rate 
 
 **Tests.** `claiming_threads_to_run_and_running_none_takes_no_cpu_from_others`, and a unit test.
 
+**Found in review.** A worker earned no credit for using its CPU until it had once fallen short. So an honest one with a small rate, which holds itself back for seconds
+to repay a burst, was doubted (`a_worker_that_holds_itself_back_to_repay_an_overrun_is_believed`). And a liar could stay busy, claim next to no threads, and once a second claim
+a vast number, which the governor remembers and the check did not. A busy worker now claims at least one thread (`a_busy_worker_claims_at_least_one_thread_whatever_it_says`).
+
+**What is left.** With a rate of several CPUs, a liar that does use one can keep the rest in that way. A unit test with `known_issue` in its name shows that.
+
 **Cost.** A worker can still leave 30% of its rate idle. An honest one whose virtual machine has more than 30% of its time stolen may be doubted. A kernel that does not count waits doubts nobody.

@@ -47,7 +47,9 @@ impl DemandCheck {
         let used = said.cpu_time.saturating_sub(last.cpu_time);
         let runnable = said.runnable_time.saturating_sub(last.runnable_time);
         let busy = said.busy_time.saturating_sub(last.busy_time);
-        self.window.claimed_s += runnable.as_secs_f64().min(busy.as_secs_f64() * self.rate);
+        // While it is busy it has at least one thread to run, whatever it says.
+        let claimed_s = runnable.max(busy).as_secs_f64();
+        self.window.claimed_s += claimed_s.min(busy.as_secs_f64() * self.rate);
         self.window.used_s += used.as_secs_f64();
         if now >= self.window.began + WINDOW {
             let was_doubted = self.is_doubted();
@@ -82,7 +84,8 @@ impl DemandCheck {
             used_s += self.queued_time.saturating_sub(before).as_secs_f64();
         }
         // A kernel that does not count waits cannot show that a claim is false.
-        if claimed_s > 0.0 && !self.queued_time.is_zero() {
+        let is_known = used_s >= LEAST_USE * claimed_s || !self.queued_time.is_zero();
+        if claimed_s > 0.0 && is_known {
             let offered_s = claimed_s.max(self.rate * WINDOW.as_secs_f64());
             self.shortfall += (LEAST_USE * claimed_s - used_s) / offered_s;
             self.shortfall = self.shortfall.clamp(-MOST_CREDIT, MOST_SHORTFALL);
@@ -93,6 +96,7 @@ impl DemandCheck {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewater_scheduler::Governor;
 
     /// The threads believed runnable in the last second, of four that are always claimed. The worker has
     /// a rate of one CPU, and in each second runs and waits for a core for so many milliseconds.
@@ -116,5 +120,40 @@ mod tests {
         assert_eq!(believed([(500, 0); 20]), 0.5);
         assert_eq!(believed([(100, 900); 60]), 4.0);
         assert_eq!(believed([(0, 0); 60].into_iter().chain([(1000, 0); 2])), 4.0);
+    }
+
+    /// As one with a small rate does, after it has taken in many threads at once.
+    #[test]
+    fn a_worker_that_holds_itself_back_to_repay_an_overrun_is_believed() {
+        assert_eq!(believed([(9000, 0)].into_iter().chain([(0, 0); 8])), 4.0);
+    }
+
+    /// The threads that the planner is told of, on average over a minute's second half. The worker is
+    /// always busy, runs `threads` of them, and once a second claims a vast number for a moment.
+    fn reported_of_spikes(rate: f64, threads: f64) -> f64 {
+        const STEP: Duration = Duration::from_millis(20);
+        let mut check = DemandCheck { rate, ..DemandCheck::default() };
+        let (mut governor, mut sum) = (Governor::new(rate), 0.0);
+        let mut said = Sample { runnable_now: 1, ..Sample::default() };
+        for step in 1..=3000 {
+            said.cpu_time += STEP.mul_f64(threads);
+            said.busy_time += STEP;
+            said.runnable_time += STEP.mul_f64(if step % 50 == 0 { 1e6 } else { threads + 1e-3 });
+            let believed = check.check(step * STEP, said, || Duration::from_millis(1));
+            governor.step(step * STEP, &[believed], || None);
+            sum += if step > 1500 { governor.runnable(said.job) } else { 0.0 };
+        }
+        sum / 1500.0
+    }
+
+    #[test]
+    fn a_busy_worker_claims_at_least_one_thread_whatever_it_says() {
+        assert!(reported_of_spikes(1.0, 0.02) < 0.1);
+    }
+
+    #[test]
+    #[ignore = "expected to fail"]
+    fn known_issue_a_moments_claim_keeps_many_cpus_for_a_worker_that_uses_one() {
+        assert!(reported_of_spikes(16.0, 1.0) < 2.0);
     }
 }
