@@ -75,7 +75,9 @@ fn post_from(
     task: impl FnOnce(&mut Session) + Send + 'static,
 ) {
     post(node, move |session| {
-        if session.roster.is_named(from, &sender) != Some(false) {
+        if session.roster.is_named(from, &sender) == Some(false) {
+            tracing::warn!("ignoring a message in which {sender} poses as another node");
+        } else {
             task(session);
         }
     });

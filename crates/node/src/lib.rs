@@ -64,7 +64,7 @@ mod session;
 mod shortage;
 mod spending;
 mod stalls;
-mod streams;
+pub mod streams;
 mod sync;
 mod tending;
 mod unfit;

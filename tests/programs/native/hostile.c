@@ -143,13 +143,18 @@ static void reach(void) {
     for (;;) sleep(1000);
 }
 
-/* scribble: fills the page that it shares with its node with noise, for ever. Only a shared
- * mapping can be duplicated, which gives that page away. */
-static void scribble(void) {
+/* The page that it shares with its node. Only a shared mapping can be duplicated, which gives it away. */
+static long *shared_page(void) {
     long *page = NULL, near = (long)gadget & -PAGE;
     for (long at = near - (256 << 20); at < near + (64 << 20) && (long)page <= 0; at += PAGE)
         page = (long *)RAW(SYS_mremap, at, 0, PAGE, MREMAP_MAYMOVE);
     if ((long)page <= 0) exit(71);
+    return page;
+}
+
+/* scribble: fills that page with noise, for ever. */
+static void scribble(void) {
+    long *page = shared_page();
     say("attacking");
     for (uint64_t noise = 1;; noise = noise * 6364136223846793005 + 1442695040888963407)
         ((volatile long *)page)[noise >> 60] = noise & 256 ? noise : noise >> 20 & 1 ? -1 : 0;
@@ -205,18 +210,39 @@ static void stall(void) {
     spin_for_ever(frames, len);
 }
 
-/* deaf: rank 0 puts the rest of its worker to sleep for good, and speaks for it. It writes the input
- * file `frames` to the node, a frame a second. Other ranks only sleep. */
+static void put_worker_to_sleep(void) {
+    /* xor %edi, %edi; xor %esi, %esi; xor %edx, %edx; xor %r10d, %r10d; mov $SYS_ppoll, %eax; syscall */
+    replace_libc("\x31\xff\x31\xf6\x31\xd2\x45\x31\xd2" "\xb8\x0f\x01\0\0" "\x0f\x05");
+}
+
+/* full: rank 0 tells its node that its threads take all the mappings that a worker may have. */
+static void full(void) {
+    enum { MAPPINGS = 145 };
+    struct timespec pause = {0, 1000000};
+    while (tw_me()) sleep(1000);
+    volatile long *page = shared_page();
+    say("attacking");
+    put_worker_to_sleep();
+    for (;; RAW(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause)) page[MAPPINGS] = 1l << 40, page[MAPPINGS + 1] = 1;
+}
+
+/* deaf [TIMES]: rank 0 puts the rest of its worker to sleep for good, and speaks for it. It writes the input
+ * file `frames` to the node, a frame a second, and each so many times. Other ranks only sleep. */
 static void deaf(void) {
     char frames[4096];
     long len = read(open("frames", O_RDONLY), frames, sizeof frames);
+    long times = args[0] ? atol(args[0]) : 1;
     struct timespec pause = {1};
     while (tw_me()) sleep(1000);
     say("attacking");
-    /* xor %edi, %edi; xor %esi, %esi; xor %edx, %edx; xor %r10d, %r10d; mov $SYS_ppoll, %eax; syscall */
-    replace_libc("\x31\xff\x31\xf6\x31\xd2\x45\x31\xd2" "\xb8\x0f\x01\0\0" "\x0f\x05");
+    put_worker_to_sleep();
     for (long at = 0;; RAW(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause))
-        if (at < len) at += RAW(SYS_write, CHANNEL, frames + at, 4 + *(uint32_t *)(frames + at));
+        if (at < len) {
+            long size = 4 + *(uint32_t *)(frames + at);
+            for (long done = 0, wrote; done < times * size; done += wrote > 0 ? wrote : 0)
+                wrote = RAW(SYS_write, CHANNEL, frames + at + done % size, size - done % size);
+            at += size;
+        }
 }
 
 static void exchange(long rounds) {
@@ -292,6 +318,7 @@ int main(int argc, char **argv) {
     if (!strcmp(what, "link")) link_();
     if (!strcmp(what, "rings")) rings();
     if (!strcmp(what, "scribble")) scribble();
+    if (!strcmp(what, "full")) full();
     if (!strcmp(what, "hoard")) hoard();
     if (!strcmp(what, "speak")) speak();
     if (!strcmp(what, "deaf")) deaf();

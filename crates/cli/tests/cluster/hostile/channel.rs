@@ -29,7 +29,7 @@ pub fn output(offset: u64, stream: Stream, bytes: Vec<u8>) -> Event {
     Event::Output(OutputChunk { offset, stream, bytes: bytes.into() })
 }
 
-fn packet(from: ThreadId, to: ThreadId, body_bytes: usize) -> Packet {
+pub fn packet(from: ThreadId, to: ThreadId, body_bytes: usize) -> Packet {
     let head = Head { departed: true, ..Head::default() };
     Packet { from, epoch: Epoch(u64::MAX), to, head, body: vec![1; body_bytes].into() }
 }

@@ -1,8 +1,8 @@
 //! Events that are well formed and false. `journal/bugs/what-a-worker-can-lie-about.md` lists them all.
 
 use super::Scene;
-use super::channel::{events, frames, output};
-use crate::support::until;
+use super::channel::{events, frames, output, packet};
+use crate::support::{system::status_number, until};
 use std::{thread, time::Duration};
 use tidewater_client::Launch;
 use tidewater_model::{Exit, SessionId, ThreadId};
@@ -25,6 +25,15 @@ fn a_false_exit_is_found_out_by_the_next_checkpoint() {
     let liar = scene.with_frames(&events([exit]), &["speak", "1"]);
     let job = scene.cluster.submit(&Launch { ranks: 2, ..liar });
     scene.caught(job, "kept running a thread that it had said had exited");
+    scene.assert_unharmed();
+}
+
+#[test]
+fn a_thread_that_says_it_is_drained_before_its_exit_is_still_saved() {
+    let scene = Scene::start();
+    let lies = events([Event::Drained, Event::WantSave { urgent: true }]);
+    let job = scene.cluster.submit(&scene.with_frames(&lies, &["speak", "1"]));
+    until("it is saved", || scene.cluster.running(job)[0].checkpoint_age_s.is_some());
     scene.assert_unharmed();
 }
 
@@ -78,4 +87,37 @@ fn a_flood_of_forged_spawns_reaches_the_leader_a_few_at_a_time() {
     assert!(born <= 2 * 8 + 16, "{reason}");
     until("its workers are gone", || scene.workers(job).is_empty());
     scene.assert_unharmed();
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_worker_that_says_it_is_full_keeps_a_thread_on_a_draining_node() {
+    let scene = Scene::with(2, "", |_| ());
+    let client = scene.cluster.client();
+    let job = scene.cluster.submit(&Launch { ranks: 2, ..super::hostile(&["full"]) });
+    scene.cluster.lines(job, 1);
+    thread::sleep(Duration::from_secs(1));
+    let nodes = Vec::from_iter(scene.cluster.running(job).into_iter().flat_map(|it| it.node));
+    assert_ne!(nodes[0], nodes[1], "the test needs a rank on each node");
+
+    let drained = client.drain(&nodes[1], Duration::from_secs(15)).unwrap();
+
+    assert_eq!(drained.threads_left, 0, "{drained:?}");
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_mail_that_workers_do_not_read_fills_their_node_past_their_quota() {
+    let scene = Scene::start();
+    let resident_mib =
+        || status_number(scene.cluster.pid("node-0").unwrap(), "VmRSS").unwrap() >> 10;
+    let before_mib = resident_mib();
+    let mail = frames([FromWorker::Mail(vec![packet(ThreadId(0), ThreadId(0), 3900)])]);
+    let flooder = scene.with_frames(&mail, &["deaf", "10000"]);
+    let jobs = [(); 6].map(|()| scene.cluster.submit(&flooder));
+    jobs.into_iter().for_each(|job| drop(scene.cluster.lines(job, 1)));
+    thread::sleep(Duration::from_secs(10));
+
+    let grown_mib = resident_mib().saturating_sub(before_mib);
+    assert!(grown_mib <= 2 * 64, "a tenant with 64 MiB made its node grow by {grown_mib} MiB");
 }
