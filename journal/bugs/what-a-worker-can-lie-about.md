@@ -22,7 +22,7 @@ After [one false want](false-want-fills-the-cluster.md) and [one false exit](fal
 | `Mail { bytes }` | much mail | It is believed only as far as the kernel agrees. |
 | `Spawn` | children that were not granted | The leader fails the job. **Fixed** (2). |
 | `Exited` | a thread that runs on | **Fixed**: [the false exit](false-exit.md). If its captures lie too, the exit is recorded, and what runs on is still governed and weighed. |
-| `Exited` | mail that it will hold for ever | **Open**, and an honest program can do it too: what is left of such threads counts against no quota (`security/mailboxes-fill-a-node.py`). |
+| `Exited` | mail that it will hold for ever | **Fixed**: [such threads have an allowance](exited-threads-fill-the-cluster.md), which only children that were never granted escape. |
 | `Watermarks` | that its peers have saved more than they have | Own job, which fails at its next restore. The list is bounded. |
 | `Drained` | before any exit | **Fixed**: it is ignored. It had ended the thread's checkpoints, so `health` could warn for ever. Test: `a_thread_that_says_it_is_drained_before_its_exit_is_still_saved`. |
 | `Broken`, `NoRoom`, `OutOfMappings` | trouble that it does not have | Own job, which fails or is not given more threads there. |

@@ -233,7 +233,7 @@ impl Session {
         match grant {
             Some(Grant::Granted(_)) => return room.refusal = None,
             Some(Grant::Refused(why)) => room.refusal = Some(why),
-            Some(Grant::Later) | None => {}
+            Some(Grant::Later | Grant::AfterRemains) | None => {}
         }
         room.not_before = Some(Instant::now() + RETRY);
     }

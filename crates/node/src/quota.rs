@@ -31,6 +31,8 @@ pub struct State {
     purses: BTreeMap<TenantId, Purse>,
     /// Threads whose request the purse cannot meet.
     pub short: BTreeSet<ThreadKey>,
+    /// Every thread that waits to spawn until some remains are gone, and perhaps some that have.
+    blocked_parents: BTreeSet<ThreadKey>,
     pub short_of_mail_room: BTreeSet<JobId>,
     /// Threads that the node lacks room for, and how much each wants.
     cramped: BTreeMap<ThreadKey, u64>,
@@ -185,6 +187,18 @@ impl Session {
         Vec::from_iter(BTreeSet::from_iter(tenants))
     }
 
+    /// How many of each job's threads wait to spawn until some remains are gone.
+    pub fn count_blocked_parents(&mut self) -> BTreeMap<JobId, u64> {
+        let mut counts = BTreeMap::new();
+        self.quota.blocked_parents.retain(|key| {
+            let wishes = self.threads.get(key).map(|thread| &thread.copy.wishes);
+            let is_blocked = wishes.is_some_and(|it| it.awaits_remains && it.need.is_some());
+            *counts.entry(key.job).or_default() += u64::from(is_blocked);
+            is_blocked
+        });
+        counts
+    }
+
     /// Gives back what the tenant's threads are not using.
     pub fn trim_quota(&mut self, tenant: TenantId) {
         if let Some(purse) = self.quota.purses.get_mut(&tenant) {
@@ -305,9 +319,12 @@ impl Session {
                 self.stir_at(key, Instant::now());
                 continue;
             };
+            let spare_threads = purse.spare().threads;
             purse.trim();
             let ahead = if price.threads > 0 {
-                self.tickets(key, AHEAD_THREADS)
+                // A node that is short only of bytes would otherwise hoard ever more threads.
+                let threads = AHEAD_THREADS.saturating_sub(spare_threads);
+                Amount { threads, ..self.tickets(key, AHEAD_THREADS) }
             } else {
                 Amount::bytes(AHEAD_BYTES)
             };
@@ -334,10 +351,19 @@ impl Session {
         let still_asking =
             self.threads.get_mut(&key).filter(|thread| thread.copy.wishes.need == need);
         let Some(thread) = still_asking.filter(|thread| !thread.copy.is_packed()) else { return };
+        let is_blocked = grant == Some(Grant::AfterRemains);
+        let was_blocked = std::mem::replace(&mut thread.copy.wishes.awaits_remains, is_blocked);
+        if is_blocked {
+            self.quota.blocked_parents.insert(key);
+            if !was_blocked {
+                // Most remains are of children whose exits their parent has yet to save.
+                thread.copy.saving.want(true);
+            }
+        }
         match grant {
             Some(Grant::Granted(_)) => self.serve_from_quota(key, Instant::now()),
             Some(Grant::Refused(why)) => self.refuse(key, why),
-            Some(Grant::Later) | None => {
+            Some(Grant::Later | Grant::AfterRemains) | None => {
                 thread.copy.not_before = Some(Instant::now() + RETRY / 5);
                 self.quota.short.remove(&key);
             }

@@ -20,16 +20,21 @@ pub struct Watch {
     looked_at: Option<Instant>,
     /// What `lasted` was when the worker was last told.
     told_after: Duration,
+    /// The worker takes these for active, but they wait until some exited threads' mail is received.
+    blocked_parents: u64,
 }
 
 impl Session {
     pub fn watch_for_stalls(&mut self, now: Instant) {
-        for worker in self.jobs.values_mut().filter_map(|hosted| hosted.worker.as_mut()) {
+        let blocked_parents = self.count_blocked_parents();
+        for (job, hosted) in &mut self.jobs {
+            let Some(worker) = &mut hosted.worker else { continue };
             let watch = &mut worker.stall_watch;
+            watch.blocked_parents = blocked_parents.get(job).copied().unwrap_or(0);
             let gap = watch.looked_at.replace(now).map_or(Duration::ZERO, |at| now - at);
             if worker.process.has_mail_moved() || self.cpu.fenced {
                 (watch.lasted, watch.told_after) = Default::default();
-            } else if worker.process.load().active_threads == 0 {
+            } else if worker.process.load().active_threads == watch.blocked_parents {
                 watch.lasted += gap.min(LONGEST_GAP);
             }
         }
@@ -42,10 +47,12 @@ impl Session {
             let thread = &self.threads[&ThreadKey { job: hosted.job.id, thread }];
             thread.custody.is_settled() && thread.copy.started
         };
-        (load.active_threads == 0).then(|| Stall {
+        let blocked_parents = worker.stall_watch.blocked_parents;
+        (load.active_threads == blocked_parents).then(|| Stall {
             threads: hosted.threads.iter().filter(|thread| is_at_rest(thread)).count() as u64,
             lasted: worker.stall_watch.lasted,
             has_blocked_sender: load.blocked_senders > 0,
+            has_blocked_parent: blocked_parents > 0,
             refused_bytes: worker.mail_room.refused_bytes(),
         })
     }

@@ -27,6 +27,8 @@ pub struct Wishes {
     pub need: Option<(Need, Instant)>,
     /// The sync in which quota was first asked for to meet it.
     pub first_asked: Option<u64>,
+    /// The last answer was that its tenant has too many exited threads.
+    pub awaits_remains: bool,
     /// Ordinals and ids, in order.
     pub children: Vec<(u64, ThreadId)>,
     children_sent: usize,

@@ -46,8 +46,9 @@ impl State {
         }
         reported.values_mut().for_each(|nodes| nodes.retain(|_, stall| stall.threads > 0));
         reported.retain(|&job, nodes| {
-            nodes.values().any(|stall| stall.has_blocked_sender || stall.refused_bytes > 0)
-                && self.covers_every_thread(job, nodes)
+            let is_held_up =
+                |it: &Stall| it.has_blocked_sender || it.has_blocked_parent || it.refused_bytes > 0;
+            nodes.values().any(is_held_up) && self.covers_every_thread(job, nodes)
         });
         self.stalls =
             Stalls { jobs: reported.keys().copied().collect(), next_check: self.now + CHECK_EVERY };
@@ -72,17 +73,17 @@ impl State {
             let tenant = submission.job.tenant;
             let quota_bytes = self.tenants.get(&tenant)?.max_memory_bytes?;
             let refused = nodes.values().map(|stall| stall.refused_bytes).filter(|&it| it > 0);
-            let wanted_bytes = self.ledger.held(tenant).bytes.saturating_add(refused.min()?);
+            let held_bytes = self.ledger.held(tenant).bytes;
+            let is_past =
+                refused.min().is_some_and(|it| held_bytes.saturating_add(it) > quota_bytes)
+                    || (nodes.values().any(|stall| stall.has_blocked_parent)
+                        && self.ledger.has_too_many_remains(tenant));
             let may_end = |(other, state): (&JobId, &super::JobState)| {
                 state.submission.job.tenant == tenant
                     && state.history.end.is_none()
                     && !hopeless.contains_key(other)
             };
-            (wanted_bytes > quota_bytes && !self.jobs.iter().any(may_end)).then_some((
-                job,
-                submission,
-                quota_bytes,
-            ))
+            (is_past && !self.jobs.iter().any(may_end)).then_some((job, submission, quota_bytes))
         });
         let newest = past_quota.max_by(|a, b| a.1.submitted_at.total_cmp(&b.1.submitted_at));
         let Some((job, submission, quota_bytes)) = newest else { return };

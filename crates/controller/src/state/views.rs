@@ -212,6 +212,10 @@ impl State {
                         .or_else(|| self.awaited_room(id))
                         .or_else(|| why_waiting(job, tally, load.unsaved_threads))
                         .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))
+                        .or_else(|| {
+                            let is_past = self.ledger.has_too_many_remains(submission.job.tenant);
+                            (is_past && tally.exited > 0).then(|| TOO_MANY_REMAINS.into())
+                        })
                 })
                 .or_else(|| self.awaited_check(id)),
             exit_status,
@@ -306,6 +310,10 @@ fn counters(counted: Counters) -> NodeCounters {
 
 const NO_MAIL_ROOM: &str = "its unreceived mail has filled its tenant's quota of memory, or the \
     cluster; it goes on when some is received, or after `tidewater tenant set NAME --max-memory SIZE`";
+
+pub(super) const TOO_MANY_REMAINS: &str = "threads that have exited and keep mail take as much as \
+    the tenant's quota of memory, so no more can start until some of that mail is received, or after \
+    `tidewater tenant set NAME --max-memory SIZE`";
 
 fn why_waiting(
     job: &JobState,

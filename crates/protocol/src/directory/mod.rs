@@ -64,6 +64,8 @@ pub struct Tally {
     /// Threads that have not exited.
     pub living: u64,
     pub living_ranks: u64,
+    /// Threads that have exited, and still have entries.
+    pub exited: u64,
     pub restoring: u64,
     /// Living threads that have no owner.
     pub unplaced: u64,
@@ -375,6 +377,7 @@ impl Tally {
         let living = !entry.exited;
         for (count, applies) in [
             (&mut self.living, living),
+            (&mut self.exited, entry.exited),
             (&mut self.living_ranks, living && thread.rank().is_some()),
             (&mut self.restoring, entry.restoring),
             (&mut self.with_files, living && entry.files == Files::Held),

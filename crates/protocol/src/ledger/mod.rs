@@ -3,13 +3,15 @@
 //! A tenant holds what its living entries count (one thread and `birth_bytes` each) and what nodes
 //! have leased for it. Every grant is made here, one at a time, and counts from that instant.
 //!
-//! Its workers' own memory has an allowance beside the quota: see [`workers`].
+//! Its workers' own memory has an allowance beside the quota: see [`workers`]. So do its threads that have
+//! exited: see [`remains`].
 //!
 //! Invariant: no grant takes a tenant past its quota or the cluster past its capacity. While a
 //! number may be too low, because a session has not reported to this leader or because the charge
 //! of a lost thread is in nobody's lease, the answer is `Later` unless it fits even at the worst.
 
 mod recall;
+mod remains;
 #[cfg(test)]
 mod tests;
 mod workers;
@@ -34,6 +36,8 @@ pub struct Ledger {
     accounts: BTreeMap<TenantId, Account>,
     /// Each job's tenant, what its entries count, and how many of them are being restored.
     jobs: BTreeMap<JobId, (TenantId, Amount, u64)>,
+    /// The bytes that each job's exited threads take, if any.
+    remains: BTreeMap<JobId, u64>,
     leases: BTreeMap<SessionId, BTreeMap<TenantId, Amount>>,
     /// Of the leases, the bytes that threads hold only for a while: see [`crate::peak`].
     transient: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
@@ -63,6 +67,7 @@ struct Account {
     restoring: u64,
     /// How many its jobs could have.
     workers: u64,
+    remains_bytes: u64,
     /// What ended sessions had leased. The cluster keeps this free until restoring is over.
     lost_bytes: u64,
     /// Until when somebody is taken to be waiting for its transient bytes.
@@ -134,6 +139,7 @@ impl Ledger {
     pub fn remove_job(&mut self, job: JobId) {
         if let Some(&(tenant, ..)) = self.jobs.get(&job) {
             self.set_job(job, tenant, Amount::ZERO, 0);
+            self.set_remains(job, 0);
             self.jobs.remove(&job);
         }
     }
@@ -242,7 +248,8 @@ impl Ledger {
     /// The tenants whose unused quota the reply to this heartbeat should recall.
     pub fn heartbeat(&mut self, session: SessionId) -> Vec<TenantId> {
         let mut tenants = self.recall.heartbeat(session);
-        tenants.extend(self.tenants_at(session, |account| !account.held().fits_in(account.quota)));
+        let is_past = |it: &Account| !it.held().fits_in(it.quota) || it.has_too_many_remains();
+        tenants.extend(self.tenants_at(session, is_past));
         tenants
     }
 
@@ -305,6 +312,9 @@ impl Ledger {
         }
         if let Some(reason) = self.lack_of_workers(account, asker, want.need.threads) {
             return Grant::Refused(reason);
+        }
+        if want.need.threads > 0 && account.has_too_many_remains() {
+            return Grant::AfterRemains;
         }
         let mut at_worst = want.need + account.owed;
         at_worst.threads *= want.need.threads.min(1);
@@ -406,7 +416,7 @@ impl Ledger {
 
     /// As much of `extra` as leaves plenty for every other node, unless somebody is short.
     fn spare(&self, account: &Account, want: &Want) -> Amount {
-        if !self.tickets.is_empty() || account.restoring > 0 {
+        if !self.tickets.is_empty() || account.restoring > 0 || account.has_too_many_remains() {
             return Amount::ZERO;
         }
         let left = account.left();

@@ -127,6 +127,27 @@ fn jobs_and_spawns_stop_at_the_allowance_for_workers() {
 }
 
 #[test]
+fn threads_wait_while_those_that_have_exited_take_as_much_as_the_quota() {
+    let mut ledger = ledger();
+    let one = Amount { threads: 1, bytes: 1 };
+    let spawn = [Want { tenant: TENANT, need: one, extra: Amount::ZERO, first_asked: 0 }];
+    ledger.set_tenant(TENANT, "marrow", Amount { threads: 10, bytes: 1_000 });
+    for (job, bytes) in [(JobId(0), 500), (JobId(1), 501)] {
+        ledger.set_job(job, TENANT, one, 0);
+        ledger.set_remains(job, bytes);
+    }
+    assert_eq!(ledger.sync(A, &[], &spawn, NOW), [Grant::AfterRemains]);
+    assert_eq!(ledger.admit(JobId(2), TENANT, 1, 1, NOW), Grant::AfterRemains);
+    assert_eq!(ask(&mut ledger, A, 0, 700), Grant::Granted(Amount::bytes(700)));
+    assert_eq!(ledger.heartbeat(A), [TENANT]);
+    ledger.set_remains(JobId(1), 500);
+    assert_eq!(ledger.sync(A, &[], &spawn, NOW), [Grant::Granted(one)]);
+    ledger.remove_job(JobId(0));
+    ledger.set_remains(JobId(1), 1_000);
+    assert!(!ledger.has_too_many_remains(TENANT));
+}
+
+#[test]
 fn unused_quota_is_recalled_before_anyone_is_refused() {
     for (kept, fits) in [(100, true), (700, false)] {
         let mut ledger = ledger();
