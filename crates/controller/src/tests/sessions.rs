@@ -131,3 +131,30 @@ fn neighbours_that_start_again_from_their_birth_stay_together() {
     assert_eq!(runs.concat(), Vec::from_iter(0..90));
     assert!(runs.iter().all(|run| !run.is_empty()), "{runs:?}");
 }
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_children_that_were_never_granted_pass_the_allowance_for_exited_threads() {
+    let (rig, seat, first) = Rig::with_job(1);
+    let birth_bytes = rig.sync(seat, vec![(rank(first, 0), BORN, Op::Ask)]).jobs[0].birth_bytes;
+    let limit = TenantChange { max_memory_bytes: Some(4 * birth_bytes), ..TenantChange::default() };
+    rig.client.set_tenant("default", &limit).unwrap();
+    let job = rig.client.start(&rig.launch(1)).unwrap().id;
+    let is_running = || rig.client.job(job).unwrap().ended_at.is_none();
+    let mut exited = 0;
+    while exited < 500 && is_running() {
+        let child = ThreadKey { job, thread: ThreadId::spawned(seat.session, exited + 1) };
+        let spawn = Op::Spawn { ordinal: exited, child: child.thread };
+        rig.sync(seat, vec![(rank(job, 0), BORN, spawn)]);
+        let exit = Op::Exit(tidewater_model::Exit { status: 0, reason: None });
+        eventually(|| {
+            let entries = rig.sync(seat, vec![(child, BORN, exit.clone())]).entries;
+            let is_over = |(key, entry): &(_, Option<tidewater_protocol::entry::Entry>)| {
+                *key == child && entry.as_ref().is_none_or(|entry| entry.exited)
+            };
+            entries.iter().any(is_over).then_some(())
+        });
+        exited += 1;
+    }
+    assert!(!is_running(), "a quota of four threads' memory keeps {exited} that have exited");
+}
