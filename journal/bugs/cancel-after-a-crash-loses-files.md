@@ -15,3 +15,7 @@ Sometimes no replay can be waited for: after a second `cancel`, when a thread [h
 **A crash during the delivery still lost files,** and now made `fetch` fail, which the audit's storm `cancels_among_blows` showed. So a thread that has caught up also takes a checkpoint before it
 answers, and in a job that recovers as a whole it waits for that cut's commit. Its files are then never older than the start of the job's end. A cancel or a failure waits at most 10 s for this checkpoint, since the files are
 in memory either way. That wait is the cost. `crash-while-a-cancel-delivers.py` shows it.
+
+**Two faults could still give the replay up.** The command line repeats a request whose reply is lost, and the repeat counted as a second `cancel`. A request now has a key,
+which the job's history keeps, so the catalog changed. And a job stopped waiting whenever its threads could not be placed, even if no node was up at all. It now does so only for
+want of memory, which stopping can free. `cancel-outlasts-faults.py` shows both.

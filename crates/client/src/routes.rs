@@ -66,7 +66,8 @@ impl Client {
 
     /// Does not wait for the job's files. With `force` it ends at once, without them.
     pub fn begin_cancel(&self, job: impl Display, force: bool) -> Result<JobInfo, Error> {
-        parse(&self.bytes(Method::POST, &format!("jobs/{}/cancel?force={force}", escape(job)))?)
+        let (job, key) = (escape(job), rand::random::<u64>());
+        parse(&self.bytes(Method::POST, &format!("jobs/{job}/cancel?force={force}&key={key}"))?)
     }
 
     /// The output after `offset`, waiting up to `at_most` if there is none yet.

@@ -102,6 +102,8 @@ pub struct History {
     pub output: Vec<Segment>,
     /// How it will end, once its output and files are delivered.
     pub stopping: Option<Outcome>,
+    /// The key of the request that cancelled it, by which a repeat of that request is known.
+    pub cancel_key: Option<u64>,
     pub undelivered: Undelivered,
     /// How and when.
     pub end: Option<(Outcome, f64)>,

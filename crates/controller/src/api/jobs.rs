@@ -35,18 +35,19 @@ pub async fn wait(
 }
 
 #[derive(serde::Deserialize)]
-pub struct Force {
+pub struct Cancel {
     #[serde(default)]
     force: bool,
+    key: Option<u64>,
 }
 
 pub async fn cancel(
     caller: Caller,
     Path(job): Path<String>,
-    Query(Force { force }): Query<Force>,
+    Query(Cancel { force, key }): Query<Cancel>,
 ) -> Result<Json<JobInfo>> {
     let cancelled = caller.with_job(&job, |state, job| {
-        state.cancel(job, force);
+        state.cancel(job, force, key);
         state.job(job)
     });
     cancelled.await.map(Json)

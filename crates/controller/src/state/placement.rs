@@ -79,12 +79,12 @@ impl State {
     }
 
     fn try_to_place(&mut self, job: JobId) {
-        let why = self.place_job(job).err().map(|wait| wait.to_string());
-        if why.is_some() {
+        let wait = self.place_job(job).err();
+        if matches!(wait, Some(Wait::NoMemory { .. })) {
             // Its own threads may have the room, and free it only when they stop.
             self.directory.give_up_on_catching_up(job);
         }
-        self.jobs.entry(job).and_modify(|job| job.unplaceable = why);
+        self.jobs.entry(job).and_modify(|job| job.unplaceable = wait.map(|it| it.to_string()));
     }
 
     /// The jobs that have threads with no node.

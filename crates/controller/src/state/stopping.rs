@@ -41,12 +41,20 @@ impl Stops {
 }
 
 impl State {
-    /// With `force`, the job ends at once, without what its threads still hold.
-    pub fn cancel(&mut self, job: JobId, force: bool) {
-        match force {
-            true if self.held_successes.contains(&job) => self.record_end(job, Outcome::Cancelled),
-            true => self.directory.end_job(job, Outcome::Cancelled),
-            false => self.directory.stop_job(job, Outcome::Cancelled),
+    /// With `force`, the job ends at once, without what its threads still hold. A job that is
+    /// ending already is hurried only by a request with a new key, since any other may be a repeat.
+    pub fn cancel(&mut self, job: JobId, force: bool, key: Option<u64>) {
+        let history = self.jobs.get(&job).map(|it| &it.history).filter(|it| it.end.is_none());
+        let Some(history) = history else { return };
+        if force && self.held_successes.contains(&job) {
+            self.record_end(job, Outcome::Cancelled);
+        } else if force {
+            self.directory.end_job(job, Outcome::Cancelled);
+        } else if history.stopping.is_none() {
+            self.change_history(job, |history| history.cancel_key = key);
+            self.directory.stop_job(job, Outcome::Cancelled);
+        } else if key.is_some() && key != history.cancel_key {
+            self.directory.stop_job(job, Outcome::Cancelled);
         }
         self.absorb_directory();
     }
