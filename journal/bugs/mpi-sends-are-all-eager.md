@@ -33,3 +33,7 @@ Jobs of more than 128 ranks recover thread by thread too.
 **What is left.** Mail still needs some room. 64 ranks that each sent 128 KiB to every other at once finished with 8 MiB of quota to spare for each, but not with 2 MiB (`short-sends-to-everyone.py`).
 
 The frames between ranks changed. They are private to the library, which is linked into each program, so only `UNTIL_STALLED` changed a format: a thread's record has one more flag.
+
+**Two bugs that the fix brought** (`sends-make-progress.py`). A rank that called nothing but `MPI_Bsend` never answered its receiver, and kept every copy until it died. That call
+now reads what has come, and waits while the copies would take more than the attached buffer, which a right program never asks for. And sends that were only polled could fill the
+reserve, so that a later one hung although its receive was posted. The reserve now grows by 16 kB for each second that a send has waited. Such a send may take a minute.

@@ -15,6 +15,7 @@ use crate::table::{Global, Table};
 use crate::wire::{self, Envelope, Serial, Wire};
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
+use core::time::Duration;
 use flow::Link;
 use progress::{Duties, Goal, Polls};
 
@@ -261,6 +262,26 @@ impl Engine {
             self.settle_any(&[request], true);
             self.free(request);
         }
+    }
+
+    /// Lets earlier buffered sends go on, and waits until their copies take no more than `most_bytes`.
+    /// A rank that only sends would otherwise never answer its receivers, and would keep every copy.
+    pub fn advance_buffered_sends(&mut self, most_bytes: usize) {
+        while self.buffered_bytes() > 0
+            && let Ok(arrival) = self.wire.next(None, Some(Duration::ZERO))
+        {
+            self.take_in(arrival);
+        }
+        while self.buffered_bytes() > most_bytes {
+            let oldest = Vec::from_iter(self.links.values().filter_map(Link::oldest_buffered));
+            oldest.iter().for_each(|&request| self.requests.get(request).abandoned = false);
+            self.settle_any(&oldest, true);
+            oldest.into_iter().for_each(|request| self.free(request));
+        }
+    }
+
+    fn buffered_bytes(&self) -> usize {
+        self.links.values().map(|link| link.buffered_bytes).sum()
     }
 
     /// Hands a pending send over to a request of the library's own, which has a copy of the rest.

@@ -16,6 +16,14 @@ fn begin(transfer: Transfer) -> MPI_Request {
     ENGINE.with(|engine| engine.begin(transfer))
 }
 
+/// A program has no more buffered than it has attached, so only one that counts on its receivers' speed waits.
+fn begin_buffered(transfer: Transfer) -> MPI_Request {
+    let attached_bytes = ATTACHED.with(|&mut (_, size)| size.max(0) as usize);
+    let spare_bytes = attached_bytes.saturating_sub(transfer.buffer.len());
+    ENGINE.with(|engine| engine.advance_buffered_sends(spare_bytes));
+    begin(transfer)
+}
+
 fn finish(mut request: MPI_Request) -> Status {
     ENGINE.with(|engine| engine.finish(&mut request))
 }
@@ -55,7 +63,8 @@ calls! {
     fn MPI_Bsend as mpi_bsend_(
         buf: *const void, count: int, datatype: MPI_Datatype, dest: int, tag: int, comm: MPI_Comm,
     ) {
-        finish(begin(transfer(Mode::Buffered, Buffer::new(buf, count, datatype), dest, tag, comm)));
+        let buffer = Buffer::new(buf, count, datatype);
+        finish(begin_buffered(transfer(Mode::Buffered, buffer, dest, tag, comm)));
     }
 
     fn MPI_Rsend as mpi_rsend_(
@@ -85,7 +94,7 @@ calls! {
         request: *mut MPI_Request,
     ) {
         let buffer = Buffer::new(buf, count, datatype);
-        put(request, begin(transfer(Mode::Buffered, buffer, dest, tag, comm)));
+        put(request, begin_buffered(transfer(Mode::Buffered, buffer, dest, tag, comm)));
     }
 
     fn MPI_Irsend as mpi_irsend_(

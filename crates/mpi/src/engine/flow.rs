@@ -52,6 +52,9 @@ pub struct Link {
     sends: BTreeMap<Serial, Send>,
     /// Those of `sends` that go as soon as the window has room.
     queued: BTreeSet<Serial>,
+    /// Those that are buffered sends to another rank, and their length.
+    buffered: BTreeSet<Serial>,
+    pub buffered_bytes: usize,
 
     owed_bytes: usize,
     /// The offers that receives have matched.
@@ -100,6 +103,10 @@ impl Link {
         self.sends.values().map(|send| send.request)
     }
 
+    pub fn oldest_buffered(&self) -> Option<i32> {
+        self.buffered.first().map(|serial| self.sends[serial].request)
+    }
+
     pub fn send(&mut self, serial: Serial) -> &mut Send {
         self.sends.get_mut(&serial).expect("its request is pending")
     }
@@ -112,6 +119,9 @@ impl Link {
 
     fn forget(&mut self, serial: Serial) -> Option<Send> {
         self.queued.remove(&serial);
+        if self.buffered.remove(&serial) {
+            self.buffered_bytes -= self.send(serial).len;
+        }
         self.sends.remove(&serial)
     }
 }
@@ -147,6 +157,10 @@ impl Engine {
         let send = Send { request, from, len, sent_bytes, is_matched, stalled_at, chased_after };
         self.link(to).sends.insert(serial, send);
         self.link(to).queued.extend(needs_window.then_some(serial));
+        if mode == Mode::Buffered && !is_own {
+            self.link(to).buffered.insert(serial);
+            self.link(to).buffered_bytes += len;
+        }
         self.requests.get(request).offer = Some((to, serial));
         self.note_duty(request);
         if is_own {

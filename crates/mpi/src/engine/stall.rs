@@ -20,6 +20,8 @@ use alloc::vec::Vec;
 use core::time::Duration;
 
 const RESERVE_BYTES: usize = WINDOW_BYTES;
+/// Sends that were only polled may have filled the reserve, so it grows for a send that goes on waiting.
+const RESERVE_BYTES_A_SECOND: f64 = 16e3;
 const TINY_BYTES: usize = 4 << 10;
 /// How fast the window of a rank that is not heard widens, for tiny messages.
 const WIDENING_BYTES_A_SECOND: f64 = 5e6;
@@ -79,12 +81,13 @@ impl Engine {
             let (window_bytes, used_bytes) = (link.window_bytes(), link.used_bytes);
             let send = link.send(serial);
             let (len, stalled) = (send.len, now - *send.stalled_at.get_or_insert(now));
+            let reserve_bytes = RESERVE_BYTES + (stalled * RESERVE_BYTES_A_SECOND) as usize;
             if len <= TINY_BYTES {
                 if stalled * WIDENING_BYTES_A_SECOND >= window_bytes as f64 {
                     self.release(to, serial);
                     return true;
                 }
-            } else if len <= SHORT_BYTES && used_bytes + cost(len) <= window_bytes + RESERVE_BYTES {
+            } else if len <= SHORT_BYTES && used_bytes + cost(len) <= window_bytes + reserve_bytes {
                 self.serve(to, serial, len);
                 return true;
             }
