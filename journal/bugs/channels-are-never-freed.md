@@ -11,3 +11,6 @@ detached child is. Making a channel and spawning each clear two leftovers. A wai
 **Test.** `tests/cases/mpi/channels-are-never-freed.py`.
 
 **Cost.** `channel::<T>` now needs `T: DeserializeOwned`, as receiving always did. Dropping a connected receiver is logged, and so is `join` while there are leftovers.
+
+**A bug that the fix brought.** A wait with leftovers has a timeout, so a message that no node had room for made it hang, where it should have failed the job. Such a wait now counts as
+one for ever. `a_receive_that_times_out_only_at_a_stall_still_needs_room_for_its_message` shows that.

@@ -153,10 +153,12 @@ impl ThreadIo {
         (peer == self.me() || self.inbox.has_ended(key)).then_some(Entry::SenderEnded)
     }
 
-    /// Whether the thread is blocked, with no timeout, in a receive that this stream would end.
+    /// Whether the thread is blocked in a receive that this stream would end, and will not give up.
     pub fn waits_for(&self, peer: ThreadId, port: u64) -> bool {
         let is_it = |wait: &Wait| wait.port == port && wait.from.is_none_or(|from| from == peer);
-        self.wait.as_ref().is_some_and(|wait| is_it(wait) && wait.deadline.is_none())
+        self.wait
+            .as_ref()
+            .is_some_and(|wait| is_it(wait) && (wait.deadline.is_none() || wait.ends_at_stall))
     }
 
     /// Whether the thread is blocked in a receive that nothing but another thread can end.

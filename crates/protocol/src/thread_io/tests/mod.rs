@@ -383,3 +383,14 @@ fn a_thread_counts_as_waiting_only_if_time_will_not_help_it() {
     assert_eq!(waiting(Weather { loss: 1.0, ..CALM }, flood), [None, receiver], "cut off");
     assert_eq!(waiting(CALM, Program::of([pause(1, 99)])), [None, receiver]);
 }
+
+#[test]
+fn a_receive_that_times_out_only_at_a_stall_still_needs_room_for_its_message() {
+    let until_stalled = Duration::from_nanos(tidewater_abi::Receive::UNTIL_STALLED);
+    for (timeout, needs_room) in [(until_stalled, true), (Duration::from_secs(1), false)] {
+        let mut fx = Effects::default();
+        let mut io = ThreadIo::new(ThreadId(0), 2, None, Epoch(2), None, &mut fx);
+        assert!(io.try_receive(None, 0, Some(timeout), &mut fx).is_pending());
+        assert_eq!(io.waits_for(ThreadId(1), 0), needs_room);
+    }
+}
