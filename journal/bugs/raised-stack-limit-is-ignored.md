@@ -4,8 +4,8 @@
 
 **Cause.** The call always returned 0.
 
-**Fix.** As on Linux, a hard limit cannot be raised. The call fails with `EPERM`, and is named on standard error. A pthread can have a larger stack.
+**Fix.** A call whose soft limit is more than the thread has fails with `EPERM`, and is named on standard error. The hard limit and that of core files promise nothing, so any is accepted. A pthread can have a larger stack.
 
 **Test.** `tests/cases/promises/raised-stack-limit-is-ignored.py`.
 
-**Cost.** None.
+**Cost.** A program that insists on a larger stack now stops at once, even if it would not have used it.

@@ -9,3 +9,6 @@
 **Test.** `tests/cases/promises/sigwait-does-not-wait.py`, and `tests/cases/programs/pthread-corners.py`.
 
 **Cost.** The record changed.
+
+**Afterwards.** `sigsuspend` ignored its mask, and so hung where a kept signal should have ended the thread. Real-time signals were not counted, and a kept signal outlived
+`SIG_IGN`. `tests/cases/programs/pthread-corners.py` checks all three. The thread's record changed.

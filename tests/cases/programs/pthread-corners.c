@@ -90,6 +90,25 @@ static void wait_for_signals(void) {
     printf("both: %ld\n", finish(thread));
 }
 
+/* Real-time signals are counted, and one that is ignored meanwhile is forgotten. */
+static void keep_signals(void) {
+    int taken = 0;
+    sigaddset(&awaited, SIGRTMIN);
+    pthread_sigmask(SIG_BLOCK, &awaited, NULL);
+    raise(SIGRTMIN), raise(SIGRTMIN), raise(SIGRTMIN), raise(SIGTERM), raise(SIGTERM);
+    raise(SIGUSR1), signal(SIGUSR1, SIG_IGN);
+    while (sigtimedwait(&awaited, NULL, &(struct timespec){0}) > 0) taken++;
+    printf("kept: %d\n", taken);
+}
+
+/* It must end the program, whose handlers never run. */
+static void suspend(void) {
+    sigset_t before;
+    sigemptyset(&awaited), sigaddset(&awaited, SIGUSR1);
+    sigprocmask(SIG_BLOCK, &awaited, &before);
+    raise(SIGUSR1), sigsuspend(&before);
+}
+
 static void inherit(void) {
     pthread_mutexattr_t attributes;
     pthread_mutexattr_init(&attributes);
@@ -108,10 +127,11 @@ static void inherit(void) {
     }
 }
 
-int main(void) {
+int main(int argc, char **argv) {
+    if (argc > 1) suspend();
     sem_init(&ready, 0, 0), sem_init(&may_end, 0, 0);
     cancel(waits_for_ever), cancel(puts_off_its_cancellation);
-    wait_for_signals(), inherit();
+    wait_for_signals(), keep_signals(), inherit();
     first = pthread_self();
     start(cancels_the_first);
     for (;;) pause();

@@ -8,6 +8,7 @@ raised: 1 0
 taken: 10
 none: -1 11
 both: 25
+kept: 4
 late: 110
 abandoned: 130
 unlocked: 0
@@ -18,4 +19,5 @@ the first: -1
 program = build(Path(__file__).with_name("pthread-corners.c"))
 with Cluster(nodes=2) as cluster:
     status, out, err = cluster.call("run", program)
-verdict((status, out) == (0, ON_LINUX), f"status {status}, with {out!r} and {err!r}")
+    suspended = cluster.call("run", program, "--", "suspend", limit=30)[0]
+verdict((status, out, suspended) == (0, ON_LINUX, 138), f"status {status}, with {out!r} and {err!r}; {suspended} after sigsuspend")

@@ -6,6 +6,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 static void *ticks(void *unused) {
@@ -106,6 +107,12 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "paths")) {
         close(creat("file", 0644));
         printf("%d %d %d %d\n", access("missing/../file", F_OK), access("file/", F_OK), access("file/.", F_OK), creat("folder/", 0644) < 0 ? -1 : 0);
+        mkdir("folder", 0755);
+        printf("%d %d\n", rename("file", "other/"), rmdir("folder/."));
+    }
+    if (!strcmp(argv[1], "limits")) {
+        struct rlimit usual = {8 << 20, RLIM_INFINITY}, none = {RLIM_INFINITY, RLIM_INFINITY};
+        printf("%d %d\n", setrlimit(RLIMIT_STACK, &usual), setrlimit(RLIMIT_CORE, &none));
     }
     if (!strcmp(argv[1], "count")) {
         long files = 0;

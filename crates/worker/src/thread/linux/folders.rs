@@ -154,10 +154,12 @@ impl Thread {
     }
 
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
+        let is_dot = self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() == Some(".");
         let (path, tree) = (self.resolve(path)?, flags & libc::AT_REMOVEDIR != 0);
         let is_own = self.state.process.tree.made.contains_key(&path);
         match (self.find(&path)?, tree) {
             (Node::Folder(_), false) => fail(libc::EISDIR),
+            (Node::Folder(_), true) if is_dot => fail(libc::EINVAL),
             (Node::Folder(_), true) if !self.list(&path).is_empty() => fail(libc::ENOTEMPTY),
             (Node::Folder(_), true) | (Node::Written(_), false) if is_own => {
                 self.forget_name(&path, fx)
@@ -169,12 +171,14 @@ impl Thread {
     }
 
     pub(super) fn rename(&mut self, from: PathArg, to: PathArg, fx: &mut Effects) -> Outcome {
+        let must_be_folder = self.read_path(to.1)?.ends_with('/');
         let (from, to) = (self.resolve(from)?, self.resolve(to)?);
         let is_folder = matches!(self.find(&from)?, Node::Folder(_));
         if !self.state.process.tree.made.contains_key(&from) {
             return self.unsupported("renaming an input", libc::EACCES);
         }
         match (self.find(&to), is_folder) {
+            (_, false) if must_be_folder => return fail(libc::ENOTDIR),
             _ if from == to => return Ok(0),
             _ if to.starts_with(&format!("{from}/")) => return fail(libc::EINVAL),
             (Ok(Node::Folder(_)), false) => return fail(libc::EISDIR),

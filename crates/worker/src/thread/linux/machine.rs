@@ -98,10 +98,11 @@ impl Thread {
         self.put_if_wanted(into, &[limit(resource); 2])
     }
 
-    /// As on Linux, a hard limit cannot be raised. A lower one is accepted, but binds nothing.
+    /// No limit changes, so a program is refused only if it would count on more than it has.
     pub(super) fn setrlimit(&mut self, resource: u64, limits: u64) -> Outcome {
-        if limits != 0 && self.space.words::<2>(limits)?.iter().any(|&it| it > limit(resource)) {
-            return self.unsupported("raising a hard limit", libc::EPERM);
+        let binds = resource != libc::RLIMIT_CORE as u64;
+        if limits != 0 && binds && self.space.words::<1>(limits)?[0] > limit(resource) {
+            return self.unsupported("raising a limit", libc::EPERM);
         }
         Ok(0)
     }

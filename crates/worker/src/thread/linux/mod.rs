@@ -225,7 +225,8 @@ impl Thread {
             Sysno::clock_nanosleep => self.nanosleep(b as i32, c, fx),
             Sysno::futex => self.futex(a, b as i32, c as u32, d, fx),
             Sysno::select | Sysno::pselect6 if a as i32 == 0 => self.select_nothing(call, fx),
-            Sysno::pause | Sysno::rt_sigsuspend => self.sleep_for(None, fx),
+            Sysno::pause => self.sleep_for(None, fx),
+            Sysno::rt_sigsuspend => self.sigsuspend(a, fx),
             Sysno::rt_sigtimedwait => self.sigtimedwait(a, b, c, fx),
             _ => return None,
         })

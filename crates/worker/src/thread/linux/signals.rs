@@ -2,7 +2,7 @@
 //! ever runs. A signal that it sends itself is kept while it is blocked, for `sigwait`, and otherwise
 //! ends it with a reason.
 
-use super::fibres::{Awaited, Fibre};
+use super::fibres::{Awaited, Fibre, Fibres};
 use super::{USER_ID, fail};
 use crate::cpu::{Reg, Registers};
 use crate::thread::{Outcome, Stop, Thread, faults::killed};
@@ -20,7 +20,7 @@ pub struct Signals {
     /// The kernel's `sigaction`, whose first word is the handler.
     actions: BTreeMap<u8, [u64; 4]>,
     /// Those that were sent to no fibre in particular, and that all block.
-    pending: u64,
+    pending: Pending,
     /// The kernel's `stack_t`. All zeros says that there is one, which keeps Rust from making its
     /// own, with a guard page that would cost every thread two more of the worker's mappings.
     alternate_stack: [u64; 3],
@@ -29,9 +29,32 @@ pub struct Signals {
 #[derive(Default, Serialize, Deserialize)]
 pub struct FibreSignals {
     mask: u64,
-    pending: u64,
+    pending: Pending,
     /// Its registers, while the handler of [`CANCEL`] runs.
     pub interrupted: Option<Registers>,
+}
+
+/// How often each signal has been sent and not taken. As on Linux, only real-time signals count past one.
+#[derive(Default, Serialize, Deserialize)]
+struct Pending(BTreeMap<u8, u64>);
+
+impl Pending {
+    fn set(&self) -> u64 {
+        self.0.keys().map(|&signal| bit(signal.into())).sum()
+    }
+
+    fn add(&mut self, signal: i32) {
+        let count = self.0.entry(signal as u8).or_default();
+        *count = if signal > CANCEL { *count + 1 } else { 1 };
+    }
+
+    /// The lowest signal of the set.
+    fn take(&mut self, set: u64) -> Option<i32> {
+        let (&signal, count) = self.0.iter_mut().find(|(it, _)| set & bit((**it).into()) != 0)?;
+        *count -= 1;
+        self.0.retain(|_, count| *count > 0);
+        Some(signal.into())
+    }
 }
 
 fn bit(signal: i32) -> u64 {
@@ -50,11 +73,12 @@ impl FibreSignals {
     }
 
     pub fn is_cancelled(&self) -> bool {
-        self.pending & !self.mask & bit(CANCEL) != 0
+        self.pending.set() & !self.mask & bit(CANCEL) != 0
     }
 
     pub fn interrupt(&mut self, registers: Registers) {
-        (self.pending, self.interrupted) = (self.pending & !bit(CANCEL), Some(registers));
+        self.pending.take(bit(CANCEL));
+        self.interrupted = Some(registers);
     }
 }
 
@@ -67,6 +91,14 @@ impl Thread {
         let before = actions.get(&(signal as u8)).copied().unwrap_or_default();
         if new != 0 {
             actions.insert(signal as u8, self.space.words(new)?);
+        }
+        if new != 0 && actions[&(signal as u8)][0] == libc::SIG_IGN as u64 {
+            let Fibres { running, others, .. } = &mut self.state.process.fibres;
+            let fibres = others.iter_mut().map(|(fibre, _)| fibre).chain([running]);
+            let pending = fibres.map(|fibre| &mut fibre.signals.pending);
+            for pending in pending.chain([&mut self.state.process.signals.pending]) {
+                pending.0.remove(&(signal as u8));
+            }
         }
         self.put_if_wanted(old, &before)
     }
@@ -103,8 +135,14 @@ impl Thread {
         let process = &self.state.process;
         self.put_if_wanted(
             into,
-            &[process.signals.pending | process.fibres.running.signals.pending],
+            &[process.signals.pending.set() | process.fibres.running.signals.pending.set()],
         )
+    }
+
+    /// No handler ever ends it, so the old mask is not needed again.
+    pub(super) fn sigsuspend(&mut self, mask: u64, fx: &mut Effects) -> Outcome {
+        self.sigprocmask(libc::SIG_SETMASK, mask, 0)?;
+        self.sleep_for(None, fx)
     }
 
     pub(super) fn sigtimedwait(
@@ -151,8 +189,8 @@ impl Thread {
             all if all.iter().any(|(fibre, _)| fibre.signals.mask & bit(signal) == 0) => {
                 return self.act_on(signal);
             }
-            [(fibre, _)] if number.is_some() => fibre.signals.pending |= bit(signal),
-            _ => signals.pending |= bit(signal),
+            [(fibre, _)] if number.is_some() => fibre.signals.pending.add(signal),
+            _ => signals.pending.add(signal),
         }
         fibres.repeat_calls(Awaited::Signal, Sysno::rt_sigtimedwait);
         Ok(0)
@@ -163,10 +201,7 @@ impl Thread {
         let process = &mut self.state.process;
         let own = (&mut process.fibres.running.signals.pending, libc::SI_TKILL);
         let mut kept = [own, (&mut process.signals.pending, libc::SI_USER)].into_iter();
-        let (pending, code) = kept.find(|(pending, _)| **pending & set != 0)?;
-        let signal = (*pending & set).trailing_zeros() as i32 + 1;
-        *pending &= !bit(signal);
-        Some((signal, code))
+        kept.find_map(|(pending, code)| Some((pending.take(set)?, code)))
     }
 
     fn act_on(&mut self, signal: i32) -> Outcome {
@@ -183,7 +218,7 @@ impl Thread {
 
 /// A wait for a lock is not cut short, since the fibre would take that for having got the lock.
 fn cancel(fibre: &mut Fibre, registers: &mut Registers) {
-    fibre.signals.pending |= bit(CANCEL);
+    fibre.signals.pending.add(CANCEL);
     let is_cut_short = |on| !matches!(on, Awaited::Ownership(_) | Awaited::FileLock);
     if fibre.signals.is_cancelled() && fibre.wait.take_if(|wait| is_cut_short(wait.on)).is_some() {
         registers[Reg::Rax] = -libc::EINTR as u64;
