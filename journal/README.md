@@ -96,6 +96,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 [The known issues](../README.md#known-issues) list those that are still open.
 
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
+- [A borrower grew back by copying every thread in full](bugs/spike-regrows-cold.md)
 - [A borrower was left on the nodes that it had shrunk to](bugs/borrower-is-stranded.md)
 - [A cancelled `MPI_Issend` could never be waited for](bugs/cancelled-issend-hangs.md)
 - [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
@@ -104,20 +105,24 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A child that was lost as its job succeeded delivered older files](bugs/lost-child-delivers-older-files.md)
 - [A child's last line was lost if it had no newline](bugs/unfinished-line-is-lost.md)
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
+- [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A crash made a pthread repeat all its short sleeps](bugs/pthread-repeats-its-sleeps.md)
 - [A deep path got an honest worker killed](bugs/deep-path-kills-the-worker.md)
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
+- [A folder of a few thousand files could not be an input](bugs/folder-of-many-inputs.md)
 - [A holder passed its declared memory with other threads' logs](bugs/logs-pass-the-holder.md)
 - [A holder whose disk hung stopped checkpoints for ever](bugs/hung-disk-stops-checkpoints.md)
 - [A huge stack frame overwrote another rank's heap](bugs/huge-stack-frame.md)
 - [A job succeeded without its unjoined children's files and output](bugs/unjoined-children-lose-their-results.md)
 - [A job that ended just after a crash delivered old files in silence](bugs/cancel-after-a-crash-loses-files.md)
 - [A job that failed or was cancelled lost what its other ranks had printed](bugs/failed-job-loses-its-last-output.md)
+- [A job whose inputs took hours to upload never started](bugs/long-upload-never-starts.md)
 - [A job within its quota was killed for printing](bugs/printing-is-killed.md)
 - [A key that was used again got the old job's id](bugs/reused-key-gets-old-job-id.md)
 - [A large tenant's lag stopped at what small ones could owe](bugs/large-tenants-lag-stops.md)
+- [A leader whose disk hung led for ever](bugs/controller-disk-hangs.md)
 - [A leader whose disk was full led for ever](bugs/leader-with-a-full-disk-leads-for-ever.md)
 - [A long log killed its worker](bugs/long-log-kills-the-worker.md)
 - [A lost reply turned `tenant remove` and `forget` into errors](bugs/lost-reply-becomes-an-error.md)
@@ -145,11 +150,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A rollback and a stop erased a finished rank's files](bugs/finished-rank-loses-its-files.md)
 - [A send within the quota was starved by its neighbours' small messages](bugs/send-is-starved.md)
 - [A sender waited for ever if its receiver first waited on another port](bugs/waits-through-a-receive.md)
+- [A slow leader set every node's time back](bugs/queued-heartbeat-is-a-wrong-clock.md)
 - [A slow plan, or a thousand waiting jobs, stalled the leader](bugs/slow-plans-stall-the-leader.md)
+- [A small job shared a core with a worker that could have waited](bugs/small-job-shares-a-core.md)
 - [A storm of moves deadlocked a node](bugs/storm-of-moves-deadlocks.md)
 - [A tenant could use files that it had not uploaded](bugs/uploads-are-shared.md)
 - [A thread of 16 MiB wrote a checkpoint of 600 MiB](bugs/checkpoint-past-memory.md)
 - [A thread that was stolen back landed without its pages](bugs/stolen-back-without-pages.md)
+- [A thread whose offer was never answered took no more checkpoints](bugs/offer-is-never-answered.md)
 - [A variable that was given twice had its earlier value](bugs/variable-given-twice.md)
 - [A vast mapping of zeros killed the worker at a warm move](bugs/large-reservation-kills-the-worker.md)
 - [A worker could hide all its memory from its node](bugs/worker-hides-its-memory.md)
@@ -176,6 +184,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [One flipped bit in one etcd member lost confirmed writes, or the whole catalog](bugs/rot-in-one-etcd-member.md)
 - [One job's output filled the disk, and the whole cluster froze](bugs/output-fills-the-catalogs-disk.md)
 - [One large write to standard output was cut short](bugs/large-write-cut-short.md)
+- [One node that nobody could dial hung every job, and `health` was content](bugs/node-that-nobody-can-dial.md)
 - [One node's key could speak as any node](bugs/node-key-poses-as-another.md)
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)
 - [Packing, or a crash, drove a healthy job past `vm.max_map_count`](bugs/packing-passes-the-limit-of-mappings.md)
@@ -194,7 +203,9 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [The SDK never freed a channel, or what was left in it](bugs/channels-are-never-freed.md)
 - [The leader committed nothing while it read a stored file back](bugs/reading-back-stalls-the-leader.md)
 - [The leader went on serving a rotten upload](bugs/leader-serves-a-rotten-upload.md)
+- [The owner kept falling short all through the spike](bugs/owner-keeps-falling-short.md)
 - [Threads that each sent a lot before they received waited for ever](bugs/senders-wait-for-one-another.md)
+- [Threads that had exited filled the cluster](bugs/exited-threads-fill-the-cluster.md)
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)
@@ -204,6 +215,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`checkpoint()` never returned if a coupled rank exited at once](bugs/rank-exits-at-birth.md)
 - [`drain` and `move` hung on a rank that had finished](bugs/drain-hangs-on-a-finished-rank.md)
 - [`drain` returned while the node still had a thread's pages](bugs/drain-returns-early.md)
+- [`drain` waited without a word](bugs/drain-waits-in-silence.md)
 - [`fetch` followed links out of its folder, and printed a job's names raw](bugs/fetch-follows-links.md)
 - [`fetch` of lost output hung if the files had been listed before](bugs/fetch-waits-for-lost-output.md)
 - [`flock` excluded nothing](bugs/flock-excluded-nothing.md)
