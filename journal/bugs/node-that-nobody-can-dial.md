@@ -10,6 +10,12 @@ elsewhere. One answered ping clears it. If most nodes cannot be reached, none is
 
 **Tests.** `tests/cases/promises/node-that-nobody-can-dial.py`, and `crates/controller/src/tests/unreachable.rs` for a node whose threads cannot leave.
 
+**A second bug that this fix caused.** Under a long lease, a node that was paused for a minute was refused its first heartbeat on waking, before any ping could clear it. It ended its threads, and they were restored only when
+the lease ran out. A node must now also have made 40 reports since it was shunned. `a_node_that_was_paused_within_its_lease_keeps_it_until_it_can_be_pinged_again` shows that.
+
+**A third.** A job that needed no mail, and was too large for the other nodes, used to finish on such a node. Now its node lost its lease, and the job waited for room for ever. A node keeps its lease while the sound nodes
+lack the room for its largest thread, or for all of them. `a_node_keeps_its_lease_while_no_other_has_room_for_its_thread` shows that.
+
 **Still so.** A cut between just two nodes delays their mail for as long as it lasts, and is named only if one of them pings the other.
 
 **Cost.** Three connections and three small calls a second for each node. A node that is cut off from all others for more than about 40 s now loses its threads' work since their last checkpoints.

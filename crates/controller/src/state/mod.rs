@@ -94,8 +94,8 @@ pub struct State {
     nodes: BTreeMap<NodeId, Node>,
     node_names: BTreeMap<String, NodeId>,
     sessions: BTreeMap<SessionId, NodeId>,
-    /// The nodes that cannot be reached, each with the uptime at which that was found.
-    shunned: BTreeMap<NodeId, Duration>,
+    /// The nodes that cannot be reached.
+    shunned: BTreeMap<NodeId, unreachable::Shunned>,
     jobs: BTreeMap<JobId, JobState>,
     /// Each of `jobs`, by the key that its client gave it.
     job_keys: BTreeMap<(TenantId, String), JobId>,

@@ -11,9 +11,19 @@ use super::State;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::{JobId, Member, NodeId};
+use tidewater_protocol::wire::control::JobLoad;
 
 /// How long an unreachable node's threads have to leave by themselves.
 const EXPEL_AFTER: Duration = Duration::from_secs(30);
+/// It must also have made this many reports. A node that was only paused is reached again before that.
+const EXPEL_AFTER_REPORTS: u64 = 40;
+
+/// The uptime at which a node was found unreachable, and the reports that it has made since.
+#[derive(Clone, Copy)]
+pub(super) struct Shunned {
+    since: Duration,
+    pub reports: u64,
+}
 
 impl State {
     pub(super) fn judge_reachability(&mut self) {
@@ -21,8 +31,9 @@ impl State {
         let reached = BTreeSet::from_iter(reports().flat_map(|it| &it.reached).copied());
         let suspects = reports().flat_map(|it| &it.unreached).chain(self.shunned.keys());
         let suspects = suspects.filter(|id| self.nodes.contains_key(id) && !reached.contains(id));
+        let fresh = Shunned { since: self.uptime, reports: 0 };
         let mut shunned = BTreeMap::from_iter(
-            suspects.map(|&id| (id, self.shunned.get(&id).copied().unwrap_or(self.uptime))),
+            suspects.map(|&id| (id, self.shunned.get(&id).copied().unwrap_or(fresh))),
         );
         if 2 * self.sessions.values().filter(|id| shunned.contains_key(id)).count()
             > self.sessions.len()
@@ -45,11 +56,26 @@ impl State {
         self.plan_soon();
     }
 
-    /// Whether the node's lease is no longer renewed. That takes a node that could run its threads.
+    /// Whether the node's lease is no longer renewed. That takes nodes that could run its threads.
     pub(super) fn is_expelled(&self, id: NodeId) -> bool {
-        self.shunned.get(&id).is_some_and(|since| self.uptime > *since + EXPEL_AFTER)
-            && self.nodes.get(&id).is_some_and(|node| self.living_on(node) > 0)
-            && self.nodes.iter().any(|(id, it)| it.is_usable() && !self.shunned.contains_key(id))
+        let is_overdue = |it: &Shunned| {
+            self.uptime > it.since + EXPEL_AFTER && it.reports >= EXPEL_AFTER_REPORTS
+        };
+        self.shunned.get(&id).is_some_and(is_overdue)
+            && self.nodes.get(&id).is_some_and(|node| {
+                self.living_on(node) > 0 && self.may_fit_elsewhere(&node.report.jobs)
+            })
+    }
+
+    /// Threads that have no room on the sound nodes are better off where they are, and may finish there.
+    fn may_fit_elsewhere(&self, loads: &[JobLoad]) -> bool {
+        let total = |loads: &[JobLoad]| loads.iter().map(|it| it.memory_bytes).sum::<u64>();
+        let largest = loads.iter().map(|it| it.largest_thread_bytes).max().unwrap_or(0);
+        let sound = self.nodes.values().filter(|it| it.is_usable());
+        let sound = sound.filter(|it| !self.shunned.contains_key(&it.member.id));
+        let free =
+            sound.map(|it| it.member.spec.memory_bytes.saturating_sub(total(&it.report.jobs)));
+        free.clone().any(|bytes| bytes >= largest) && free.sum::<u64>() >= total(loads)
     }
 
     /// A sentence for each live node that some other cannot reach.

@@ -3,14 +3,18 @@
 use super::*;
 use crate::state::{Settings, State};
 use tidewater_catalog::Catalog;
-use tidewater_protocol::wire::control::Report;
+use tidewater_protocol::wire::control::{JobLoad, Report};
 
 const NAMES: [&str; 3] = ["first", "second", "third"];
 
-/// Three nodes report for a minute, and the first has a job's thread. `is_cut` says whether one cannot
-/// reach another. Returns which of them still have their leases renewed.
 fn renewed_after_a_minute(is_cut: impl Fn(u32, u32) -> bool) -> Vec<bool> {
-    let (mut rig, first, _) = Rig::with_job(1);
+    renewed_with(0, 0, is_cut)
+}
+
+/// Three nodes report for a minute. The first has a thread of `bytes`, and is silent for the first `pause_s`.
+/// `is_cut` says whether one cannot reach another. Returns which of them still have their leases renewed.
+fn renewed_with(bytes: u64, pause_s: u64, is_cut: impl Fn(u32, u32) -> bool) -> Vec<bool> {
+    let (mut rig, first, job) = Rig::with_job(1);
     let seats = [first, rig.join(NAMES[1], 1).unwrap(), rig.join(NAMES[2], 1).unwrap()];
     rig.controller = None;
     let catalog = eventually(|| Catalog::embedded(rig.args.dir.join("catalog")).ok());
@@ -25,7 +29,11 @@ fn renewed_after_a_minute(is_cut: impl Fn(u32, u32) -> bool) -> Vec<bool> {
     let beat = |state: &mut State, name, seat: Seat| {
         let others = seats.iter().map(|it| it.node).filter(|it| *it != seat.node);
         let (unreached, reached) = others.partition(|other| is_cut(seat.node.0, other.0));
-        let report = Report { reached, unreached, ..Report::default() };
+        let (threads, memory_bytes, largest_thread_bytes) = (1, bytes, bytes);
+        let load =
+            JobLoad { job, threads, memory_bytes, largest_thread_bytes, ..JobLoad::default() };
+        let jobs = Vec::from_iter((seat == first).then_some(load));
+        let report = Report { jobs, reached, unreached, ..Report::default() };
         let (turn, wall_clock, members_version, also_jobs) = Default::default();
         let (boot, seen) = (1, rig.seen());
         let heartbeat =
@@ -35,7 +43,8 @@ fn renewed_after_a_minute(is_cut: impl Fn(u32, u32) -> bool) -> Vec<bool> {
     let mut renewed = Vec::new();
     for second in 1..=60 {
         state.set_time(Duration::from_secs(second));
-        renewed = NAMES.iter().zip(seats).map(|(name, it)| beat(&mut state, name, it)).collect();
+        let awake = NAMES.iter().zip(seats).skip(usize::from(second <= pause_s));
+        renewed = awake.map(|(name, it)| beat(&mut state, name, it)).collect();
         state.tick();
     }
     renewed
@@ -50,4 +59,14 @@ fn a_node_that_is_cut_off_with_threads_loses_its_lease_and_its_own_reports_harm_
 fn no_lease_is_lost_while_somebody_reaches_the_node_or_nobody_reaches_anybody() {
     assert_eq!(renewed_after_a_minute(|from, to| from + to == 3), [true; 3]);
     assert_eq!(renewed_after_a_minute(|_, _| true), [true; 3]);
+}
+
+#[test]
+fn a_node_that_was_paused_within_its_lease_keeps_it_until_it_can_be_pinged_again() {
+    assert_eq!(renewed_with(0, 55, |_, to| to == 1), [true; 3]);
+}
+
+#[test]
+fn a_node_keeps_its_lease_while_no_other_has_room_for_its_thread() {
+    assert_eq!(renewed_with(5 << 30, 0, |_, to| to == 1), [true; 3]);
 }
