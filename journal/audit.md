@@ -537,3 +537,29 @@ Each has a case in `tests/cases/promises`.
 | Longer waits in `control/etcd-quota-is-for-ever.py` | **No.** The cluster had 60 s to come back instead of 30, and each call 20 s instead of 8. Both are put back. |
 | Longer waits in `control/rotten-fence-splits-etcd.py` | Stricter in what it demands, but looser after the restart, and it had lost a pause of 3 s. Both are put back. Its other calls keep 60 s, since the first version let them time out without failing. |
 | Longer waits in `promises/drain-waits-for-finished-rank.py` | **No.** A move had 60 s instead of 15, a drain 60 instead of 40, and it watched for a rollback for 3 s instead of 5. All are put back. |
+
+## A ninth independent audit
+
+A ninth auditor, who wrote none of Tidewater, checked 88141f6 with new seeds on 16 crowded cores, and aimed at what the fixes since 203bcc6 had changed.
+It tried rows 1 to 3, 5 to 11, 15, 19 to 23, 27, 29, 33, 39, 44, 45, 52, 67 and 76, and ran again the 29 cases of bugs that had broken a row and were since fixed. They all passed. It did not judge shares.
+
+### The record
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| `audit.py` with one head and with three, all twelve storms, and `endings.py` | 266 | 300 | 418,474 messages; no violation but finding 40 |
+| 17 runs of new loads, most with tight quotas: 173 MPI jobs with long messages, 270 that spawn, 231 that pass memory around or flood mail, 332 with files that end, fail or are cancelled, and 442 that stray | 425 | 1,448 | findings 39, 40, 42 and 43; no wrong answer in 305,247 lines and 18,807 files |
+| `cancels_among_blows`, `endings.py` and the new loads again, after both fixes of 40 and 41 | 139 | 495 | no violation but the rest of 40, and 42 |
+
+The new loads met kills, pauses of up to 35 s, one-way cuts of up to 45 s, drains, and old and empty disks. Some ran on small nodes, or behind stewards. They are not in the repository.
+
+### Findings
+
+The cases are in `tests/cases/promises`.
+
+39. **Room for mail that has been received makes an allocation fail. Open** (`received-mail-takes-the-quota.py`). It depends on timing, so two jobs that fit their quota failed amid faults. 203bcc6 has it too.
+40. **A crash while a cancelled job delivered its files lost them** (`crash-while-a-cancel-delivers.py`). `fetch` said so. It is [fixed](bugs/cancel-after-a-crash-loses-files.md) for a cancel.
+    A rank's failure can still lose files in that way: in a job that recovers as a whole (`coupled-failure-loses-files.py`), and once in one that spawns, which has no case.
+41. **A `cancel` that was repeated after a lost reply counted as a second one,** and gave up the replay (`repeated-cancel-loses-files.py`). It is fixed.
+42. **A delivered file can be a line or two older than its thread's output,** if a crash follows the last checkpoint. Only what was done after the job began to end is missing, and PROGRAMS now says so.
+43. **Six MPI ranks that all send before they receive stood still for 90 to 105 s,** with no fault and no reason given, and then ended rightly. Such a program is wrong by the standard. Two more had not ended when their runs did, so later runs left that pattern out.
