@@ -391,6 +391,9 @@ impl World {
         let (mut needs_child, may_change_recovery) = (false, self.checker.may_change_recovery);
         let seat = self.session(at).seat;
         let is_replaced = !self.controller.directory.is_live(seat);
+        let blames_a_sender = |why: &str| {
+            why.contains("sent fewer") && !why.starts_with(&format!("thread {thread} "))
+        };
         for event in fx.events {
             let copy = self.copy(at, thread).expect("it has just acted");
             match event {
@@ -410,7 +413,7 @@ impl World {
                 Event::Vote | Event::Replayed | Event::Shrunk { .. } => {}
                 Event::Veto(veto) => copy.wishes.agent.on_veto(veto),
                 // A sender may have retired on the word of a newer copy. This one cannot fail the job.
-                Event::Broken(why) if is_replaced && why.contains("sent fewer") => {}
+                Event::Broken(why) if is_replaced && blames_a_sender(&why) => {}
                 Event::Watermarks(peers) => {
                     copy.wishes.watermarks = Some(Op::RaiseWatermarks(peers))
                 }

@@ -11,6 +11,7 @@
 
 use super::post::Key;
 use super::{Effects, ThreadIo};
+use crate::job_recovery::Mode;
 use crate::wire::worker::{Event, MOST_WATERMARKS};
 use serde::{Deserialize, Serialize};
 use tidewater_abi::{join, port};
@@ -87,8 +88,11 @@ impl ThreadIo {
         let unlogged = self.inbox.first_unlogged().filter(|_| !may_be_revived);
         if unlogged.is_some() {
             self.inbox.keep_asking_to_log(&mut fx.post(self.identity));
-        } else if self.may_depart() && !std::mem::replace(&mut self.identity.departed, true) {
-            self.inbox.ack_all(&mut fx.post(self.identity));
+        }
+        // A receiver that hears its farewell trusts that no replay will send anything else.
+        if self.outbox.owes_farewells() && self.mode() != Mode::Job && !self.log.is_replaying() {
+            self.log_sends();
+            self.log.need();
         }
         let must_be_certain = self.parent.is_some() || self.waits_for_rounds();
         let is_certain = !must_be_certain || {
@@ -137,7 +141,8 @@ impl ThreadIo {
             return;
         }
         // A coupled rank stays for as long as its job does.
-        let holds_mail = self.outbox.bytes() > 0 || may_be_revived || unlogged.is_some();
+        let is_needed = self.outbox.owes_farewells() || unlogged.is_some();
+        let holds_mail = self.outbox.bytes() > 0 || may_be_revived || is_needed;
         if *told != Told::Drained && !holds_mail && !self.watermarks.is_empty() {
             let peers = self.watermarks.iter().map(|(&peer, &mark)| (peer, mark));
             fx.events.push(Event::Watermarks(peers.take(MOST_WATERMARKS).collect()));
@@ -153,11 +158,6 @@ impl ThreadIo {
             *told = Told::Drained;
             fx.events.push(Event::Drained);
         }
-    }
-
-    /// Whether senders may forget their streams to it.
-    pub(super) fn may_depart(&self) -> bool {
-        self.is_exit_saved && self.inbox.first_unlogged().is_none()
     }
 
     pub(super) fn tell_parent_of_exit(&mut self, fx: &mut Effects) {

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 use std::time::Duration;
-use tidewater_abi::port;
 use tidewater_model::ThreadId;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -163,7 +162,7 @@ impl Inbox {
             return Ok(None);
         }
         let stream = self.streams.entry(key).or_default();
-        if !stream.note(packet.epoch, &offer) {
+        if !stream.note(key, packet.epoch, &offer) {
             return Ok(None);
         }
         if let Some(claim @ None) = self.claims.get_mut(&key.port)
@@ -182,9 +181,11 @@ impl Inbox {
             if closed {
                 stream.discard();
             }
-            (answer, offer.ask.filter(|&ask| stream.needs_checkpoint_for(ask)))
+            let haste =
+                offer.ask.filter(|&ask| stream.needs_checkpoint_for(ask)).map(|it| it.haste);
+            (answer, haste.or(stream.has_uncaptured_farewell().then_some(Haste::Eventually)))
         };
-        let (answer, ask) = self.change(key, admit).expect("the stream was just made");
+        let (answer, haste) = self.change(key, admit).expect("the stream was just made");
         match answer? {
             _ if self.is_spent(key) => post.ack(key.peer, all_saved(&offer, serial)),
             Answer::Not => {}
@@ -199,7 +200,7 @@ impl Inbox {
             Answer::Now => self.send_ack(key, false, post),
             Answer::Resend => self.send_ack(key, true, post),
         }
-        Ok(ask.map(|ask| ask.haste))
+        Ok(haste)
     }
 
     /// An ack that can ride on a packet to `peer`.
@@ -232,8 +233,7 @@ impl Inbox {
         self.closed = true;
         self.claims.clear();
         for key in self.keys() {
-            // A child's result is its last word, so nothing of it is left to differ.
-            if key.peer != post.from.me && key.port != port::JOIN {
+            if key.peer != post.from.me && !key.is_join() {
                 self.unlogged.insert(key);
             }
             self.change(key, Incoming::close);
@@ -265,14 +265,10 @@ impl Inbox {
         }
     }
 
-    /// Whether the thread has had mail from `peer` that no checkpoint of it can have.
-    pub fn has_uncaptured_from(&self, peer: ThreadId) -> bool {
-        self.streams.range(Key::all_with(peer)).any(|(_, stream)| stream.is_uncaptured())
-    }
-
-    /// Lets senders know that the thread has departed.
-    pub fn ack_all(&mut self, post: &mut Post) {
-        self.keys().into_iter().for_each(|key| self.send_ack(key, false, post));
+    /// Whether an honest `peer` could not have retired yet.
+    pub fn awaits_farewell_from(&self, peer: ThreadId) -> bool {
+        let mut streams = self.streams.range(Key::all_with(peer));
+        streams.any(|(key, stream)| !key.is_join() && stream.awaits_farewell())
     }
 
     pub fn capture(&mut self) {
@@ -281,7 +277,7 @@ impl Inbox {
 
     /// Counts the newest capture as safe, and tells nobody.
     pub fn assume_saved(&mut self) {
-        self.streams.values_mut().for_each(|stream| _ = stream.confirm_capture());
+        self.streams.values_mut().for_each(|stream| _ = stream.assume_saved());
     }
 
     pub fn abandon_capture(&mut self) {
@@ -409,6 +405,7 @@ fn all_saved(offer: &Offer, serial: u64) -> Ack {
         received: offer.end,
         hash: None,
         saved: offer.end,
+        is_end_saved: true,
         room: 0,
         round: offer.round,
         resend: false,

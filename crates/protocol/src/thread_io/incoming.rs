@@ -8,7 +8,7 @@ use super::limits::{
     INBOX_STREAM_BYTES, WINDOW_BYTES,
 };
 use super::luggage::Body;
-use super::post::{Diverged, cost};
+use super::post::{Diverged, Key, cost};
 use crate::wire::mail::{Ack, Ask, Offer};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -27,14 +27,13 @@ pub struct Incoming {
     captured: u64,
     received: u64,
     offered: u64,
-    /// The most that any capture has had, confirmed or not.
-    most_captured: u64,
     /// How many the sender's log is known to have a hash of.
     logged: u64,
     /// How many had been admitted when the thread exited.
     received_at_exit: Option<u64>,
     /// The count at which the stream ends, once the sender has said.
     end: Option<u64>,
+    farewell: Farewell,
     hash: u32,
     sender_epoch: Epoch,
     pub sender_departed: bool,
@@ -56,6 +55,17 @@ struct Piece {
     bytes: Body,
     rest: u32,
     arrival: u64,
+}
+
+/// How safe the sender's word is that the stream has ended. It retires only once that is saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Farewell {
+    #[default]
+    Unheard,
+    Heard,
+    Captured,
+    /// Or it need not be.
+    Saved,
 }
 
 /// How to answer an offer.
@@ -122,9 +132,13 @@ impl Incoming {
         self.logged < self.used()
     }
 
-    /// Whether an honest sender must still be keeping some of them.
-    pub fn is_uncaptured(&self) -> bool {
-        self.most_captured < self.used()
+    /// Whether that is so, and an honest sender cannot have retired.
+    pub fn awaits_farewell(&self) -> bool {
+        self.is_unlogged() && self.farewell == Farewell::Unheard
+    }
+
+    pub fn has_uncaptured_farewell(&self) -> bool {
+        self.farewell == Farewell::Heard
     }
 
     pub fn discard(&mut self) {
@@ -132,7 +146,7 @@ impl Incoming {
     }
 
     /// Notes what an offer says of its stream. Returns false if a stale copy sent it.
-    pub fn note(&mut self, epoch: Epoch, offer: &Offer) -> bool {
+    pub fn note(&mut self, key: Key, epoch: Epoch, offer: &Offer) -> bool {
         if epoch < self.sender_epoch {
             return false;
         }
@@ -140,6 +154,10 @@ impl Incoming {
         self.offered = self.offered.max(offer.end);
         self.round = self.round.max(offer.round);
         self.end = self.end.or(offer.last.then_some(offer.end));
+        if offer.last && self.farewell == Farewell::Unheard {
+            let is_needless = key.is_join() || offer.end == 0;
+            self.farewell = if is_needless { Farewell::Saved } else { Farewell::Heard };
+        }
         true
     }
 
@@ -193,6 +211,7 @@ impl Incoming {
             received: self.received,
             hash: Some(self.hash),
             saved: self.saved,
+            is_end_saved: self.farewell == Farewell::Saved,
             room: room as u32,
             round: self.round,
             resend: false,
@@ -228,6 +247,7 @@ impl Incoming {
     /// A sender that has retired has nothing left that a checkpoint here does not cover.
     pub fn sender_retired(&mut self) {
         (self.end, self.sender_departed, self.logged) = (Some(self.received), true, self.received);
+        self.farewell = Farewell::Saved;
     }
 
     pub fn has_ended(&self) -> bool {
@@ -236,7 +256,8 @@ impl Incoming {
 
     /// Whether nothing can ever happen on the stream again.
     pub fn is_spent(&self) -> bool {
-        self.sender_departed && self.has_ended() && self.saved == self.received
+        let is_saved = self.saved == self.received && self.farewell == Farewell::Saved;
+        self.sender_departed && self.has_ended() && is_saved
     }
 
     pub fn needs_checkpoint_for(&self, ask: Ask) -> bool {
@@ -244,15 +265,30 @@ impl Incoming {
     }
 
     pub fn capture(&mut self) {
-        (self.captured, self.most_captured) = (self.received, self.received);
+        self.captured = self.received;
+        self.advance_farewell(Farewell::Heard, Farewell::Captured);
     }
 
     pub fn abandon_capture(&mut self) {
         self.captured = self.saved;
+        self.advance_farewell(Farewell::Captured, Farewell::Heard);
+    }
+
+    /// Counts the newest capture's fragments as safe. Returns whether that is news.
+    pub fn assume_saved(&mut self) -> bool {
+        std::mem::replace(&mut self.saved, self.captured) < self.captured
     }
 
     /// Returns whether the sender has anything to let go of.
     pub fn confirm_capture(&mut self) -> bool {
-        std::mem::replace(&mut self.saved, self.captured) < self.captured
+        self.assume_saved() | self.advance_farewell(Farewell::Captured, Farewell::Saved)
+    }
+
+    fn advance_farewell(&mut self, from: Farewell, to: Farewell) -> bool {
+        let is_due = self.farewell == from;
+        if is_due {
+            self.farewell = to;
+        }
+        is_due
     }
 }

@@ -282,7 +282,8 @@ impl ThreadIo {
         self.captured_at = now;
         if purpose == Purpose::Checkpoint {
             let (exited, is_last) = (self.has_exited(), self.capture_results());
-            self.saves.capture(Captured { log_end: self.log.end(), exited, is_last });
+            let may_depart = exited && self.inbox.first_unlogged().is_none();
+            self.saves.capture(Captured { log_end: self.log.end(), exited, may_depart, is_last });
             self.inbox.capture();
             self.coupling.iter_mut().for_each(Coupling::capture);
             if self.mode() == Mode::Job {
@@ -441,8 +442,7 @@ impl ThreadIo {
         let known = self.outbox.knows(peer) || self.inbox.knows(peer);
         if known && !self.children.is_unrecorded(peer) {
             self.step(fx, |io, fx| {
-                // A coupled rank lets go of mail that no checkpoint has.
-                if io.coupling.is_none() && io.inbox.has_uncaptured_from(peer) {
+                if io.inbox.awaits_farewell_from(peer) {
                     return io.diverged(peer, "sent fewer messages", fx);
                 }
                 io.outbox.forget(peer);
@@ -513,7 +513,7 @@ impl ThreadIo {
             return self.outbox.probe_unsaved(&mut fx.post(self.identity));
         }
         self.is_exit_saved |= captured.exited && self.mode() == Mode::Thread;
-        self.identity.departed |= self.may_depart();
+        self.identity.departed |= captured.may_depart && self.mode() == Mode::Thread;
         self.inbox.confirm_capture(&mut fx.post(self.identity));
         if captured.exited && self.outbox.is_finished() {
             self.say_farewell(fx);

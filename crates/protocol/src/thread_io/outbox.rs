@@ -28,6 +28,7 @@ pub struct Outbox {
     backlog_bytes: u64,
     unsaved_bytes: u64,
     unsettled_streams: u64,
+    owed_farewells: u64,
     /// Rises whenever a stream is sent on, received from or let go of.
     #[serde(skip)]
     pub changes: u64,
@@ -50,6 +51,11 @@ impl Outbox {
 
     pub fn is_finished(&self) -> bool {
         self.standing.finished
+    }
+
+    /// Whether some receiver's checkpoint has yet to say where its stream ends.
+    pub fn owes_farewells(&self) -> bool {
+        self.owed_farewells > 0
     }
 
     pub fn stream_count(&self) -> usize {
@@ -225,10 +231,11 @@ impl Outbox {
     /// Lets go of everything for a receiver that never runs again.
     pub fn forget(&mut self, peer: ThreadId) {
         self.departed.insert(peer);
-        for (_, stream) in self.streams.extract_if(Key::all_with(peer), |_, _| true) {
+        for (key, stream) in self.streams.extract_if(Key::all_with(peer), |_, _| true) {
             self.backlog_bytes -= stream.backlog_bytes();
             self.unsaved_bytes -= stream.unsaved_bytes();
             self.unsettled_streams -= u64::from(stream.is_unsettled());
+            self.owed_farewells -= u64::from(stream.owes_farewell(key));
             self.changes += 1;
             self.urged = false;
         }
@@ -341,7 +348,7 @@ impl Outbox {
     ) -> Option<T> {
         let stream = self.streams.get_mut(&key)?;
         let (backlog, unsaved) = (stream.backlog_bytes(), stream.unsaved_bytes());
-        let was_unsettled = stream.is_unsettled();
+        let (was_unsettled, owed_farewell) = (stream.is_unsettled(), stream.owes_farewell(key));
         let result = change(stream, post);
         stream.pump(key, self.standing, post);
 
@@ -350,6 +357,8 @@ impl Outbox {
         self.asked_at_bytes = self.asked_at_bytes.min(self.unsaved_bytes);
         self.unsettled_streams += u64::from(stream.is_unsettled());
         self.unsettled_streams -= u64::from(was_unsettled);
+        self.owed_farewells += u64::from(stream.owes_farewell(key));
+        self.owed_farewells -= u64::from(owed_farewell);
         self.changes +=
             u64::from((backlog, unsaved) != (stream.backlog_bytes(), stream.unsaved_bytes()));
         self.urged &= stream.unsaved_bytes() >= unsaved;

@@ -32,6 +32,8 @@ pub struct Outgoing {
     hash: u32,
     /// How many fragments the sender's safe log has a hash of.
     logged: u64,
+    /// A checkpoint of the receiver knows where the stream ends.
+    is_end_saved: bool,
     /// The latest message that is larger than the backlog's bound: where it ends, and its cost.
     oversize: (u64, u64),
     /// The newest ack, and its epoch.
@@ -162,6 +164,7 @@ impl Outgoing {
         }
         (self.heard, self.unanswered) = (Some((epoch, ack)), 0);
         self.saved = self.saved.max(ack.saved);
+        self.is_end_saved |= ack.is_end_saved;
         self.acked = ack.received.max(self.saved);
         // What was in flight when the receiver ran out of room has been refused.
         let rewind = ack.resend || ack.room == 0;
@@ -180,6 +183,11 @@ impl Outgoing {
     /// Whether the receiver has had more than was ever sent, which is wrong once the thread has ended.
     pub fn fell_short(&self) -> bool {
         self.acked > self.end
+    }
+
+    /// Whether the sender may not retire yet, even if it keeps nothing: see `sends`.
+    pub fn owes_farewell(&self, key: Key) -> bool {
+        self.end > 0 && !self.is_end_saved && !key.is_join()
     }
 
     /// Whether the receiver now lacks what it had once said was saved.
@@ -221,7 +229,7 @@ impl Outgoing {
             self.stall_told = true;
             self.probe(key, standing, post);
         }
-        self.probe_at = self.backoff(standing).map(|backoff| {
+        self.probe_at = self.backoff(key, standing).map(|backoff| {
             let at = post.now + backoff.after(self.tries);
             self.probe_at.map_or(at, |earlier| earlier.min(at))
         });
@@ -233,7 +241,7 @@ impl Outgoing {
 
     /// Probes if an answer is owed, and waits longer before the next time.
     pub fn retry(&mut self, key: Key, standing: Standing, post: &mut Post) {
-        if self.backoff(standing).is_some() {
+        if self.backoff(key, standing).is_some() {
             self.probe(key, standing, post);
             self.unanswered = self.unanswered.saturating_add(1);
             (self.tries, self.probe_at) = (self.tries.saturating_add(1), None);
@@ -246,7 +254,7 @@ impl Outgoing {
     }
 
     /// How soon to probe, or `None` if the stream is quiet.
-    fn backoff(&self, standing: Standing) -> Option<Backoff> {
+    fn backoff(&self, key: Key, standing: Standing) -> Option<Backoff> {
         let round = self.heard.map_or(0, |(_, ack)| ack.round);
         let may_have_rolled_back = round < standing.round && self.saved < self.released;
         let unreceived = self.acked < self.released;
@@ -254,7 +262,8 @@ impl Outgoing {
         if may_have_rolled_back || blocked || (unreceived && self.room() > 0) {
             Some(Backoff::UNANSWERED)
         } else {
-            (unreceived || self.ask.is_some()).then_some(Backoff::PATIENT)
+            let is_leaving = standing.finished && self.owes_farewell(key);
+            (unreceived || self.ask.is_some() || is_leaving).then_some(Backoff::PATIENT)
         }
     }
 

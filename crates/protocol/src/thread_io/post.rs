@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 use std::time::Duration;
+use tidewater_abi::port;
 use tidewater_model::{Epoch, ThreadId};
 
 /// Names a stream at one of its ends.
@@ -19,6 +20,11 @@ pub struct Key {
 impl Key {
     pub fn all_with(peer: ThreadId) -> RangeInclusive<Self> {
         Self { peer, port: 0 }..=Self { peer, port: u64::MAX }
+    }
+
+    /// Whether it carries a child's result. That is the child's last word, which every replay sends.
+    pub fn is_join(self) -> bool {
+        self.port == port::JOIN
     }
 }
 

@@ -24,6 +24,8 @@ pub struct Saves {
 pub struct Captured {
     pub log_end: u64,
     pub exited: bool,
+    /// And it waits for no sender's log.
+    pub may_depart: bool,
     /// It is the one that its job's end waits for.
     pub is_last: bool,
 }

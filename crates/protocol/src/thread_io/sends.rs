@@ -3,9 +3,13 @@
 //! A receiver has the hash of each stream, so a sender that strays is found out when the two next
 //! speak. Logging each send instead would cost a write for each message.
 //!
-//! Invariant: a thread that has exited keeps those hashes until each sender has a hash of its sends in
-//! its own safe log. No thread's progress waits for that. Only the node hears of a rank's exit
-//! later, so that a job cannot succeed before its ranks' messages have been compared.
+//! Invariants:
+//! - A thread that has exited keeps those hashes until each sender has a hash of its sends in its own
+//!   safe log. No thread's progress waits for that. Only the node hears of a rank's exit later, so
+//!   that a job cannot succeed before its ranks' messages have been compared.
+//! - A sender logs that hash before its *farewell*, which tells each receiver where its stream ends,
+//!   and retires only once their checkpoints have heard it. So a receiver whose sender has retired
+//!   without one knows that a replay never came to that stream.
 
 use super::log::Entry;
 use super::post::Key;

@@ -19,7 +19,13 @@ pub enum Waiting {
 impl ThreadIo {
     /// What the thread waits for, if only other threads or more room for mail can end that.
     pub fn waiting(&self) -> Option<Waiting> {
+        // Its receivers' next checkpoints will let it retire.
+        let is_retiring = self.outbox.is_finished()
+            && self.outbox.owes_farewells()
+            && self.outbox.bytes() == 0
+            && !self.mode().rolls_back();
         let is_settled = self.held.is_empty()
+            && !is_retiring
             && self.outbox.is_settled()
             && self.children.are_recorded(self.children.spawned())
             && !self.awaits_fresh_checkpoint();

@@ -98,6 +98,8 @@ pub struct Ack {
     pub hash: Option<u32>,
     /// How many fragments a confirmed checkpoint covers.
     pub saved: u64,
+    /// That checkpoint knows where the stream ends, so its sender may retire.
+    pub is_end_saved: bool,
     /// The bytes that may be in flight beyond `received`.
     pub room: u32,
     /// The highest that an offer has shown. It proves that the ack is younger than that recovery.

@@ -335,12 +335,42 @@ fn a_replay_that_ends_without_a_message_that_was_received_fails_loudly() {
     assert!(strays(&[send(1, 0)], &[], receiver, 1_000).is_some());
 }
 
-/// The receiver cannot tell this sender from an honest one, and the sender has never heard of it.
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_so_does_one_whose_living_receiver_has_that_message_in_a_checkpoint() {
-    let receiver = Program::of([receive(0), Call::Checkpoint, pause(2, 20)]);
-    assert!(strays(&[send(1, 0)], &[], receiver, 1_000).is_some());
+fn so_does_one_whose_living_receiver_has_that_message_in_a_checkpoint() {
+    let receiver = || Program::of([receive(0), Call::Checkpoint, pause(2, 20)]);
+    for pause_ms in [1, 2, 3, 5, 10, 30, 1_000] {
+        assert_eq!(strays(&[send(1, 0)], &[send(1, 0)], receiver(), pause_ms), None);
+        assert!(strays(&[send(1, 0)], &[], receiver(), pause_ms).is_some(), "{pause_ms}");
+    }
+}
+
+#[test]
+fn an_honest_sender_that_retires_is_trusted_by_a_receiver_that_is_restored_later() {
+    let sender = Program::of([send(1, 8), pause(2, 1), send(2, 0)]);
+    let receiver = Program::of([receive(0), Call::Checkpoint, pause(3, 20), send(3, 0)]);
+    let last = Program::of([receive(1)]);
+    in_all_weathers(&[sender, receiver, Program::of([receive(0)]), last], |_| ());
+}
+
+/// Rank 1 lingers with mail for rank 2, and its exit is saved while rank 0 cannot answer it.
+#[test]
+fn an_exited_thread_that_is_restored_does_not_wait_for_a_sender_that_has_forgotten_it() {
+    let programs = [
+        Program::of([send(1, 8), ANYONE]),
+        Program::of([receive(0), send(2, 8)]),
+        Program::of([ANYONE, ANYONE]),
+    ];
+    for seed in 0..20 {
+        let mut world = World::new(seed, CALM, programs.clone());
+        world.run_for(Duration::from_millis(1));
+        world.crash(ThreadId(0));
+        world.run_for(Duration::from_millis(1));
+        world.checkpoint(ThreadId(1));
+        world.run_for(Duration::from_millis(1_800));
+        world.crash(ThreadId(1));
+        world.run_for(Duration::from_secs(60));
+        assert!(world.threads[&ThreadId(1)].retired, "seed {seed}");
+    }
 }
 
 #[test]

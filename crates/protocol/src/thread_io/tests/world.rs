@@ -233,9 +233,13 @@ impl World {
             let thread = self.thread(id);
             thread.luggage = thread.io.as_mut().unwrap().pack();
         } else if self.rng.random_bool(self.weather.captures) {
-            self.thread(id).wants_save = true;
-            self.save_if_wanted(id);
+            self.checkpoint(id);
         }
+    }
+
+    pub fn checkpoint(&mut self, id: ThreadId) {
+        self.thread(id).wants_save = true;
+        self.save_if_wanted(id);
     }
 
     fn run_thread(&mut self, id: ThreadId) {
