@@ -52,6 +52,7 @@ impl State {
         });
         self.stalls =
             Stalls { jobs: reported.keys().copied().collect(), next_check: self.now + CHECK_EVERY };
+        reported.keys().for_each(|&job| self.planner.note_standstill(self.now, job));
         reported.retain(|_, nodes| nodes.values().all(|stall| stall.lasted >= HOPELESS_AFTER));
         self.fail_a_job_past_its_quota(&reported);
     }
