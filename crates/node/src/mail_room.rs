@@ -285,6 +285,14 @@ impl Session {
         }
     }
 
+    /// The job has stood still for so long. Room that this worker has no use for may be all that another lacks.
+    pub fn give_back_unused_mail_room(&mut self, job: JobId, stood_still: Duration) {
+        let Some(worker) = self.worker(job) else { return };
+        if stood_still > IDLE && worker.mail_room.lacking_bytes() == 0 {
+            self.shrink_mail_room(job, worker.process.load().mail_bytes);
+        }
+    }
+
     pub fn shrink_mail_room(&mut self, job: JobId, bytes: u64) {
         let Some(room) = self.room(job).filter(|room| room.charged_bytes > 0) else { return };
         let freed = room.bytes().saturating_sub(bytes.max(FREE_BYTES));

@@ -63,8 +63,10 @@ impl Session {
         let watch = &mut worker.stall_watch;
         if watch.lasted >= watch.told_after + TELL_EVERY {
             watch.told_after = watch.lasted;
+            let lasted = watch.lasted;
             worker.mail_room.note_starved();
-            worker.sender.send(ToWorker::Stalled);
+            self.give_back_unused_mail_room(job, lasted);
+            self.tell_worker(job, ToWorker::Stalled);
         }
     }
 }
