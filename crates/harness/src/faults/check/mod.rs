@@ -7,7 +7,7 @@ mod stories;
 #[cfg(test)]
 mod tests;
 
-pub use shares::ALLOWED_ERROR;
+pub use shares::{ALLOWED_ERROR, UNFAIR_SHARE};
 
 use super::history::{Entry, Event};
 use std::{collections::BTreeMap, fmt};
