@@ -7,10 +7,10 @@ seeds that were new each time, and nothing showed that one could still fail. A b
 
 **Fix.** As root, `.ci/run` asks for a strict run, in which a skip fails unless the machine itself is the reason, or the want of a browser. The audit runs every case, and the seven storms.
 Four more campaigns run: with stewards, with recovery that changes, with the three seeds that once failed among them, and one that must catch a planted bug.
-Those four run side by side, and count an unfair share as a known issue. The two older campaigns still run alone, and must keep every promise. In a trial with four side by side, one of those two
-(seed 2700233414) missed P4 by 16.8%: for ten seconds after a recovery the lightest tenant got about half its share, though no worker queued for a core. The cause is not found.
+They run one at a time. In a trial with four side by side, one campaign
+(seed 2700233414) missed P4 by 16.8%: for ten seconds after a recovery the lightest tenant got about half its share, though no worker queued for a core. The cause is not found, and that seed now runs too, as an expected failure.
 A benchmark fails on a lease that is lost without a fault, and builds its programs before it leaves the network. The bound on page faults is back.
 
 **Test.** `a_strict_run_fails_for_a_missing_tool_but_not_for_an_old_processor`, and the checks themselves.
 
-**Cost.** A full run takes a few minutes more on 32 cores, and over an hour more on two.
+**Cost.** A full run takes about a quarter of an hour more on 32 cores, and over an hour more on two.

@@ -7,7 +7,7 @@
 use crate::skips::{self, Outcome};
 use crate::{cargo, faults, root, run, target_dir, tools};
 use anyhow::{Result, ensure};
-use std::{fs, path::PathBuf, process::Command, thread, time::Instant};
+use std::{fs, path::PathBuf, process::Command, time::Instant};
 
 /// Tenants' programs are built with other flags than Tidewater is, in workspaces of their own.
 const PROGRAM_FOLDERS: [&str; 3] = ["examples", "tests/programs", "scenarios/programs"];
@@ -28,18 +28,20 @@ const CHECKS: [(&str, &[&str]); 3] = [
     ("tests", &["test", "--workspace", "--no-fail-fast", "--", "--show-output"]),
 ];
 
-/// These run after the two campaigns that draw new seeds and must keep every promise. The three fixed
-/// seeds once failed, and the last shows that a campaign can fail. P4 after faults is a known issue.
-const MORE_CAMPAIGNS: [(&str, &str); 4] = [
-    ("one with stewards", "--minutes 1.5 --cell-nodes 1 --seed 9112 --expect-unfair-shares"),
-    ("one more on coupled jobs", "--minutes 1.5 --coupled --seed 9113 --expect-unfair-shares"),
+/// They run one at a time, since each judges shares. The first two draw new seeds, and the next three
+/// have seeds that once failed.
+const CAMPAIGNS: [(&str, &str); 7] = [
+    ("a short fault campaign", "--minutes 1.5"),
+    ("one on coupled jobs", "--minutes 1.5 --coupled"),
+    ("one with stewards", "--minutes 1.5 --cell-nodes 1 --seed 9112"),
+    ("one more on coupled jobs", "--minutes 1.5 --coupled --seed 9113"),
+    ("one on jobs whose recovery changes", "--minutes 1.5 --changing --seed 8111"),
     (
-        "one on jobs whose recovery changes",
-        "--minutes 1.5 --changing --seed 8111 --expect-unfair-shares",
+        "one that is expected to miss its shares",
+        "--minutes 1.5 --coupled --seed 2700233414 --expect-unfair-shares",
     ),
     ("one that must catch a planted bug", "--plant skip-mail-dedup --seed 1"),
 ];
-const CORES_PER_CAMPAIGN: usize = 8;
 
 /// In a strict run, a check may be skipped only for what the machine itself cannot do, or for
 /// want of a browser. Its reason then has one of these.
@@ -81,25 +83,6 @@ impl Summary {
         self.lines.push(format!("{verdict:8} {name} ({} s)", began.elapsed().as_secs()));
         skips.iter().for_each(|what| self.skip(what));
         self.lines.extend(known.iter().map(|what| format!("KNOWN    {what}")));
-    }
-
-    fn more_campaigns(&mut self) {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        for together in MORE_CAMPAIGNS.chunks((cores / CORES_PER_CAMPAIGN).max(1)) {
-            let campaign = |&(name, options): &(&str, &str)| {
-                let mut own = Self::default();
-                own.step(name, || faults(&Vec::from_iter(options.split(' '))));
-                own
-            };
-            thread::scope(|scope| {
-                let running =
-                    Vec::from_iter(together.iter().map(|it| scope.spawn(move || campaign(it))));
-                for own in running.into_iter().map(|it| it.join().expect("a step does not panic")) {
-                    self.lines.extend(own.lines);
-                    self.failures.extend(own.failures);
-                }
-            });
-        }
     }
 
     fn fail_unexcused_skips(&mut self) {
@@ -167,9 +150,9 @@ pub fn run_all(is_strict: bool) -> Result<()> {
             .skip("storage under power loss, which needs root, a loop device, e2fsprogs and perl");
     }
     if tools::is_installed("etcd") {
-        summary.step("a short fault campaign", || faults(&["--minutes", "1.5"]));
-        summary.step("one on coupled jobs", || faults(&["--minutes", "1.5", "--coupled"]));
-        summary.more_campaigns();
+        for (name, options) in CAMPAIGNS {
+            summary.step(name, || faults(&Vec::from_iter(options.split(' '))));
+        }
     } else {
         summary.skip("the fault campaign, because etcd is missing");
     }
