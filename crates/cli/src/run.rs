@@ -18,6 +18,7 @@ use std::{
     path::{Path, PathBuf},
     process,
     sync::mpsc::{self, Receiver},
+    sync::{Arc, Mutex},
     thread,
     time::Duration,
 };
@@ -108,7 +109,7 @@ impl Args {
         if !self.detach {
             fetch::check_folder(&self.output_dir)?;
         }
-        let private = (!self.detach && env::var_os(CONFIG_VARIABLE).is_none())
+        let mut private = (!self.detach && env::var_os(CONFIG_VARIABLE).is_none())
             .then(private_cluster)
             .transpose()?;
         let client = match &private {
@@ -136,8 +137,10 @@ impl Args {
         })?;
         drop(bar);
 
+        let attached = client.with_patience(follow::PATIENCE);
+        let canceller = Canceller { client: attached.clone(), has_cancelled: Arc::default() };
         let (admitted, to_cancel) = mpsc::channel();
-        cancel_on(Signals::new([SIGINT, SIGTERM])?, client.clone(), to_cancel);
+        cancel_on(Signals::new([SIGINT, SIGTERM])?, canceller.clone(), to_cancel);
         let job = submit(&client, &launch, prepared)?.id;
         drop(scratch);
         if self.detach {
@@ -145,25 +148,18 @@ impl Args {
         }
         admitted.send(job)?;
 
-        let attached = client.with_patience(follow::PATIENCE);
         let printer = follow::Printer::new(self.label, None);
-        let ended = match collect(&attached, job, printer, &self.output_dir, self.overwrite) {
-            Ok(ended) => ended,
-            Err(error) if is_broken_pipe(&error) => {
-                client.begin_cancel(job, false)?;
-                return Err(error);
+        let collected =
+            collect(&attached, job, printer, &canceller, &self.output_dir, self.overwrite);
+        let (ended, printed) = collected.inspect_err(|_| {
+            if let Some((_cluster, dir)) = private.take() {
+                keep_private_cluster(dir);
             }
-            Err(error) => {
-                if let Some((_cluster, dir)) = private {
-                    keep_private_cluster(dir);
-                }
-                return Err(error);
-            }
-        };
+        })?;
         if let Err(missing) = fetch::check_complete(&ended) {
             show::note(missing);
         }
-        follow::exit_status(&ended)
+        printed.and_then(|()| follow::exit_status(&ended))
     }
 }
 
@@ -184,21 +180,28 @@ fn submit(client: &Client, launch: &Launch, prepared: Submit) -> Result<JobInfo>
     }
 }
 
-/// Prints the job's output until it ends, and then fetches its files.
+/// Prints the job's output until it ends, and then fetches its files. If nobody reads that output any
+/// more, the job is cancelled, and the error is returned beside it once its files are here.
 fn collect(
     client: &Client,
     job: JobId,
     printer: follow::Printer,
+    canceller: &Canceller,
     dir: &Path,
     overwrite: bool,
-) -> Result<JobInfo> {
+) -> Result<(JobInfo, Result<()>)> {
     let lost =
         || format!("lost touch with job {job}, which carries on; try `tidewater wait {job}`");
-    follow::stream(client, job, printer).with_context(lost)?;
+    let printed = follow::stream(client, job, printer);
+    match printed {
+        Ok(()) => {}
+        Err(ref error) if is_broken_pipe(error) => canceller.cancel(job).with_context(lost)?,
+        Err(error) => return Err(error).with_context(lost),
+    }
     let ended = client.wait(job).with_context(lost)?;
     fetch::files(client, job, dir, overwrite, &mut Vec::new())
         .with_context(|| format!("cannot fetch the job's files; try `tidewater fetch {job}`"))?;
-    Ok(ended)
+    Ok((ended, printed))
 }
 
 /// Its folder has the only copy of the job's results.
@@ -226,8 +229,27 @@ fn private_cluster() -> Result<(Cluster, TempDir)> {
     Ok((Cluster::start(Layout::new(env::current_exe()?, dir.path(), 1))?, dir))
 }
 
+/// Cancels a job only once, since a second cancel would not wait for its files to be safe. One Ctrl-C
+/// can give two reasons, by also ending whoever reads the output.
+#[derive(Clone)]
+struct Canceller {
+    client: Client,
+    has_cancelled: Arc<Mutex<bool>>,
+}
+
+impl Canceller {
+    fn cancel(&self, job: JobId) -> Result<(), Error> {
+        let mut has_cancelled = self.has_cancelled.lock().expect("no holder panics");
+        if !*has_cancelled {
+            self.client.begin_cancel(job, false)?;
+            *has_cancelled = true;
+        }
+        Ok(())
+    }
+}
+
 /// The first interrupt cancels the job, as soon as its id is known.
-fn cancel_on(mut interrupts: Signals, client: Client, admitted: Receiver<JobId>) {
+fn cancel_on(mut interrupts: Signals, canceller: Canceller, admitted: Receiver<JobId>) {
     thread::spawn(move || {
         let mut interrupts = interrupts.forever();
         interrupts.next();
@@ -235,7 +257,7 @@ fn cancel_on(mut interrupts: Signals, client: Client, admitted: Receiver<JobId>)
         thread::spawn(move || {
             let Ok(job) = admitted.recv() else { return };
             show::note(format_args!("cancelling job {job}"));
-            if let Err(error) = client.with_patience(follow::PATIENCE).cancel(job) {
+            if let Err(error) = canceller.cancel(job) {
                 show::note(format_args!("cannot cancel job {job}: {error}"));
             }
         });
