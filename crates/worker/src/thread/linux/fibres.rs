@@ -2,7 +2,7 @@
 //!
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
 //! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
-//! release of one that another fibre is starved of, a sleep, a yield, an exit, or one of many readings
+//! release of one that another fibre is starved of, a sleep, a yield, an exit, the start of one fibre too many, or one of many readings
 //! of the clock or of a file's state. Any other call that blocks, blocks all. It also ends at a spin lock that is taken: see `spin_locks`.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
@@ -62,6 +62,8 @@ pub(super) struct Fibre {
     woken_on: Option<(u64, u32)>,
     /// The lock that was last taken back by the fibre that had woken it.
     starved_of: Option<u64>,
+    /// It has given up its turn in the call in hand, to make room for another fibre.
+    has_made_way: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -251,7 +253,15 @@ impl Thread {
         if locals >= EXTENT_SPACE.end {
             return fail(libc::EINVAL);
         }
-        if self.state.process.fibres.others.len() + 1 >= MOST_FIBRES {
+        let fibres = &mut self.state.process.fibres;
+        let has_made_way = mem::take(&mut fibres.running.has_made_way);
+        if fibres.others.len() + 1 >= MOST_FIBRES {
+            if !has_made_way {
+                // Many of them may only need a turn to end, so the call is made again after that.
+                (fibres.running.has_made_way, fibres.leaving) = (true, Some(Leaving::ForNow));
+                self.state.registers[Reg::Rip] -= SYSCALL_INSTRUCTION_BYTES;
+                return Ok(Sysno::clone.id() as u64);
+            }
             return self
                 .unsupported(&format!("having over {MOST_FIBRES} OS threads"), libc::EAGAIN);
         }
