@@ -202,7 +202,8 @@ impl Thread {
             return fail(libc::EFBIG);
         }
         if len > capacity {
-            let block_bytes = (len - capacity).max(capacity / 4).next_multiple_of(PAGE_BYTES);
+            let block_bytes =
+                (len - capacity).max(growth_bytes(capacity)).next_multiple_of(PAGE_BYTES);
             let room = self.afford(block_bytes, fx).and_then(|()| self.find_room(block_bytes, fx));
             let room = room.map_err(|stop| {
                 if let Stop::Errno(_) = stop { Stop::Errno(libc::ENOSPC) } else { stop }
@@ -257,6 +258,11 @@ impl Thread {
             .get_mut(&file)
             .expect("a file lasts while it can be reached")
     }
+}
+
+/// The least that a file grows by. That keeps its blocks few, but it is charged, so it must stay small.
+fn growth_bytes(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / 4).min(1 << 20).max(capacity_bytes / 64)
 }
 
 /// Shortens the buffers to `most_bytes` in all.
