@@ -2,6 +2,7 @@
 //!
 //! Invariant: an interrupt either comes before the job is submitted, or cancels it.
 
+use crate::private_cluster::PrivateCluster;
 use crate::stdin::{self, Stdin};
 use crate::{fetch, follow, is_broken_pipe, show};
 use anyhow::{Context, Result};
@@ -24,7 +25,6 @@ use std::{
 };
 use tempfile::TempDir;
 use tidewater_client::{CONFIG_VARIABLE, Client, Error, Launch};
-use tidewater_local::{Cluster, Layout};
 use tidewater_model::{
     JobId, Recovery, STDIN_VARIABLE,
     api::{JobInfo, STATUS_CANCELLED, Submit},
@@ -110,10 +110,10 @@ impl Args {
             fetch::check_folder(&self.output_dir)?;
         }
         let mut private = (!self.detach && env::var_os(CONFIG_VARIABLE).is_none())
-            .then(private_cluster)
+            .then(|| PrivateCluster::start(private_folder()?))
             .transpose()?;
         let client = match &private {
-            Some((cluster, _)) => cluster.client().clone(),
+            Some(cluster) => cluster.client.clone(),
             None => crate::connect()?,
         };
         let launch = Launch {
@@ -151,11 +151,8 @@ impl Args {
         let printer = follow::Printer::new(self.label, None);
         let collected =
             collect(&attached, job, printer, &canceller, &self.output_dir, self.overwrite);
-        let (ended, printed) = collected.inspect_err(|_| {
-            if let Some((_cluster, dir)) = private.take() {
-                keep_private_cluster(dir);
-            }
-        })?;
+        let (ended, printed) =
+            collected.inspect_err(|_| private.iter_mut().for_each(PrivateCluster::keep_folder))?;
         if let Err(missing) = fetch::check_complete(&ended) {
             show::note(missing);
         }
@@ -204,29 +201,12 @@ fn collect(
     Ok((ended, printed))
 }
 
-/// Its folder has the only copy of the job's results.
-fn keep_private_cluster(dir: TempDir) {
-    let dir = dir.keep();
-    show::note(format_args!(
-        "the job is kept in its cluster's folder; to reach it, start `tidewater dev --nodes 1 --dir \
-         {0}`, and set {CONFIG_VARIABLE}={0}/admin.toml",
-        dir.display()
-    ));
-}
-
 /// For the job's standard input or its results, which no other user may read.
 fn private_folder() -> io::Result<TempDir> {
     tempfile::Builder::new()
         .prefix("tidewater-")
         .permissions(Permissions::from_mode(0o700))
         .tempdir()
-}
-
-/// The cluster comes first, so that it is stopped before its folder is removed.
-fn private_cluster() -> Result<(Cluster, TempDir)> {
-    show::note(format_args!("{CONFIG_VARIABLE} is not set, so this job gets a cluster of its own"));
-    let dir = private_folder()?;
-    Ok((Cluster::start(Layout::new(env::current_exe()?, dir.path(), 1))?, dir))
 }
 
 /// Cancels a job only once, since a second cancel would not wait for its files to be safe. One Ctrl-C
