@@ -28,7 +28,7 @@ const CHECKS: [(&str, &[&str]); 3] = [
     ("tests", &["test", "--workspace", "--no-fail-fast", "--", "--show-output"]),
 ];
 
-/// They run one at a time, since each judges shares. The first two draw new seeds, and the next three
+/// They run one at a time, since each judges shares. The first two draw new seeds, and the next four
 /// have seeds that once failed.
 const CAMPAIGNS: [(&str, &str); 7] = [
     ("a short fault campaign", "--minutes 1.5"),
@@ -36,10 +36,7 @@ const CAMPAIGNS: [(&str, &str); 7] = [
     ("one with stewards", "--minutes 1.5 --cell-nodes 1 --seed 9112"),
     ("one more on coupled jobs", "--minutes 1.5 --coupled --seed 9113"),
     ("one on jobs whose recovery changes", "--minutes 1.5 --changing --seed 8111"),
-    (
-        "one that is expected to miss its shares",
-        "--minutes 1.5 --coupled --seed 2700233414 --expect-unfair-shares",
-    ),
+    ("one whose shares were once unfair", "--minutes 1.5 --coupled --seed 2700233414"),
     ("one that must catch a planted bug", "--plant skip-mail-dedup --seed 1"),
 ];
 

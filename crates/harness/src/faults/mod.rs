@@ -65,9 +65,6 @@ pub struct Args {
     /// Has the jobs that talk keep in step and spawn late, so that their recovery changes twice.
     #[arg(long, conflicts_with = "coupled")]
     changing: bool,
-    /// Reports unfair shares as a known issue, and fails for any other broken promise.
-    #[arg(long, conflicts_with = "plant")]
-    expect_unfair_shares: bool,
     /// Runs nothing, and judges the history of an earlier campaign.
     #[arg(long, value_name = "FILE")]
     check: Option<PathBuf>,
@@ -81,23 +78,7 @@ struct Campaign<'a> {
 
 pub fn main(args: Args) -> Result<()> {
     let path = args.check.clone().map_or_else(|| run(&args), Ok)?;
-    if args.expect_unfair_shares { judge_all_but_shares(&path) } else { judge(&path, args.plant) }
-}
-
-fn judge_all_but_shares(path: &Path) -> Result<()> {
-    let history = history::read(path)?;
-    let verdict = check::check(&history, LEASE_S);
-    show(&history, &verdict);
-    let is_unfair = |(promise, what): &&(Promise, String)| {
-        *promise == Promise::FairShare && what.starts_with(check::UNFAIR_SHARE)
-    };
-    let misses = verdict.violations.iter().filter(is_unfair).count();
-    println!(
-        "KNOWN    a campaign may miss its shares, and did so in {misses} of its 2 worst windows"
-    );
-    ensure!(misses == verdict.violations.len(), "promises were broken");
-    ensure!(verdict.share_error.is_some(), "shares were not judged, which is no pass");
-    Ok(())
+    judge(&path, args.plant)
 }
 
 /// Shows the verdict on a history. It fails unless every promise was kept, or the planted bug caught.

@@ -125,3 +125,28 @@ fn a_brief_job_that_was_last_seen_idle_says_nothing_of_its_tenants_next() {
     world.planner.plan(world.now);
     assert_eq!(world.planner.shares()[0].demand_now_cpus, 1.0);
 }
+
+#[test]
+fn moves_do_not_keep_up_the_first_guess_at_a_jobs_demand() {
+    let mut scene = Scene::new(&[2, 2]);
+    // Nobody carries out the orders that this causes, so the job is always being moved.
+    scene.world.set_draining(0, true);
+    let light = Activity { cpus: 0.02, runnable: 0.02, busy: 0.02, waits_per_s: 50.0 };
+    let demand = scene.report(6, &[light; 2]);
+    assert!(demand < 0.2, "four ranks that use 0.04 CPUs and never queue want {demand}");
+}
+
+#[test]
+fn a_light_tenant_has_its_part_of_what_a_stalled_job_leaves() {
+    let mut world = World::uniform(12, 0.25, &[1.0, 4.0, 25.0]);
+    world.submit(0, 12, MB, Habit::Busy);
+    world.submit(1, 24, MB, Habit::Busy);
+    let stalled = world.submit(2, 12, MB, Habit::Lockstep);
+    world.run(20.0);
+    // Its ranks wait for memory that no node has, and are taken to want as much CPU as before.
+    let workers = world.nodes.iter_mut().filter_map(|node| node.workers.get_mut(&stalled));
+    workers.flat_map(|it| &mut it.threads).for_each(|thread| thread.wanted_bytes = 1 << 40);
+    world.run(6.0);
+    let [light, heavy] = [0, 1].map(|tenant| world.ledger.used(tenant, 3.0));
+    assert!((3.0..4.4).contains(&(heavy / light)), "they had {light:.2} and {heavy:.2} CPUs");
+}

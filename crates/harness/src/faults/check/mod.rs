@@ -7,7 +7,7 @@ mod stories;
 #[cfg(test)]
 mod tests;
 
-pub use shares::{ALLOWED_ERROR, UNFAIR_SHARE};
+pub use shares::ALLOWED_ERROR;
 
 use super::history::{Entry, Event};
 use std::{collections::BTreeMap, fmt};

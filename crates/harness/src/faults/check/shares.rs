@@ -23,8 +23,6 @@ const CROWDED: f64 = 0.5;
 const LEASES_TO_RESTORE: f64 = 2.0;
 /// An election counts only within this many leases of a fault on a controller or on etcd, or of its end.
 const LEASES_TO_ELECT: f64 = 5.0;
-/// How the violation begins, which tells it from one of a quota.
-pub const UNFAIR_SHARE: &str = "a share was off";
 pub const ALLOWED_ERROR: f64 = 0.10;
 
 type Weights<'a> = BTreeMap<&'a String, f64>;
@@ -142,7 +140,7 @@ fn judge<'a>(
     verdict.judge(Promise::FairShare, "worst windows", error <= ALLOWED_ERROR, || {
         let (from_s, until_s) = (window[0].until_s, window[window.len() - 1].until_s);
         let (percent, used) = (100.0 * error, used(window));
-        format!("{UNFAIR_SHARE} by {percent:.1}% from {from_s:.0} to {until_s:.0} s: {used:.2?}, for {weights:?}")
+        format!("a share was off by {percent:.1}% from {from_s:.0} to {until_s:.0} s: {used:.2?}, for {weights:?}")
     });
     Some(error)
 }
