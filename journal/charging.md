@@ -9,7 +9,7 @@ the node's capacity, and so out of every tenant's share. `cargo xtask bench floo
   own process. Timing each packet would cost more than routing it. Moves that the planner orders are not counted.
 - A tenant pays only for what it takes from others, so the charges are at most the CPUs that the machine fails to deliver. Charging on
   a machine with cores to spare would only leave CPU idle.
-- A tenth of the tenant's share of the node is free, and at least a twentieth of the node. Ordinary jobs should stay within that.
+- A tenth of the tenant's share of the node is free, and at least a twentieth of the node. Ordinary jobs should stay within that. A tenant that spends twice as much pays for all of it.
 - The governor takes the charge out of the tenant's share, and the planner counts it as service. If that is not enough, the tenant's
   checkpoints wait, except those that replace a lost copy.
 
@@ -27,5 +27,5 @@ On one node of 4 CPUs and 4 cores, the spinner is due 3. It got 2.60 to 2.67 in 
 That is still 11 to 13% short.
 
 On two nodes that share 4 cores it got 2.16, against 2.00 with no charges, in one run each. There the other node holds the copies, and
-can charge only through the planner's account. We did not find why that has so little effect. The kernel's own threads for the disk and
+can charge only through the planner's account. That had so little effect because [most of a checkpoint's time was not counted](bugs/neighbour-pays-for-checkpoints.md). The kernel's own threads for the disk and
 the network are not charged at all. Floods of mail and of moves were not measured.

@@ -2,7 +2,7 @@
 //!
 //! That work is free while the machine has cores to spare, since it then takes nothing from anybody.
 //! On a full machine it comes out of the node's capacity, so everybody would pay for one tenant's
-//! flood. There, what passes an allowance comes out of that tenant's own share.
+//! flood. There, work that passes an allowance comes out of that tenant's own share.
 
 use super::capacity::Capacity;
 use crate::parameters::{READING_S, TOLERANCE, ratio, smooth};
@@ -48,7 +48,8 @@ impl Charges {
             account.spent > 1e-6 || account.share > 0.0
         });
         let allowance = |it: &Account| TOLERANCE * it.share.max(capacity.cpus() / 2.0);
-        let excess = |it: &Account| (it.spent - allowance(it)).max(0.0);
+        // The allowance shrinks as it is passed, since it would come out of the neighbours' shares.
+        let excess = |it: &Account| (2.0 * (it.spent - allowance(it))).clamp(0.0, it.spent);
         let lost_cpus = capacity.lost_cpus();
         let part = ratio(lost_cpus, self.accounts.values().map(excess).sum()).min(1.0);
         for (&tenant, account) in &mut self.accounts {
