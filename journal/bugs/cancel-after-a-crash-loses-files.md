@@ -6,7 +6,7 @@
 
 **Fix.** A thread that has changed a file marks that in its log before it next sends or prints (`thread_io::results`). A cancel or a failure first asks each thread with files to catch up, which means to finish any replay. All threads run until those have answered, so a replay gets its mail as in any recovery. This is the step that [a success already took](lost-child-delivers-older-files.md), without the checkpoint.
 
-Sometimes no replay can be waited for: after a second `cancel`, when a thread [has no room](cancel-has-no-room.md), when a rank that has exited is lost with its mail, when a rank has failed in a job that recovers as a whole, or when Tidewater itself fails the job. A thread that is stopped before it has made the changes that its log counts then says so, and `fetch` delivers what there is and fails.
+Sometimes no replay can be waited for: after a second `cancel`, when a thread [has no room](cancel-has-no-room.md), or when Tidewater itself fails the job. A thread that is stopped before it has made the changes that its log counts then says so, and `fetch` delivers what there is and fails.
 
 **Test.** `tests/cases/promises/cancel-after-a-crash-loses-files.py` and `job-ends-just-after-a-crash.py`; in the directory's tests, `a_cancelled_job_stops_only_once_a_lost_thread_has_its_files_again`.
 

@@ -281,7 +281,7 @@ impl Session {
             let fails_job = exit.status != 0 && key.thread.rank().is_some();
             // A rollback may revive a coupled rank.
             let is_final = !is_coupled && (wishes.drained || wishes.exit_saved);
-            if is_final || recorded || fails_job {
+            if is_final || recorded {
                 if wishes.end_sent < End::Exit {
                     wishes.end_sent = End::Exit;
                     ops.push(Op::Exit(exit.clone()));
@@ -293,7 +293,7 @@ impl Session {
                 let is_news = key.thread.rank().is_some() || files == Files::Held;
                 if wishes.end_sent < End::Finish && is_news {
                     wishes.end_sent = End::Finish;
-                    ops.push(Op::Finish);
+                    ops.push(if fails_job { Op::Fail(exit.clone()) } else { Op::Finish });
                 }
             }
             if wishes.drained && wishes.end_sent < End::Final {

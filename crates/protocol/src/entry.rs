@@ -47,7 +47,7 @@ pub struct Entry {
     pub catch_up: CatchUp,
     /// Its job is ending, and lasts only until its threads' output and files are delivered.
     pub must_stop: bool,
-    /// It has obeyed `must_stop`, or never can.
+    /// It has obeyed `must_stop`, or never can. Or it is a rank that has failed, and has no more to deliver.
     pub stopped: bool,
     /// It was lost before it had obeyed `must_stop`, so it delivers only what its checkpoint has.
     pub cut_short: bool,
@@ -188,8 +188,11 @@ pub enum Op {
     /// until its mail is safe. If every rank has got as far, nobody will want that mail, and the job
     /// ends. Only the delivery of the files is kept durably, so this is repeated to each new leader.
     Finish,
-    /// Records the exit, once, and frees the extents. A rank's failure fails the job, and the
-    /// last rank's exit ends it.
+    /// The same for a rank that has failed, which fails its job at once. It is still restored if it is
+    /// lost, since other threads may need its mail to catch up.
+    Fail(Exit),
+    /// Records the exit, once, and frees the extents. The thread's mail must be safe. A rank's failure
+    /// fails the job, and the last rank's exit ends it.
     Exit(Exit),
     /// Removes an exited thread's entry.
     Retire,

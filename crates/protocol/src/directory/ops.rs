@@ -84,6 +84,7 @@ impl Directory {
                 return self.call_off_joining(key.job);
             }
             Op::Finish if !entry.exited => return self.finish(key, entry),
+            Op::Fail(exit) if !entry.exited => return self.fail(key, entry, exit),
             Op::Exit(exit) if !entry.exited => {
                 self.exit(key, entry, exit);
                 return self.call_off_joining(key.job);
@@ -123,7 +124,7 @@ impl Directory {
                 self.put(key, Some(entry));
                 return self.catch_up_again(key);
             }
-            Op::HoldFiles if entry.files == Files::None && !entry.must_stop => {
+            Op::HoldFiles if entry.files == Files::None && !entry.must_stop && !entry.stopped => {
                 entry.files = Files::Held;
             }
             Op::CaughtUp if entry.must_catch_up() => entry.catch_up = CatchUp::Done,
@@ -166,6 +167,14 @@ impl Directory {
             self.threads(key.job).finished.insert(key.thread);
             self.prepare_to_succeed(key.job);
         }
+    }
+
+    fn fail(&mut self, key: ThreadKey, entry: Entry, exit: &Exit) {
+        let Some(rank) = key.thread.rank() else { return };
+        let files = if entry.files == Files::Held { Files::Delivered } else { entry.files };
+        self.put(key, Some(Entry { files, stopped: true, cut_short: false, ..entry }));
+        self.call_off_joining(key.job);
+        self.stop_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
     }
 
     fn exit(&mut self, key: ThreadKey, mut entry: Entry, exit: &Exit) {

@@ -120,10 +120,6 @@ impl Directory {
             return;
         }
         let entry = self.entry(key).expect("a thread that is lost has an entry").clone();
-        if entry.exited && key.thread.rank().is_some() {
-            // A rank that failed had not saved its mail, and a replay could wait for that for ever.
-            return self.tell_to_stop(key.job);
-        }
         self.put(key, Some(Entry { catch_up: CatchUp::Asked { must_save: false }, ..entry }));
     }
 
@@ -160,14 +156,12 @@ impl Threads {
     }
 
     fn may_catch_up_after(&self, outcome: &Outcome) -> bool {
-        let mut entries = self.entries.values();
         // An earlier leader may have told them already.
-        !entries.clone().any(|entry| entry.must_stop)
+        !self.entries.values().any(|entry| entry.must_stop)
             && match outcome {
                 // Whoever cancels a job that is already ending will wait for no replay.
                 Outcome::Cancelled => self.stopping.is_none(),
-                // A rollback cannot revive a rank that has failed.
-                Outcome::RankFailed { .. } => entries.all(|entry| entry.committed().is_none()),
+                Outcome::RankFailed { .. } => true,
                 Outcome::Succeeded | Outcome::Broken(_) => false,
             }
     }

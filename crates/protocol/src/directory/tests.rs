@@ -221,12 +221,18 @@ fn a_cancelled_job_stops_only_once_a_lost_thread_has_its_files_again() {
 }
 
 #[test]
-fn a_failed_job_waits_for_no_replay_once_the_failed_ranks_mail_is_lost() {
-    let mut directory = with_files_on_b();
-    say(&mut directory, ThreadKey { thread: ThreadId(1), ..KEY }, exit(3));
-    assert!(!is_told_to_stop(&directory));
+fn a_failed_rank_is_restored_for_its_mail_while_others_catch_up() {
+    let (mut directory, failed) = (with_files_on_b(), ThreadKey { thread: ThreadId(1), ..KEY });
+    let exit = Exit { status: 3, reason: None };
+    say(&mut directory, failed, Op::Fail(exit.clone()));
     directory.end_session(A);
-    assert!(is_told_to_stop(&directory));
+    assert!(!is_told_to_stop(&directory) && !directory.entry(failed).unwrap().exited);
+
+    say(&mut directory, KEY, Op::CaughtUp);
+    say(&mut directory, KEY, Op::Stopped { is_behind: false });
+    let changes = directory.take_changes();
+    assert_eq!(changes.ended, [(JOB, Outcome::RankFailed { rank: 1, exit })]);
+    assert_eq!(changes.undelivered, []);
 }
 
 #[test]
