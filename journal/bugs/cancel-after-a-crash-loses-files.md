@@ -13,7 +13,7 @@ Sometimes no replay can be waited for: after a second `cancel`, when a thread [h
 **Cost.** A message or a line that follows a change to a file waits for the log, as one that follows a reading of the clock does. So it also waits while only one machine of several is up. A child with files no longer logs its other sends. A job with files takes one more exchange to stop, and after a crash its threads run on for as long as the replay takes. The log, the record, the directory's entry and ops, and the worker's commands and events changed.
 
 **A crash during the delivery still lost files,** and now made `fetch` fail, which the audit's storm `cancels_among_blows` showed. So a thread that has caught up also takes a checkpoint before it
-answers, and in a job that recovers as a whole it waits for that cut's commit. Its files are then never older than the start of the job's end. A cancel or a failure waits at most 10 s for this checkpoint, since the files are
+answers, and in a job that recovers as a whole it waits for that cut's commit. Its files are then [never older than its last line](files-older-than-the-last-line.md). A cancel or a failure waits at most 10 s for this checkpoint, since the files are
 in memory either way. That wait is the cost. `crash-while-a-cancel-delivers.py` shows it.
 
 **Two faults could still give the replay up.** The command line repeats a request whose reply is lost, and the repeat counted as a second `cancel`. A request now has a key,

@@ -13,5 +13,5 @@ Its output is [made safe in another way](lost-child-loses-its-last-lines.md).
 **Test.** `tests/cases/programs/lost-child-has-its-files.py`.
 
 **Cost.** Such a send waits for its log, and a job that leaves such children running takes a checkpoint of each before it ends.
-Like any checkpoint, that one waits while only one machine of several is up. The job says so, and `cancel` gets the files without it.
+If [it is needed](success-waits-for-a-second-machine.md), that one waits like any other while only one machine of several is up. The job says so, and `cancel` gets the files without it.
 The entry, the directory's ops, the worker's commands and events, and the meaning of a child's log changed.

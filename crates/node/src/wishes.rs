@@ -48,9 +48,9 @@ pub struct Wishes {
     pub stopped: bool,
     /// It was stopped before a replay had changed its files again.
     pub is_behind: bool,
-    /// What the worker has been told about catching up, and whether the thread has done so.
+    /// What the worker has been told about catching up, and once the thread has, whether that is safe.
     catch_up_told: CatchUp,
-    pub caught_up: bool,
+    pub caught_up: Option<bool>,
     pub broken: Option<String>,
     end_sent: End,
     restored_sent: bool,
@@ -147,8 +147,8 @@ impl Session {
             self.record_restored(key);
             self.record_children(key);
             self.adjust_extents(key);
-            self.record_files(key);
             self.record_catch_up(key);
+            self.record_files(key);
             self.record_end(key);
         }
     }
@@ -187,17 +187,27 @@ impl Session {
         }
     }
 
+    /// A thread that makes its first file as its job ends must hear of that end before it may.
     fn record_catch_up(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        let asked @ CatchUp::Asked { must_save } = thread.entry().catch_up else { return };
-        if !thread.copy.started || !thread.entry().must_catch_up() {
+        let Entry { catch_up, must_stop, files, .. } = *thread.entry();
+        if !thread.copy.started
+            || catch_up == CatchUp::NotAsked
+            || must_stop
+            || files != Files::Held
+        {
             return;
         }
-        let wishes = &mut thread.copy.wishes;
-        if wishes.caught_up && !replace(&mut wishes.caught_up_sent, true) {
-            self.petition_now(key, Op::CaughtUp);
-        } else if !wishes.caught_up && replace(&mut wishes.catch_up_told, asked) != asked {
-            self.command(key, Command::CatchUp { must_save });
+        let (is_awaited, wishes) = (thread.entry().must_catch_up(), &mut thread.copy.wishes);
+        match wishes.caught_up {
+            Some(is_safe) if is_awaited && !replace(&mut wishes.caught_up_sent, true) => {
+                self.petition_now(key, Op::CaughtUp { is_safe })
+            }
+            None if replace(&mut wishes.catch_up_told, catch_up) != catch_up => {
+                let must_save = catch_up == CatchUp::Asked { must_save: true };
+                self.command(key, Command::CatchUp { must_save })
+            }
+            _ => {}
         }
     }
 

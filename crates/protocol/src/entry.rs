@@ -120,10 +120,9 @@ pub enum CatchUp {
     NotAsked,
     /// It then takes a checkpoint, so that no later crash can change the results. Only a success
     /// waits for that without limit.
-    Asked {
-        must_save: bool,
-    },
-    Done,
+    Asked { must_save: bool },
+    /// It is safe if a checkpoint has the thread's files as of all that it sends or prints.
+    Done { is_safe: bool },
 }
 
 impl Entry {
@@ -201,7 +200,7 @@ pub enum Op {
     /// The thread is about to make its first file.
     HoldFiles,
     /// The thread has done what `catch_up` asked.
-    CaughtUp,
+    CaughtUp { is_safe: bool },
     /// The thread has obeyed `must_stop`, and its output and files are stored. It is behind if a
     /// replay had yet to change those files again.
     Stopped { is_behind: bool },

@@ -126,15 +126,21 @@ impl Directory {
             }
             Op::HoldFiles if entry.files == Files::None && !entry.must_stop && !entry.stopped => {
                 entry.files = Files::Held;
+                // It has nothing to catch up on, but must learn that its job is ending.
+                if self.threads(key.job).is_ending() {
+                    entry.catch_up = CatchUp::Done { is_safe: true };
+                }
             }
-            Op::CaughtUp if entry.must_catch_up() => entry.catch_up = CatchUp::Done,
+            &Op::CaughtUp { is_safe } if entry.must_catch_up() => {
+                entry.catch_up = CatchUp::Done { is_safe }
+            }
             Op::Stopped { is_behind } if entry.must_stop && !entry.stopped => {
                 entry.stopped = true;
-                // A success needs only what the thread's last checkpoint has.
-                let has_succeeded = self.threads(key.job).stopping == Some(Outcome::Succeeded);
                 if entry.files == Files::Held {
-                    let is_whole = has_succeeded || !is_behind;
-                    entry.files = if is_whole { Files::Delivered } else { Files::Lost };
+                    // A stop shows output whose marks never reached the log, so a later copy cannot tell.
+                    let was_unsaved = entry.catch_up == CatchUp::Done { is_safe: false };
+                    let is_old = *is_behind || (was_unsaved && entry.cut_short);
+                    entry.files = if is_old { Files::Lost } else { Files::Delivered };
                 }
             }
             // A repeat, or one that was overtaken.

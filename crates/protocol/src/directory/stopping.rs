@@ -105,7 +105,8 @@ impl Directory {
     fn ask_to_catch_up(&mut self, job: JobId, must_save: bool) {
         let catch_up = CatchUp::Asked { must_save };
         let is_due = |(_, entry): &(_, &Entry)| {
-            let is_news = entry.catch_up != catch_up && entry.catch_up != CatchUp::Done;
+            let is_news =
+                entry.catch_up != catch_up && !matches!(entry.catch_up, CatchUp::Done { .. });
             is_news && !entry.exited && entry.files == Files::Held
         };
         let due = self.threads(job).entries.iter().filter(is_due);
@@ -114,13 +115,13 @@ impl Directory {
         }
     }
 
-    /// The thread's copy is gone. That matters here only if its job is waiting to stop.
+    /// The thread's copy is gone, and the next may be from before it caught up.
     pub(super) fn catch_up_again(&mut self, key: ThreadKey) {
-        if !self.threads(key.job).is_catching_up() {
-            return;
+        let catch_up = CatchUp::Asked { must_save: self.threads(key.job).stopping.is_none() };
+        let entry = self.entry(key).expect("a thread that is lost has an entry");
+        if matches!(entry.catch_up, CatchUp::Done { .. }) && !entry.must_stop {
+            self.put(key, Some(Entry { catch_up, ..entry.clone() }));
         }
-        let entry = self.entry(key).expect("a thread that is lost has an entry").clone();
-        self.put(key, Some(Entry { catch_up: CatchUp::Asked { must_save: false }, ..entry }));
     }
 
     pub(super) fn stop_if_caught_up(&mut self, job: JobId) {
@@ -153,6 +154,11 @@ impl Directory {
 impl Threads {
     fn is_catching_up(&self) -> bool {
         self.stopping.is_some() && !self.are_told_to_stop
+    }
+
+    /// If its ranks have only finished, a crash may yet revive one.
+    pub(super) fn is_ending(&self) -> bool {
+        self.stopping.is_some() || self.have_ranks_finished()
     }
 
     fn may_catch_up_after(&self, outcome: &Outcome) -> bool {

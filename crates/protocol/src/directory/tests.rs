@@ -140,7 +140,7 @@ fn ending_with_a_child() -> (Directory, ThreadKey) {
     directory.apply(B, child, BORN, &Op::HoldFiles);
     directory.apply(A, KEY, BORN, &Op::Finish);
     assert_eq!(directory.take_changes().stopping, []);
-    directory.apply(B, child, BORN, &Op::CaughtUp);
+    directory.apply(B, child, BORN, &Op::CaughtUp { is_safe: true });
     assert_eq!(directory.take_changes().stopping, [(JOB, Outcome::Succeeded)]);
     (directory, child)
 }
@@ -211,13 +211,26 @@ fn a_cancelled_job_stops_only_once_a_lost_thread_has_its_files_again() {
     say(&mut directory, KEY, Op::Restored);
     assert!(!is_told_to_stop(&directory));
     let mut impatient = directory.clone();
-    say(&mut directory, KEY, Op::CaughtUp);
+    say(&mut directory, KEY, Op::CaughtUp { is_safe: true });
     assert!(is_told_to_stop(&directory));
 
     impatient.stop_job(JOB, Outcome::Cancelled);
     say(&mut impatient, KEY, Op::Stopped { is_behind: true });
     say(&mut impatient, ThreadKey { thread: ThreadId(1), ..KEY }, Op::Stopped { is_behind: false });
     assert_eq!(impatient.take_changes().undelivered[0].1.files, 1);
+}
+
+#[test]
+fn files_that_were_never_saved_are_not_whole_after_a_crash() {
+    for is_safe in [false, true] {
+        let mut directory = with_files_on_b();
+        directory.stop_job(JOB, Outcome::Cancelled);
+        say(&mut directory, KEY, Op::CaughtUp { is_safe });
+        directory.end_session(B);
+        directory.place(KEY, C);
+        say(&mut directory, KEY, Op::Stopped { is_behind: false });
+        assert_eq!(directory.entry(KEY).unwrap().files == Files::Delivered, is_safe);
+    }
 }
 
 #[test]
@@ -228,7 +241,7 @@ fn a_failed_rank_is_restored_for_its_mail_while_others_catch_up() {
     directory.end_session(A);
     assert!(!is_told_to_stop(&directory) && !directory.entry(failed).unwrap().exited);
 
-    say(&mut directory, KEY, Op::CaughtUp);
+    say(&mut directory, KEY, Op::CaughtUp { is_safe: true });
     say(&mut directory, KEY, Op::Stopped { is_behind: false });
     let changes = directory.take_changes();
     assert_eq!(changes.ended, [(JOB, Outcome::RankFailed { rank: 1, exit })]);

@@ -281,9 +281,9 @@ impl ThreadIo {
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> u64 {
         self.captured_at = now;
         if purpose == Purpose::Checkpoint {
-            let (exited, is_last) = (self.has_exited(), self.capture_results());
+            let (exited, changes) = (self.has_exited(), self.results.changes);
             let may_depart = exited && self.inbox.first_unlogged().is_none();
-            self.saves.capture(Captured { log_end: self.log.end(), exited, may_depart, is_last });
+            self.saves.capture(Captured { log_end: self.log.end(), exited, may_depart, changes });
             self.inbox.capture();
             self.coupling.iter_mut().for_each(Coupling::capture);
             if self.mode() == Mode::Job {
@@ -502,13 +502,9 @@ impl ThreadIo {
         let is_awaited = self.saves.is_call_captured();
         let Some(captured) = self.saves.confirm() else { return };
         self.log.checkpointed(captured.log_end);
-        if captured.is_last {
-            self.results.saved_last();
-        }
+        let is_awaited = self.results_saved(captured.changes) || is_awaited;
         fx.wake = true;
-        self.coupling
-            .iter_mut()
-            .for_each(|coupling| coupling.saved(is_awaited || captured.is_last));
+        self.coupling.iter_mut().for_each(|coupling| coupling.saved(is_awaited));
         if self.mode() == Mode::Job {
             return self.outbox.probe_unsaved(&mut fx.post(self.identity));
         }

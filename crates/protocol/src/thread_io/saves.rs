@@ -26,8 +26,8 @@ pub struct Captured {
     pub exited: bool,
     /// And it waits for no sender's log.
     pub may_depart: bool,
-    /// It is the one that its job's end waits for.
-    pub is_last: bool,
+    /// How often it had changed its results.
+    pub changes: u64,
 }
 
 /// How far the thread's own `checkpoint()` has got.

@@ -129,8 +129,8 @@ pub enum Command {
     /// Answers `Need::Files`.
     FilesRecorded,
     Stop(Stop),
-    /// Its job is about to stop. It says `CaughtUp` once any replay is over and it has taken a checkpoint,
-    /// for which it waits only a while unless it must save.
+    /// Its job is about to stop. It says `CaughtUp` once any replay is over and a checkpoint has its files.
+    /// It waits only a while for that, unless it must save and has sent or printed since it changed them.
     CatchUp {
         must_save: bool,
     },
@@ -254,8 +254,10 @@ pub enum Event {
     Stopped {
         is_behind: bool,
     },
-    /// Answers `CatchUp`.
-    CaughtUp,
+    /// Answers `CatchUp`. It is safe if a checkpoint has its files as of all that it sends or prints.
+    CaughtUp {
+        is_safe: bool,
+    },
     /// The log is safe up to `log_end`, which is where it was when the thread heard of this round.
     Reached {
         round: u64,
