@@ -326,8 +326,9 @@ fn why_waiting(
              `tidewater cancel` takes the files as they are, and with `--force` gives them up"
         ));
     } else if job.history.stopping.is_some() {
+        let trouble = job.output_trouble.as_ref().map_or(String::new(), |why| format!(" ({why})"));
         return Some(format!(
-            "it is ending, and {awaited} threads have yet to deliver their output and files; \
+            "it is ending, and {awaited} threads have yet to deliver their output and files{trouble}; \
              `tidewater cancel --force` gives them up"
         ));
     }
