@@ -4,7 +4,8 @@
 //! serve it.
 //!
 //! Invariant: a job begins to use a file only after a check that began after the job asked for it.
-//! Its pages may be read from disk again, so it is checked from time to time while it is in use, and
+//! Its pages may be read from disk again, so the job's workers get checksums for what they read. For the
+//! sake of what they map, it is also checked from time to time while it is in use, and
 //! [once more](crate::file_use) when the job has left.
 
 use crate::Node;
@@ -16,13 +17,13 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::io::{self, Write};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_model::{Digest, JobSpec};
 use tidewater_protocol::wire::control::{Reply, Request};
 use tidewater_protocol::wire::peer;
 use tidewater_storage::Blobs;
+use tidewater_worker::host::{Checksums, ChecksumsBuilder, JobFile};
 use tokio::task::spawn_blocking;
 
 const PIECE_BYTES: u32 = 512 << 10;
@@ -37,9 +38,15 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// How fast the blobs in use are read back, on average.
 const SCRUB_BYTES_PER_S: u64 = 16 << 20;
 
-/// When the last check began that found or made the blob whole. It is locked during a check.
-/// Whoever holds a clone is using the blob.
-type Loan = Arc<tokio::sync::Mutex<Option<Instant>>>;
+/// It is locked during a check. Whoever holds a clone is using the blob.
+type Loan = Arc<tokio::sync::Mutex<Checked>>;
+
+#[derive(Default)]
+struct Checked {
+    /// When the last check began that found or made the blob whole.
+    at: Option<Instant>,
+    checksums: Checksums,
+}
 
 pub struct Library {
     pub uses: Arc<Uses>,
@@ -52,14 +59,14 @@ pub struct Library {
 /// A job's files, which stay on disk for as long as this is held.
 #[derive(Clone, Default)]
 pub struct Files {
-    pub program: PathBuf,
-    pub inputs: Vec<PathBuf>,
+    pub program: JobFile,
+    pub inputs: Vec<JobFile>,
     _loans: Vec<Loan>,
 }
 
 impl Files {
     pub fn are_on_disk(&self) -> bool {
-        self.inputs.iter().chain([&self.program]).all(|path| path.exists())
+        self.inputs.iter().chain([&self.program]).all(|file| file.path.exists())
     }
 }
 
@@ -80,11 +87,9 @@ impl Library {
         let blobs = std::iter::once((spec.program, 0)).chain(inputs);
         let borrowing: Vec<_> =
             blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes, asked_at)).collect();
-        Files {
-            _loans: stream::iter(borrowing).buffered(FILES_AT_ONCE).collect().await,
-            program: self.blobs.path(spec.program),
-            inputs: spec.inputs.iter().map(|input| self.blobs.path(input.digest)).collect(),
-        }
+        let (_loans, mut inputs): (_, Vec<_>) =
+            stream::iter(borrowing).buffered(FILES_AT_ONCE).unzip().await;
+        Files { _loans, program: inputs.remove(0), inputs }
     }
 
     /// Reads back each of the job's files that has not been read back since `since`.
@@ -92,10 +97,9 @@ impl Library {
         let digests = spec.inputs.iter().map(|input| input.digest).chain([spec.program]);
         let check = |digest| async move {
             let loan = self.loan(digest);
-            let mut whole_at = loan.lock().await;
-            let began = Instant::now();
-            if *whole_at < Some(since) && self.is_whole(node, digest).await {
-                *whole_at = Some(began);
+            let mut checked = loan.lock().await;
+            if checked.at < Some(since) {
+                self.read_back(node, digest, &mut checked).await;
             }
         };
         stream::iter(Vec::from_iter(digests)).for_each_concurrent(FILES_AT_ONCE, check).await;
@@ -107,40 +111,60 @@ impl Library {
     }
 
     /// Returns once the blob has been whole at some time since `since`.
-    async fn borrow(&self, node: &Node, digest: Digest, least_bytes: u64, since: Instant) -> Loan {
+    async fn borrow(
+        &self,
+        node: &Node,
+        digest: Digest,
+        least_bytes: u64,
+        since: Instant,
+    ) -> (Loan, JobFile) {
         let loan = self.loan(digest);
-        let mut whole_at = loan.lock().await;
-        if *whole_at < Some(since) {
-            let began = Instant::now();
-            if !self.is_whole(node, digest).await {
-                self.copy_from_anywhere(node, digest, least_bytes).await;
-            }
-            *whole_at = Some(began);
+        let mut checked = loan.lock().await;
+        let began = Instant::now();
+        if checked.at < Some(since) && !self.read_back(node, digest, &mut checked).await {
+            let checksums = self.copy_from_anywhere(node, digest, least_bytes).await;
+            *checked = Checked { at: Some(began), checksums };
         }
-        drop(whole_at);
-        loan
+        let file = JobFile { path: self.blobs.path(digest), checksums: checked.checksums.clone() };
+        drop(checked);
+        (loan, file)
     }
 
-    /// Removes a copy that has rotted, and fails the jobs that may have read it.
-    async fn is_whole(&self, node: &Node, digest: Digest) -> bool {
+    /// Says whether the copy is whole. Removes one that has rotted, and fails the jobs that may have
+    /// computed from it.
+    async fn read_back(&self, node: &Node, digest: Digest, checked: &mut Checked) -> bool {
         let (blobs, disk, uses) = (self.blobs.clone(), self.disk.clone(), self.uses.clone());
         let (name, session) = (node.spec.name.clone(), node.session.lock().clone());
         let check = move |on_progress: &dyn Fn()| {
-            blobs.verify_with(digest, on_progress, &|| {
+            let mut checksums = ChecksumsBuilder::default();
+            let mut on_read = |bytes: &[u8]| {
+                checksums.update(bytes);
+                on_progress();
+            };
+            let is_whole = blobs.verify_with(digest, &mut on_read, &|| {
                 tracing::warn!("the copy of {digest} on this disk is damaged");
                 uses.note_damage(digest, &name);
                 session.iter().for_each(|it| it.post(|session| session.sync.request()));
-            })
+            });
+            is_whole.ok()?.then(|| checksums.finish())
         };
-        matches!(spawn_blocking(move || disk.time_steps(check)).await, Ok(Ok(true)))
+        let began = Instant::now();
+        let Ok(Some(checksums)) = spawn_blocking(move || disk.time_steps(check)).await else {
+            return false;
+        };
+        *checked = Checked { at: Some(began), checksums };
+        true
     }
 
-    async fn copy_from_anywhere(&self, node: &Node, digest: Digest, least_bytes: u64) {
-        if self.copy_from_peer(node, digest, least_bytes).await {
-            return;
+    async fn copy_from_anywhere(&self, node: &Node, digest: Digest, least_bytes: u64) -> Checksums {
+        if let Some(checksums) = self.copy_from_peer(node, digest, least_bytes).await {
+            return checksums;
         }
-        while let Err(error) = self.copy_from_controllers(node, digest).await {
-            self.on_failed_copy(node, digest, error);
+        loop {
+            match self.copy_from_controllers(node, digest).await {
+                Ok(checksums) => return checksums,
+                Err(error) => self.on_failed_copy(node, digest, error),
+            }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
@@ -154,10 +178,15 @@ impl Library {
         }
     }
 
-    async fn copy_from_peer(&self, node: &Node, digest: Digest, least_bytes: u64) -> bool {
+    async fn copy_from_peer(
+        &self,
+        node: &Node,
+        digest: Digest,
+        least_bytes: u64,
+    ) -> Option<Checksums> {
         let find = Request::FindBlob(digest, node.spec.contact());
         let Some(Reply::Source(Some(source))) = node.controllers.ask_patiently(&find).await else {
-            return false;
+            return None;
         };
         let patience = SOURCE_PATIENCE + Duration::from_secs(least_bytes / SOURCE_BYTES_PER_S);
         let source = &source;
@@ -171,10 +200,10 @@ impl Library {
         let copied = self.copy(digest, piece).await;
         copied
             .inspect_err(|error| tracing::info!("cannot copy {digest} from {source}: {error}"))
-            .is_ok()
+            .ok()
     }
 
-    async fn copy_from_controllers(&self, node: &Node, digest: Digest) -> io::Result<()> {
+    async fn copy_from_controllers(&self, node: &Node, digest: Digest) -> io::Result<Checksums> {
         let ask = |offset, is_doubted| async move {
             let request = Request::ReadBlob { digest, offset, len: PIECE_BYTES, is_doubted };
             node.controllers.ask_patiently(&request).await
@@ -196,7 +225,11 @@ impl Library {
     }
 
     /// `piece` gives the bytes at an offset, and the size of the whole.
-    async fn copy<Piece>(&self, digest: Digest, piece: impl Fn(u64) -> Piece) -> io::Result<()>
+    async fn copy<Piece>(
+        &self,
+        digest: Digest,
+        piece: impl Fn(u64) -> Piece,
+    ) -> io::Result<Checksums>
     where
         Piece: Future<Output = io::Result<(Bytes, u64)>>,
     {
@@ -206,13 +239,16 @@ impl Library {
         let mut pieces =
             stream::iter([Ok(first)]).chain(stream::iter(rest).buffered(PIECES_IN_FLIGHT));
         let mut writer = self.blobs.writer(digest)?;
+        let mut checksums = Box::<ChecksumsBuilder>::default();
         while let Some((bytes, _)) = pieces.next().await.transpose()? {
+            checksums.update(&bytes);
             let disk = self.disk.clone();
             let write = move || disk.time(|| writer.write_all(&bytes)).map(|()| writer);
             writer = spawn_blocking(write).await??;
         }
         let disk = self.disk.clone();
-        spawn_blocking(move || disk.time(|| writer.finish())).await?
+        spawn_blocking(move || disk.time(|| writer.finish())).await??;
+        Ok(checksums.finish())
     }
 
     /// A piece for another node, and the size of the whole. Waits while the blob is being fetched.
@@ -240,10 +276,9 @@ impl Library {
         let total_bytes: u64 = in_use.iter().map(|(digest, _)| size(*digest)).sum();
         let period = Duration::from_secs(total_bytes / SCRUB_BYTES_PER_S);
         for (digest, loan) in in_use {
-            let Ok(mut whole_at) = loan.try_lock() else { continue };
-            if whole_at.is_some_and(|at| at.elapsed() >= period) {
-                let began = Instant::now();
-                *whole_at = self.is_whole(node, digest).await.then_some(began).or(*whole_at);
+            let Ok(mut checked) = loan.try_lock() else { continue };
+            if checked.at.is_some_and(|at| at.elapsed() >= period) {
+                self.read_back(node, digest, &mut checked).await;
             }
         }
     }

@@ -1,13 +1,16 @@
 //! Which jobs have run on this node's copies of their files since those were last read back.
 //!
 //! Invariant: a job stays on the list from before it runs here until a check that began after it left,
-//! and any damage that is found meanwhile is held against it. Each sync tells the leader the list, and
+//! and damage that is found meanwhile is held against it. Each sync tells the leader the list, and
 //! the leader lets no job succeed while it is on a live node's.
+//!
+//! Workers check what they read, so a damaged input is held only against a job that maps its inputs.
 //!
 //! A copy that can no longer be read proves nothing either way, and holds up no job.
 
 use crate::Node;
 use crate::blobs::Files;
+use crate::jobs::Hosted;
 use crate::session::Session;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,10 +24,18 @@ pub struct Uses(Mutex<Lists>);
 
 #[derive(Default)]
 struct Lists {
-    /// With how many of each job's stays here have yet to be checked.
-    unchecked: BTreeMap<JobId, (Arc<Job>, usize)>,
+    unchecked: BTreeMap<JobId, Use>,
     /// Until the leader has heard.
     damaged: BTreeMap<JobId, String>,
+}
+
+struct Use {
+    job: Arc<Job>,
+    /// How many of its stays here have yet to be checked.
+    stays: usize,
+    maps_inputs: bool,
+    /// Why it must fail if it turns out to map its inputs.
+    damaged_input: Option<String>,
 }
 
 /// One stay of a job on this node, from its first worker on. Dropping it starts the check.
@@ -37,8 +48,21 @@ pub struct Stay {
 
 impl Stay {
     pub fn begin(node: Arc<Node>, job: Arc<Job>, files: Files) -> Self {
-        node.library.uses.0.lock().unchecked.entry(job.id).or_insert((job.clone(), 0)).1 += 1;
+        let first = Use { job: job.clone(), stays: 0, maps_inputs: false, damaged_input: None };
+        node.library.uses.0.lock().unchecked.entry(job.id).or_insert(first).stays += 1;
         Self { node, job, files }
+    }
+}
+
+impl Hosted {
+    /// To be called before each sync, and before its worker goes.
+    pub fn note_mapped_inputs(&self) {
+        let maps_inputs = self.worker.as_ref().is_some_and(|it| it.process.maps_inputs());
+        let Some(stay) = self.stay.as_ref().filter(|_| maps_inputs) else { return };
+        let Lists { unchecked, damaged } = &mut *stay.node.library.uses.0.lock();
+        let usage = unchecked.get_mut(&self.job.id).expect("a job is listed throughout its stay");
+        usage.maps_inputs = true;
+        damaged.extend(usage.damaged_input.take().map(|reason| (self.job.id, reason)));
     }
 }
 
@@ -60,7 +84,7 @@ impl Drop for Stay {
 
 impl Uses {
     fn end_stay(&self, job: JobId) {
-        self.0.lock().unchecked.retain(|&id, (_, stays)| {
+        self.0.lock().unchecked.retain(|&id, Use { stays, .. }| {
             *stays -= usize::from(id == job);
             *stays > 0
         });
@@ -69,7 +93,7 @@ impl Uses {
     /// Nobody can tell which checkpoints were computed from the damage, so none is of any use.
     pub fn note_damage(&self, digest: Digest, node: &str) {
         let Lists { unchecked, damaged } = &mut *self.0.lock();
-        for (job, _) in unchecked.values() {
+        for Use { job, maps_inputs, damaged_input, .. } in unchecked.values_mut() {
             let spec = &job.spec;
             let input = spec.inputs.iter().find(|input| input.digest == digest);
             let name = input.map(|input| &input.name);
@@ -78,7 +102,11 @@ impl Uses {
                     "the disk of {node} damaged its copy of {name} while the job was using it, so \
                      the job's answer could be wrong; check that disk, and run the job again"
                 );
-                damaged.insert(job.id, reason);
+                if *maps_inputs || spec.program == digest {
+                    damaged.insert(job.id, reason);
+                } else {
+                    *damaged_input = Some(reason);
+                }
             }
         }
     }
@@ -92,6 +120,7 @@ impl Uses {
 impl Session {
     /// For a sync. Both are read at one moment, so that no job can slip from one to the other unseen.
     pub fn unchecked_and_damaged_jobs(&self) -> (Vec<JobId>, Vec<(JobId, String)>) {
+        self.jobs.values().for_each(Hosted::note_mapped_inputs);
         let lists = self.node.library.uses.0.lock();
         let unchecked =
             BTreeSet::from_iter(self.jobs.keys().chain(lists.unchecked.keys()).copied());

@@ -111,6 +111,9 @@ impl Session {
             let what = "cannot start a worker's kernel threads; raise its `ulimit -u` or TasksMax";
             self.give_job_back(job, what.into());
         } else {
+            // That is how a worker says that it has found damage in one of them.
+            self.end_worker(job);
+            self.fetch_files_again(job);
             self.kill_worker(job, "died");
         }
     }
@@ -129,6 +132,7 @@ impl Session {
     pub fn end_worker(&mut self, job: JobId) {
         self.shrink_mail_room(job, 0);
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
+        hosted.note_mapped_inputs();
         if let Some(worker) = hosted.worker.take() {
             self.cpu.on_worker_ended(hosted.job.tenant, &worker.process);
             let past = self.past_progress.entry(job).or_default();

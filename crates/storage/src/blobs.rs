@@ -82,22 +82,22 @@ impl Blobs {
     /// Whether the blob is here and still matches its digest. One that has rotted is removed,
     /// so that it can be fetched again.
     pub fn verify(&self, digest: Digest) -> io::Result<bool> {
-        self.verify_with(digest, &|| (), &|| ())
+        self.verify_with(digest, &mut |_| (), &|| ())
     }
 
-    /// The same, with a call to `on_progress` whenever the disk has answered, and one to `on_rot`
+    /// The same, with a call to `on_read` with each piece that the disk gives, and one to `on_rot`
     /// if the copy has rotted.
     pub fn verify_with(
         &self,
         digest: Digest,
-        on_progress: &dyn Fn(),
+        on_read: &mut dyn FnMut(&[u8]),
         on_rot: &dyn Fn(),
     ) -> io::Result<bool> {
         let file = match File::open(self.path(digest)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
             file => file?,
         };
-        let file = Watched { file, on_progress };
+        let file = Watched { file, on_read };
         let sound = *blake3::Hasher::new().update_reader(file)?.finalize().as_bytes() == digest.0;
         if !sound {
             let removed = self.remove(digest);
@@ -124,12 +124,12 @@ impl Blobs {
 
 struct Watched<'a> {
     file: File,
-    on_progress: &'a dyn Fn(),
+    on_read: &'a mut dyn FnMut(&[u8]),
 }
 
 impl Read for Watched<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read(buffer).inspect(|_| (self.on_progress)())
+        self.file.read(buffer).inspect(|&len| (self.on_read)(&buffer[..len]))
     }
 }
 

@@ -1,7 +1,8 @@
 //! The framing of the socket between a node and a worker: a 32-bit length, then postcard.
 
+use crate::job_files::JobFile;
 use serde::{Deserialize, Serialize};
-use std::{io, path::PathBuf, ptr};
+use std::{io, ptr};
 use tidewater_model::Job;
 
 pub const HEADER_BYTES: usize = 4;
@@ -11,8 +12,8 @@ pub const HEADER_BYTES: usize = 4;
 pub struct Greeting {
     pub node_pid: u32,
     pub job: Job,
-    pub program: PathBuf,
-    pub inputs: Vec<PathBuf>,
+    pub program: JobFile,
+    pub inputs: Vec<JobFile>,
     pub runners: usize,
     pub short_slices: bool,
     pub dirty_tracking: bool,

@@ -2,13 +2,36 @@
 //!
 //! Invariant: an input's address follows from the job's list of inputs alone, so it is the same in
 //! every worker, and a pointer into it stays good wherever its thread goes.
+//!
+//! The kernel may read a page from the disk again at any time. So what a thread reads is first copied
+//! and checked. Only code and mappings reach it unchecked, and for those the node reads the files back.
 
+use crate::checksums::{BLOCK_BYTES, Checksums};
 use crate::program::Image;
 use rustix::mm::{self, MapFlags, ProtFlags};
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs::File, io, ops::Range, slice};
 use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES, pack};
+
+/// The node's copy of a program or an input.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobFile {
+    pub path: PathBuf,
+    pub checksums: Checksums,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the disk has damaged its copy of one of the job's files")]
+pub struct Damaged;
+
+thread_local! {
+    /// The address of the block that was last checked, and the copy that was. It serves small reads.
+    static CHECKED: RefCell<(usize, Vec<u8>)> = RefCell::default();
+}
 
 pub struct JobFiles {
     pub program: File,
@@ -20,11 +43,11 @@ pub struct JobFiles {
 }
 
 impl JobFiles {
-    pub fn open(program: &Path, specs: &[Input], paths: &[PathBuf]) -> io::Result<Self> {
-        let inputs = Inputs::map(specs, paths, program)?;
+    pub fn open(program: &JobFile, specs: &[Input], inputs: &[JobFile]) -> io::Result<Self> {
+        let inputs = Inputs::map(specs, inputs, program)?;
         let program_bytes = inputs.contents(inputs.program());
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
-        let (code_windows, (program, _)) = (code_windows(&image), open(program)?);
+        let (code_windows, (program, _)) = (code_windows(&image), open(&program.path)?);
         Ok(Self { program, program_bytes, image, code_windows, inputs })
     }
 
@@ -63,20 +86,21 @@ pub struct Inputs {
     contents: Vec<&'static [u8]>,
     /// Of those that have a mapping to themselves, which are in the order of their addresses.
     ranges: Vec<Range<u64>>,
+    checksums: Vec<Checksums>,
     /// Each one's place in that order, by its relative path.
     pub by_name: BTreeMap<String, usize>,
 }
 
 impl Inputs {
-    fn map(specs: &[Input], paths: &[PathBuf], program: &Path) -> io::Result<Self> {
+    fn map(specs: &[Input], inputs: &[JobFile], program: &JobFile) -> io::Result<Self> {
         // Lets the kernel use large pages of the page cache.
         const ALIGN_BYTES: u64 = 2 << 20;
-        if specs.len() != paths.len() {
+        if specs.len() != inputs.len() {
             return Err(io::Error::other("the node did not give a path for each input"));
         }
         let (mut this, mut address) = (Self::default(), INPUT_SPACE.start);
         let files = specs.iter().map(Some).chain([None]);
-        for (spec, path) in files.zip(paths.iter().map(PathBuf::as_path).chain([program])) {
+        for (spec, JobFile { path, checksums }) in files.zip(inputs.iter().chain([program])) {
             let (file, len) = open(path)?;
             if spec.is_some_and(|spec| spec.bytes != len) || address + len > INPUT_SPACE.end {
                 let reason = format!("{} has {len} bytes, which it should not", path.display());
@@ -86,11 +110,17 @@ impl Inputs {
             this.by_name.extend(named.map(|spec| (spec.name.clone(), this.contents.len())));
             this.contents.push(map(&file, address, len, spec.is_some())?);
             this.ranges.push(address..address + len.next_multiple_of(PAGE_BYTES));
+            this.checksums.push(checksums.clone());
             address = (address + len + PAGE_BYTES).next_multiple_of(ALIGN_BYTES);
         }
         for (nth, spec) in specs.iter().enumerate().filter(|(_, spec)| spec.is_pack) {
             let no_pack = || io::Error::other(format!("{} is not a pack", spec.name));
-            for (name, contents) in pack::files(this.contents[nth]).ok_or_else(no_pack)? {
+            let pack = this.contents[nth];
+            let files = pack::files(pack).ok_or_else(no_pack)?;
+            let first = files.first().map_or(pack.as_ptr_range().end, |(_, it)| it.as_ptr());
+            let index = &pack[..first.addr() - pack.as_ptr().addr()];
+            this.copy_checked(index, &mut vec![0; index.len()]).map_err(io::Error::other)?;
+            for (name, contents) in files {
                 this.by_name.insert(name.into(), this.contents.len());
                 this.contents.push(contents);
             }
@@ -103,8 +133,33 @@ impl Inputs {
         self.ranges.len() - 1
     }
 
+    /// Unchecked.
     pub fn contents(&self, nth: usize) -> &'static [u8] {
         self.contents[nth]
+    }
+
+    /// Copies a part of some [`Self::contents`]. No damaged byte reaches `target`.
+    pub fn copy_checked(&self, part: &[u8], mut target: &mut [u8]) -> Result<(), Damaged> {
+        if part.is_empty() {
+            return Ok(());
+        }
+        let address = part.as_ptr().addr();
+        let file = self.ranges.partition_point(|range| range.end <= address as u64);
+        let mut offset = address - self.ranges[file].start as usize;
+        CHECKED.with_borrow_mut(|(checked_at, copy)| {
+            while !target.is_empty() {
+                let nth = offset / BLOCK_BYTES;
+                let block = self.contents[file].chunks(BLOCK_BYTES).nth(nth).ok_or(Damaged)?;
+                if *checked_at != block.as_ptr().addr() {
+                    *checked_at = 0;
+                    block.clone_into(copy);
+                    self.checksums[file].admit(nth, copy).then_some(()).ok_or(Damaged)?;
+                    *checked_at = block.as_ptr().addr();
+                }
+                offset += target.write(&copy[offset % BLOCK_BYTES..]).expect("it is in memory");
+            }
+            Ok(())
+        })
     }
 
     /// The whole pages that the input is mapped at.

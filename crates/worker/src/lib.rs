@@ -14,6 +14,7 @@
 
 #![allow(unsafe_code)]
 
+mod checksums;
 mod chute;
 mod cpu;
 mod frame;

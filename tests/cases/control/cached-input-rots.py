@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A node's cached copy of an input is damaged between two jobs, and later deleted, once while a job is using it. Each job must give the right answer.
-If it is damaged under a running job, that job must fail and say why, since it may have computed from the damage."""
+So must one that reads it after it is damaged. But a running job that has mapped it must fail and say why, since it may have computed from the damage."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -18,8 +18,8 @@ with Cluster(nodes=2) as cluster:
             file.seek(500_000)
             file.write(bytes([2 ^ 64]))
 
-    def start_ticking(ticks):
-        job = cluster.detach("--input", data, program, "--", "tick", ticks)
+    def start(*words):
+        job = cluster.detach("--input", data, *words)
         until(lambda: cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
         return job
 
@@ -31,7 +31,7 @@ with Cluster(nodes=2) as cluster:
     copy.unlink()
     check("after deletion")
 
-    job = start_ticking(50)
+    job = start(program, "--", "tick", 50)
     copy.unlink()
     for worker in cluster.family("node0")[1:]:
         os.kill(worker, signal.SIGKILL)
@@ -39,7 +39,13 @@ with Cluster(nodes=2) as cluster:
     if status != 0:
         verdict(False, f"a job whose worker needed the deleted copy ended with {status}: {err.strip()}")
 
-    job = start_ticking(100_000)
+    job = start(build(Path(__file__).with_name("late-sum.c")))
+    damage()
+    status, out = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
+    if (status, out) != (0, "started\n2000006\n"):
+        verdict(False, f"a job that read the damaged copy ended with {status}, and printed {out!r}")
+
+    job = start(build(Path(__file__).with_name("late-sum.c"), "-DMAPPED"), "--", 10_000)
     damage()
     status, out, err = cluster.call("wait", job, limit=150)
     verdict(status is not None and "damaged its copy of data.bin" in out + err, f"damage under a running job gave {status}: {err.strip()}")

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A node's copy of an input is damaged after a job has started, and the job reads it long before the node would next read the copy back.
+"""A node's copy of an input is damaged after a job has started, and the job maps it long before the node would next read the copy back.
 The job must give the right sum, or fail and say why. So must one that then moves to a sound node, and one whose leader restarts as it ends."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
-program = build(Path(__file__).with_name("late-sum.c"))
+program = build(Path(__file__).with_name("late-sum.c"), "-DMAPPED")
 data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
 with Cluster(nodes=2) as cluster:

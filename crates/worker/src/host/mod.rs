@@ -8,6 +8,8 @@ mod channel;
 mod link_memory;
 mod memory;
 
+pub use crate::checksums::{Checksums, ChecksumsBuilder};
+pub use crate::job_files::JobFile;
 pub use channel::{Receiver, Sender};
 pub use link_memory::LinkMemory;
 pub use memory::{Memory, Scan};
@@ -20,7 +22,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::{UnixDatagram, UnixStream};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, time::Duration};
@@ -34,9 +36,9 @@ pub struct Setup<'a> {
     /// call `tidewater_worker::main`.
     pub exe: PathBuf,
     pub job: &'a Job,
-    pub program: &'a Path,
+    pub program: &'a JobFile,
     /// One for each of the job's inputs, in their order.
-    pub inputs: &'a [PathBuf],
+    pub inputs: &'a [JobFile],
     /// How many threads can run at once.
     pub runners: usize,
     /// Whether its kernel threads start with [`Slice::Short`].
@@ -121,7 +123,7 @@ impl Worker {
         let greeting = Greeting {
             node_pid: std::process::id(),
             job: setup.job.clone(),
-            program: setup.program.into(),
+            program: setup.program.clone(),
             inputs: setup.inputs.into(),
             runners: setup.runners.max(1),
             short_slices: setup.short_slices,
@@ -156,6 +158,11 @@ impl Worker {
     /// Whether it says that it died for want of kernel threads, before it ran anything.
     pub fn lacked_runners(&self) -> bool {
         self.page.lacks_runners.load(Relaxed)
+    }
+
+    /// Whether it says that a thread in it has mapped an input, and so may have read unchecked bytes.
+    pub fn maps_inputs(&self) -> bool {
+        self.page.maps_inputs.load(Relaxed)
     }
 
     /// Says which machine this is, for threads that ask where they are.

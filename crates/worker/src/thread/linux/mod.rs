@@ -38,6 +38,8 @@ pub struct Process {
     pub random: machine::Random,
     /// The last call was `sched_yield`.
     pub yielded: bool,
+    /// It has been given a pointer into an input.
+    pub maps_inputs: bool,
     /// From the end of the program's data to the break.
     heap: Range<u64>,
     descriptors: files::Descriptors,
@@ -54,6 +56,7 @@ impl Process {
             fibres: Default::default(),
             random: machine::Random::new(&job.seed, me),
             yielded: false,
+            maps_inputs: false,
             heap: heap_start..heap_start,
             descriptors: files::Descriptors::standard(standard_input(job, me)),
             streamed_bytes: 0,

@@ -71,8 +71,11 @@ impl Thread {
                     .and(Ok(len))?);
             }
             Node::Input(nth) => {
-                let contents = self.program.files.inputs.contents(*nth);
-                self.space.put(address, &contents[range.start as usize..range.end as usize])?;
+                let inputs = &self.program.files.inputs;
+                let part = &inputs.contents(*nth)[range.start as usize..range.end as usize];
+                let target = self.space.bytes_mut(address, part.len() as u64)?;
+                // The worker dies. Its node then fetches the file again, and the threads are restored.
+                inputs.copy_checked(part, target).unwrap_or_else(|damaged| panic!("{damaged}"));
             }
             Node::Written(file) => {
                 for (block, piece) in self.state.process.tree.contents[file].pieces(range.clone()) {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::*;
 use tidewater_protocol::wire::control::{Mark, Stream};
 use tidewater_protocol::wire::worker::*;
-use tidewater_worker::host::{Sender, Setup, Worker};
+use tidewater_worker::host::{Checksums, JobFile, Sender, Setup, Worker};
 use tokio::sync::mpsc;
 
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -68,12 +68,17 @@ impl Plan {
 
     pub fn start_empty(self) -> Rig {
         let (tell, heard) = mpsc::unbounded_channel();
+        let file = |path: &PathBuf| JobFile {
+            path: path.clone(),
+            checksums: Checksums::of(&std::fs::read(path).unwrap()),
+        };
+        let (program, inputs) = (file(&self.program), Vec::from_iter(self.inputs.iter().map(file)));
         let workers = [0, 1].map(|place| {
             let setup = Setup {
                 exe: env!("CARGO_BIN_EXE_tidewater-worker").into(),
                 job: &self.job,
-                program: &self.program,
-                inputs: &self.inputs,
+                program: &program,
+                inputs: &inputs,
                 runners: self.runners,
                 short_slices: true,
             };
