@@ -100,6 +100,8 @@ pub struct History {
     pub progress: u64,
     /// The witness of how much output was confirmed, against which any disk is checked.
     pub output: Vec<Segment>,
+    /// How much of that is files which had to be delivered again.
+    pub voided_bytes: u64,
     /// How it will end, once its output and files are delivered.
     pub stopping: Option<Outcome>,
     /// The key of the request that cancelled it, by which a repeat of that request is known.

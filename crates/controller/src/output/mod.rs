@@ -4,6 +4,7 @@
 //! [`Record`]. An offset counts bytes across the whole row, so it survives a failover.
 
 mod reader;
+mod voided;
 mod writer;
 
 pub use reader::{Files, Reader};

@@ -5,6 +5,7 @@
 //! recorded is as if it had never been: the next writer starts a segment of its own, and the
 //! threads send it again.
 
+use super::voided::Voided;
 use super::{Reader, Record};
 use crate::error::{Error, Result};
 use crate::leader::Leader;
@@ -79,6 +80,7 @@ struct Open {
     ends: Ends,
     /// How many of them were left when those of ended threads were last dropped.
     ends_kept: usize,
+    voided: Voided,
 }
 
 impl Writer {
@@ -99,18 +101,29 @@ impl Writer {
             closed => closed.insert(Open::try_open(leader, job, &mut self.opening).await?),
         };
 
-        let (mut ends, mut frames) = (Ends::new(), Vec::new());
+        let (mut ends, mut frames, mut taken) = (Ends::new(), Vec::new(), Vec::new());
         for ((_, record), current) in sent.into_iter().flat_map(|(_, records)| records).zip(current)
         {
             let known = open.ends.get(&record.thread).copied().unwrap_or_default();
             let end = ends.entry(record.thread).or_insert(known);
+            let (thread, stream, before) =
+                (record.thread, record.chunk.stream.clone(), frames.len());
             if current {
                 take_new(record, end, &mut frames, open.segment.len);
+            }
+            match (frames.len() - before) as u64 {
+                0 => {}
+                // It makes room for the rest of this batch, and does no harm if it comes again.
+                bytes if stream == Stream::Restart => open.voided.note(thread, &stream, bytes),
+                bytes => taken.push((thread, stream, bytes)),
             }
         }
         if !frames.is_empty() {
             let unconfirmed = open.segment.len - open.confirmed_len + frames.len() as u64;
-            leader.decide_at_once(|state| state.make_room_for_output(job, unconfirmed))?;
+            leader.decide_at_once(|state| {
+                state.note_voided_output(job, open.voided.bytes);
+                state.make_room_for_output(job, unconfirmed)
+            })?;
             match leader.store.extend(open.segment, &frames) {
                 Ok(longer) => open.segment = longer,
                 Err(error) => {
@@ -119,12 +132,16 @@ impl Writer {
                 }
             }
             open.ends.extend(&ends);
+            taken
+                .iter()
+                .for_each(|(thread, stream, bytes)| open.voided.note(*thread, stream, *bytes));
         }
         if open.ends.len() > 2 * open.ends_kept + SPARE_ENDS {
             // A thread that is gone for good can write no more, and a job may spawn without end.
             leader.decide_at_once(|state| {
                 open.ends.retain(|&thread, _| state.has_thread(ThreadKey { job, thread }));
             });
+            open.voided.retain(|thread| open.ends.contains_key(&thread));
             open.ends_kept = open.ends.len();
         }
         if open.confirmed_len < open.segment.len {
@@ -172,11 +189,13 @@ impl Open {
 
     /// Reads all that was confirmed, to learn where each thread had got to.
     async fn after_confirmed(mut reader: Reader) -> Result<Self> {
-        let mut ends = Ends::new();
+        let (mut ends, mut voided) = (Ends::new(), Voided::default());
         while let Some(records) = reader.next(PIECE_BYTES).await? {
-            for (_, Record { thread, chunk }) in records {
-                let end = ends.entry(thread).or_default();
-                *end = end.before(&chunk).after(&chunk.bytes);
+            let next_offsets = records.iter().skip(1).map(|(at, _)| *at).chain([reader.offset]);
+            for ((at, Record { thread, chunk }), next_at) in records.iter().zip(next_offsets) {
+                let end = ends.entry(*thread).or_default();
+                *end = end.before(chunk).after(&chunk.bytes);
+                voided.note(*thread, &chunk.stream, next_at - at);
             }
         }
         Ok(Self {
@@ -184,6 +203,7 @@ impl Open {
             confirmed_len: 0,
             ends,
             ends_kept: 0,
+            voided,
         })
     }
 }

@@ -2,7 +2,8 @@
 //! and files, and its uploads.
 //!
 //! Nothing that was confirmed is ever deleted to make room. An upload past a tenant's limit is
-//! refused, and a job that writes past it fails.
+//! refused, and a job that writes past it fails. Files that a crash had delivered twice count once, for as
+//! long as the disks then hold no more than twice the limit.
 
 use super::State;
 use crate::error::{Error, Result};
@@ -72,6 +73,12 @@ impl State {
         })
     }
 
+    pub fn note_voided_output(&mut self, job: JobId, bytes: u64) {
+        if self.jobs.get(&job).is_some_and(|it| it.history.voided_bytes < bytes) {
+            self.change_history(job, |history| history.voided_bytes = bytes);
+        }
+    }
+
     /// Reserves room for all of the job's output that is not yet confirmed, or else fails the job.
     pub fn make_room_for_output(&mut self, job: JobId, bytes: u64) -> Result<()> {
         let Some(known) = self.jobs.get_mut(&job) else { return Ok(()) };
@@ -89,11 +96,13 @@ impl State {
     /// A running job's program and inputs are among its tenant's uploads.
     pub(super) fn storage_bytes(&self, tenant: TenantId) -> u64 {
         let theirs = self.jobs.values().filter(|job| job.submission.job.tenant == tenant);
+        let voided: u64 = theirs.clone().map(|job| job.history.voided_bytes).sum();
+        let excused = voided.min(self.storage_limit(tenant).unwrap_or(u64::MAX));
         let output = theirs.map(|job| {
             let reserved = if job.history.end.is_none() { job.unconfirmed_bytes } else { 0 };
             reserved + job.history.output.iter().map(|segment| segment.len).sum::<u64>()
         });
-        output.fold(self.uploads.bytes_of(tenant), u64::saturating_add)
+        output.fold(self.uploads.bytes_of(tenant), u64::saturating_add).saturating_sub(excused)
     }
 
     pub(super) fn storage_limit(&self, tenant: TenantId) -> Option<u64> {

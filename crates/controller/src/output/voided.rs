@@ -1,0 +1,29 @@
+//! Counts the stored bytes of files whose delivery began again, as after a crash. Nobody can fetch them.
+
+use std::collections::BTreeMap;
+use tidewater_model::ThreadId;
+use tidewater_protocol::wire::control::Stream;
+
+#[derive(Default)]
+pub struct Voided {
+    pub bytes: u64,
+    /// What each thread has stored of its files since it last began.
+    standing_bytes: BTreeMap<ThreadId, u64>,
+}
+
+impl Voided {
+    /// Takes note of a record that has so many bytes on the disk.
+    pub fn note(&mut self, thread: ThreadId, stream: &Stream, bytes: u64) {
+        match stream {
+            Stream::File(_) | Stream::EmptyFile(_) => {
+                *self.standing_bytes.entry(thread).or_default() += bytes
+            }
+            Stream::Restart => self.bytes += self.standing_bytes.remove(&thread).unwrap_or(0),
+            Stream::Stdout | Stream::Stderr => {}
+        }
+    }
+
+    pub fn retain(&mut self, may_write: impl Fn(ThreadId) -> bool) {
+        self.standing_bytes.retain(|&thread, _| may_write(thread));
+    }
+}
