@@ -9,3 +9,5 @@
 **Test.** `tests/cases/programs/refused-without-a-word.py`.
 
 **Cost.** The thread's record changed, so its version was raised.
+
+**A sibling.** A later audit found that a path which is not UTF-8 failed with `EILSEQ` and was not named. It now is, and the same case tries it.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program appends to an input, writes into an empty folder of an input, or uses F_GETLK, and does not check for errors.
+"""A program appends to an input, writes into an empty folder of an input, uses F_GETLK or names a file in Latin-1, and does not check for errors.
 Each must work, or be named on standard error."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -9,7 +9,7 @@ program = build(HERE / "inputs.c")
 (SCRATCH / "case/state").write_text("old\n")
 silent = []
 with Cluster(nodes=2) as cluster:
-    for what in ("append", "empty-folder", "F_GETLK"):
+    for what in ("append", "empty-folder", "F_GETLK", "latin-1"):
         status, _, err = cluster.call("run", "--input", "case", "--output-dir", what, program, "--", what)
         if status is None:
             cannot_tell("the job did not end")

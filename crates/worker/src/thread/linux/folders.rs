@@ -365,13 +365,13 @@ impl Thread {
         Ok(())
     }
 
-    fn read_path(&self, address: u64) -> Outcome<String> {
+    fn read_path(&mut self, address: u64) -> Outcome<String> {
         for len in 0..LONGEST_PATH_BYTES as u64 {
             if self.space.bytes(address.wrapping_add(len), 1)? == [0] {
                 return match str::from_utf8(self.space.bytes(address, len)?) {
                     Ok("") => fail(libc::ENOENT),
                     Ok(path) => Ok(path.into()),
-                    Err(_) => fail(libc::EILSEQ),
+                    Err(_) => self.unsupported("a path that is not UTF-8", libc::EILSEQ),
                 };
             }
         }
