@@ -44,6 +44,10 @@ impl Orders {
         self.by_source.get(&node).map_or(&[], Vec::as_slice)
     }
 
+    pub fn count(&self) -> usize {
+        self.by_source.values().map(Vec::len).sum()
+    }
+
     pub fn of(&self, node: NodeId, job: JobId) -> impl Iterator<Item = &Open> {
         self.from(node).iter().filter(move |open| open.order.job == job)
     }

@@ -464,6 +464,20 @@ fn a_large_cluster_shrinks_by_whole_machines_and_mostly_within_racks() {
 }
 
 #[test]
+fn a_very_large_cluster_has_a_bounded_number_of_orders_open_and_still_shrinks() {
+    let mut world = World::uniform(1000, 1.0, &[1.0, 1.0]);
+    let borrower = world.submit(0, 20_000, 40 * MB, Habit::Busy);
+    world.run(3.0);
+    world.submit(1, 2000, MB, Habit::Busy);
+    world.run_until(30.0, |world| {
+        let orders = world.nodes.iter().map(|node| world.planner.orders(node.member.id).len());
+        let open: usize = orders.sum();
+        assert!(open <= 1000, "{open} orders are open");
+        world.nodes_of(borrower).len() <= 520
+    });
+}
+
+#[test]
 fn a_spike_that_takes_only_a_tenth_of_a_large_cluster_is_made_room_for() {
     take_a_tenth_of_a_large_cluster(275);
 }
