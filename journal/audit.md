@@ -1,7 +1,7 @@
 # The independent audit
 
-Seven audits are recorded here; [the seventh](#a-seventh-independent-audit) is the latest. Its recorded loads had no violation, but faults that were aimed at a job's end
-lost output and files, which is open. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
+Ten audits are recorded here; [the tenth](#a-tenth-independent-audit) is the latest. Its recorded loads had no violation. Aimed faults and unusual programs found six bugs, which are fixed,
+and one hang, which is open. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
 README, `docs/`, the SDK's documentation, `tidewater.h` and `--help`. The tools are in
@@ -563,3 +563,43 @@ The cases are in `tests/cases/promises`.
 41. **A `cancel` that was repeated after a lost reply counted as a second one,** and gave up the replay (`repeated-cancel-loses-files.py`). It is fixed.
 42. **A delivered file can be a line or two older than its thread's output,** if a crash follows the last checkpoint. Only what was done after the job began to end is missing, and PROGRAMS now says so.
 43. **Six MPI ranks that all send before they receive stood still for 90 to 105 s,** with no fault and no reason given, and then ended rightly. Such a program is wrong by the standard. Two more had not ended when their runs did, so later runs left that pattern out.
+
+## A tenth independent audit
+
+A tenth auditor, who had written none of Tidewater, checked 2d000f2 with new seeds on 16 crowded cores, and then fixed what it found. It aimed at the last fixes before that commit, and at what had never been tried.
+It tried rows 1 to 3, 6 to 11, 15, 19 to 21, 23, 29, 31 to 35, 39, 41 to 45, 51, 59 and 70 to 73.
+
+### The record
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| `audit.py` and four storms | 168 | 86 | no violation in 219,574 messages |
+| `power.py` with three heads, and with one on ext4 with `fast_commit` | 46 | 76 | no violation |
+| six runs of loads with known output: senders that end early with mail unread, buffered MPI sends, random MPI schedules that are safe by the standard, Rust channels, spawns at the quota, and jobs that fail, stray or are cancelled | 178 | 881 | no violation |
+| one fault, move or drain at a random moment while a job delivers 54 MiB of files or more | 184 | 210 | one job whose rank had failed lost a child's files, which was a known issue |
+| the same at 34e76bb, after [that was fixed](bugs/failed-job-loses-files-in-a-crash.md), with more failures and more deaths of nodes | 280 | 280 | every file arrived |
+| nine programs of unusual shape, such as 1,000 nested children, 30,000 ports and 1,000 pthreads, with and without crashes | 8 | 18 | right answers |
+| upgrades of every controller and node to a build with other code and the same formats, and back | | 20 | no violation, and three jobs that print `rdtsc` never replayed |
+| a move to a build with another `record`, and a restore by it | | 2 | each failed the job and said why |
+| a file of 2.1 GiB from a pack of inputs, whose delivery met the deaths of a leader and its node, and whose fetch met another leader's | 3 | 1 | the same bytes |
+| 20 small programs in Rust, C, C++ and Fortran, against their native runs and while they were moved | | | findings 48 to 50 |
+
+The loads met kills, pauses of up to 35 s, one-way cuts of up to 45 s, drains, and old and empty disks. They are not in the repository.
+The fixes for farewells, exited threads, buffered sends, repeated cancels, paused nodes and the modes of folders all held.
+
+**The eighth audit's losses with `fast_commit` are the file system's.** A script with no Tidewater in it appended to files, synced each append, and cut the power as `power.py` does. In 200 cuts with that option,
+five files lost synced bytes, and twice the disk would no longer mount. In 200 without it, nothing was lost. That was on one kernel, Linux 7.3.
+
+### Findings
+
+44. **[Ctrl-C on `run | tee log` lost the job's files](bugs/closed-pipe-loses-files.md),** if no cluster was configured. It is fixed.
+45. **[A crash while files were delivered made them pass the limit on storage](bugs/redelivery-takes-the-storage.md),** and they were lost. It is fixed.
+46. **[`run` waited for ever if a member of its private cluster died](bugs/private-cluster-loses-a-member.md).** It is fixed.
+47. **[A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md).** It is fixed.
+48. **[A loop that started many short pthreads was refused](bugs/many-short-pthreads.md).** It is fixed.
+49. **A path that is not UTF-8 failed without a word.** It is [now named](bugs/refused-without-a-notice.md).
+50. **A pthread that works until a timer's pthread sets a flag never ends. Open** (`programs/timer-pthread-never-runs.py`). That is so even if it writes a file in every step, since only calls that poll count towards the end of a turn.
+
+Smaller differences from Linux were left as they are. A pthread's CPU clock shows the whole thread's time, `SEEK_DATA` and `SEEK_HOLE` fail without a word, and a copy that is made only if its source is newer is skipped, since files have no times.
+
+**Not checked:** shares, the rows on security, the cases of known bugs, controllers' disks that hang or fill, clocks that jump, and an upgrade between two commits. The fixes for 44 to 49 are the auditor's own, so this audit is no check of them.
