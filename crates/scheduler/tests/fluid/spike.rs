@@ -4,7 +4,7 @@ mod first_bounds;
 
 use crate::fairness::assert_fair;
 use tidewater_fluid::{Habit, MB, Node, World};
-use tidewater_model::{JobId, TenantId, ThreadId, ThreadKey};
+use tidewater_model::{JobId, NodeId, TenantId, ThreadId, ThreadKey};
 
 const BORROWER: usize = 0;
 const SPIKER: usize = 1;
@@ -516,4 +516,23 @@ fn gaps_between_a_neighbours_jobs_neither_shrink_the_borrower_nor_slow_the_spike
     assert!(story.world.threads_moved[BORROWER] - moved < 100, "{:?}", story.world.threads_moved);
     story.spike();
     assert!(story.run_until(|story| story.machines() <= 7) < 17.0);
+}
+
+#[test]
+fn the_nodes_that_make_up_for_a_small_job_hear_of_it_at_once() {
+    let mut world = World::uniform(4, 1.5, &[2.0, 3.0, 2.0]);
+    // The threads are too large to pack, so both tenants stay on every node.
+    for tenant in [SPIKER, BORROWER] {
+        world.submit(tenant, 16, 400 * MB, Habit::Busy);
+        world.run(3.0);
+    }
+    let small = world.submit(SMALL.start, 1, MB, Habit::Busy);
+    world.run(1.0);
+    let owners_cpus = |world: &World, node| world.planner.weights(NodeId(node))[SPIKER].1;
+    let before = [0, 1, 2, 3].map(|node| owners_cpus(&world, node));
+    world.cancel(small);
+    let poked = world.planner.plan(world.now).poke;
+    let gaining = (0..4).filter(|&node| owners_cpus(&world, node) > before[node as usize]);
+    let gaining = Vec::from_iter(gaining.map(NodeId));
+    assert!(!gaining.is_empty() && gaining.iter().all(|node| poked.contains(node)));
 }
