@@ -146,6 +146,7 @@ pub fn run_all(is_strict: bool) -> Result<()> {
         summary
             .skip("storage under power loss, which needs root, a loop device, e2fsprogs and perl");
     }
+    summary.step("the demo", demo);
     if tools::is_installed("etcd") {
         for (name, options) in CAMPAIGNS {
             summary.step(name, || faults(&Vec::from_iter(options.split(' '))));
@@ -178,6 +179,13 @@ pub fn run_all(is_strict: bool) -> Result<()> {
 fn release_binary() -> Result<PathBuf> {
     run(cargo(root()).args(["build", "--release", "--package", "tidewater-cli"]))?;
     Ok(target_dir().join("release/tidewater"))
+}
+
+/// A small spike on real processes, whose answers are checked.
+fn demo() -> Result<Command> {
+    let mut demo = Command::new(std::env::current_exe()?);
+    demo.arg("demo");
+    Ok(demo)
 }
 
 fn cases() -> Result<Command> {

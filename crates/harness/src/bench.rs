@@ -142,6 +142,9 @@ fn judge(trace: &Trace, args: &Args) -> Result<()> {
 pub(crate) fn conclude(trace: &Trace, json: Option<&Path>, html: Option<&Path>) -> Result<Figures> {
     let figures = Figures::of(trace);
     print!("\n{figures}");
+    if !figures.judges_share_error(trace) {
+        println!("  note: only fair_error is judged, as capacity or demand is not as declared");
+    }
     if let Some(path) = json {
         write_json(path, &figures)?;
     }

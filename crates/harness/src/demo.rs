@@ -30,7 +30,11 @@ pub fn main(args: Args) -> Result<()> {
     })?;
     let report =
         args.report.map_or_else(|| places::results().map(|it| it.join("demo.html")), Ok)?;
-    bench::conclude(&trace, args.json.as_deref(), Some(&report)).map(drop)
+    let figures = bench::conclude(&trace, args.json.as_deref(), Some(&report))?;
+    for failure in figures.failures(&trace) {
+        println!("The demo is short and judges only answers, but `bench` would fail it: {failure}");
+    }
+    Ok(())
 }
 
 /// A quarter of the machine is left for the nodes themselves, the controller and the harness.

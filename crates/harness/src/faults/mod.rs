@@ -214,6 +214,9 @@ fn show(history: &[Entry], verdict: &Verdict) {
         ),
         None => println!("Shares were NOT judged: all threads ran for too little of the time."),
     }
+    if let Some(error) = verdict.error_with_all_time {
+        println!("With no time left out, the worst was off by {:.1}%.", 100.0 * error);
+    }
 }
 
 /// The promise that the bug breaks.

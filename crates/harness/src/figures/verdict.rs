@@ -4,6 +4,11 @@ use super::Figures;
 use crate::{faults::ALLOWED_ERROR, scenario::Bystander, trace::Trace};
 
 impl Figures {
+    /// `share_error` takes capacity and demand as they were declared, so it is judged only where they are so.
+    pub fn judges_share_error(&self, trace: &Trace) -> bool {
+        trace.is_as_declared() && self.conditions.tier != "separate machines"
+    }
+
     /// Each way in which the run broke P4, lost a lease, or lacks a figure that its scenario should give.
     pub fn failures(&self, trace: &Trace) -> Vec<String> {
         let (spike, has_spike) = (&self.spike, trace.spike.is_some());
@@ -35,10 +40,9 @@ impl Figures {
         });
         let mut failures = Vec::from_iter(missing.map(|(key, ..)| format!("{key} is missing")));
 
-        let declared_holds = trace.is_as_declared() && self.conditions.tier != "separate machines";
         let errors = [
             ("fair_error", self.fair_error),
-            ("share_error", self.share_error.filter(|_| declared_holds)),
+            ("share_error", self.share_error.filter(|_| self.judges_share_error(trace))),
         ];
         for (key, error) in errors {
             let error = error.filter(|&error| error > ALLOWED_ERROR);

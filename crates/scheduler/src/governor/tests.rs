@@ -410,3 +410,10 @@ fn a_worker_that_cannot_catch_up_goes_first_only_beside_one_that_can() {
     assert_eq!(goes_first(&[(0, 4), (1, 8)]), [false, false]);
     assert_eq!(goes_first(&[(0, 1), (1, 0)]), [false, false]);
 }
+
+#[test]
+fn a_loss_too_small_to_tell_from_the_grain_of_pacing_slows_nobody() {
+    let mut node = Node::new(0.5, &[99.0, 1.0], &[(0, 9), (1, 9)]);
+    node.slack = Some((1, 0.7));
+    assert!(node.run(10_000)[0] >= 0.49);
+}

@@ -50,6 +50,8 @@ pub struct Verdict {
     pub share_error: Option<f64>,
     /// The same with starved time judged too, in minutes of the clock.
     pub fair_error: Option<f64>,
+    /// The same with the time until lost threads were restored too. It is shown, and not judged.
+    pub error_with_all_time: Option<f64>,
 }
 
 impl Verdict {

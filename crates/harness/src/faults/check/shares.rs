@@ -8,6 +8,7 @@
 //! - in every minute's worth of the time in which all threads ran.
 //!
 //! Time in which this machine was so busy that workers queued for its cores is judged like any other.
+//! The error with no time left out is worked out too, and shown.
 
 use super::{Promise, Verdict};
 use crate::faults::history::{Entry, Event, Role};
@@ -38,18 +39,25 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
     let (mut weights, mut judged, mut all_ran) = (Weights::new(), Vec::new(), Vec::new());
     let (mut restoring_s, mut starved_s, mut crowded_s) = (0.0, 0.0, 0.0);
     let excuses = excuses(history, lease_s);
+    // A scenario submits no spinners, and has itself worked out when its threads were lost.
+    let (mut all, mut started_by_s) = (Vec::new(), f64::INFINITY);
     for Entry { at_s, event } in history {
         match event {
-            Event::Submitted { role: Role::Spinner { tenant, weight }, .. }
-            | Event::Contends { tenant, weight } => {
+            Event::Submitted { role: Role::Spinner { tenant, weight }, .. } => {
+                weights.insert(tenant, *weight);
+                started_by_s = at_s + LEASES_TO_RESTORE * lease_s;
+            }
+            Event::Contends { tenant, weight } => {
                 weights.insert(tenant, *weight);
             }
             &Event::Delivered { seconds, whole, ref missing_from, queued_s, ref cpu_s } => {
-                if !whole && is_excused(&excuses, missing_from, *at_s) {
+                let span = Span { until_s: *at_s, seconds, cpu_s };
+                all.push(span);
+                let is_starting = missing_from.is_empty() && *at_s <= started_by_s;
+                if !whole && (is_starting || is_excused(&excuses, missing_from, *at_s)) {
                     restoring_s += seconds;
                     continue;
                 }
-                let span = Span { until_s: *at_s, seconds, cpu_s };
                 judged.push(span);
                 all_ran.extend(whole.then_some(span));
                 starved_s += f64::from(!whole) * seconds;
@@ -66,23 +74,27 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
     ];
     verdict.evidence.extend(times.map(|(kind, it)| ((Promise::FairShare, kind), it as u64)));
 
-    let by_the_clock = (0..judged.len()).map(|last| {
-        let first = judged.partition_point(|it| it.until_s <= judged[last].until_s - WINDOW_S);
-        &judged[first..=last]
-    });
-    // A short campaign is judged on all the time that it has.
-    let first_end_s = judged
-        .first()
-        .zip(judged.last())
-        .map(|(first, last)| last.until_s.min(first.until_s - first.seconds + WINDOW_S));
-    let by_the_clock = by_the_clock.filter(|it| it.last().map(|it| it.until_s) >= first_end_s);
     let window_s = WINDOW_S.min(seconds(&all_ran) - 1e-6).max(SHORTEST_S);
     let by_running_time = (0..all_ran.len()).filter_map(|first| {
         let mut windows = (first..all_ran.len()).map(|last| &all_ran[first..=last]);
         windows.find(|window| seconds(window) >= window_s)
     });
-    verdict.fair_error = judge(&weights, by_the_clock, verdict);
+    verdict.fair_error = judge(&weights, by_the_clock(&judged), verdict);
     verdict.share_error = judge(&weights, by_running_time, verdict);
+    verdict.error_with_all_time = by_the_clock(&all).map(|it| error(&weights, it)).reduce(f64::max);
+}
+
+/// The minutes that end with each span. A short campaign is judged on all the time that it has.
+fn by_the_clock<'a>(spans: &'a [Span<'a>]) -> impl Iterator<Item = &'a [Span<'a>]> {
+    let windows = (0..spans.len()).map(|last| {
+        let first = spans.partition_point(|it| it.until_s <= spans[last].until_s - WINDOW_S);
+        &spans[first..=last]
+    });
+    let first_end_s = spans
+        .first()
+        .zip(spans.last())
+        .map(|(first, last)| last.until_s.min(first.until_s - first.seconds + WINDOW_S));
+    windows.filter(move |it| it.last().map(|it| it.until_s) >= first_end_s)
 }
 
 /// For each fault and victim, from when and until when its threads may be missing.
@@ -121,12 +133,13 @@ fn excuses(history: &[Entry], lease_s: f64) -> Vec<(&String, f64, f64)> {
     excuses
 }
 
-/// With no node named, threads had yet to start, or a scenario has worked out that they were lost.
+/// Threads that have yet to start name no node, so any fault excuses them.
 fn is_excused(excuses: &[(&String, f64, f64)], missing_from: &BTreeSet<String>, at_s: f64) -> bool {
     let covers = |&(node, from_s, until_s): &(&String, f64, f64)| {
-        missing_from.contains(node) && (from_s..=until_s).contains(&at_s)
+        (missing_from.is_empty() || missing_from.contains(node))
+            && (from_s..=until_s).contains(&at_s)
     };
-    missing_from.is_empty() || excuses.iter().any(covers)
+    excuses.iter().any(covers)
 }
 
 /// Returns the worst error, if there was a window.

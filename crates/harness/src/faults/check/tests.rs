@@ -113,11 +113,12 @@ fn quota_is_refused_and_not_overcommitted() {
 }
 
 #[test]
-fn one_unfair_minute_among_ten_is_noticed_unless_threads_were_lost() {
-    let minutes = |light_in_the_third: f64, whole: bool| {
-        let spinner = |(tenant, weight): (&str, f64)| {
-            submitted(tenant, Role::Spinner { tenant: tenant.into(), weight }, Some(tenant))
-        };
+fn one_unfair_minute_among_ten_is_noticed_unless_a_scenario_says_that_threads_were_lost() {
+    let spinner = |(tenant, weight): (&str, f64)| {
+        submitted(tenant, Role::Spinner { tenant: tenant.into(), weight }, Some(tenant))
+    };
+    let spinners = || Vec::from([("light", 1.0), ("heavy", 3.0)].map(spinner));
+    let minutes = |tenants: Vec<(f64, Event)>, light_in_the_third: f64, whole: bool| {
         let seconds = (0..600).map(|second| {
             let is_odd = (120..180).contains(&second);
             let light = if is_odd { light_in_the_third } else { 1.0 };
@@ -133,10 +134,11 @@ fn one_unfair_minute_among_ten_is_noticed_unless_threads_were_lost() {
                 },
             )
         });
-        broken([("light", 1.0), ("heavy", 3.0)].map(spinner).into_iter().chain(seconds))
+        broken(tenants.into_iter().chain(seconds))
     };
-    assert_eq!([minutes(0.91, true), minutes(0.5, false)], [[], []]);
-    assert_eq!(minutes(0.89, true), [FairShare]);
+    assert_eq!([minutes(spinners(), 0.91, true), minutes(contenders(), 0.5, false)], [[], []]);
+    assert_eq!(minutes(spinners(), 0.89, true), [FairShare]);
+    assert_eq!(minutes(spinners(), 0.5, false), [FairShare], "a thread had still not started");
 }
 
 #[test]
