@@ -24,8 +24,7 @@ one member, and nobody led although two heads were sound. After five seconds the
 **Cost.** Each beat is sent to all three members, so an idle etcd takes 30 writes a second where it took 10. A takeover waits for one more local read. A controller that can reach only one member can no longer lead.
 While one member is damaged in this way and another is down, nobody leads. A restarted member votes later, by the time that it takes to read the catalog. etcd has new keys, `tidewater/damaged/N`.
 
-**What is left.** A member needs about three seconds to find that it has missed writes. If every head loses power within those, and that member alone has the longest log, the cluster is rebuilt from its database.
-`known_issue_a_blackout_just_after_rot_loses_no_confirmed_write` shows it.
+A member needs about three seconds to find that it has missed writes. [A blackout within those](blackout-just-after-rot.md) needed a fix of its own.
 
 **A second bug that this fix caused.** A member believed the highest revision that it heard. If one member's revision rotted upwards and it resumed after a blackout, the sound member that resumed with it took itself
 for the damaged one. Only those two run, so no majority can settle it. Every transaction that writes now also writes the key `tidewater/writes`, whose version counts them. A member whose revision disagrees with

@@ -101,6 +101,8 @@ pub struct Op {
     put: Option<Put>,
     #[prost(message, optional, tag = "3")]
     delete: Option<Range>,
+    #[prost(message, optional, tag = "4")]
+    txn: Option<Txn>,
 }
 
 impl Op {
@@ -125,8 +127,32 @@ pub struct Compare {
     target: i32,
     #[prost(string, tag = "3")]
     key: String,
+    #[prost(int64, optional, tag = "4")]
+    version: Option<i64>,
     #[prost(int64, optional, tag = "6")]
     mod_revision: Option<i64>,
+    #[prost(bytes = "vec", optional, tag = "7")]
+    value: Option<Vec<u8>>,
+}
+
+impl Compare {
+    pub fn has_version(key: &str, version: i64) -> Self {
+        const VERSION: i32 = 0;
+        Self { target: VERSION, key: key.into(), version: Some(version), ..Self::default() }
+    }
+
+    /// An absent key's is 0.
+    fn written_at(key: &str, revision: i64) -> Self {
+        const MOD_REVISION: i32 = 2;
+        let mod_revision = Some(revision);
+        Self { target: MOD_REVISION, key: key.into(), mod_revision, ..Self::default() }
+    }
+
+    /// An absent key has none.
+    pub fn has_value(key: &str, value: &[u8]) -> Self {
+        const VALUE: i32 = 3;
+        Self { target: VALUE, key: key.into(), value: Some(value.into()), ..Self::default() }
+    }
 }
 
 #[derive(Clone, Message)]
@@ -135,28 +161,47 @@ pub struct Txn {
     conditions: Vec<Compare>,
     #[prost(message, repeated, tag = "2")]
     ops: Vec<Op>,
+    #[prost(message, repeated, tag = "3")]
+    otherwise: Vec<Op>,
 }
 
 impl Txn {
     pub fn always(ops: Vec<Op>) -> Self {
-        Self { conditions: Vec::new(), ops: counted(ops) }
+        Self { ops: counted(ops), ..Self::default() }
     }
 
     /// Does `ops` if `key` was last written at `revision`. An absent key's is 0.
     pub fn if_written_at(key: &str, revision: i64, ops: Vec<Op>) -> Self {
-        const MOD_REVISION: i32 = 2;
-        let compare =
-            Compare { target: MOD_REVISION, key: key.into(), mod_revision: Some(revision) };
-        Self { conditions: vec![compare], ops: counted(ops) }
+        Self { conditions: vec![Compare::written_at(key, revision)], ..Self::always(ops) }
+    }
+
+    /// Has a member write [`MISJUDGED`] if it refuses this write although `witness` holds. On a sound
+    /// member the witness must imply the condition, and it must rest on other bytes of the database.
+    pub fn witnessed_by(mut self, mut witness: Vec<Compare>) -> Self {
+        if writes(&self.ops) {
+            witness.push(Compare::written_at(MISJUDGED, 0));
+            let ops = vec![Op::put(MISJUDGED, "")];
+            let txn = Some(Self { conditions: witness, ops, otherwise: Vec::new() });
+            self.otherwise.push(Op { txn, ..Op::default() });
+        }
+        self
     }
 }
+
+/// Only a member that has wrongly refused a write has this key. It is written once, and not counted in
+/// [`WRITES`], so that member is never ahead of a sound one.
+pub const MISJUDGED: &str = "tidewater/misjudged";
 
 /// Every transaction that writes also writes this key. So its version keeps step with the member's
 /// revision, and each is a check on the other.
 pub const WRITES: &str = "tidewater/writes";
 
+fn writes(ops: &[Op]) -> bool {
+    ops.iter().any(|op| op.range.is_none())
+}
+
 fn counted(mut ops: Vec<Op>) -> Vec<Op> {
-    if ops.iter().any(|op| op.range.is_none()) {
+    if writes(&ops) {
         ops.insert(0, Op::put(WRITES, ""));
     }
     ops

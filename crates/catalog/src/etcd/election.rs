@@ -12,8 +12,8 @@
 //! etcd's own leases are not used, because a new etcd leader starts them all afresh: losing the one
 //! machine that leads both etcd and the controllers would cost two timeouts in a row.
 
-use super::api::{Compact, Op, Range, Ranged, Txn};
-use super::fence::{Fence, LEADER};
+use super::api::{Compact, Compare, KeyValue, Op, Range, Ranged, Txn};
+use super::fence::{BEAT, Fence, LEADER};
 use super::log::Log;
 use super::{Client, DAMAGED};
 use crate::term::{Office, Order, Validity, answer, now};
@@ -22,8 +22,6 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Mutex, OwnedMutexGuard, mpsc};
 use tokio::time::{sleep, timeout};
-
-const BEAT: &str = "tidewater/beat";
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -39,7 +37,7 @@ pub(crate) struct Election {
     client: Client,
     /// Held from the start of a campaign to the end of its term.
     candidacy: Arc<Mutex<()>>,
-    /// What our beats say. Finding it during a campaign means that the last term was our own.
+    /// What our beats start with. Finding it during a campaign means that the last term was our own.
     mark: [u8; 16],
 }
 
@@ -69,13 +67,19 @@ impl Election {
     pub async fn campaign(self: Arc<Self>, name: &str) -> Term {
         let candidacy = self.candidacy.clone().lock_owned().await;
         loop {
-            let beat = self.await_vacancy().await;
-            let ops = vec![Op::put(LEADER, name.to_owned()), Op::put(BEAT, self.mark.to_vec())];
+            let last = self.await_vacancy().await;
+            let beat = [self.mark, rand::random()].concat();
+            let ops = vec![Op::put(LEADER, name.to_owned()), Op::put(BEAT, beat.clone())];
+            let witness = vec![
+                Compare::has_version(BEAT, last.version),
+                Compare::has_value(BEAT, &last.value),
+            ];
+            let takeover = Txn::if_written_at(BEAT, last.mod_revision, ops).witnessed_by(witness);
             let sent = now();
-            let reply = self.client.call(&Txn::if_written_at(BEAT, beat, ops)).await;
+            let reply = self.client.call(&takeover).await;
             if reply.succeeded && self.is_elected(name, reply.header.revision).await {
                 let (term, office) = Term::begin(reply.header.revision as u64, sent + VALIDITY);
-                tokio::spawn(self.lead(reply.header.revision, office, candidacy));
+                tokio::spawn(self.lead(reply.header.revision, beat, office, candidacy));
                 return term;
             }
         }
@@ -90,8 +94,8 @@ impl Election {
         timeout(GIVE_UP, self.client.vote(&Range::key(LEADER).locally(), judge)).await == Ok(true)
     }
 
-    /// Returns the revision of a beat whose term is certainly not valid, unless it beats again.
-    async fn await_vacancy(&self) -> i64 {
+    /// Returns a beat whose term is certainly not valid, unless it beats again.
+    async fn await_vacancy(&self) -> KeyValue {
         // A stale answer only makes the takeover fail, and a local one comes even while etcd elects.
         let look = Range::key(BEAT).locally();
         let beat_in = |mut reply: Ranged| reply.pairs.pop().unwrap_or_default();
@@ -101,23 +105,28 @@ impl Election {
             if beat != seen {
                 (seen, seen_at, is_agreed) = (beat, now(), false);
             }
-            let resigned = seen.value.is_empty();
-            let wait =
-                if resigned || seen.value == self.mark[..] { Duration::ZERO } else { TAKEOVER };
+            let is_over = seen.value.is_empty() || seen.value.starts_with(&self.mark);
+            let wait = if is_over { Duration::ZERO } else { TAKEOVER };
             // The vote is held ahead of time, so that it delays no takeover.
             if !is_agreed && now() - seen_at >= wait / 2 {
                 let agreed = self.client.vote(&look, |reply| Some(beat_in(reply) == seen));
                 is_agreed = timeout(VALIDITY, agreed).await == Ok(true);
             }
             if is_agreed && now() - seen_at >= wait {
-                return seen.mod_revision;
+                return seen;
             }
             sleep(LOOK_EVERY).await;
         }
     }
 
-    async fn lead(self: Arc<Self>, term: i64, mut office: Office, _candidacy: OwnedMutexGuard<()>) {
-        let fence = Fence { client: &self.client, term };
+    async fn lead(
+        self: Arc<Self>,
+        term: i64,
+        beat: Vec<u8>,
+        mut office: Office,
+        _candidacy: OwnedMutexGuard<()>,
+    ) {
+        let fence = Fence { client: &self.client, term, beat: &beat };
         let log = Log::new(fence);
         tokio::select! {
             () = serve(&log, &office.validity, &mut office.orders) => {}
@@ -132,7 +141,7 @@ impl Election {
 
     /// Returns when the term is lost.
     async fn keep_beating(&self, fence: Fence<'_>, validity: &Validity) {
-        let ops = || vec![Op::put(BEAT, self.mark.to_vec())];
+        let ops = || vec![Op::put(BEAT, fence.beat.to_vec())];
         let beat = async || (now(), fence.apply_on_a_majority(ops()).await);
         // Beats overlap, so that the first answer after a stall is to a recent one.
         let mut beats = FuturesUnordered::new();

@@ -7,6 +7,7 @@
 //! tidewater/snapshot/TERM/AT/N    the contents as of one place in the log, in chunks
 //! tidewater/log/N                 the commits since, in chunks
 //! tidewater/damaged/N             member N has found its own data damaged, and will be replaced
+//! tidewater/misjudged             in one member's database alone: it has wrongly refused a write
 //! ```
 //!
 //! Every write is conditional on the revision of `leader`, and can be repeated or arrive late

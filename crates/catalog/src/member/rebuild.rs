@@ -10,10 +10,11 @@
 
 use super::admission::{Holding, Report};
 use super::process::{self, Cluster};
-use super::supervisor::{POLL, QUORUM, Supervisor, members, write};
+use super::supervisor::{POLL, Supervisor, members, write};
 use super::{quota, wal};
 use crate::Error;
-use crate::etcd::{self, Client, api::Range};
+use crate::etcd::api::{MISJUDGED, Range};
+use crate::etcd::{self, Client};
 use anyhow::{Context, Result, bail, ensure};
 use std::{convert::Infallible, io, net::TcpListener, time::Duration};
 use tokio::io::copy_bidirectional;
@@ -71,7 +72,9 @@ impl Supervisor {
             // The others will give up their databases for this one, which etcd itself never checks.
             let verify = async {
                 // This returns once the whole log has been applied.
-                etcd.call(&Range::key(QUORUM)).await;
+                if !etcd.call(&Range::key(MISJUDGED)).await.pairs.is_empty() {
+                    return Err(Error::Damaged("it has wrongly refused a write".into()));
+                }
                 etcd::verify(&etcd).await
             };
             if let Ok(Err(Error::Damaged(why))) = timeout(VERIFY_DEADLINE, verify).await {

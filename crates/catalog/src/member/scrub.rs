@@ -10,7 +10,7 @@
 
 use super::supervisor::{POLL, QUORUM, REQUEST_DEADLINE, Supervisor, WATCH_EVERY, members};
 use crate::Error;
-use crate::etcd::api::{MoveLeader, Op, Range, Ranged, Status, Txn, WRITES};
+use crate::etcd::api::{MISJUDGED, MoveLeader, Op, Range, Ranged, Status, Txn, WRITES};
 use crate::etcd::{self, Client, DAMAGED};
 use anyhow::{Context, Result, bail};
 use rand::seq::IteratorRandom;
@@ -77,6 +77,7 @@ impl Supervisor {
             if looks_behind == LOOKS {
                 return "it lacks writes that another member has, or has miscounted them".into();
             }
+            self.withdraw_false_alarm().await;
             // A member that joins writes this key, and may be about to be sent this database.
             let quorum = self.own_etcd.call(&Range::key(QUORUM).locally()).await;
             let joining = Some(quorum.pairs.first().map(|pair| pair.mod_revision));
@@ -87,6 +88,20 @@ impl Supervisor {
                 }
                 next_verify = began + VERIFY_EVERY.max(began.elapsed() * VERIFY_ONE_PART_IN);
             }
+        }
+    }
+
+    /// If most members seem to have misjudged a write, then etcd was edited by hand, and none has.
+    /// The key would otherwise keep them all from rebuilding the cluster.
+    async fn withdraw_false_alarm(&self) {
+        let look = Range::key(MISJUDGED).locally();
+        if self.own_etcd.call(&look).await.pairs.is_empty() {
+            return;
+        }
+        let replies = self.etcd.ask_each(&look, WATCH_EVERY).await;
+        let alarms = replies.iter().flat_map(|(_, reply)| reply).flat_map(|reply| &reply.pairs);
+        if 2 * alarms.count() > self.args.members.len() {
+            self.own_etcd.call(&Txn::always(vec![Op::delete(MISJUDGED, "")])).await;
         }
     }
 

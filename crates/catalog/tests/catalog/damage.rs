@@ -4,7 +4,7 @@ use crate::cluster::Cluster;
 use crate::{contents, lead, pairs, save, set, soon};
 use rustix::process::Signal;
 use std::{fs, time::Duration};
-use tidewater_catalog::{Catalog, Contents, Error};
+use tidewater_catalog::{Catalog, Contents, Error, Term};
 
 #[tokio::test]
 async fn rot_in_an_etcd_member_is_found_and_the_others_are_read_instead() {
@@ -73,25 +73,53 @@ async fn a_revision_that_rots_upwards_is_not_held_against_the_sound_members() {
 
 /// The damaged member has the whole log, but has misjudged the end of it, and has had no time to find out.
 #[tokio::test]
-#[ignore = "expected to fail"]
-async fn known_issue_a_blackout_just_after_rot_loses_no_confirmed_write() {
+async fn a_blackout_just_after_rot_loses_no_confirmed_write() {
+    let mut cluster = Cluster::start(3).await;
+    let term = lead_with_a_long_past(&cluster.catalog_through(&[1, 2]).await).await;
+    rot_in_the_first_member(&cluster, "tidewater/leader").await;
+    term.commit(vec![set("key", "value")]).await.unwrap();
+    drop(term);
+
+    rebuild_after_a_blackout(&mut cluster).await;
+
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+}
+
+/// The damaged member misses a takeover, and after that rightly refuses all that the new leader writes.
+#[tokio::test]
+async fn a_blackout_just_after_a_missed_takeover_loses_no_confirmed_write() {
     let mut cluster = Cluster::start(3).await;
     let catalog = cluster.catalog_through(&[1, 2]).await;
-    // Once etcd has dropped the start of its log, it sends new members its database instead.
-    let mut term = lead(&catalog, "writer").await;
+    drop(lead_with_a_long_past(&catalog).await);
+    rot_in_the_first_member(&cluster, "tidewater/beat").await;
+    save(&catalog, vec![set("key", "value")]).await;
+
+    rebuild_after_a_blackout(&mut cluster).await;
+
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+}
+
+/// Once etcd has dropped the start of its log, it sends new members its database instead.
+async fn lead_with_a_long_past(catalog: &Catalog) -> Term {
+    let mut term = lead(catalog, "writer").await;
     for _ in 0..2100 {
         if term.commit(vec![set("key", "old")]).await.is_err() {
             drop(term);
-            term = lead(&catalog, "writer").await;
+            term = lead(catalog, "writer").await;
         }
     }
+    term
+}
+
+async fn rot_in_the_first_member(cluster: &Cluster, key: &str) {
     // etcd writes its database a moment after its log.
     tokio::time::sleep(Duration::from_secs(1)).await;
     cluster.signal(0, Signal::STOP);
-    cluster.rot_revision(0, "tidewater/leader");
+    cluster.rot_revision(0, key);
     cluster.signal(0, Signal::CONT);
-    term.commit(vec![set("key", "value")]).await.unwrap();
-    drop(term);
+}
+
+async fn rebuild_after_a_blackout(cluster: &mut Cluster) {
     tokio::time::sleep(Duration::from_millis(700)).await;
     (0..3).for_each(|member| cluster.signal(member, Signal::STOP));
     for member in 0..3 {
@@ -100,8 +128,6 @@ async fn known_issue_a_blackout_just_after_rot_loses_no_confirmed_write() {
         cluster.forbid_resuming(member);
     }
     (0..3).for_each(|member| cluster.revive(member));
-
-    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
 }
 
 #[tokio::test]
