@@ -27,5 +27,4 @@ rewrites at most every five seconds. Checkpoints of a catalog that never returns
 **Newer output.** An old catalog is not a stranger to a controller's folder, so after half an hour it deleted the output that was newer than itself. A controller now keeps output that it found on its disk,
 and that nobody has asked for since, for two weeks of running. The cost is that true garbage from before a restart stays as long. The test is `output_that_an_old_catalog_has_never_named_is_not_garbage`.
 
-**What is left.** A node that restarts remembers a position up to five seconds old, so a catalog that lost less than that, in the same power cut, is not noticed. That needs more than one lost disk, or a single controller's.
-To notice it, every node would have to sync its position to disk before it acted on any reply. `tests/cases/control/old-catalog-in-a-power-cut.py` shows it.
+A node that restarts remembers a position up to five seconds old, so [a catalog that goes back in the same power cut](old-catalog-in-a-power-cut.md) needed a fix of its own.

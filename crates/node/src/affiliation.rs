@@ -1,8 +1,8 @@
 //! Which catalog this node works for, kept in the file `cluster` of its folder.
 //! [`tidewater_protocol::lineage`] has the rules.
 //!
-//! The file may lag, as on a full disk. An older position is in the same history, so that can only
-//! make an old catalog harder to notice.
+//! The file may lag, as on a full disk. An older position is in the same history, and the store has
+//! the positions that its checkpoints rest on.
 
 use crate::Node;
 use std::io;
@@ -11,14 +11,16 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::JobId;
 use tidewater_protocol::lineage::Affiliation;
-use tidewater_storage::small_file;
+use tidewater_storage::{Chains, small_file};
 use tokio::task::spawn_blocking;
 
 const FILE: &str = "cluster";
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 
-pub fn load(dir: &Path) -> io::Result<Affiliation> {
-    Ok(small_file::read(&dir.join(FILE))?.unwrap_or_default())
+pub fn load(dir: &Path, chains: &Chains) -> io::Result<Affiliation> {
+    let mut affiliation: Affiliation = small_file::read(&dir.join(FILE))?.unwrap_or_default();
+    affiliation.doubt(chains.positions());
+    Ok(affiliation)
 }
 
 /// Saves it as soon as the node has joined, and from time to time. Never returns.

@@ -131,15 +131,15 @@ fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
                 responder.reply(&Reply::Arrivals(session.moves.arrivals(from_serial)))
             });
         }
-        Request::Append(whom, appends) => {
-            drop(spawn_blocking(move || responder.reply(&holder::append(&holder, whom, appends))))
-        }
+        Request::Append(whom, appends, seen) => drop(spawn_blocking(move || {
+            responder.reply(&holder::append(&holder, whom, appends, seen))
+        })),
         Request::ReadBlob { digest, offset, len } => drop(tokio::spawn(async move {
             responder.reply(&Reply::Blob(holder.library.lend(digest, offset, len).await))
         })),
         Request::Ping => responder.reply(&Reply::Pong),
-        Request::Seal(keys) => {
-            drop(spawn_blocking(move || responder.reply(&holder::seal(&holder, keys))))
+        Request::Seal(keys, seen) => {
+            drop(spawn_blocking(move || responder.reply(&holder::seal(&holder, keys, seen))))
         }
     }
 }

@@ -13,6 +13,7 @@ use std::io;
 use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Append, Refusal, Stamp, Summary};
 use tidewater_protocol::entry::Holder;
+use tidewater_protocol::lineage::Position;
 use tidewater_protocol::wire::peer::Reply;
 use tidewater_sabotage::{Step, reach};
 use tidewater_storage::{Checkpoint, Finished, Saving};
@@ -39,9 +40,17 @@ fn make_room_if_refused<'a>(
     }
 }
 
-pub fn append(node: &Node, holder: Holder, appends: Vec<(ThreadKey, Append)>) -> Reply {
+pub fn append(
+    node: &Node,
+    holder: Holder,
+    appends: Vec<(ThreadKey, Append)>,
+    seen: Position,
+) -> Reply {
     let answers = match check(node, holder) {
-        Ok(()) => append_what_fits(node, appends),
+        Ok(()) => {
+            node.disk.time(|| node.chains.advance(appends.iter().map(|(key, _)| key.job), seen));
+            append_what_fits(node, appends)
+        }
         Err(refusal) => vec![Err(refusal); appends.len()],
     };
     make_room_if_refused(node, &answers);
@@ -62,12 +71,15 @@ fn append_what_fits(
     fits.into_iter().map(answer).collect()
 }
 
-pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>) -> Reply {
+pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>, seen: Position) -> Reply {
     // Only the disk and the boot matter to the asker, whose connection is to this node by name.
     let holder =
         Holder { node: NodeId::default(), disk: node.chains.disk_id(), boot: node.spec.boot };
     let answers = match check(node, holder) {
-        Ok(()) => node.disk.time(|| node.chains.revert(keys)),
+        Ok(()) => node.disk.time(|| {
+            node.chains.advance(keys.iter().map(|(key, ..)| key.job), seen);
+            node.chains.revert(keys)
+        }),
         Err(refusal) => vec![Err(refusal); keys.len()],
     };
     Reply::Sealed(holder, answers)
@@ -108,7 +120,10 @@ impl<'a> Intake<'a> {
                 Some((key, Err(refusal))) => self.refused.push((key, Err(refusal))),
                 None => {}
             },
-            Deposit::Commit => self.open = None,
+            Deposit::Commit(seen) => {
+                self.open = None;
+                node.chains.advance(self.finished.iter().map(|(key, _)| key.job), *seen);
+            }
         })
     }
 
@@ -149,7 +164,7 @@ pub fn take_saves(
     loop {
         let deposit = reader.recv()?;
         match &deposit {
-            Deposit::Commit => break,
+            Deposit::Commit(_) => break intake.take(&deposit, &[]),
             Deposit::Pages(pages) => {
                 bytes += pages.bytes();
                 intake.take(&deposit, read_pages(&mut reader, pages, &mut buffer)?)

@@ -174,7 +174,10 @@ impl Session {
             self.hand_over_quota(key);
             self.forget(key);
         }
-        let chains = self.node.chains.clone();
-        tokio::task::spawn_blocking(move || chains.forget_job(job));
+        let (chains, seen) = (self.node.chains.clone(), self.node.controllers.seen());
+        tokio::task::spawn_blocking(move || {
+            chains.advance([job], seen);
+            chains.forget_job(job);
+        });
     }
 }

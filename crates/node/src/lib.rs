@@ -153,7 +153,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let in_dir = || format!("cannot use the folder {}", args.dir.display());
     let chains = await_room(|| Chains::open(args.dir.join("chains"))).await.with_context(in_dir)?;
     let blobs = await_room(|| Blobs::open(args.dir.join("blobs"))).await.with_context(in_dir)?;
-    let affiliation = affiliation::load(&args.dir).with_context(in_dir)?;
+    let affiliation = affiliation::load(&args.dir, &chains).with_context(in_dir)?;
     let options = Options {
         name: Some(name.clone()),
         link_bits_per_s: args.link_bits_per_s(),

@@ -9,6 +9,7 @@ use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, TenantId, ThreadId, T
 use tidewater_protocol::chain::{Refusal, Save, Stamp, Summary};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Seat};
+use tidewater_protocol::lineage::Position;
 use tidewater_storage::Block;
 use tidewater_transport::BulkReader;
 
@@ -124,8 +125,8 @@ pub enum Deposit {
         present: PageSet,
         log_from: u64,
     },
-    /// Answered by [`Committed`]. Ends the stream.
-    Commit,
+    /// Answered by [`Committed`]. Ends the stream. It has the sender's position in the catalog.
+    Commit(Position),
 }
 
 /// The fate of each checkpoint that was finished.

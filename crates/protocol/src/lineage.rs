@@ -7,6 +7,9 @@
 //!
 //! Invariant: a node deletes no checkpoint on a stranger's word. It may join one, but first *sets
 //! aside* all the jobs that it holds, until it meets a catalog that includes their position again.
+//!
+//! A node's memory of its position lags after a power cut. So every write to a holder carries its
+//! sender's position, which is synced with it, and a node that restarts goes by those too.
 
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -118,6 +121,16 @@ impl Affiliation {
         }
     }
 
+    /// After a restart, sets aside each job whose checkpoints rest on more than the node remembers.
+    pub fn doubt(&mut self, written_at: Vec<(JobId, Position)>) {
+        for (job, position) in written_at {
+            let is_later = |seen: Position| seen.cluster == position.cluster && seen < position;
+            if self.seen.is_none_or(is_later) && !self.is_set_aside(job) {
+                self.set_aside.entry(position).or_default().insert(job);
+            }
+        }
+    }
+
     /// Takes back the jobs that were set aside at the `included` positions.
     pub fn join(&mut self, shown: Position, included: &[Position]) {
         self.seen = Some(shown);
@@ -152,6 +165,17 @@ mod tests {
             assert!([&old, &later, &blank].iter().all(|it| !it.includes(seen)), "{seen:?}");
         }
         assert!(old.includes(first.after(5)) && !blank.includes(first.after(0)));
+    }
+
+    #[test]
+    fn a_job_that_was_written_past_the_remembered_position_waits_for_a_catalog_that_has_that() {
+        let at = |batch| Lineage::new(OURS, Vec::new(), 11).after(batch);
+        let mut node = Affiliation { seen: Some(at(3)), ..Affiliation::default() };
+
+        node.doubt(vec![(JobId(1), at(2)), (JobId(2), at(4)), (JobId(3), at(9))]);
+        node.join(at(5), &[at(4)]);
+
+        assert_eq!([1, 2, 3].map(|job| node.is_set_aside(JobId(job))), [false, false, true]);
     }
 
     #[test]

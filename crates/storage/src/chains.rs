@@ -5,11 +5,12 @@
 //! makes the whole store a new disk. A write refused with [`Refusal::Disk`] had no effect if the
 //! disk was full, and may have had one if a sync failed.
 
-use crate::{Checkpoint, Finished, Saving, saving, store::Store, table::Change};
+use crate::{Checkpoint, Finished, Saving, ledger::Entry, saving, store::Store, table::Change};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp, Summary};
+use tidewater_protocol::lineage::Position;
 
 #[derive(Clone, Debug)]
 pub struct Chains(Arc<Open>);
@@ -37,6 +38,27 @@ impl Chains {
     /// Stays the same for as long as the store has lost nothing that it cannot name.
     pub fn disk_id(&self) -> u64 {
         self.store().ledger.disk_id()
+    }
+
+    /// Notes that these jobs' next changes rest on the catalog up to `position`. It is synced with them.
+    pub fn advance(&self, jobs: impl IntoIterator<Item = JobId>, position: Position) {
+        let (ledger, mut jobs) = (&self.store().ledger, BTreeSet::from_iter(jobs));
+        let state = ledger.lock();
+        jobs.retain(|job| state.table.positions().get(job) < Some(&position));
+        drop(state);
+        let advance = |job| Entry::from(Change::Advance(job, position));
+        let entries = Vec::from_iter(jobs.into_iter().map(advance));
+        // A full disk has no room for appends and saves either.
+        if !entries.is_empty()
+            && let Ok(mut state) = ledger.reserve(&entries)
+        {
+            entries.iter().for_each(|entry| state.apply(entry).expect("it is never refused"));
+        }
+    }
+
+    /// The furthest [`Chains::advance`] of each job that is held, and of the last that were forgotten.
+    pub fn positions(&self) -> Vec<(JobId, Position)> {
+        Vec::from_iter(self.store().ledger.lock().table.positions().clone())
     }
 
     /// Adds to logs, and returns once that is synced. Concurrent calls share a sync.
@@ -124,7 +146,7 @@ impl Chains {
         self.store().note(Change::Forget(key, before));
     }
 
-    /// Drops every trace of a job that has ended. Does not wait for the disk.
+    /// Drops the chains of a job that has ended. Does not wait for the disk.
     pub fn forget_job(&self, job: JobId) {
         self.store().note(Change::ForgetJob(job));
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap, ops::Bound, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
+use tidewater_protocol::lineage::Position;
 
 /// How many forgotten threads are remembered as such. A job may spawn millions.
 const TOMBSTONES: usize = 1 << 16;
@@ -18,6 +19,8 @@ const TOMBSTONES: usize = 1 << 16;
 /// turns away a write that was already on its way. They are numbered from `FIRST_ENDED`.
 const ENDED_TOMBSTONES: u64 = 1 << 10;
 const FIRST_ENDED: u64 = 1 << 63;
+/// The positions of this many forgotten jobs are kept, since the catalog may go back to before their end.
+const ENDED_POSITIONS: usize = 256;
 /// Only ranks have kept checkpoints. No rank has this bit set, and with it an id is no spawned thread's.
 const KEPT_BIT: u64 = 1 << 35;
 
@@ -26,6 +29,8 @@ pub struct Table {
     threads: BTreeMap<ThreadKey, Held>,
     /// The threads that are `Body::Forgotten`, the oldest first.
     tombstones: BTreeMap<u64, ThreadKey>,
+    /// How far the catalog had got when each job's chains were last changed.
+    positions: BTreeMap<JobId, Position>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -70,6 +75,8 @@ pub enum Change {
     ForgetJob(JobId),
     /// Seals the chain, and goes back to the kept checkpoint if that has this stamp.
     Revert(ThreadKey, Epoch, Stamp),
+    /// The job's next changes rest on the catalog up to here.
+    Advance(JobId, Position),
 }
 
 impl Table {
@@ -119,6 +126,12 @@ impl Table {
                 let keys = ThreadKey { job: *job, thread: ThreadId(0) }..=last_key(*job);
                 let gone: Vec<_> = self.threads.extract_if(keys, |_, _| true).collect();
                 gone.into_iter().for_each(|(_, held)| self.retire(held.body, retired));
+                self.trim_positions();
+                Ok(())
+            }
+            Change::Advance(job, position) => {
+                let known = self.positions.entry(*job).or_default();
+                *known = *position.max(known);
                 Ok(())
             }
         }
@@ -201,6 +214,23 @@ impl Table {
             rest.next().map(|(key, _)| key.job)
         };
         std::iter::successors(self.threads.keys().next().map(|key| key.job), after)
+    }
+
+    pub fn positions(&self) -> &BTreeMap<JobId, Position> {
+        &self.positions
+    }
+
+    fn trim_positions(&mut self) {
+        let is_held = |job: JobId| {
+            let keys = ThreadKey { job, thread: ThreadId(0) }..=last_key(job);
+            self.threads.range(keys).next().is_some()
+        };
+        let ended = self.positions.iter().filter(|(job, _)| !is_held(**job));
+        let mut ended = Vec::from_iter(ended.map(|(job, position)| (*position, *job)));
+        ended.sort();
+        for (_, job) in ended.iter().rev().skip(ENDED_POSITIONS) {
+            self.positions.remove(job);
+        }
     }
 
     pub fn images(&self, from: Bound<ThreadKey>) -> impl Iterator<Item = (ThreadKey, &Image)> {
@@ -406,6 +436,22 @@ mod tests {
         table.apply(&Change::Forget(spawned, Stamp::LAST), &mut Vec::new()).unwrap();
         assert_eq!((table.forgotten_spawns().count(), table.tombstones.len()), (0, 2));
         assert_eq!(table.chain(spawned), Err(Refusal::Corrupt));
+    }
+
+    #[test]
+    fn positions_are_kept_for_every_held_job_and_for_the_last_that_ended() {
+        let mut table = Table::default();
+        let mut apply = |change| table.apply(&change, &mut Vec::new()).unwrap();
+        let at = |batch| Position { batch, ..Position::default() };
+        apply(Change::Advance(JobId(0), at(2)));
+        apply(Change::Advance(JobId(0), at(1)));
+        apply(Change::Seal(ThreadKey { job: JobId(0), thread: ThreadId(0) }, Epoch(1)));
+        for job in 1..=1000 {
+            apply(Change::Advance(JobId(job), at(job)));
+            apply(Change::ForgetJob(JobId(job)));
+        }
+        assert_eq!(table.positions.len(), 1 + ENDED_POSITIONS);
+        assert_eq!((table.positions[&JobId(0)], table.positions[&JobId(1000)]), (at(2), at(1000)));
     }
 
     #[test]

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Every machine loses power, and the only controller comes back with a disk that is a second old. That is past what is promised, so the job may fail, but it must end.
-Instead the nodes, which save their place in the catalog every five seconds, notice nothing, and the job hangs."""
+"""Every machine loses power, and the only controller comes back with a disk that is a second old. That is past what is promised, so the job may fail, but must then say why.
+The nodes must notice, although they save their place in the catalog only every five seconds."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -23,4 +22,4 @@ with Cluster(nodes=2) as cluster:
     status, _, err = cluster.call("wait", job, limit=40)
     lines = cluster.call("logs", job)[1].splitlines()
     is_right = lines == [f"tick {n}" for n in range(100)]
-    verdict(status not in (0, None) or (status == 0 and is_right), f"status {status}, with {len(lines)} of 100 lines. {err.strip()}")
+    verdict((status not in (0, None) and "old copy of the catalog" in err) or (status == 0 and is_right), f"status {status}, with {len(lines)} of 100 lines. {err.strip()}")

@@ -76,7 +76,7 @@ proptest! {
         }
         decode_mutant(&worker::FromWorker::Mail(packets.clone()), &edits);
         decode_mutant(&peer::Notice::Mail { job, origin: NodeId(1), hops: 0, packets }, &edits);
-        decode_mutant(&peer::Request::Seal(vec![(key, epoch, None); 8]), &edits);
+        decode_mutant(&peer::Request::Seal(vec![(key, epoch, None); 8], Default::default()), &edits);
         decode_mutant(&control::Request::Ask(Default::default(), Question::Output(vec![(key, epoch, chunk); 2])), &edits);
         decode_mutant(&control::Reply::Heartbeat(<_>::default()), &edits);
 

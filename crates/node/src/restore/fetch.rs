@@ -67,15 +67,15 @@ async fn consult(
         .map(|it| (it.errand.key, it.epoch, it.point.as_ref().map(|point| point.stamp)))
         .collect();
     let seal = async |(id, address): (NodeId, Option<String>)| {
-        let (keys, node) = (keys.clone(), node.clone());
+        let (keys, node, seen) = (keys.clone(), node.clone(), node.controllers.seen());
         let reply = match address {
             Some(address) => {
-                node.endpoint.call(&address, &Request::Seal(keys), SEAL_TIMEOUT).await.ok()
+                node.endpoint.call(&address, &Request::Seal(keys, seen), SEAL_TIMEOUT).await.ok()
             }
             None => {
                 let sealer = node.clone();
                 tokio::select! {
-                    reply = spawn_blocking(move || holder::seal(&sealer, keys)) => reply.ok(),
+                    reply = spawn_blocking(move || holder::seal(&sealer, keys, seen)) => reply.ok(),
                     () = node.disk.hung() => None,
                 }
             }

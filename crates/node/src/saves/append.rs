@@ -151,14 +151,14 @@ async fn send(
     if planted(Bug::SkipLog) && !appends.iter().any(|(_, append)| append.since_birth) {
         return vec![Ok(()); appends.len()];
     }
-    let node = node.clone();
+    let (node, seen) = (node.clone(), node.controllers.seen());
     let reply = match address {
         Some(address) => {
-            node.endpoint.call(address, &Request::Append(holder, appends), timeout).await.ok()
+            node.endpoint.call(address, &Request::Append(holder, appends, seen), timeout).await.ok()
         }
         None => {
             let writer = node.clone();
-            let append = move || holder::append(&writer, holder, appends);
+            let append = move || holder::append(&writer, holder, appends, seen);
             tokio::select! {
                 reply = tokio::task::spawn_blocking(append) => reply.ok(),
                 () = node.disk.hung() => None,

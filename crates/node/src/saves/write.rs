@@ -147,7 +147,8 @@ impl<'a> Crew<'a> {
                 Err(Halt::Holder(holder, error)) => return Err((holder, error)),
             }
         }
-        if let Err(Halt::Holder(holder, error)) = self.deposit(&Deposit::Commit, &[]) {
+        let commit = Deposit::Commit(node.controllers.seen());
+        if let Err(Halt::Holder(holder, error)) = self.deposit(&commit, &[]) {
             return Err((holder, error));
         }
         reach(Step::Deposited);
@@ -233,7 +234,7 @@ impl<'a> Crew<'a> {
                     } as u64;
                     let sent = writer.send(deposit).and_then(|()| writer.write_all(bytes));
                     let flushed = sent.and_then(|()| {
-                        if matches!(deposit, Deposit::Commit) { writer.flush() } else { Ok(()) }
+                        if matches!(deposit, Deposit::Commit(_)) { writer.flush() } else { Ok(()) }
                     });
                     flushed.map_err(|error| Halt::Holder(*holder, error))?;
                 }

@@ -3,6 +3,7 @@
 use super::worker::Packet;
 use crate::chain::{Append, Refusal, Stamp, Summary};
 use crate::entry::Holder;
+use crate::lineage::Position;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_model::{Digest, Epoch, JobId, NodeId, ThreadId, ThreadKey};
@@ -32,11 +33,11 @@ pub enum Request {
     Inspect(JobId),
     /// From a controller: the moves that landed here, from this serial on. The newest are kept.
     Arrivals { from_serial: u64 },
-    /// Sync these appends, if you are still this holder.
-    Append(Holder, Vec<(ThreadKey, Append)>),
+    /// Sync these appends, if you are still this holder. The position is the sender's, here and in a seal.
+    Append(Holder, Vec<(ThreadKey, Append)>, Position),
     /// Seal these chains durably, then say what they have. Given the stamp of a checkpoint that was kept
     /// beside newer ones, go back to that one first.
-    Seal(Vec<(ThreadKey, Epoch, Option<Stamp>)>),
+    Seal(Vec<(ThreadKey, Epoch, Option<Stamp>)>, Position),
     /// Up to `len` bytes of a program or input. If you are still fetching it, answer when you have it.
     ReadBlob { digest: Digest, offset: u64, len: u32 },
     /// Answer, to show that you can be reached.

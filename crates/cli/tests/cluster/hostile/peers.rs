@@ -102,7 +102,8 @@ async fn a_node_obeys_only_its_own_clusters_controllers() {
         let (endpoint, _incoming) = bound.await.unwrap();
         endpoint.call::<Reply>(&node, &request, Duration::from_secs(30)).await.is_ok()
     };
-    let (inspect, seal) = (|| Request::Inspect(scene.bystander), || Request::Seal(Vec::new()));
+    let (inspect, seal) =
+        (|| Request::Inspect(scene.bystander), || Request::Seal(Vec::new(), Default::default()));
 
     assert!(answers(&ours, Role::Controller, inspect()).await);
     assert!(answers(&ours, Role::Node, seal()).await);
@@ -194,7 +195,10 @@ fn known_issue_a_nodes_key_can_read_and_destroy_a_checkpoint_that_is_not_its_own
     let thief = Thief::new(&scene, "visitor");
     // With the stamp that this tells it, it could fetch the pages.
     let is_shown = || {
-        let seal = Request::Seal(vec![(key, Epoch(scene.cluster.running(key.job)[0].epoch), None)]);
+        let seal = Request::Seal(
+            vec![(key, Epoch(scene.cluster.running(key.job)[0].epoch), None)],
+            Default::default(),
+        );
         let call = thief.endpoint.call(&thief.node, &seal, Duration::from_secs(30));
         matches!(thief.runtime.block_on(call), Ok(Reply::Sealed(_, chains)) if chains[0].is_ok())
     };
