@@ -4,7 +4,7 @@
 
 **Cause.** A turn ended only at a call, and `pthread_spin_lock` makes none.
 
-**Fix.** When the timer interrupts a fibre in glibc's loop, and the lock is taken, the fibre goes back to the loop's start and its turn ends. The loop changes nothing and could never have ended, so a replay switches in the same state whenever its own interrupt comes. A loop that a program writes for itself is not recognised, as docs/PROGRAMS.md says.
+**Fix.** When the timer interrupts a fibre in glibc's loop, and the lock is taken, the fibre goes back to the loop's start and its turn ends. The loop changes nothing and could never have ended, so a replay switches in the same state whenever its own interrupt comes. [A rule for any such loop](spinning-pthread-keeps-its-turn.md) has since replaced this one.
 
 **Test.** `tests/cases/programs/spin-lock-and-a-helping-producer.py`, and `spin-lock-is-replayed.py` beside it, which crashes the node.
 

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""An OpenMP loop has iterations that wait for earlier ones, with `ordered depend`. It must give its native answer.
-Instead it hangs, since libgomp waits for them by spinning, and a pthread that spins never gives up its turn."""
+"""An OpenMP loop has iterations that wait for earlier ones, with `ordered depend`. It must give its native answer,
+although libgomp waits for them by spinning."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("ordinary.c"), "-fopenmp")

@@ -1,6 +1,7 @@
 //! The processor as a thread sees it: its registers, the switch into and out of it, and CPUID.
 
 pub mod cpuid;
+pub mod instruction;
 mod registers;
 mod switch;
 

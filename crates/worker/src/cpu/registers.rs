@@ -28,6 +28,10 @@ pub enum Reg {
 pub(super) const GENERAL_COUNT: usize = 18;
 /// Interrupts on, and the bit that is always set.
 pub(super) const PLAIN_FLAGS: u64 = 0x202;
+/// Makes the processor trap after one instruction.
+pub(super) const TRAP_FLAG: u64 = 1 << 8;
+/// The processor sets this when it stops before an instruction.
+const RESUME_FLAG: u64 = 1 << 16;
 
 #[repr(C)]
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,6 +52,17 @@ impl Registers {
 
     pub fn general(&self) -> &[u64] {
         &self.general
+    }
+}
+
+/// Equal in all that a program can see.
+impl PartialEq for Registers {
+    fn eq(&self, other: &Self) -> bool {
+        let flags = Reg::Flags as usize;
+        self.general[..flags] == other.general[..flags]
+            && (self[Reg::Flags] ^ other[Reg::Flags]) & !RESUME_FLAG == 0
+            && self.fs_base == other.fs_base
+            && self.vectors.portable() == other.vectors.portable()
     }
 }
 
@@ -164,13 +179,18 @@ impl Vectors {
 
 type Portable = ([u8; 4], Vec<(u8, bytes::Bytes)>);
 
-impl Serialize for Vectors {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+impl Vectors {
+    fn portable(&self) -> Portable {
         let bytes = self.bytes();
         let used = FORMAT.components.iter().filter(|(bit, _)| self.in_use() >> bit & 1 == 1);
         let used = used.map(|(bit, place)| (*bit, bytes[place.clone()].to_vec().into()));
-        let portable: Portable = (bytes[MXCSR].try_into().expect("four bytes"), used.collect());
-        portable.serialize(serializer)
+        (bytes[MXCSR].try_into().expect("four bytes"), used.collect())
+    }
+}
+
+impl Serialize for Vectors {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.portable().serialize(serializer)
     }
 }
 

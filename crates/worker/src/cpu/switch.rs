@@ -17,7 +17,8 @@
 //! by a jump, not by `sigreturn`, which is sound because no signal is ever blocked.
 
 use super::registers::{
-    DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS, Zeroing,
+    DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS,
+    TRAP_FLAG, Zeroing,
 };
 use super::{Reg, Registers};
 use crate::kernel::check;
@@ -156,6 +157,18 @@ impl Station {
             }
             (None, false) => Trap::Interrupt,
         }
+    }
+
+    /// Runs one instruction, which must not be a system call or at the gate. `None` if it has run.
+    ///
+    /// # Safety
+    /// As for [`Station::enter`].
+    pub unsafe fn step(&self, registers: &mut Registers) -> Option<Trap> {
+        registers[Reg::Flags] |= TRAP_FLAG;
+        // SAFETY: the caller's promise is the same.
+        let trap = unsafe { self.enter(registers) };
+        registers[Reg::Flags] &= !TRAP_FLAG;
+        Some(trap).filter(|trap| !matches!(trap, Trap::Fault(Fault { signal: libc::SIGTRAP, .. })))
     }
 }
 

@@ -52,6 +52,7 @@ pub struct Thread {
     /// Extents that are the thread's but hold nothing. A replay never looks here.
     spare_extents: Vec<Extent>,
     stalls: Stalls,
+    spins: linux::SpinDetector,
     /// Work reported since it was last collected.
     pub progress: u64,
 }
@@ -179,8 +180,9 @@ impl Thread {
         state: State,
         extents: Vec<Extent>,
     ) -> Self {
-        let (spare_extents, stalls) = Default::default();
-        let mut this = Self { program, io, space, state, spare_extents, stalls, progress: 0 };
+        let (spare_extents, stalls, spins) = Default::default();
+        let mut this =
+            Self { program, io, space, state, spare_extents, stalls, spins, progress: 0 };
         this.set_extents(extents);
         this.report_mapped_inputs();
         this
@@ -253,13 +255,13 @@ impl Thread {
     #[inline(always)]
     pub fn run(&mut self, station: &Station) {
         assert!(matches!(self.state.next, Next::Resume), "a thread ran in the middle of a call");
-        // SAFETY: `self` is borrowed mutably, so its space has no bytes on loan.
-        self.state.next = match unsafe { station.enter(&mut self.state.registers) } {
-            Trap::Fault(fault) => self.on_fault(fault),
+        self.state.next = match self.run_until_trap(station) {
+            Some(Trap::Fault(fault)) => self.on_fault(fault),
             _ if self.has_leapt_to_a_neighbour() => self.on_leap(),
-            Trap::Interrupt => self.on_interrupt(),
-            Trap::Gate => Next::Gate,
-            Trap::Syscall => Next::Syscall,
+            None => self.on_spin(),
+            Some(Trap::Interrupt) => Next::Resume,
+            Some(Trap::Gate) => Next::Gate,
+            Some(Trap::Syscall) => Next::Syscall,
         };
     }
 

@@ -3,7 +3,7 @@
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
 //! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
 //! release of one that another fibre is starved of, a sleep, a yield, an exit, the start of one fibre too many, or one of many readings
-//! of the clock or of a file's state. Any other call that blocks, blocks all. It also ends at a spin lock that is taken: see `spin_locks`.
+//! of the clock or of a file's state. Any other call that blocks, blocks all. It also ends in a loop that only another fibre can end: see `spinning`.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
@@ -90,6 +90,11 @@ impl Fibres {
 
     pub fn are_several(&self) -> bool {
         !self.others.is_empty()
+    }
+
+    /// Whether another fibre could use the turn, now or once its time has come.
+    pub(super) fn has_rival(&self) -> bool {
+        self.others.iter().any(|(fibre, _)| fibre.wait.is_none_or(|wait| wait.until_ns.is_some()))
     }
 
     pub fn wake_for_file_lock(&mut self) {

@@ -14,9 +14,11 @@ mod machine;
 mod mappings;
 mod robust_mutexes;
 mod signals;
-mod spin_locks;
+mod spinning;
 mod transfers;
 mod tree;
+
+pub use spinning::SpinDetector;
 
 use super::{Outcome, Stop, Thread};
 use crate::cpu::Reg;
