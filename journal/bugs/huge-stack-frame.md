@@ -13,3 +13,6 @@
 **Why the rest cannot be fixed.** Such a frame is one subtraction from the stack pointer, by any amount, followed by ordinary stores. It is a wild pointer, and the same program overwrites another pthread's memory on Linux. Only a fault could stop it.
 No gap is wide enough for every amount. Neighbours cannot be unmapped while a thread runs, since they run at the same time in the same process. Protection keys would tell only 15 threads apart, and many processors have none.
 That leaves a process for each thread, which is another design, or probes, which only the compiler can add.
+
+A second look, by someone else, agreed. A frame that fits [the stack's room](stack-stops-at-16-mib.md) is now served, with probes or without, so only a program that overflows its stack is exposed. A wider gap would move the size at which that happens and no more:
+a job's 80 TiB are shared by up to millions of threads. Nor can such programs be refused when they are submitted, since right ones subtract a variable from the stack pointer too.

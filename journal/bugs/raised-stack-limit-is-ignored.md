@@ -4,7 +4,7 @@
 
 **Cause.** The call always returned 0.
 
-**Fix.** A call whose soft limit is more than the thread has fails with `EPERM`, and is named on standard error. The hard limit and that of core files promise nothing, so any is accepted. A pthread can have a larger stack.
+**Fix.** A call whose soft limit is more than the thread has fails with `EPERM`, and is named on standard error. The hard limit and that of core files promise nothing, so any is accepted. Stacks have [since been given more room](stack-stops-at-16-mib.md).
 
 **Test.** `tests/cases/promises/raised-stack-limit-is-ignored.py`.
 

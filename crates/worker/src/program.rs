@@ -14,12 +14,14 @@ use std::ops::Range;
 use tidewater_abi::note;
 use tidewater_model::{MIN_EXTENT_BYTES, PAGE_BYTES};
 
-/// How far a stack may grow.
-pub(crate) const STACK_LIMIT_BYTES: u64 = 16 << 20;
+/// How far any stack may grow. It is also the size of a pthread's, unless the program asks for another.
+pub(crate) const USUAL_STACK_BYTES: u64 = 16 << 20;
 /// The stack that a thread is born with.
 pub(crate) const FIRST_STACK_BYTES: u64 = 64 << 10;
 /// Below the stack's room lies a gap, which catches a large frame that leaps the limit.
-const STACK_GAP_BYTES: Range<u64> = 8 << 20..1 << 30;
+const STACK_GAP_BYTES: u64 = 8 << 20;
+/// A large first extent spares an eighth of itself, up to this, for the gap and a deeper stack.
+const MOST_SPARED_BYTES: u64 = 1 << 30;
 /// Covers glibc's first `brk`, so that a small program never has to ask for memory.
 const FIRST_HEAP_BYTES: u64 = 192 << 10;
 const LEAST_HEAP_ROOM_BYTES: u64 = 24 << 20;
@@ -78,6 +80,8 @@ pub(crate) struct Image {
     pub private_from: u64,
     pub end: u64,
     align: u64,
+    /// The room that its stack must have, which the linker can raise.
+    least_stack_bytes: u64,
     /// Fortran and C need this to pass nested procedures as arguments.
     pub executable_stack: bool,
 }
@@ -122,6 +126,8 @@ impl Image {
         let private = segments.iter().find(|segment| {
             segment.writable || segment.memory.end - segment.memory.start > segment.file_bytes()
         });
+        let stack = headers.iter().find(|h| h.p_type(LE) == elf::PT_GNU_STACK);
+        let stack_bytes = stack.map_or(0, |h| h.p_memsz(LE).min(MAX_IMAGE_BYTES));
         Ok(Self {
             entry,
             headers_at: holder.memory.start + (table - holder.file.start),
@@ -129,18 +135,23 @@ impl Image {
             private_from: private.map_or(end, |segment| segment.memory.start & !(PAGE_BYTES - 1)),
             end,
             align,
-            executable_stack: headers
-                .iter()
-                .any(|h| h.p_type(LE) == elf::PT_GNU_STACK && h.p_flags(LE) & elf::PF_X != 0),
+            least_stack_bytes: stack_bytes.next_multiple_of(PAGE_BYTES).max(USUAL_STACK_BYTES),
+            executable_stack: stack.is_some_and(|h| h.p_flags(LE) & elf::PF_X != 0),
             segments,
         })
     }
 
     /// Where the image lies in a first extent of `home_bytes`.
     pub fn home_offset(&self, home_bytes: u64) -> u64 {
-        let gap = (home_bytes / 8).clamp(STACK_GAP_BYTES.start, STACK_GAP_BYTES.end);
         // Just past a 2 MiB boundary, so that a small thread needs a single page table.
-        (gap + STACK_LIMIT_BYTES + 2 * FIRST_STACK_BYTES).next_multiple_of(self.align)
+        (STACK_GAP_BYTES + self.stack_room_bytes(home_bytes) + 2 * FIRST_STACK_BYTES)
+            .next_multiple_of(self.align)
+    }
+
+    /// How far the stack may grow in a first extent of `home_bytes`.
+    pub fn stack_room_bytes(&self, home_bytes: u64) -> u64 {
+        let spared_bytes = (home_bytes / 8).min(MOST_SPARED_BYTES);
+        self.least_stack_bytes + spared_bytes.saturating_sub(STACK_GAP_BYTES)
     }
 
     pub fn footprint(&self) -> Footprint {

@@ -15,7 +15,7 @@ pub use bytes::BadAddress;
 pub use regions::Access;
 
 use crate::job_files::JobFiles;
-use crate::program::STACK_LIMIT_BYTES;
+use crate::program::USUAL_STACK_BYTES;
 use arrival::Missing;
 use gaps::Gaps;
 use regions::Regions;
@@ -64,7 +64,7 @@ impl Space {
         stack_bytes: u64,
     ) -> io::Result<Self> {
         let image = &files.image;
-        if home.len < image.footprint().home_bytes || stack_bytes > STACK_LIMIT_BYTES {
+        if home.len < image.footprint().home_bytes || stack_bytes > USUAL_STACK_BYTES {
             return Err(io::Error::other("the program and its arguments do not fit their extent"));
         }
         let base = home.base + image.home_offset(home.len);
@@ -156,6 +156,11 @@ impl Space {
 
     pub fn stack(&self) -> Range<u64> {
         self.layout.stack.clone()
+    }
+
+    /// How far the stack may grow.
+    pub fn stack_room_bytes(&self) -> u64 {
+        self.files.image.stack_room_bytes(self.layout.extents[0].len)
     }
 
     pub fn grow_stack(&mut self, down_to: u64) -> io::Result<()> {

@@ -2,7 +2,6 @@
 
 use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
-use crate::program::STACK_LIMIT_BYTES;
 use tidewater_model::units::Size;
 use tidewater_model::{EXTENT_SPACE, Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
@@ -10,13 +9,10 @@ use tidewater_protocol::thread_io::Effects;
 const CPUID: [u8; 2] = [0x0f, 0xa2];
 const RED_ZONE_BYTES: u64 = 128;
 const LEAST_GROWTH_BYTES: u64 = 32 << 10;
+const MOST_GROWTH_BYTES: u64 = 2 << 20;
 
 pub(super) fn killed(signal: i32, reason: String) -> Exit {
     Exit { status: 128 + signal as u8, reason: Some(reason) }
-}
-
-fn overflow() -> String {
-    format!("stack overflow (a stack may grow to {})", Size(STACK_LIMIT_BYTES))
 }
 
 impl Thread {
@@ -29,7 +25,7 @@ impl Thread {
                     .into()
             }
             libc::SIGSEGV if self.stack_may_reach(address) => return Next::GrowStack(address),
-            libc::SIGSEGV if self.has_overflowed(address) => overflow(),
+            libc::SIGSEGV if self.has_overflowed(address) => self.overflow(),
             libc::SIGSEGV => format!("segmentation fault at address {address:#x}"),
             libc::SIGBUS if self.require(address, 1).is_err() => return Next::AwaitPage(address),
             libc::SIGBUS if self.space.excuse_stray(address) => return Next::Resume,
@@ -50,7 +46,12 @@ impl Thread {
     }
 
     pub(super) fn on_leap(&self) -> Next {
-        Next::Exit(killed(libc::SIGSEGV, format!("{}, {}", overflow(), self.whereabouts())))
+        Next::Exit(killed(libc::SIGSEGV, format!("{}, {}", self.overflow(), self.whereabouts())))
+    }
+
+    fn overflow(&self) -> String {
+        let room = Size(self.space.stack_room_bytes());
+        format!("stack overflow (it has room for {room}; `-Wl,-z,stack-size=BYTES` gives more)")
     }
 
     /// Where the thread is, in the form that `addr2line` takes.
@@ -81,7 +82,7 @@ impl Thread {
 
     fn stack_may_reach(&self, address: u64) -> bool {
         let stack = self.space.stack();
-        (stack.end - STACK_LIMIT_BYTES..stack.start).contains(&address)
+        (stack.end - self.space.stack_room_bytes()..stack.start).contains(&address)
     }
 
     fn has_overflowed(&self, address: u64) -> bool {
@@ -105,12 +106,15 @@ impl Thread {
 
     pub(super) fn grow_stack(&mut self, address: u64, fx: &mut Effects) -> Outcome<()> {
         let stack = self.space.stack();
-        let ahead = ((stack.end - stack.start) / 8).max(LEAST_GROWTH_BYTES);
-        let down_to = ((address - ahead) & !(PAGE_BYTES - 1)).max(stack.end - STACK_LIMIT_BYTES);
+        let ahead = ((stack.end - stack.start) / 8).clamp(LEAST_GROWTH_BYTES, MOST_GROWTH_BYTES);
+        let lowest = stack.end - self.space.stack_room_bytes();
+        let down_to = ((address - ahead) & !(PAGE_BYTES - 1)).max(lowest);
         match self.afford(stack.start - down_to, fx) {
             Ok(()) => Ok(self.space.grow_stack(down_to)?),
             Err(Stop::Errno(_)) => {
-                let reason = format!("out of memory for its stack, {}", self.whereabouts());
+                let (size, place) = (Size(stack.end - stack.start), self.whereabouts());
+                let reason =
+                    format!("stack overflow (out of memory for its stack at {size}), {place}");
                 Err(Stop::Exit(killed(libc::SIGSEGV, reason)))
             }
             Err(other) => Err(other),

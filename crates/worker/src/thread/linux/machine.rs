@@ -2,7 +2,6 @@
 //! randomness.
 
 use super::{fail, files::MOST_DESCRIPTORS};
-use crate::program::STACK_LIMIT_BYTES;
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{EXTENT_SPACE, PAGE_BYTES, ThreadId};
@@ -27,15 +26,6 @@ impl Random {
         stream.set_position(self.position);
         stream.fill(bytes);
         self.position += bytes.len() as u64;
-    }
-}
-
-fn limit(resource: u64) -> u64 {
-    match resource as _ {
-        libc::RLIMIT_STACK => STACK_LIMIT_BYTES,
-        libc::RLIMIT_NOFILE => MOST_DESCRIPTORS.into(),
-        libc::RLIMIT_CORE => 0,
-        _ => libc::RLIM_INFINITY,
     }
 }
 
@@ -94,15 +84,28 @@ impl Thread {
         (total, total.saturating_sub(self.space.used_bytes()))
     }
 
-    pub(super) fn getrlimit(&mut self, resource: u64, into: u64) -> Outcome {
-        self.put_if_wanted(into, &[limit(resource); 2])
+    /// The soft limit and the hard one.
+    fn limits(&self, resource: u64) -> [u64; 2] {
+        match resource as _ {
+            libc::RLIMIT_STACK => {
+                [self.state.process.soft_stack_bytes, self.space.stack_room_bytes()]
+            }
+            libc::RLIMIT_NOFILE => [MOST_DESCRIPTORS.into(); 2],
+            libc::RLIMIT_CORE => [0; 2],
+            _ => [libc::RLIM_INFINITY; 2],
+        }
     }
 
-    /// No limit changes, so a program is refused only if it would count on more than it has.
-    pub(super) fn setrlimit(&mut self, resource: u64, limits: u64) -> Outcome {
-        let binds = resource != libc::RLIMIT_CORE as u64;
-        if limits != 0 && binds && self.space.words::<1>(limits)?[0] > limit(resource) {
+    /// Only hard limits bind, and they never change. So a program is refused only if it would count on more.
+    pub(super) fn prlimit(&mut self, resource: u64, new: u64, old: u64) -> Outcome {
+        let limits = self.limits(resource);
+        let soft = if new == 0 { limits[0] } else { self.space.words::<1>(new)?[0] };
+        if soft > limits[1] && resource != libc::RLIMIT_CORE as u64 {
             return self.unsupported("raising a limit", libc::EPERM);
+        }
+        self.put_if_wanted(old, &limits)?;
+        if resource == libc::RLIMIT_STACK as u64 {
+            self.state.process.soft_stack_bytes = soft;
         }
         Ok(0)
     }

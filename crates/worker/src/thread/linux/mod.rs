@@ -22,6 +22,7 @@ pub use spinning::SpinDetector;
 
 use super::{Outcome, Stop, Thread};
 use crate::cpu::Reg;
+use crate::program::USUAL_STACK_BYTES;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use syscalls::Sysno;
@@ -44,6 +45,8 @@ pub struct Process {
     pub maps_inputs: bool,
     /// From the end of the program's data to the break.
     heap: Range<u64>,
+    /// What `getrlimit` says. The stack may grow past it, since nobody can run `ulimit` for a job.
+    soft_stack_bytes: u64,
     descriptors: files::Descriptors,
     /// How much the write in hand has already given to standard output or error.
     streamed_bytes: u64,
@@ -60,6 +63,7 @@ impl Process {
             yielded: false,
             maps_inputs: false,
             heap: heap_start..heap_start,
+            soft_stack_bytes: USUAL_STACK_BYTES,
             descriptors: files::Descriptors::standard(standard_input(job, me)),
             streamed_bytes: 0,
             tree: tree::Tree::new(),
@@ -255,8 +259,8 @@ impl Thread {
             Sysno::umask => Ok(0o022),
             Sysno::uname => self.uname(a),
             Sysno::sysinfo => self.sysinfo(a),
-            Sysno::getrlimit => self.getrlimit(a, b),
-            Sysno::prlimit64 => self.setrlimit(b, c).and_then(|_| self.getrlimit(b, d)),
+            Sysno::getrlimit => self.prlimit(a, 0, b),
+            Sysno::prlimit64 => self.prlimit(b, c, d),
             Sysno::sched_getaffinity => self.put_if_wanted(c, &[1]).and(Ok(8)),
             Sysno::getcpu => self.getcpu(a, b),
             Sysno::rt_sigaction => self.sigaction(a, b, c),
@@ -267,7 +271,7 @@ impl Thread {
             Sysno::kill => self.kill(a, None, b as i32),
             Sysno::tkill => self.kill(0, Some(a), b as i32),
             Sysno::tgkill => self.kill(a, Some(b), c as i32),
-            Sysno::setrlimit => self.setrlimit(a, b),
+            Sysno::setrlimit => self.prlimit(a, b, 0),
             Sysno::sched_setaffinity => Ok(0),
             Sysno::getpriority => Ok(20),
             Sysno::setpriority | Sysno::sched_getscheduler => Ok(0),
