@@ -11,6 +11,6 @@ A link does not count as idle while its node is fenced.
 
 **Tests.** `a_worker_that_its_node_throttles_is_not_killed_while_it_keeps_answering`, and `tests/cases/mail/link-outlasts-a-fence.py`.
 
-**What is left.** If only one of the two nodes is fenced or paused, the other still truncates the memory.
+If only one of the two nodes was fenced or paused, the other still truncated the memory. [The fix for that](link-is-freed-under-a-worker.md) replaced the rule about fenced nodes.
 
 **Cost.** A hostile worker can hold up a drain for somewhat longer. No format changed.

@@ -17,7 +17,7 @@ use tidewater_worker::host::LinkMemory;
 const PACKETS_BEFORE_DIALLING: usize = 32;
 const REDIAL_AFTER: Duration = Duration::from_secs(1);
 const CLOSE_IF_IDLE_FOR: Duration = Duration::from_secs(30);
-/// An honest worker has let go of a link's memory long before this.
+/// A worker that has said that a link is closed has let go of its memory long before this.
 const REVOKE_AFTER: Duration = Duration::from_secs(5);
 /// Bounds the memory that the kernel keeps for them.
 const MOST_LINKS_OF_A_TENANT: usize = 256;
@@ -34,8 +34,23 @@ pub struct State {
 #[derive(Default)]
 pub struct Links {
     open: BTreeMap<NodeId, Open>,
+    /// The memory of links that the worker does not yet know to be closed, as when it is stopped.
+    /// Each still counts as a link.
+    closing: BTreeMap<LinkId, Loan>,
     /// For nodes with no link: the packets counted so far, and when one was last dialled.
     candidates: BTreeMap<NodeId, (usize, Option<Instant>)>,
+}
+
+impl Links {
+    fn count(&self) -> usize {
+        self.open.len() + self.closing.len()
+    }
+
+    /// Closes the others.
+    fn retain(&mut self, mut is_kept: impl FnMut(NodeId, &mut Open) -> bool) {
+        let closed = self.open.extract_if(.., |node, open| !is_kept(*node, open));
+        self.closing.extend(closed.filter_map(|(_, open)| Some((open.id, open.memory?))));
+    }
 }
 
 struct Open {
@@ -47,7 +62,7 @@ struct Open {
     memory: Option<Loan>,
 }
 
-/// Memory that is taken back soon after this is dropped, or a worker could hoard it.
+/// Memory that is taken back soon after both nodes have dropped this, or a worker could hoard it.
 struct Loan(Option<LinkMemory>);
 
 impl Loan {
@@ -62,8 +77,15 @@ impl Drop for Loan {
         // With no runtime the node is ending, and its workers with it.
         let (Some(memory), Ok(runtime)) = (memory, runtime) else { return };
         runtime.spawn(async move {
-            tokio::time::sleep(REVOKE_AFTER).await;
-            memory.revoke().inspect_err(|error| tracing::warn!("cannot free a link: {error}"))
+            loop {
+                tokio::time::sleep(REVOKE_AFTER).await;
+                match memory.revoke() {
+                    // The other node may die before it gets so far.
+                    Ok(false) => {}
+                    Ok(true) => return,
+                    Err(error) => return tracing::warn!("cannot free a link: {error}"),
+                }
+            }
         });
     }
 }
@@ -76,8 +98,8 @@ impl Session {
     fn may_add_link(&self, job: JobId) -> bool {
         let Some(worker) = self.worker(job) else { return false };
         let of_tenant = self.jobs.values().filter(|it| it.job.tenant == self.jobs[&job].job.tenant);
-        let count: usize = of_tenant.flat_map(|it| &it.worker).map(|it| it.links.open.len()).sum();
-        worker.links.open.len() < MOST_LINKS && count < MOST_LINKS_OF_A_TENANT
+        let count: usize = of_tenant.flat_map(|it| &it.worker).map(|it| it.links.count()).sum();
+        worker.links.count() < MOST_LINKS && count < MOST_LINKS_OF_A_TENANT
     }
 
     /// The job's worker has sent mail to a thread on `node` by way of this one.
@@ -138,7 +160,7 @@ impl Session {
         mut memory: Option<Loan>,
     ) {
         let id = LinkId(self.serial());
-        self.links_of(job).map(|links| links.open.remove(&peer));
+        self.links_of(job).into_iter().for_each(|links| links.retain(|node, _| node != peer));
         let Some(session) = self.roster.live(peer).and_then(|member| member.session) else {
             return;
         };
@@ -155,7 +177,10 @@ impl Session {
     }
 
     pub fn on_link_closed(&mut self, job: JobId, id: LinkId) {
-        self.links_of(job).into_iter().for_each(|links| links.open.retain(|_, open| open.id != id));
+        if let Some(links) = self.links_of(job) {
+            links.retain(|_, open| open.id != id);
+            links.closing.remove(&id);
+        }
     }
 
     /// Closes the links that are idle or lead to a lost node, and paces the rest. It needs no timer
@@ -170,19 +195,17 @@ impl Session {
         let mut usages: BTreeMap<TenantId, Usage> = BTreeMap::new();
         for hosted in self.jobs.values_mut() {
             let Some(worker) = &mut hosted.worker else { continue };
-            worker.links.open.retain(|node, open| {
+            worker.links.retain(|node, open| {
                 let Ok((sent, received)) = open.link.measure() else { return false };
                 let usage = usages.entry(hosted.job.tenant).or_default();
                 usage.sent_bytes_per_s += sent as f64 / elapsed.as_secs_f64();
                 (usage.weight, usage.sockets) = (hosted.weight, usage.sockets + 1);
-                // Workers that are fenced are not idle, and could not let go of the link's memory.
                 if sent + received > 0
-                    || self.cpu.fenced
                     || open.memory.as_mut().is_some_and(|it| it.memory().was_used())
                 {
                     open.used_at = now;
                 }
-                let session = self.roster.live(*node).and_then(|member| member.session);
+                let session = self.roster.live(node).and_then(|member| member.session);
                 session == Some(open.session) && now < open.used_at + CLOSE_IF_IDLE_FOR
             });
         }
@@ -194,7 +217,7 @@ impl Session {
             else {
                 continue;
             };
-            worker.links.open.retain(|_, open| {
+            worker.links.retain(|_, open| {
                 std::mem::replace(&mut open.limit, limit) == limit
                     || open.link.limit_rate(limit).is_ok()
             });

@@ -2,10 +2,13 @@
 //!
 //! Invariant: it never grows, and [`LinkMemory::revoke`] frees it whoever still has it mapped. A node
 //! never maps it, so nothing that a worker does to it can make a node fault.
+//!
+//! Each of the two nodes has a shared lock on it for as long as its own worker may touch it. No worker can
+//! take or release a lock.
 
 use crate::runtime::SHARED_BYTES;
 use rustix::fs::{MemfdFlags, SealFlags};
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
@@ -24,6 +27,7 @@ impl LinkMemory {
         let file = File::from(rustix::fs::memfd_create(file_name(tag), flags)?);
         file.set_len(SHARED_BYTES as u64)?;
         rustix::fs::fcntl_add_seals(&file, SealFlags::GROW | SealFlags::SEAL)?;
+        file.try_lock_shared()?;
         Ok(Self { file, tag, written_bytes: 0 })
     }
 
@@ -38,6 +42,10 @@ impl LinkMemory {
         let file = File::options().read(true).write(true).open(path)?;
         // The descriptor may have been reused meanwhile.
         check(&format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        file.try_lock_shared()?;
+        if file.metadata()?.len() == 0 {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         Ok(Self { file, tag, written_bytes: 0 })
     }
 
@@ -55,9 +63,15 @@ impl LinkMemory {
         std::mem::replace(&mut self.written_bytes, written_bytes) != written_bytes
     }
 
-    /// A worker that touches it after this is killed by the kernel.
-    pub fn revoke(&self) -> io::Result<()> {
-        self.file.set_len(0)
+    /// Frees it, unless the other node still holds it, and says which. A worker that touches it after
+    /// that is killed by the kernel.
+    pub fn revoke(&self) -> io::Result<bool> {
+        self.file.unlock()?;
+        match self.file.try_lock() {
+            Ok(()) => self.file.set_len(0).and(self.file.unlock()).and(Ok(true)),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
     }
 }
 
@@ -79,7 +93,18 @@ mod tests {
     fn a_name_opens_its_own_memory_alone_and_revoked_memory_never_grows_back() {
         let (memory, other) = (LinkMemory::create(1).unwrap(), LinkMemory::create(2).unwrap());
         assert!(LinkMemory::open(LinkMemoryName { tag: 1, ..other.name() }).is_err());
-        LinkMemory::open(memory.name()).unwrap().revoke().unwrap();
+        assert!(memory.revoke().unwrap());
+        assert!(memory.file.write_all_at(b"more", 0).is_err());
+        assert!(LinkMemory::open(memory.name()).is_err());
+    }
+
+    #[test]
+    fn memory_is_freed_only_once_both_nodes_have_revoked_it() {
+        let memory = LinkMemory::create(1).unwrap();
+        let peers = LinkMemory::open(memory.name()).unwrap();
+        assert!(!memory.revoke().unwrap());
+        assert!(peers.file.write_all_at(b"mail", 0).is_ok());
+        assert!(peers.revoke().unwrap());
         assert!(memory.file.write_all_at(b"more", 0).is_err());
     }
 }
