@@ -10,3 +10,6 @@ A leader that is slow from its very first heartbeat still has nothing better to 
 **Test.** `a_heartbeat_that_has_waited_is_dated_by_when_it_was_sent` in `protocol::time`.
 
 **Cost.** None. No format changed.
+
+**A bug that this fix caused.** A steady clock that stood still for up to 30 s, as in a paused VM, looked like a queue, and the node was misdated for a hundred times as long. A heartbeat says how often its node has been advised,
+and is now never dated before that advice was given. The test is `a_steady_clock_that_stood_still_misdates_one_heartbeat_alone`.

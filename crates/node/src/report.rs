@@ -39,6 +39,7 @@ impl Session {
             exposed_threads: exposed.into_iter().sum(),
             unfit_for: self.unfit.report(),
             is_disk_hung: self.node.disk.is_hung(),
+            awaits_time: !self.node.clock.is_confirmed(),
             reached: self.pings.reached(),
             unreached: self.pings.unreached(),
             outgoing_lanes: self.node.lanes.outgoing() as u64,

@@ -63,21 +63,27 @@ pub fn agree(origin: Duration, other: Duration) -> bool {
 /// Tells when a node's heartbeats were sent, on the leader's steady clock, however long they then waited.
 ///
 /// The two steady clocks differ by a constant, and a wait can only add to that. So the least difference
-/// that has been seen is the best.
+/// that has been seen is the best. But a steady clock can stand still, as in a paused VM, which looks like
+/// a wait. So no heartbeat is dated before the advice that its sender had already had.
 #[derive(Debug, Default)]
 pub struct Transit {
     /// The node's steady clock and the leader's, as best known, at the last heartbeat.
     last: Option<(Duration, Duration)>,
+    /// How often the node had been advised, and when the leader first heard that.
+    advised: Option<(u64, Duration)>,
 }
 
 impl Transit {
-    /// `steady` is from the heartbeat, and `now` is when the leader took it up.
-    pub fn sent_at(&mut self, steady: Duration, now: Duration) -> Duration {
+    /// `steady` and `advised` are from the heartbeat, and `now` is when the leader took it up.
+    pub fn sent_at(&mut self, steady: Duration, advised: u64, now: Duration) -> Duration {
+        let earlier = self.advised.take_if(|(count, _)| *count != advised);
+        self.advised.get_or_insert((advised, now));
         let expected = self.last.map(|(theirs, ours)| {
             // The leader's clock may run a hundredth faster.
             ours + steady.saturating_sub(theirs).min(now).mul_f64(1.01)
         });
         let sent_at = expected.filter(|&at| at < now && now < at + LONGEST_WAIT).unwrap_or(now);
+        let sent_at = earlier.map_or(sent_at, |(_, advised_at)| sent_at.max(advised_at));
         self.last = Some((steady, sent_at));
         sent_at
     }
@@ -130,8 +136,16 @@ mod tests {
     fn a_heartbeat_that_has_waited_is_dated_by_when_it_was_sent() {
         let mut transit = Transit::default();
         let beats = [(10, 1000), (11, 1005), (12, 1006), (13, 1003), (14, 9000), (15, 9001)];
-        let sent = beats.map(|(steady, now)| transit.sent_at(s(steady), s(now)).as_secs());
+        let sent = beats.map(|(steady, now)| transit.sent_at(s(steady), 0, s(now)).as_secs());
         assert_eq!(sent, [1000, 1001, 1002, 1003, 9000, 9001]);
+    }
+
+    #[test]
+    fn a_steady_clock_that_stood_still_misdates_one_heartbeat_alone() {
+        let mut transit = Transit::default();
+        let beats = [(10, 1000), (11, 1021), (12, 1022), (13, 1023)];
+        let sent = beats.map(|(steady, now)| transit.sent_at(s(steady), steady, s(now)).as_secs());
+        assert_eq!(sent, [1000, 1001, 1021, 1022]);
     }
 
     #[test]

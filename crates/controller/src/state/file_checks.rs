@@ -4,7 +4,7 @@
 //! copies. A node runs only the jobs that its last sync listed, or that the reply named.
 //!
 //! Such a job has left the directory, and is on record as stopping. So a new leader ends it again, and
-//! waits for every session that it has inherited.
+//! waits for every session that it has inherited, unless that has never synced.
 
 use super::State;
 use tidewater_model::{JobId, NodeId};
@@ -56,6 +56,7 @@ impl State {
     }
 
     fn may_be_unchecked(&self, node: NodeId, job: JobId) -> bool {
-        self.nodes[&node].unchecked.as_ref().is_none_or(|jobs| jobs.contains(&job))
+        let node = &self.nodes[&node];
+        node.unchecked.as_ref().map_or(!node.report.awaits_time, |jobs| jobs.contains(&job))
     }
 }

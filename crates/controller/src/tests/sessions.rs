@@ -133,6 +133,36 @@ fn neighbours_that_start_again_from_their_birth_stay_together() {
 }
 
 #[test]
+fn an_inherited_node_whose_clock_is_in_doubt_holds_up_no_success() {
+    let (mut rig, first, job) = Rig::with_job(1);
+    let seat = rig.join("second", 1).unwrap();
+    rig.restart();
+
+    let exit = Op::Exit(tidewater_model::Exit { status: 0, reason: None });
+    rig.sync(first, vec![(rank(job, 0), BORN, exit)]);
+    let report =
+        tidewater_protocol::wire::control::Report { awaits_time: true, ..Default::default() };
+    let (turn, wall_clock, members_version, also_jobs) = Default::default();
+    let (boot, seen) = (1, rig.seen());
+    rig.call(Request::Heartbeat(Heartbeat {
+        seat,
+        boot,
+        seen,
+        turn,
+        wall_clock,
+        members_version,
+        report,
+        also_jobs,
+    }));
+
+    eventually(|| {
+        rig.sync(first, Vec::new());
+        rig.client.job(job).unwrap().ended_at
+    });
+    assert!(rig.heartbeat(seat, Vec::new()).is_some(), "its lease ran out first");
+}
+
+#[test]
 #[ignore = "expected to fail"]
 fn known_issue_children_that_were_never_granted_pass_the_allowance_for_exited_threads() {
     let (rig, seat, first) = Rig::with_job(1);
