@@ -4,7 +4,7 @@
 
 **Cause.** A lease needs only a node's own calls to the controllers. Nothing checked the other direction, or the way between nodes.
 
-**Fix.** Each node pings the three that follow it once a second, and reports which answer and which have failed five times in a row (`node::pings`). `health` names every such pair, and `jobs` does if the job has a thread there.
+**Fix.** Each node pings the three that follow it, and the one before it, once a second, and reports which answer and which have failed five times in a row (`node::pings`). `health` names every such pair, and `jobs` does if the job has a thread there.
 The leader shuns a node that some node cannot reach and none can (`controller::state::unreachable`): the planner treats it as draining. If it still has threads after 30 s, its lease is left to run out, and they are restored
 elsewhere. One answered ping clears it. If most nodes cannot be reached, none is shunned, since the threads would have nowhere better to go.
 
@@ -16,7 +16,14 @@ the lease ran out. A node must now also have made 40 reports since it was shunne
 **A third.** A job that needed no mail, and was too large for the other nodes, used to finish on such a node. Now its node lost its lease, and the job waited for room for ever. A node keeps its lease while the sound nodes
 lack the room for its largest thread, or for all of them. `a_node_keeps_its_lease_while_no_other_has_room_for_its_thread` shows that.
 
-**Still so.** A cut between just two nodes delays their mail for as long as it lasts, and is named only if one of them pings the other.
+**A fourth.** Such a node took no job, even one that no other node could ever start. Such a job now goes there whole. One that merely waits for room does not, since a job that was split would stand still and keep its memory.
+The test is `tests/cases/promises/only-an-undialled-node-fits.py`.
 
-**Cost.** Three connections and three small calls a second for each node. A node that is cut off from all others for more than about 40 s now loses its threads' work since their last checkpoints.
+**A fifth.** A node was pinged only by those before it, so in a partition of eight nodes or more the first on each side was shunned. The node after it now pings it too.
+The test is `every_node_is_pinged_from_its_own_side_of_a_partition`. A node that a partition parts from all four of those is still shunned, which costs time only.
+
+**Still so.** A thread that starts elsewhere, and grows until only such a node would do, waits, since a move is dialled by its source: `tests/cases/promises/thread-outgrows-the-dialled-nodes.py`.
+A cut between just two nodes delays their mail for as long as it lasts, and is named only if one of them pings the other.
+
+**Cost.** Four connections and four small calls a second for each node. A node that is cut off from all others for more than about 40 s now loses its threads' work since their last checkpoints.
 Nodes have a new request, and a report has two new fields.

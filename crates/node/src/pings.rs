@@ -1,4 +1,4 @@
-//! Finds out whether the next few nodes can be reached, and tells the leader.
+//! Finds out whether its neighbours in the order of ids can be reached, and tells the leader.
 //!
 //! A lease needs only a node's own calls to the controllers, so it says nothing of that.
 
@@ -10,7 +10,7 @@ use tidewater_protocol::entry::Seat;
 use tidewater_protocol::wire::peer::{Reply, Request};
 
 /// Each node pings so many of those that follow it, in the order of their ids and round again.
-const PEERS: usize = 3;
+const FOLLOWERS: usize = 3;
 const PING_EVERY: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Failures are counted, and not timed, so that a pause of this node is not held against another.
@@ -42,14 +42,22 @@ impl Pings {
     }
 }
 
+/// Whom a node pings, of the `live` ones in order. The one before it is among them, or the first node on
+/// each side of a partition would be pinged only from the other.
+fn peers_of<T>(here: NodeId, live: impl Iterator<Item = (NodeId, T)>) -> impl Iterator<Item = T> {
+    let others = live.filter(|(id, _)| *id != here);
+    let (mut ring, before): (Vec<_>, Vec<_>) = others.partition(|(id, _)| *id > here);
+    ring.extend(before);
+    let predecessor = ring.pop();
+    ring.into_iter().take(FOLLOWERS).chain(predecessor).map(|(_, peer)| peer)
+}
+
 impl Session {
     /// Sends the pings that are due.
     pub fn ping_peers(&mut self) {
-        let here = self.seat.node;
-        let after = self.roster.all_live().filter(|member| member.id > here);
-        let before = self.roster.all_live().filter(|member| member.id < here);
+        let live = self.roster.all_live().map(|member| (member.id, member));
         let mut known = std::mem::take(&mut self.pings.0);
-        for member in after.chain(before).take(PEERS) {
+        for member in peers_of(self.seat.node, live) {
             let seat = Seat { node: member.id, session: member.session.expect("it is live") };
             let peer = self.pings.0.entry(seat).or_insert(known.remove(&seat).unwrap_or_default());
             if peer.is_in_flight || peer.pinged_at.is_some_and(|at| at.elapsed() < PING_EVERY) {
@@ -70,5 +78,14 @@ impl Session {
         let Some(peer) = self.pings.0.get_mut(&seat) else { return };
         let failures = if is_answered { 0 } else { peer.failures.unwrap_or(0).saturating_add(1) };
         (peer.failures, peer.is_in_flight) = (Some(failures), false);
+    }
+}
+
+#[test]
+fn every_node_is_pinged_from_its_own_side_of_a_partition() {
+    let pings =
+        |from, to| peers_of(NodeId(from), (0..12).map(|id| (NodeId(id), id))).any(|it| it == to);
+    for side in (2..=10).flat_map(|cut| [0..cut, cut..12]) {
+        assert!(side.clone().all(|to| side.clone().any(|from| pings(from, to))), "{side:?}");
     }
 }

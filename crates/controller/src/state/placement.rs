@@ -79,7 +79,7 @@ impl State {
     }
 
     fn try_to_place(&mut self, job: JobId) {
-        let wait = self.place_job(job).err();
+        let wait = self.place_job_somewhere(job).err();
         if matches!(wait, Some(Wait::NoMemory { .. })) {
             // Its own threads may have the room, and free it only when they stop.
             self.directory.give_up_on_catching_up(job);
@@ -119,7 +119,7 @@ impl State {
         rest.next().map(|key| key.job)
     }
 
-    fn place_job(&mut self, job: JobId) -> Result<(), Wait> {
+    pub(super) fn place_job(&mut self, job: JobId) -> Result<(), Wait> {
         let key = |thread| ThreadKey { job, thread };
         let all = key(ThreadId(0))..=key(ThreadId(u64::MAX));
         while let Some(&first) = self.directory.unplaced().range(all.clone()).next() {

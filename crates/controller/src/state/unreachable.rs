@@ -2,16 +2,17 @@
 //!
 //! No mail gets to a thread on such a node. So the planner treats it as draining. If its threads cannot
 //! leave either, its lease is left to run out, and they are restored elsewhere. It may join again, and
-//! is given nothing until some node has reached it.
+//! until some node has reached it is given only jobs that no sound node could run.
 //!
 //! Invariant: one answered ping clears a node, so a sick node's own reports condemn nobody who has a
 //! sound neighbour. If most nodes cannot be reached the fault is the network's, and is only reported.
 
-use super::State;
+use super::{Node, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::{JobId, Member, NodeId};
 use tidewater_protocol::wire::control::JobLoad;
+use tidewater_scheduler::Wait;
 
 /// How long an unreachable node's threads have to leave by themselves.
 const EXPEL_AFTER: Duration = Duration::from_secs(30);
@@ -56,6 +57,38 @@ impl State {
         self.plan_soon();
     }
 
+    /// Places the job's waiting threads. If only an unreachable node could run them, they all go to one.
+    pub(super) fn place_job_somewhere(&mut self, job: JobId) -> Result<(), Wait> {
+        let last_resort = self
+            .shunned
+            .keys()
+            .copied()
+            .find(|id| self.nodes.get(id).is_some_and(|node| self.could_run(node, job)));
+        let Some(id) = last_resort.filter(|_| !self.has_a_sound_host(job)) else {
+            return self.place_job(job);
+        };
+        self.planner.set_member(&self.nodes[&id].member);
+        let outcome = self.place_job(job);
+        self.planner.set_member(&Member { draining: true, ..self.nodes[&id].member.clone() });
+        if outcome.is_ok() {
+            // Its reports must show these threads before it is judged by them.
+            self.shunned.entry(id).and_modify(|it| it.reports = 0);
+        }
+        outcome
+    }
+
+    fn has_a_sound_host(&self, job: JobId) -> bool {
+        let mut sound = self.nodes.values().filter(|it| !self.shunned.contains_key(&it.member.id));
+        sound.any(|node| self.could_run(node, job))
+    }
+
+    /// Whether one of the job's threads could start there, were the node empty.
+    fn could_run(&self, node: &Node, job: JobId) -> bool {
+        let (spec, job) = (&node.member.spec, self.jobs.get(&job).map(|it| &it.submission.job));
+        node.is_usable()
+            && job.is_none_or(|job| spec.cpu.meets(job.cpu) && spec.memory_bytes >= job.birth_bytes)
+    }
+
     /// Whether the node's lease is no longer renewed. That takes nodes that could run its threads.
     pub(super) fn is_expelled(&self, id: NodeId) -> bool {
         let is_overdue = |it: &Shunned| {
@@ -75,7 +108,9 @@ impl State {
         let sound = sound.filter(|it| !self.shunned.contains_key(&it.member.id));
         let free =
             sound.map(|it| it.member.spec.memory_bytes.saturating_sub(total(&it.report.jobs)));
-        free.clone().any(|bytes| bytes >= largest) && free.sum::<u64>() >= total(loads)
+        loads.iter().all(|it| it.threads == 0 || self.has_a_sound_host(it.job))
+            && free.clone().any(|bytes| bytes >= largest)
+            && free.sum::<u64>() >= total(loads)
     }
 
     /// A sentence for each live node that some other cannot reach.
@@ -84,7 +119,7 @@ impl State {
             let unreached = by.report.unreached.iter().filter_map(|id| self.nodes.get(id));
             unreached.filter(|node| node.member.session.is_some()).map(move |node| (by, node))
         });
-        let describe = |(by, node): (&super::Node, &super::Node)| {
+        let describe = |(by, node): (&Node, &Node)| {
             let (by, spec) = (&by.member.spec.name, &node.member.spec);
             let text = format!(
                 "{by} cannot reach {} at {}; check that address, and any firewall between them",
