@@ -8,8 +8,9 @@
 and one sync covers both. It does the same when it forgets a job that has ended, and keeps the last 256 of those. A node that restarts sets aside each job whose position is past the one that it remembers.
 A catalog that includes the position gives the job back as the node joins. One that does not fails the job, and says why.
 
-Positions are kept for each job, so that a late write from a lost history condemns no other job. Syncing a file before acting on each reply would have put a sync into every move and spawn, and stopped a node whose disk is full.
+Positions are kept for each job, so that a late write from a lost history condemns no other job. Those from before the node last left a catalog do not count, or a spell with the wrong disk could fail a sound job at a later restart.
+Syncing a file before acting on each reply would have put a sync into every move and spawn, and stopped a node whose disk is full.
 
 **Tests.** `tests/cases/control/old-catalog-in-a-power-cut.py`, and unit tests in `protocol::lineage` and `storage::table`.
 
-**Cost.** The wire format and the disk's format changed. Each request to a holder, and the journal for each job in it, has about 25 bytes more. There is no further sync.
+**Cost.** The wire format and the disk's format changed, and a node's file `cluster` has one more field. Each request to a holder, and the journal for each job in it, has about 25 bytes more. There is no further sync.

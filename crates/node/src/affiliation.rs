@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::JobId;
-use tidewater_protocol::lineage::Affiliation;
+use tidewater_protocol::lineage::{Affiliation, Position};
 use tidewater_storage::{Chains, small_file};
 use tokio::task::spawn_blocking;
 
@@ -19,7 +19,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(5);
 
 pub fn load(dir: &Path, chains: &Chains) -> io::Result<Affiliation> {
     let mut affiliation: Affiliation = small_file::read(&dir.join(FILE))?.unwrap_or_default();
-    affiliation.doubt(chains.positions());
+    affiliation.doubt(chains.bases());
     Ok(affiliation)
 }
 
@@ -42,6 +42,12 @@ impl Node {
     /// Whether the job is another catalog's, so that what this one says of it means nothing.
     pub fn is_set_aside(&self, job: JobId) -> bool {
         self.controllers.affiliation().is_set_aside(job)
+    }
+
+    /// Notes in the store that its next changes for these jobs rest on the catalog up to `seen`. It blocks.
+    pub fn rest_on(&self, jobs: impl IntoIterator<Item = JobId>, seen: Position) {
+        let basis = self.controllers.affiliation().basis(seen);
+        self.chains.advance(jobs, basis);
     }
 
     /// Call it only between sessions.

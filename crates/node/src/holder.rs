@@ -48,7 +48,7 @@ pub fn append(
 ) -> Reply {
     let answers = match check(node, holder) {
         Ok(()) => {
-            node.disk.time(|| node.chains.advance(appends.iter().map(|(key, _)| key.job), seen));
+            node.disk.time(|| node.rest_on(appends.iter().map(|(key, _)| key.job), seen));
             append_what_fits(node, appends)
         }
         Err(refusal) => vec![Err(refusal); appends.len()],
@@ -77,7 +77,7 @@ pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>, seen: Pos
         Holder { node: NodeId::default(), disk: node.chains.disk_id(), boot: node.spec.boot };
     let answers = match check(node, holder) {
         Ok(()) => node.disk.time(|| {
-            node.chains.advance(keys.iter().map(|(key, ..)| key.job), seen);
+            node.rest_on(keys.iter().map(|(key, ..)| key.job), seen);
             node.chains.revert(keys)
         }),
         Err(refusal) => vec![Err(refusal); keys.len()],
@@ -122,7 +122,7 @@ impl<'a> Intake<'a> {
             },
             Deposit::Commit(seen) => {
                 self.open = None;
-                node.chains.advance(self.finished.iter().map(|(key, _)| key.job), *seen);
+                node.rest_on(self.finished.iter().map(|(key, _)| key.job), *seen);
             }
         })
     }

@@ -174,10 +174,10 @@ impl Session {
             self.hand_over_quota(key);
             self.forget(key);
         }
-        let (chains, seen) = (self.node.chains.clone(), self.node.controllers.seen());
+        let (node, seen) = (self.node.clone(), self.node.controllers.seen());
         tokio::task::spawn_blocking(move || {
-            chains.advance([job], seen);
-            chains.forget_job(job);
+            node.rest_on([job], seen);
+            node.chains.forget_job(job);
         });
     }
 }

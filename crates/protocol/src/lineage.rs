@@ -39,6 +39,14 @@ pub struct Position {
     pub batch: u64,
 }
 
+/// How far the catalog had got when a holder took a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Basis {
+    /// The holder's [`Affiliation::departures`], since positions in two histories cannot be compared.
+    pub departures: u64,
+    pub position: Position,
+}
+
 /// A catalog's history, as one leader knows it.
 #[derive(Clone, Debug)]
 pub struct Lineage {
@@ -90,6 +98,8 @@ pub struct Affiliation {
     pub seen: Option<Position>,
     /// Jobs whose checkpoints it keeps for other catalogs, by the last that it saw of each.
     pub set_aside: BTreeMap<Position, BTreeSet<JobId>>,
+    /// How often it has left a catalog.
+    pub departures: u64,
 }
 
 impl Affiliation {
@@ -115,17 +125,25 @@ impl Affiliation {
 
     /// Sets aside the jobs that it holds for the present catalog.
     pub fn leave(&mut self, mut held: Vec<JobId>) {
+        self.departures += 1;
         held.retain(|&job| !self.is_set_aside(job));
         if let Some(seen) = self.seen.take().filter(|_| !held.is_empty()) {
             self.set_aside.entry(seen).or_default().extend(held);
         }
     }
 
+    pub fn basis(&self, position: Position) -> Basis {
+        Basis { departures: self.departures, position }
+    }
+
     /// After a restart, sets aside each job whose checkpoints rest on more than the node remembers.
-    pub fn doubt(&mut self, written_at: Vec<(JobId, Position)>) {
-        for (job, position) in written_at {
+    pub fn doubt(&mut self, bases: Vec<(JobId, Basis)>) {
+        for (job, Basis { departures, position }) in bases {
             let is_later = |seen: Position| seen.cluster == position.cluster && seen < position;
-            if self.seen.is_none_or(is_later) && !self.is_set_aside(job) {
+            if departures >= self.departures
+                && self.seen.is_none_or(is_later)
+                && !self.is_set_aside(job)
+            {
                 self.set_aside.entry(position).or_default().insert(job);
             }
         }
@@ -172,10 +190,25 @@ mod tests {
         let at = |batch| Lineage::new(OURS, Vec::new(), 11).after(batch);
         let mut node = Affiliation { seen: Some(at(3)), ..Affiliation::default() };
 
-        node.doubt(vec![(JobId(1), at(2)), (JobId(2), at(4)), (JobId(3), at(9))]);
+        node.doubt(
+            [(1, 2), (2, 4), (3, 9)].map(|(job, batch)| (JobId(job), node.basis(at(batch)))).into(),
+        );
         node.join(at(5), &[at(4)]);
 
         assert_eq!([1, 2, 3].map(|job| node.is_set_aside(JobId(job))), [false, false, true]);
+    }
+
+    #[test]
+    fn a_write_for_a_catalog_that_the_node_has_left_condemns_no_job_after_a_restart() {
+        let [right, wrong] = [11, 22].map(|nonce| Lineage::new(OURS, Vec::new(), nonce).after(3));
+        let mut node = Affiliation { seen: Some(wrong), ..Affiliation::default() };
+        let written = node.basis(wrong);
+        node.leave(Vec::new());
+        node.join(right, &[]);
+
+        node.doubt(vec![(JobId(1), written)]);
+
+        assert!(!node.is_set_aside(JobId(1)) && written < node.basis(right));
     }
 
     #[test]

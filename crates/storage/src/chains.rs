@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp, Summary};
-use tidewater_protocol::lineage::Position;
+use tidewater_protocol::lineage::Basis;
 
 #[derive(Clone, Debug)]
 pub struct Chains(Arc<Open>);
@@ -40,13 +40,13 @@ impl Chains {
         self.store().ledger.disk_id()
     }
 
-    /// Notes that these jobs' next changes rest on the catalog up to `position`. It is synced with them.
-    pub fn advance(&self, jobs: impl IntoIterator<Item = JobId>, position: Position) {
+    /// Notes that these jobs' next changes rest on the catalog up to `basis`. It is synced with them.
+    pub fn advance(&self, jobs: impl IntoIterator<Item = JobId>, basis: Basis) {
         let (ledger, mut jobs) = (&self.store().ledger, BTreeSet::from_iter(jobs));
         let state = ledger.lock();
-        jobs.retain(|job| state.table.positions().get(job) < Some(&position));
+        jobs.retain(|job| state.table.bases().get(job) < Some(&basis));
         drop(state);
-        let advance = |job| Entry::from(Change::Advance(job, position));
+        let advance = |job| Entry::from(Change::Advance(job, basis));
         let entries = Vec::from_iter(jobs.into_iter().map(advance));
         // A full disk has no room for appends and saves either.
         if !entries.is_empty()
@@ -57,8 +57,8 @@ impl Chains {
     }
 
     /// The furthest [`Chains::advance`] of each job that is held, and of the last that were forgotten.
-    pub fn positions(&self) -> Vec<(JobId, Position)> {
-        Vec::from_iter(self.store().ledger.lock().table.positions().clone())
+    pub fn bases(&self) -> Vec<(JobId, Basis)> {
+        Vec::from_iter(self.store().ledger.lock().table.bases().clone())
     }
 
     /// Adds to logs, and returns once that is synced. Concurrent calls share a sync.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap, ops::Bound, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
-use tidewater_protocol::lineage::Position;
+use tidewater_protocol::lineage::Basis;
 
 /// How many forgotten threads are remembered as such. A job may spawn millions.
 const TOMBSTONES: usize = 1 << 16;
@@ -19,8 +19,8 @@ const TOMBSTONES: usize = 1 << 16;
 /// turns away a write that was already on its way. They are numbered from `FIRST_ENDED`.
 const ENDED_TOMBSTONES: u64 = 1 << 10;
 const FIRST_ENDED: u64 = 1 << 63;
-/// The positions of this many forgotten jobs are kept, since the catalog may go back to before their end.
-const ENDED_POSITIONS: usize = 256;
+/// The bases of this many forgotten jobs are kept, since the catalog may go back to before their end.
+const ENDED_BASES: usize = 256;
 /// Only ranks have kept checkpoints. No rank has this bit set, and with it an id is no spawned thread's.
 const KEPT_BIT: u64 = 1 << 35;
 
@@ -30,7 +30,7 @@ pub struct Table {
     /// The threads that are `Body::Forgotten`, the oldest first.
     tombstones: BTreeMap<u64, ThreadKey>,
     /// How far the catalog had got when each job's chains were last changed.
-    positions: BTreeMap<JobId, Position>,
+    bases: BTreeMap<JobId, Basis>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ pub enum Change {
     /// Seals the chain, and goes back to the kept checkpoint if that has this stamp.
     Revert(ThreadKey, Epoch, Stamp),
     /// The job's next changes rest on the catalog up to here.
-    Advance(JobId, Position),
+    Advance(JobId, Basis),
 }
 
 impl Table {
@@ -126,12 +126,12 @@ impl Table {
                 let keys = ThreadKey { job: *job, thread: ThreadId(0) }..=last_key(*job);
                 let gone: Vec<_> = self.threads.extract_if(keys, |_, _| true).collect();
                 gone.into_iter().for_each(|(_, held)| self.retire(held.body, retired));
-                self.trim_positions();
+                self.trim_bases();
                 Ok(())
             }
-            Change::Advance(job, position) => {
-                let known = self.positions.entry(*job).or_default();
-                *known = *position.max(known);
+            Change::Advance(job, basis) => {
+                let known = self.bases.entry(*job).or_default();
+                *known = *basis.max(known);
                 Ok(())
             }
         }
@@ -216,20 +216,20 @@ impl Table {
         std::iter::successors(self.threads.keys().next().map(|key| key.job), after)
     }
 
-    pub fn positions(&self) -> &BTreeMap<JobId, Position> {
-        &self.positions
+    pub fn bases(&self) -> &BTreeMap<JobId, Basis> {
+        &self.bases
     }
 
-    fn trim_positions(&mut self) {
+    fn trim_bases(&mut self) {
         let is_held = |job: JobId| {
             let keys = ThreadKey { job, thread: ThreadId(0) }..=last_key(job);
             self.threads.range(keys).next().is_some()
         };
-        let ended = self.positions.iter().filter(|(job, _)| !is_held(**job));
-        let mut ended = Vec::from_iter(ended.map(|(job, position)| (*position, *job)));
+        let ended = self.bases.iter().filter(|(job, _)| !is_held(**job));
+        let mut ended = Vec::from_iter(ended.map(|(job, basis)| (*basis, *job)));
         ended.sort();
-        for (_, job) in ended.iter().rev().skip(ENDED_POSITIONS) {
-            self.positions.remove(job);
+        for (_, job) in ended.iter().rev().skip(ENDED_BASES) {
+            self.bases.remove(job);
         }
     }
 
@@ -439,10 +439,10 @@ mod tests {
     }
 
     #[test]
-    fn positions_are_kept_for_every_held_job_and_for_the_last_that_ended() {
+    fn bases_are_kept_for_every_held_job_and_for_the_last_that_ended() {
         let mut table = Table::default();
         let mut apply = |change| table.apply(&change, &mut Vec::new()).unwrap();
-        let at = |batch| Position { batch, ..Position::default() };
+        let at = |departures| Basis { departures, ..Basis::default() };
         apply(Change::Advance(JobId(0), at(2)));
         apply(Change::Advance(JobId(0), at(1)));
         apply(Change::Seal(ThreadKey { job: JobId(0), thread: ThreadId(0) }, Epoch(1)));
@@ -450,8 +450,8 @@ mod tests {
             apply(Change::Advance(JobId(job), at(job)));
             apply(Change::ForgetJob(JobId(job)));
         }
-        assert_eq!(table.positions.len(), 1 + ENDED_POSITIONS);
-        assert_eq!((table.positions[&JobId(0)], table.positions[&JobId(1000)]), (at(2), at(1000)));
+        assert_eq!(table.bases.len(), 1 + ENDED_BASES);
+        assert_eq!((table.bases[&JobId(0)], table.bases[&JobId(1000)]), (at(2), at(1000)));
     }
 
     #[test]

@@ -8,7 +8,7 @@ with Cluster(nodes=3, cpus=1) as cluster:
         program = build(Path(__file__).with_name("spin-waits.c"), level)
         job = cluster.detach("--checkpoint-every", "never", program, "--", 150)
         until(lambda: cluster.call("logs", job)[1].count("\n") >= 3, 60) or verdict(False, f"with {level} the pthreads hang")
-        owners = [thread["node"] for thread in cluster.listing("threads", job)]
+        owners = [thread["node"] for thread in cluster.listing("threads", job) if thread["node"] in cluster.running]
         cluster.kill(*owners)
         cluster.start(*owners)
         status, _, err = cluster.call("wait", job, limit=120)

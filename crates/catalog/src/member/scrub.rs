@@ -102,6 +102,9 @@ impl Supervisor {
         let alarms = replies.iter().flat_map(|(_, reply)| reply).flat_map(|reply| &reply.pairs);
         if 2 * alarms.count() > self.args.members.len() {
             self.own_etcd.call(&Txn::always(vec![Op::delete(MISJUDGED, "")])).await;
+            tracing::warn!(
+                "most members refused a write that seemed due; was etcd edited by hand?"
+            );
         }
     }
 

@@ -276,7 +276,11 @@ impl Cluster {
     }
 
     pub fn thinks_itself_damaged(&self, member: usize) -> bool {
-        fs::read_to_string(self.log_path(member)).unwrap().contains("database is damaged")
+        self.has_logged(member, "database is damaged")
+    }
+
+    pub fn has_logged(&self, member: usize, text: &str) -> bool {
+        fs::read_to_string(self.log_path(member)).unwrap().contains(text)
     }
 
     fn log_path(&self, member: usize) -> PathBuf {

@@ -99,6 +99,32 @@ async fn a_blackout_just_after_a_missed_takeover_loses_no_confirmed_write() {
     assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
 }
 
+/// Every member's record of the leader changes alike, as if somebody had edited it.
+#[tokio::test]
+async fn a_write_that_every_member_refuses_keeps_none_from_rebuilding() {
+    let mut cluster = Cluster::start(3).await;
+    save(&cluster.catalog().await, vec![set("key", "value")]).await;
+    let paused = cluster.catalog().await;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime = runtime.unwrap();
+    let _term = runtime.spawn(async move { lead(&paused, "paused").await }).await.unwrap();
+    // No write may be under way, or the members would judge it differently.
+    let (wake, asleep) = std::sync::mpsc::channel::<()>();
+    runtime.spawn(async move { asleep.recv() });
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    (0..3).for_each(|member| cluster.signal(member, Signal::STOP));
+    (0..3).for_each(|member| cluster.rot_revision(member, "tidewater/leader"));
+    (0..3).for_each(|member| cluster.signal(member, Signal::CONT));
+    drop(wake);
+    crate::until(|| (0..3).any(|member| cluster.has_logged(member, "edited by hand"))).await;
+    runtime.shutdown_background();
+
+    rebuild_after_a_blackout(&mut cluster).await;
+
+    assert_eq!(contents(&cluster.catalog().await).await, pairs(&[("key", "value")]));
+}
+
 /// Once etcd has dropped the start of its log, it sends new members its database instead.
 async fn lead_with_a_long_past(catalog: &Catalog) -> Term {
     let mut term = lead(catalog, "writer").await;
