@@ -9,10 +9,10 @@ already wait for their marks, so nobody hears of a change that a crash could und
 
 Stopping the thread at that checkpoint would have been simpler, but wrong. The ranks of a job that is about to succeed can still be revived by a crash, and may then need more from a child.
 
-Two smaller gaps went with it. A thread that makes its first file while its job is ending now hears of the end first. And one that gave up on its checkpoint says so, because a stop shows lines whose marks
-never reached the log. If that thread is then lost, `fetch` fails.
+Two smaller gaps went with it. A thread that makes its first file while its job is ending now hears of the end first. And a stop that did not wait for a checkpoint can show lines whose marks
+never reached the log. Such a thread now tells the directory before they leave, and if it is then lost, `fetch` fails.
 
-**Tests.** `tests/cases/promises/files-older-than-the-last-line.py`, `once_its_job_is_ending_a_thread_prints_only_about_files_that_are_saved` and `files_that_were_never_saved_are_not_whole_after_a_crash`.
+**Tests.** `files-older-than-the-last-line.py` and `stop-shows-unlogged-lines.py` in `tests/cases/promises`, `once_its_job_is_ending_a_thread_prints_only_about_files_that_are_saved` and `files_that_were_never_saved_are_not_whole_after_a_crash`.
 
 **Cost.** A thread that keeps writing and printing takes checkpoints back to back until it is stopped. A child's unfinished line now counts as a change, so `fetch` fails if it is lost. The record, the meaning of a mark in the log,
 the directory's entry and ops, and the worker's events changed.

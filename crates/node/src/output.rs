@@ -76,7 +76,8 @@ impl Session {
             && let Some(key) = self.output.turns.pop_front()
         {
             self.output.ready.remove(&key);
-            let Some(thread) = self.threads.get(&key) else { continue };
+            let thread = self.threads.get(&key).filter(|it| !it.must_warn_before_output());
+            let Some(thread) = thread else { continue };
             let turn_ends = bytes + TURN_BYTES;
             for chunk in &thread.copy.wishes.output.chunks {
                 chunks.push((key, thread.custody.epoch(), chunk.clone()));

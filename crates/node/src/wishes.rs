@@ -123,6 +123,12 @@ impl Resident {
         self.entry().must_stop.then(|| Stop { deliver: self.entry().files == Files::Held })
     }
 
+    /// Whether its output must wait until the directory knows that a crash would leave its files older.
+    pub fn must_warn_before_output(&self) -> bool {
+        self.copy.wishes.caught_up == Some(false)
+            && self.entry.as_ref().is_some_and(Entry::may_report_catch_up)
+    }
+
     /// Whether it is a child that a crash could bring back, after its exit, at next to no cost.
     fn is_cheap_to_repeat(&self) -> bool {
         self.entry().parent.is_some()
@@ -191,19 +197,14 @@ impl Session {
     fn record_catch_up(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
         let Entry { catch_up, must_stop, files, .. } = *thread.entry();
-        if !thread.copy.started
-            || catch_up == CatchUp::NotAsked
-            || must_stop
-            || files != Files::Held
-        {
-            return;
-        }
-        let (is_awaited, wishes) = (thread.entry().must_catch_up(), &mut thread.copy.wishes);
+        let is_ending = catch_up != CatchUp::NotAsked && files == Files::Held;
+        let must_hear = is_ending && thread.copy.started && !must_stop;
+        let (is_news, wishes) = (thread.entry().may_report_catch_up(), &mut thread.copy.wishes);
         match wishes.caught_up {
-            Some(is_safe) if is_awaited && !replace(&mut wishes.caught_up_sent, true) => {
+            Some(is_safe) if is_news && !replace(&mut wishes.caught_up_sent, true) => {
                 self.petition_now(key, Op::CaughtUp { is_safe })
             }
-            None if replace(&mut wishes.catch_up_told, catch_up) != catch_up => {
+            None if must_hear && replace(&mut wishes.catch_up_told, catch_up) != catch_up => {
                 let must_save = catch_up == CatchUp::Asked { must_save: true };
                 self.command(key, Command::CatchUp { must_save })
             }

@@ -72,6 +72,12 @@ impl Entry {
         is_asked && !self.exited && self.files == Files::Held
     }
 
+    /// Whether the directory would take [`Op::CaughtUp`]. A thread that was not waited for may send it too.
+    pub fn may_report_catch_up(&self) -> bool {
+        let is_open = matches!(self.catch_up, CatchUp::NotAsked | CatchUp::Asked { .. });
+        self.must_catch_up() || (is_open && self.must_stop && self.files == Files::Held)
+    }
+
     /// Whether its job's end waits for it.
     pub fn is_awaited(&self) -> bool {
         let is_blank = self.owner.is_none() && self.has_nothing_to_restore();
@@ -123,6 +129,8 @@ pub enum CatchUp {
     Asked { must_save: bool },
     /// It is safe if a checkpoint has the thread's files as of all that it sends or prints.
     Done { is_safe: bool },
+    /// It was not safe, and was lost after the stop. Its log may not show what is missing.
+    Undone,
 }
 
 impl Entry {

@@ -131,15 +131,13 @@ impl Directory {
                     entry.catch_up = CatchUp::Done { is_safe: true };
                 }
             }
-            &Op::CaughtUp { is_safe } if entry.must_catch_up() => {
+            &Op::CaughtUp { is_safe } if entry.may_report_catch_up() => {
                 entry.catch_up = CatchUp::Done { is_safe }
             }
             Op::Stopped { is_behind } if entry.must_stop && !entry.stopped => {
                 entry.stopped = true;
                 if entry.files == Files::Held {
-                    // A stop shows output whose marks never reached the log, so a later copy cannot tell.
-                    let was_unsaved = entry.catch_up == CatchUp::Done { is_safe: false };
-                    let is_old = *is_behind || (was_unsaved && entry.cut_short);
+                    let is_old = *is_behind || entry.catch_up == CatchUp::Undone;
                     entry.files = if is_old { Files::Lost } else { Files::Delivered };
                 }
             }

@@ -117,11 +117,14 @@ impl Directory {
 
     /// The thread's copy is gone, and the next may be from before it caught up.
     pub(super) fn catch_up_again(&mut self, key: ThreadKey) {
-        let catch_up = CatchUp::Asked { must_save: self.threads(key.job).stopping.is_none() };
+        let must_save = self.threads(key.job).stopping.is_none();
         let entry = self.entry(key).expect("a thread that is lost has an entry");
-        if matches!(entry.catch_up, CatchUp::Done { .. }) && !entry.must_stop {
-            self.put(key, Some(Entry { catch_up, ..entry.clone() }));
-        }
+        let catch_up = match entry.catch_up {
+            CatchUp::Done { .. } if !entry.must_stop => CatchUp::Asked { must_save },
+            CatchUp::Done { is_safe: false } => CatchUp::Undone,
+            _ => return,
+        };
+        self.put(key, Some(Entry { catch_up, ..entry.clone() }));
     }
 
     pub(super) fn stop_if_caught_up(&mut self, job: JobId) {

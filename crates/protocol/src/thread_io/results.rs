@@ -28,6 +28,8 @@ pub struct Results {
     /// It is set from such a line until the next send, which counts the line as a change.
     pub has_unfinished_line: bool,
     is_job_ending: bool,
+    /// It was stopped with output that may speak of changes which neither a checkpoint nor the log has.
+    shows_unsaved: bool,
     /// Set while its job waits for it. The node says so again after a move.
     #[serde(skip)]
     catching_up: Option<CatchingUp>,
@@ -134,6 +136,15 @@ impl ThreadIo {
     pub(super) fn is_behind(&self) -> bool {
         let is_later = |entry| matches!(entry, Entry::Results(it) if it > self.results.changes);
         self.log.unread().any(is_later)
+    }
+
+    /// To be called before a stop lets out all that is held. The node then tells the directory first.
+    pub(super) fn warn_of_unsaved_results(&mut self, fx: &mut Effects) {
+        let is_holding = self.output.first_held().is_some();
+        self.results.shows_unsaved |= is_holding && !self.has_saved(self.results.marked_changes);
+        if self.results.shows_unsaved {
+            fx.events.push(Event::CaughtUp { is_safe: false });
+        }
     }
 
     pub(super) fn catch_up(&mut self, fx: &mut Effects) {

@@ -255,6 +255,7 @@ pub enum Event {
         is_behind: bool,
     },
     /// Answers `CatchUp`. It is safe if a checkpoint has its files as of all that it sends or prints.
+    /// One that is not may also say so when it is stopped.
     CaughtUp {
         is_safe: bool,
     },
