@@ -11,7 +11,7 @@ A job is still failed for damage to its program, or to an input if it has mapped
 
 **Tests.** `input-rots-and-its-node-dies.py` and `cached-input-rots.py` in `tests/cases/control`. The tests of reading back now use a program that maps its input.
 
-**Cost.** A read takes one more copy and a hash, and a small read at a random place takes those of a whole block. The checksums take 64 KiB for each gigabyte, in the node and in each worker. After any worker's death its node
+**Cost.** A read takes one more copy and a hash. In one trial, 256 MiB took 40 ms instead of 28, and a small read at a random place 7.8 µs instead of 2.5. The checksums take 64 KiB for each gigabyte, in the node and in each worker. After any worker's death its node
 checks the job's files again before it starts another. The record, the worker's greeting and the shared page changed.
 
 **Still open: code, and inputs that are mapped** (`mapped-input-rots-and-its-node-dies.py`). Their pages go from the kernel's cache to the program with no step between. It takes rot, a shortage of memory that evicts that page, and

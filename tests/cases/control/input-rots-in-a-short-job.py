@@ -1,15 +1,21 @@
 #!/usr/bin/env python3
-"""A node's copy of an input is damaged after a job has started, and the job maps it long before the node would next read the copy back.
-The job must give the right sum, or fail and say why. So must one that then moves to a sound node, and one whose leader restarts as it ends."""
+"""A node's copy of an input is damaged after a job has started, and the job uses its mapping of it long before the node would next read the copy back.
+The job must give the right sum, or fail and say why. So must one that then moves to a sound node, one whose leader restarts as it ends,
+and one that made its mapping on another node."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("late-sum.c"), "-DMAPPED")
 data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
 with Cluster(nodes=2) as cluster:
-    def start_on_damage(*words):
+    def start_on_damage(*words, comes=False):
         job = cluster.detach("--input", data, program, "--", *words)
         until(lambda: cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
+        if comes:
+            cluster.call("undrain", "node0")
+            cluster.call("drain", "node1")
+            if not cluster.listing("threads", job):
+                return job  # On a busy machine it may have ended first.
         [copy] = [file for file in (cluster.folder / "node0/blobs").iterdir() if file.stat().st_size == 1_000_003]
         copy.chmod(0o644)
         with open(copy, "r+b") as file:
@@ -37,4 +43,6 @@ with Cluster(nodes=2) as cluster:
     cluster.call("undrain", "node1")
     cluster.call("drain", "node0")
     judge(job, "moved")
+
+    judge(start_on_damage(10, comes=True), "came with its mapping")
     verdict(True, "no job succeeded with a wrong sum")

@@ -6,13 +6,15 @@
 #include <unistd.h>
 
 int main(int argc, char **argv) {
-    puts("started"), fflush(stdout);
-    sleep(2);
     FILE *file = fopen("data.bin", "r");
     unsigned long sum = 0;
 #ifdef MAPPED
     long size = lseek(fileno(file), 0, SEEK_END);
     unsigned char *bytes = mmap(NULL, size, PROT_READ, MAP_PRIVATE, fileno(file), 0);
+#endif
+    puts("started"), fflush(stdout);
+    sleep(2);
+#ifdef MAPPED
     for (long at = 0; at < size; at++) sum += bytes[at];
 #else
     for (int byte; (byte = getc(file)) != EOF;) sum += byte;

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Expected to fail.
-"""A job maps a damaged copy of its input, and the node dies before it has read that copy back. The job should give the right sum, or fail.
+"""A job computes from its mapping of a damaged input, and the node dies before it has read its copy back. The job should give the right sum, or fail.
 It goes on elsewhere, and succeeds with a wrong one."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
