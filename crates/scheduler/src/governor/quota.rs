@@ -31,6 +31,8 @@ pub struct Quota {
     own_cpus: f64,
     /// How long ago the workers last ran into it.
     unreached_s: f64,
+    /// Whether the last reading spoke against it.
+    is_in_doubt: bool,
 }
 
 /// What happened between two readings of the machine's headroom.
@@ -64,7 +66,10 @@ impl Quota {
         let is_denied = denied_cpus > DENIED_PART * due_cpus;
         let is_starved = denied_cpus > TOLERANCE / 2.0 * due_cpus;
         // A quota stops nobody who is well below it. So it has been lowered, or it never was one.
-        if self.holds() && is_starved && all_cpus < (1.0 - TOLERANCE) * self.cpus {
+        // But one reading may hold both a burst that ran into it and a lull.
+        let is_denied_below =
+            self.holds() && is_starved && all_cpus < (1.0 - TOLERANCE) * self.cpus;
+        if std::mem::replace(&mut self.is_in_doubt, is_denied_below) && is_denied_below {
             *self = Self { signs: -DOUBT, ..Self::default() };
         }
         if !self.holds() {

@@ -383,6 +383,20 @@ fn bursts_of_the_nodes_own_work_do_not_wear_a_quota_down() {
 }
 
 #[test]
+fn one_reading_that_speaks_against_a_quota_does_not_lift_it() {
+    let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 10), (1, 10)]);
+    node.hidden_quota_cpus = 1.4;
+    node.run(10_100);
+    node.hidden_quota_cpus = 0.2;
+    node.run(100);
+    node.hidden_quota_cpus = 1.4;
+    for _ in 0..50 {
+        node.run(100);
+        assert!(node.governor.undelivered() > 0.27, "{}", node.governor.undelivered());
+    }
+}
+
+#[test]
 fn waits_that_do_not_end_when_less_is_handed_out_are_not_taken_for_a_quota() {
     let mut node = Node::new(2.0, &[1.0, 1.0], &[(0, 10), (1, 10)]);
     node.run(1000);

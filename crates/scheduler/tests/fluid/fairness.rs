@@ -305,3 +305,25 @@ fn three_threads_that_are_due_three_cpus_get_three_nodes_of_one_and_a_half() {
         assert_fair("whole threads on fractional nodes", &world);
     }
 }
+
+#[test]
+fn a_lone_thread_is_owed_no_more_than_the_best_node_delivers() {
+    let mut world = World::uniform(2, 1.0, &[9.0, 1.0]);
+    world.nodes.iter_mut().for_each(|node| node.delivers = 0.75);
+    world.submit(0, 1, MB, Habit::Busy);
+    world.submit(1, 8, MB, Habit::Busy);
+    world.run(30.0);
+    let entitled = Vec::from_iter(world.planner.shares().iter().map(|it| it.entitled_now_cpus));
+    assert!(entitled.iter().all(|cpus| (0.7..0.8).contains(cpus)), "{entitled:?}");
+}
+
+/// A node with no threads cannot tell how little its machine would give them.
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_thread_stays_put_among_nodes_that_are_equally_crowded() {
+    let mut world = World::uniform(4, 1.0, &[1.0]);
+    world.nodes.iter_mut().for_each(|node| node.delivers = 0.5);
+    world.submit(0, 1, MB, Habit::Busy);
+    world.run(120.0);
+    assert_at_rest(&mut world, 120.0);
+}
