@@ -40,3 +40,7 @@ those that have exited. Keeping them beside their parents, or ignoring their par
 has no parent on it has no lease, so its children take the old way.
 
 To come near the native figure, a child must start on its parent's node before the directory has heard of it.
+
+`starved/spawner-waits-for-the-runtime.py` has one parent with one child of 5 ms at a time, and asks that the job use 0.9 CPUs. That leaves 0.55 ms for a spawn and a join, and they take about 9.
+The job is not short of CPU: its neighbour gets only what it leaves, so no weight or placement helps. A child may run only once its parent's log is synced and the directory has recorded it, and those two waits for a disk alone take 4 ms.
+To pass, a child would have to run before it is recorded, and be undone if that fails. That was not tried.

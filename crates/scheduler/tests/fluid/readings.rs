@@ -150,3 +150,32 @@ fn a_light_tenant_has_its_part_of_what_a_stalled_job_leaves() {
     let [light, heavy] = [0, 1].map(|tenant| world.ledger.used(tenant, 3.0));
     assert!((3.0..4.4).contains(&(heavy / light)), "they had {light:.2} and {heavy:.2} CPUs");
 }
+
+/// A node says that it lacks memory for mail, but not whose. So the planner does not see that the
+/// lack goes wherever the ranks go.
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_ranks_whose_mail_fits_on_no_node_are_left_where_they_are() {
+    let Scene { mut world, job, .. } = Scene::new(&[1, 0]);
+    let (mut at, mut moves) = (NodeId(0), 0);
+    for _ in 0..600 {
+        world.now += Duration::from_millis(100);
+        let mut orders_done = Vec::new();
+        if let Some(order) = world.planner.orders(at).pop() {
+            orders_done.push(order.id);
+            (at, moves) = (order.to, moves + 1);
+            world.planner.locate(ThreadKey { job, thread: ThreadId(0) }, Some(at));
+        }
+        for node in [NodeId(0), NodeId(1)] {
+            let mut report = Report { orders_done: orders_done.clone(), ..Report::default() };
+            if node == at {
+                report.jobs =
+                    vec![JobLoad { job, threads: 1, memory_bytes: MB, ..JobLoad::default() }];
+                report.memory_wanted_bytes = world.nodes[0].member.spec.memory_bytes;
+            }
+            world.planner.report(world.now, node, &report);
+        }
+        world.planner.plan(world.now);
+    }
+    assert!(moves <= 2, "it was moved {moves} times in a minute");
+}
