@@ -7,11 +7,15 @@
 //! A sender could wait, but an allocation that is refused is lost. So a worker's room grows only
 //! while as much again stays free, in the quota and on the node, unless its threads are stuck.
 //! On the node it also needs a *margin* of half as much again, which mail from other workers may fill.
+//!
+//! While a request of its tenant waits for that memory, a room is *pressed*: it shrinks as its mail is let go. So
+//! an allocation is refused only on account of mail that is unreceived, and has been given time to be received.
 
 use crate::session::Session;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
-use tidewater_model::{Amount, JobId, ThreadKey};
+use tidewater_model::{Amount, JobId, TenantId, ThreadKey};
 use tidewater_protocol::wire::control::{Grant, Want};
 use tidewater_protocol::wire::worker::{MailWant, ToWorker};
 
@@ -32,6 +36,8 @@ const RETRY: Duration = Duration::from_millis(50);
 /// How long a message that is larger than all the room may wait: for quota, and for the node.
 const QUOTA_PATIENCE: Duration = Duration::from_secs(5);
 const NODE_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a request waits for unreceived mail, which may be meant for the very thread that asks.
+const UNRECEIVED_PATIENCE: Duration = Duration::from_secs(5);
 
 /// One worker's.
 #[derive(Default)]
@@ -54,6 +60,10 @@ pub struct Room {
     refusal: Option<String>,
     /// When it last tried to grow, the node had more for it than its tenant's quota did.
     lacks_quota: bool,
+    is_pressed: bool,
+    /// When it was first and last pressed. A gap of less than `IDLE` does not count, since the
+    /// controller stops pressing some time before it refuses.
+    pressed: Option<(Instant, Instant)>,
 }
 
 /// How much more a room could use.
@@ -89,21 +99,51 @@ impl Growth {
 
 impl Room {
     fn growth(&self) -> Option<Growth> {
-        let (want, at) = self.want?;
+        let (want, _) = self.want?;
         let lacking_bytes = self.lacking_bytes();
-        let is_still = self.still_since.is_some_and(|since| at > since + STUCK);
-        let is_starved = self.starved_at.is_some_and(|said| at < said + STARVED_FOR);
-        let is_stuck = lacking_bytes > 0 && (is_still || is_starved);
-        let (least_bytes, most_bytes, matched_bytes) = if is_stuck {
+        let (least_bytes, most_bytes, matched_bytes) = if self.is_stuck() {
             (lacking_bytes, lacking_bytes.max(self.bytes() / 4), None)
         } else if want.message_bytes > self.bytes() {
             let bytes = want.message_bytes - self.bytes();
             (bytes, bytes + STEP_BYTES, None)
+        } else if self.is_pressed {
+            return None;
         } else {
             let most_bytes = (want.total_bytes / 2 * 3).checked_sub(self.bytes())?;
             (lacking_bytes.max(STEP_BYTES), most_bytes, Some(self.charged_bytes))
         };
         Some(Growth { least_bytes, most_bytes, matched_bytes })
+    }
+
+    fn is_stuck(&self) -> bool {
+        let Some((_, at)) = self.want else { return false };
+        let is_still = self.still_since.is_some_and(|since| at > since + STUCK);
+        let is_starved = self.starved_at.is_some_and(|said| at < said + STARVED_FOR);
+        self.lacking_bytes() > 0 && (is_still || is_starved)
+    }
+
+    /// The length of the message that was last held up.
+    fn message_bytes(&self) -> u64 {
+        self.want.map_or(0, |(want, _)| want.message_bytes)
+    }
+
+    /// How far it may shrink with so much mail in it. A message that is held up must fit once that mail
+    /// has gone, or beside it if the send has waited too long.
+    fn least_bytes(&self, mail_bytes: u64) -> u64 {
+        let is_starved = self.starved_at.is_some_and(|said| said.elapsed() < STARVED_FOR);
+        let beside_bytes = if is_starved { mail_bytes } else { 0 };
+        beside_bytes.saturating_add(self.message_bytes()).max(mail_bytes).max(FREE_BYTES)
+    }
+
+    /// What it would give back if it were pressed for long enough. A room that itself waits to hold one
+    /// message gives nothing, or it would wait for itself.
+    fn transient_bytes(&self, unreceived_bytes: u64) -> u64 {
+        let is_late = self.pressed.is_some_and(|(first, last)| last > first + UNRECEIVED_PATIENCE);
+        if is_late || self.message_bytes() > self.bytes() {
+            self.bytes().saturating_sub(self.least_bytes(unreceived_bytes))
+        } else {
+            self.charged_bytes
+        }
     }
 
     fn bytes(&self) -> u64 {
@@ -223,7 +263,8 @@ impl Session {
         let spare = Amount::bytes((purse.leased() - purse.used()).bytes);
         let short = |bytes| Amount::bytes(growth.takes(bytes)) - spare;
         let need = short(growth.least_bytes.min(most_bytes));
-        Some(Want { tenant, need, extra: short(most_bytes) - need, first_asked: 0 })
+        let outranks_mail = self.room(job).is_some_and(|it| it.message_bytes() > it.bytes());
+        Some(Want { tenant, need, extra: short(most_bytes) - need, first_asked: 0, outranks_mail })
     }
 
     /// What was granted is in the purse.
@@ -251,6 +292,10 @@ impl Session {
     fn fail_if_hopeless(&mut self, job: JobId, message_bytes: u64, now: Instant) {
         let (name, free_bytes) = (self.node.spec.name.clone(), self.free_bytes());
         let Some(room) = self.room(job).filter(|room| message_bytes > room.bytes()) else { return };
+        if room.hopeless_since.is_none() {
+            // That was the answer to another question.
+            room.refusal = None;
+        }
         let waited = now - *room.hopeless_since.get_or_insert(now);
         let why = match &room.refusal {
             Some(why) if waited > QUOTA_PATIENCE => why.clone(),
@@ -277,12 +322,50 @@ impl Session {
             if room.lacking_bytes() == 0 {
                 room.hopeless_since = None;
             }
-            if room.want.is_some() || used_bytes > room.bytes() / 3 {
+            room.pressed.take_if(|(_, last)| !room.is_pressed && now > *last + IDLE);
+            if room.is_pressed {
+                room.pressed.get_or_insert((now, now)).1 = now;
+                self.press_mail_room(job);
+                self.trim_quota(self.jobs[&job].job.tenant);
+            } else if room.want.is_some() || used_bytes > room.bytes() / 3 {
                 room.empty_since = None;
             } else if now > *room.empty_since.get_or_insert(now) + IDLE {
                 self.shrink_mail_room(job, used_bytes * 2);
             }
         }
+    }
+
+    pub fn on_pressed_for_mail_room(&mut self, tenants: &[TenantId]) {
+        for hosted in self.jobs.values_mut() {
+            let Some(worker) = &mut hosted.worker else { continue };
+            worker.mail_room.is_pressed = tenants.contains(&hosted.job.tenant);
+        }
+    }
+
+    fn press_mail_room(&mut self, job: JobId) {
+        let Some(worker) = self.worker(job).filter(|it| it.mail_room.charged_bytes > 0) else {
+            return;
+        };
+        let load = worker.process.load();
+        self.shrink_mail_room(job, worker.mail_room.least_bytes(load.mail_bytes));
+        if load.received_mail_bytes > 0 {
+            self.tell_worker(job, ToWorker::Cramped);
+        }
+    }
+
+    /// What each tenant's rooms here can give back, with the spare quota that lets them grow.
+    pub fn transient_mail_room(&self) -> Vec<(TenantId, u64)> {
+        let mut tenants = BTreeMap::new();
+        for hosted in self.jobs.values() {
+            let (Some(worker), tenant) = (&hosted.worker, hosted.job.tenant) else { continue };
+            if worker.mail_room.charged_bytes > 0 || worker.mail_room.want.is_some() {
+                let load = worker.process.load();
+                let unreceived_bytes = load.mail_bytes.saturating_sub(load.received_mail_bytes);
+                *tenants.entry(tenant).or_insert(self.quota.spare_bytes(tenant)) +=
+                    worker.mail_room.transient_bytes(unreceived_bytes);
+            }
+        }
+        tenants.into_iter().filter(|(_, bytes)| *bytes > 0).collect()
     }
 
     /// The job has stood still for so long. Room that this worker has no use for may be all that another lacks.

@@ -55,6 +55,10 @@ impl State {
             .collect()
     }
 
+    pub fn spare_bytes(&self, tenant: TenantId) -> u64 {
+        self.purses.get(&tenant).map_or(0, |purse| purse.spare().bytes)
+    }
+
     pub fn wanted_bytes(&self) -> u64 {
         self.cramped.values().fold(0, |sum, bytes| sum.saturating_add(*bytes))
     }
@@ -328,10 +332,12 @@ impl Session {
             } else {
                 Amount::bytes(AHEAD_BYTES)
             };
-            let asker = Asker::Thread(key, self.thread(key).copy.wishes.need);
+            let asked = self.thread(key).copy.wishes.need;
+            let outranks_mail = !matches!(asked, Some((Need::Memory { is_exact: false, .. }, _)));
             let first_asked = *self.thread(key).copy.wishes.first_asked.get_or_insert(sequence);
             let extra = if first { ahead } else { Amount::ZERO };
-            wants.push((asker, Want { tenant, need, extra, first_asked }));
+            let want = Want { tenant, need, extra, first_asked, outranks_mail };
+            wants.push((Asker::Thread(key, asked), want));
         }
         for job in std::mem::take(&mut self.quota.short_of_mail_room) {
             wants.extend(self.mail_want(job).map(|want| (Asker::Mail(job), want)));

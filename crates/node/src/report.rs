@@ -166,6 +166,7 @@ impl Session {
         advice.jobs.into_iter().for_each(|job| self.on_job_advice(job));
         advice.recall.into_iter().for_each(|tenant| self.trim_quota(tenant));
         self.on_pressed(advice.pressed);
+        self.on_pressed_for_mail_room(&advice.pressed_for_mail_room);
         self.on_orders(advice.orders);
     }
 

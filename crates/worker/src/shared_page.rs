@@ -44,6 +44,8 @@ pub struct Fields {
     pub thread_times: ThreadTimes,
     pub progress: AtomicU64,
     pub mail_bytes: AtomicU64,
+    /// The part of that which checkpoints will free.
+    pub received_mail_bytes: AtomicU64,
     /// How many threads are not [waiting](tidewater_protocol::thread_io::Waiting), and how many wait to send.
     pub active_threads: AtomicU64,
     pub blocked_senders: AtomicU64,

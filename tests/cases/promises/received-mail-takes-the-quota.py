@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A rank sends 100 MiB, hears that all of it has been received, and then asks for 95 MiB under a quota of 100 MiB.
 What is kept only for a replay can be given up after a checkpoint, so the allocation must succeed."""
-# Expected to fail.
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("sends-then-allocates.c"))

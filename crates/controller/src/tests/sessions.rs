@@ -94,7 +94,7 @@ fn quota_that_the_last_leader_leased_is_not_granted_again() {
     rig.client.set_tenant("default", &limit).unwrap();
     let tenant = rig.sync(first, vec![(rank(job, 0), BORN, Op::Ask)]).jobs[0].tenant;
     let need = Amount { threads: 3, bytes: 0 };
-    let want = Want { tenant, need, extra: Amount::ZERO, first_asked: 0 };
+    let want = Want { tenant, need, extra: Amount::ZERO, first_asked: 0, outranks_mail: true };
     let ask = |rig: &Rig, seat| rig.sync_quota(seat, vec![], vec![], vec![want]).grants.remove(0);
     assert_eq!(ask(&rig, first), Grant::Granted(need));
 

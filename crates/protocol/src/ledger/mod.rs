@@ -10,6 +10,7 @@
 //! number may be too low, because a session has not reported to this leader or because the charge
 //! of a lost thread is in nobody's lease, the answer is `Later` unless it fits even at the worst.
 
+mod mail_room;
 mod recall;
 mod remains;
 #[cfg(test)]
@@ -41,6 +42,8 @@ pub struct Ledger {
     leases: BTreeMap<SessionId, BTreeMap<TenantId, Amount>>,
     /// Of the leases, the bytes that threads hold only for a while: see [`crate::peak`].
     transient: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
+    /// And those that rooms for mail can give back: see [`mail_room`].
+    transient_mail_room: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
     /// Sessions from before this leader that have yet to say what they hold.
     unreported: BTreeSet<SessionId>,
     capacity: Capacity,
@@ -72,6 +75,8 @@ struct Account {
     lost_bytes: u64,
     /// Until when somebody is taken to be waiting for its transient bytes.
     pressed_until: Duration,
+    /// The same for its rooms for mail.
+    mail_pressed_until: Duration,
     /// The most that its restoring threads can be owed: all that leases have fallen by meanwhile.
     owed: Amount,
 }
@@ -163,6 +168,7 @@ impl Ledger {
             self.accounts.values_mut().for_each(|account| account.note_fall(ANYTHING));
         }
         self.transient.remove(&session);
+        self.transient_mail_room.remove(&session);
         self.recall.forget(session);
         self.start_recall();
     }
@@ -208,6 +214,7 @@ impl Ledger {
             let grant = self.decide(asker(want), want, want.need.bytes, now);
             if let Grant::Granted(amount) = grant {
                 self.lease(session, want.tenant, amount);
+                self.note_grant_to_mail(session, want, amount.bytes);
             }
             grants.push(grant);
         }
@@ -233,8 +240,8 @@ impl Ledger {
         now: Duration,
     ) -> Grant {
         let need = Amount { threads: ranks, bytes: ranks.saturating_mul(birth_bytes) };
-        let (asker, want) =
-            (Asker::Submission(job), Want { tenant, need, extra: Amount::ZERO, first_asked: 0 });
+        let asker = Asker::Submission(job);
+        let want = Want { tenant, need, extra: Amount::ZERO, first_asked: 0, outranks_mail: true };
         let grant = self.decide(asker, &want, birth_bytes, now);
         if let Grant::Granted(_) = grant {
             self.set_job(job, tenant, need, 0);
@@ -326,24 +333,28 @@ impl Ledger {
         let Some(shortfall) = self.shortfall(account, want.need, usable_bytes) else {
             return Grant::Granted(want.need + self.spare(account, want));
         };
-        let (hoarders, reason, fits_in_time) = match shortfall {
-            Shortfall::Quota(reason) => {
+        let fits_without = |mail_bytes: u64| match shortfall {
+            Shortfall::Quota(_) => {
+                let peak_bytes = self.transient_bytes(Some(want.tenant));
                 let lasting =
-                    account.leased - Amount::bytes(self.transient_bytes(Some(want.tenant)));
-                (
-                    vec![want.tenant],
-                    reason,
-                    want.need.fits_in(account.quota - account.born - lasting),
-                )
+                    account.leased - Amount::bytes(peak_bytes) - Amount::bytes(mail_bytes);
+                want.need.fits_in(account.quota - account.born - lasting)
             }
-            Shortfall::Cluster(reason) => {
-                let in_time = self.accounts.values().any(|account| account.lost_bytes > 0)
-                    || want.need.bytes
-                        <= self
-                            .free_bytes(usable_bytes + absent_bytes + self.transient_bytes(None));
-                (self.accounts.keys().copied().collect(), reason, in_time)
+            Shortfall::Cluster(_) => {
+                let coming_bytes = absent_bytes + self.transient_bytes(None) + mail_bytes;
+                self.accounts.values().any(|account| account.lost_bytes > 0)
+                    || want.need.bytes <= self.free_bytes(usable_bytes + coming_bytes)
             }
         };
+        let fits_in_time = fits_without(self.mail_room_bytes_for(want));
+        let needs_mail_room = fits_in_time && !fits_without(0);
+        let (hoarders, reason) = match shortfall {
+            Shortfall::Quota(reason) => (vec![want.tenant], reason),
+            Shortfall::Cluster(reason) => (self.accounts.keys().copied().collect(), reason),
+        };
+        if needs_mail_room {
+            self.press_for_mail_room(want.tenant, now);
+        }
 
         let key = (asker, want.tenant);
         if fits_in_time {

@@ -21,8 +21,13 @@ fn ledger() -> Ledger {
 
 /// A session that holds `held` bytes asks for `need` more.
 fn ask(ledger: &mut Ledger, session: SessionId, held: u64, need: u64) -> Grant {
-    let want =
-        Want { tenant: TENANT, need: Amount::bytes(need), extra: Amount::ZERO, first_asked: 0 };
+    let want = Want {
+        tenant: TENANT,
+        need: Amount::bytes(need),
+        extra: Amount::ZERO,
+        first_asked: 0,
+        outranks_mail: true,
+    };
     ledger.sync(session, &[(TENANT, Amount::bytes(held))], &[want], NOW).remove(0)
 }
 
@@ -97,6 +102,25 @@ fn checkpoints_are_asked_for_only_while_they_would_meet_a_request() {
 }
 
 #[test]
+fn an_allocation_waits_for_room_that_mail_can_give_back_but_more_mail_does_not() {
+    let mut ledger = ledger();
+    ask(&mut ledger, A, 0, 700);
+    ledger.set_transient_mail_room(A, &[(TENANT, 400)]);
+    let (need, extra) = (Amount::bytes(500), Amount::ZERO);
+    let mail = [Want { tenant: TENANT, need, extra, first_asked: 0, outranks_mail: false }];
+    ledger.sync(B, &[], &mail, NOW);
+    answer_recall(&mut ledger, A, 700);
+    refusal(ledger.sync(B, &[], &mail, NOW).remove(0));
+    assert_eq!(ledger.pressed_for_mail_room(A, NOW), []);
+
+    ask(&mut ledger, B, 0, 500);
+    answer_recall(&mut ledger, A, 700);
+    assert_eq!(ask(&mut ledger, B, 0, 500), Grant::Later);
+    assert_eq!(ledger.pressed_for_mail_room(A, NOW), [TENANT]);
+    assert_eq!(ledger.pressed_for_mail_room(A, NOW + PRESS_LIFE), []);
+}
+
+#[test]
 fn a_tenant_past_a_lowered_quota_keeps_nothing_that_it_does_not_use() {
     let mut ledger = ledger();
     ask(&mut ledger, A, 0, 700);
@@ -115,7 +139,8 @@ fn jobs_and_spawns_stop_at_the_allowance_for_workers() {
     assert!(refusal(ledger.admit(JobId(10), TENANT, 1, 1, NOW)).contains("11 workers"));
 
     let need = Amount { threads: 1, bytes: 1 };
-    let spawn = [Want { tenant: TENANT, need, extra: Amount::ZERO, first_asked: 0 }];
+    let spawn =
+        [Want { tenant: TENANT, need, extra: Amount::ZERO, first_asked: 0, outranks_mail: true }];
     assert_eq!(ledger.sync(A, &[], &spawn, NOW), [Grant::Granted(need)]);
     ledger.set_job(JobId(0), TENANT, Amount { threads: 5, bytes: 5 }, 0);
     assert!(refusal(ledger.sync(A, &[], &spawn, NOW).remove(0)).contains("11 workers"));
@@ -130,7 +155,13 @@ fn jobs_and_spawns_stop_at_the_allowance_for_workers() {
 fn threads_wait_while_those_that_have_exited_take_as_much_as_the_quota() {
     let mut ledger = ledger();
     let one = Amount { threads: 1, bytes: 1 };
-    let spawn = [Want { tenant: TENANT, need: one, extra: Amount::ZERO, first_asked: 0 }];
+    let spawn = [Want {
+        tenant: TENANT,
+        need: one,
+        extra: Amount::ZERO,
+        first_asked: 0,
+        outranks_mail: true,
+    }];
     ledger.set_tenant(TENANT, "marrow", Amount { threads: 10, bytes: 1_000 });
     for (job, bytes) in [(JobId(0), 500), (JobId(1), 501)] {
         ledger.set_job(job, TENANT, one, 0);
@@ -169,8 +200,10 @@ fn racing_nodes_never_get_more_than_the_quota_between_them() {
     let (mut ledger, mut held) = (ledger(), [Amount::ZERO; 8]);
     let (need, extra) = (Amount { threads: 1, bytes: 30 }, Amount { threads: 4, bytes: 400 });
     for turn in 0..200 {
-        let (node, want) =
-            (turn % held.len(), Want { tenant: TENANT, need, extra, first_asked: 0 });
+        let (node, want) = (
+            turn % held.len(),
+            Want { tenant: TENANT, need, extra, first_asked: 0, outranks_mail: true },
+        );
         for grant in ledger.sync(SessionId(node as u32), &[(TENANT, held[node])], &[want; 2], NOW) {
             if let Grant::Granted(amount) = grant {
                 held[node] += amount;
@@ -245,8 +278,13 @@ fn a_new_leader_assumes_the_worst_of_threads_that_were_already_lost() {
 fn children_that_a_lost_threads_log_may_name_are_not_granted_again() {
     let (mut ledger, threads) = (ledger(), |threads| Amount { threads, bytes: 0 });
     let ask = |ledger: &mut Ledger, session, count| {
-        let want =
-            Want { tenant: TENANT, need: threads(count), extra: Amount::ZERO, first_asked: 0 };
+        let want = Want {
+            tenant: TENANT,
+            need: threads(count),
+            extra: Amount::ZERO,
+            first_asked: 0,
+            outranks_mail: true,
+        };
         ledger.sync(session, &[], &[want], Duration::ZERO).remove(0)
     };
     ledger.set_tenant(TENANT, "t", Amount { threads: 8, bytes: 1000 });
@@ -281,6 +319,7 @@ fn a_tenant_that_is_slow_to_free_quota_holds_up_no_other_tenants_answer() {
         need: Amount { threads: 11, bytes: 0 },
         extra: Amount::ZERO,
         first_asked: 0,
+        outranks_mail: true,
     };
     assert_eq!(ledger.sync(B, &held, &[greedy], NOW), [Grant::Later]);
     (0..2).for_each(|_| drop(ledger.heartbeat(B)));

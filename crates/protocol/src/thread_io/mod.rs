@@ -262,6 +262,11 @@ impl ThreadIo {
         self.inbox.bytes() + self.outbox.bytes() + limits::streams_bytes(ends)
     }
 
+    /// The part of that which has been received, and is kept only until its receivers' checkpoints.
+    pub fn received_mail_bytes(&self) -> u64 {
+        self.outbox.replay_bytes()
+    }
+
     /// The memory that its waiting output and log take, which nobody is charged for.
     pub fn buffered_bytes(&self) -> u64 {
         self.output.buffered_bytes() + self.log.buffered_bytes()

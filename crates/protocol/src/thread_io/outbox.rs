@@ -27,6 +27,7 @@ pub struct Outbox {
     /// The sums over `streams`.
     backlog_bytes: u64,
     unsaved_bytes: u64,
+    replay_bytes: u64,
     unsettled_streams: u64,
     owed_farewells: u64,
     /// Rises whenever a stream is sent on, received from or let go of.
@@ -47,6 +48,10 @@ pub struct Outbox {
 impl Outbox {
     pub fn bytes(&self) -> u64 {
         self.backlog_bytes + self.unsaved_bytes
+    }
+
+    pub fn replay_bytes(&self) -> u64 {
+        self.replay_bytes
     }
 
     pub fn is_finished(&self) -> bool {
@@ -234,6 +239,7 @@ impl Outbox {
         for (key, stream) in self.streams.extract_if(Key::all_with(peer), |_, _| true) {
             self.backlog_bytes -= stream.backlog_bytes();
             self.unsaved_bytes -= stream.unsaved_bytes();
+            self.replay_bytes -= stream.replay_bytes();
             self.unsettled_streams -= u64::from(stream.is_unsettled());
             self.owed_farewells -= u64::from(stream.owes_farewell(key));
             self.changes += 1;
@@ -349,11 +355,13 @@ impl Outbox {
         let stream = self.streams.get_mut(&key)?;
         let (backlog, unsaved) = (stream.backlog_bytes(), stream.unsaved_bytes());
         let (was_unsettled, owed_farewell) = (stream.is_unsettled(), stream.owes_farewell(key));
+        let replay_bytes = stream.replay_bytes();
         let result = change(stream, post);
         stream.pump(key, self.standing, post);
 
         self.backlog_bytes = self.backlog_bytes - backlog + stream.backlog_bytes();
         self.unsaved_bytes = self.unsaved_bytes - unsaved + stream.unsaved_bytes();
+        self.replay_bytes = self.replay_bytes - replay_bytes + stream.replay_bytes();
         self.asked_at_bytes = self.asked_at_bytes.min(self.unsaved_bytes);
         self.unsettled_streams += u64::from(stream.is_unsettled());
         self.unsettled_streams -= u64::from(was_unsettled);

@@ -8,7 +8,9 @@
 //! Invariant: every fragment from `saved` to `end` is kept. `acked` falls when the receiver rolls
 //! back. While the sender replays, `saved`, `acked` and `sent` may all lie beyond `end`.
 
-use super::limits::{BACKLOG_STREAM_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES};
+use super::limits::{
+    BACKLOG_STREAM_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES, INBOX_STREAM_BYTES,
+};
 use super::luggage::Body;
 use super::post::{Diverged, Key, Post, cost};
 use crate::wire::mail::{Ack, Ask, FragmentHead, Haste, Offer};
@@ -27,6 +29,8 @@ pub struct Outgoing {
     sent: u64,
     released: u64,
     end: u64,
+    /// The highest that `acked` has been.
+    most_acked: u64,
     /// The cost and the running hash of all `end` fragments.
     total_bytes: u64,
     hash: u32,
@@ -79,6 +83,13 @@ impl Outgoing {
     /// The cost of what it has admitted, but would lose in a crash.
     pub fn unsaved_bytes(&self) -> u64 {
         self.position(self.acked) - self.position(0)
+    }
+
+    /// The cost of what is kept only for the receiver's replay. After a rollback that includes what it
+    /// must have read before, since it will read that again.
+    pub fn replay_bytes(&self) -> u64 {
+        let once_admitted_bytes = self.position(self.most_acked) - self.position(0);
+        self.unsaved_bytes().max(once_admitted_bytes.saturating_sub(INBOX_STREAM_BYTES))
     }
 
     /// One huge message does not count, so that two threads can each send one and then receive.
@@ -166,6 +177,7 @@ impl Outgoing {
         self.saved = self.saved.max(ack.saved);
         self.is_end_saved |= ack.is_end_saved;
         self.acked = ack.received.max(self.saved);
+        self.most_acked = self.most_acked.max(self.acked);
         // What was in flight when the receiver ran out of room has been refused.
         let rewind = ack.resend || ack.room == 0;
         self.sent = if rewind { self.acked } else { self.sent.max(self.acked) };

@@ -61,6 +61,8 @@ pub struct Load {
     /// The units of work reported by threads while they were here.
     pub progress: u64,
     pub mail_bytes: u64,
+    /// The part of that which checkpoints will free.
+    pub received_mail_bytes: u64,
     /// Threads that do not only wait for other threads or for room for mail, and those that wait to send.
     pub active_threads: u64,
     pub blocked_senders: u64,
@@ -276,6 +278,7 @@ impl Worker {
         load.spun_time = Duration::from_nanos(self.page.spun_ns.load(Relaxed));
         load.progress = self.page.progress.load(Relaxed);
         load.mail_bytes = self.page.mail_bytes.load(Relaxed);
+        load.received_mail_bytes = self.page.received_mail_bytes.load(Relaxed);
         load.active_threads = self.page.active_threads.load(Relaxed);
         load.blocked_senders = self.page.blocked_senders.load(Relaxed);
         load.mappings = self.page.mappings.load(Relaxed);

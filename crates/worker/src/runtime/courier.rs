@@ -249,13 +249,14 @@ impl Courier {
                 page.waits.fetch_add(1, Relaxed);
             }
         }
-        let (mail_bytes, buffered_bytes, progress) = match &mut seat.occupant {
+        let (mail_bytes, received_bytes, buffered_bytes, progress) = match &mut seat.occupant {
             Occupant::Thread(thread) => (
                 thread.io.mail_bytes(),
+                thread.io.received_mail_bytes(),
                 thread.io.buffered_bytes(),
                 mem::take(&mut thread.progress),
             ),
-            _ => (0, 0, 0),
+            _ => (0, 0, 0, 0),
         };
         seat.publish_mappings(page);
         seat.publish_waiting(page);
@@ -264,7 +265,8 @@ impl Courier {
             self.world.uplink.push(&FromWorker::Thread(id, Event::Mail { bytes: mail_bytes }));
             self.has_news = true;
         }
-        let mail_bytes = mail_bytes + seat.export.count_retained_bytes(mail_bytes);
+        let retained_bytes = seat.export.count_retained_bytes(mail_bytes);
+        let mail_bytes = mail_bytes + retained_bytes;
         seat.most_mail_bytes = seat.most_mail_bytes.max(mail_bytes);
         if seat.most_mail_bytes - mail_bytes > TRIM_BYTES {
             seat.most_mail_bytes = mail_bytes;
@@ -272,13 +274,16 @@ impl Courier {
         }
         // Reported coarsely, or every message would contend for this line.
         const GRAIN_BYTES: u64 = 4096;
-        let mail_bytes = mail_bytes / GRAIN_BYTES * GRAIN_BYTES;
-        let grown = mail_bytes.wrapping_sub(mem::replace(&mut seat.counted_mail_bytes, mail_bytes));
-        let buffered_bytes = buffered_bytes / GRAIN_BYTES * GRAIN_BYTES;
-        let buffered = buffered_bytes
-            .wrapping_sub(mem::replace(&mut seat.counted_buffered_bytes, buffered_bytes));
+        let recount = |counted: &mut u64, bytes: u64| {
+            let bytes = bytes / GRAIN_BYTES * GRAIN_BYTES;
+            bytes.wrapping_sub(mem::replace(counted, bytes))
+        };
+        let grown = recount(&mut seat.counted_mail_bytes, mail_bytes);
+        let received = recount(&mut seat.counted_received_bytes, received_bytes + retained_bytes);
+        let buffered = recount(&mut seat.counted_buffered_bytes, buffered_bytes);
         for (field, change) in [
             (&page.mail_bytes, grown),
+            (&page.received_mail_bytes, received),
             (&self.world.buffered_bytes, buffered),
             (&page.progress, progress),
         ] {

@@ -94,6 +94,7 @@ pub struct Seat {
     /// What it has contributed to the shared page.
     pub counted_runnable: bool,
     pub counted_mail_bytes: u64,
+    pub counted_received_bytes: u64,
     counted_mappings: u64,
     counted_active: bool,
     counted_blocked_sender: bool,
