@@ -12,7 +12,6 @@ directory. After a second of that, blocked senders may get four times as far ahe
 **Tests.** `tests/cases/mail/second-port-first.py`, `a_sender_gets_ahead_of_a_receiver_that_waits_for_it_on_another_port_or_through_others`, and
 `a_thread_counts_as_waiting_only_if_time_will_not_help_it`.
 
-**What is left.** A receiver that polls, or that waits for anyone while some other thread still runs, may only be slow, and its producer must stay bounded. So its sender waits
-(`poller-holds-its-sender-back.py`).
+A receiver that polls, or that waits for anyone while some other thread still runs, was [dealt with later](poller-holds-its-sender-back.md).
 
 **Cost.** One more atomic addition each time that a thread blocks or wakes. The protocols of mail, workers and nodes changed, and so did the record and the shared page.

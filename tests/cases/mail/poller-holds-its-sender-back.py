@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Rank 0 sends 16 MiB on one port and then a word on another, and rank 1 wants that word first. Both jobs should end. They hang if rank 1
-polls for the word, or would take it from anyone while a third rank keeps running, since such a receiver is taken to be only slow.
+"""Rank 0 sends 16 MiB on one port and then a word on another, and rank 1 wants that word first. The job must end, even if rank 1
+polls for the word, or would take it from anyone while a third rank keeps running.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

@@ -34,10 +34,18 @@ impl ThreadIo {
             return Poll::Ready(Err(MailError::TooLarge));
         }
         self.call(fx, |io, fx| {
-            if fx.free_bytes.is_some_and(|free_bytes| len >= free_bytes) {
-                io.sending = true;
+            let room_bytes = match to == io.me() {
+                true => Some(len),
+                false => io.outbox.admits(key, len, io.size_bytes, &mut fx.post(io.identity)),
+            };
+            io.sending = true;
+            let Some(room_bytes) = room_bytes else {
+                io.cramped = None;
+                return Poll::Pending;
+            };
+            if fx.free_bytes.is_some_and(|free_bytes| room_bytes >= free_bytes) {
                 io.resend_at.get_or_insert(fx.now + CRAMPED_DELAY);
-                fx.lacking_bytes = len + 1;
+                fx.lacking_bytes = room_bytes + 1;
                 let (since, tell_at) = io.cramped.get_or_insert((fx.now, fx.now + CRAMPED_DELAY));
                 if *tell_at <= fx.now {
                     *tell_at = fx.now + CRAMPED_REPORT_GAP;
@@ -48,16 +56,11 @@ impl ThreadIo {
                 }
                 return Poll::Pending;
             }
-            io.cramped = None;
+            (io.cramped, io.sending) = (None, false);
             if to == io.me() {
-                io.sending = false;
                 // It rolls back with its receiver, so it needs no numbering, keeping or log.
                 io.inbox.push_own(key, bytes);
                 return Poll::Ready(Ok(()));
-            }
-            io.sending = !io.outbox.admits(key, len, io.size_bytes, &mut fx.post(io.identity));
-            if io.sending {
-                return Poll::Pending;
             }
             ready!(io.mark_before_send(fx));
             io.hold(key, bytes, fx);

@@ -4,8 +4,12 @@
 //! must not stop threads which each send a lot before they receive. So a sender that stays blocked
 //! sends a [`Chase`] to the thread that it waits for, which passes it on if it is blocked too: in a send,
 //! or in a receive that names its sender and has no timeout. The marker moves at each power of two, as
-//! in Brent's algorithm, so a chase that enters a cycle ends. A receive from anyone has no one thread to
-//! pass it to, so such a cycle is broken only once the whole job stands still: see `stall`.
+//! in Brent's algorithm, so a chase that enters a cycle ends.
+//!
+//! A thread that polls, or waits for anyone, *listens*. Nobody can tell whom it waits for, so a chase that
+//! reaches one proves nothing. Its origin then gets ahead only slowly, by a fixed amount for each second,
+//! and starts again from nothing whenever its receiver reads. A receiver that reads, computes or sleeps
+//! therefore keeps its senders bounded. It goes faster if the whole job stands still: see `stall`.
 //!
 //! A thread cannot tell whether a call blocked, so none of this is logged, or kept in its record.
 
@@ -13,7 +17,6 @@ use super::limits::Backoff;
 use super::post::{Key, Post};
 use crate::wire::mail::Chase;
 use std::time::Duration;
-use tidewater_model::ThreadId;
 
 /// By how much a backlog may grow each time that its sender is found in a cycle.
 const GROWTH: u64 = 4;
@@ -27,27 +30,25 @@ pub struct Deadlock {
 
 #[derive(Clone, Debug)]
 struct Blocked {
-    on: ThreadId,
+    on: Key,
     chase_at: Duration,
     tries: u32,
+    /// How long it had waited for the latest chase, until that has found something.
+    unanswered_for: Duration,
 }
 
 impl Deadlock {
-    /// Whether a send may go ahead. `waits_for` is the receiver that the usual bounds would have it
+    /// Whether a send may go ahead. `waits_for` is the stream that the usual bounds would have it
     /// wait for, if any.
-    pub fn allows(
-        &mut self,
-        waits_for: Option<ThreadId>,
-        backlog_bytes: u64,
-        now: Duration,
-    ) -> bool {
+    pub fn allows(&mut self, waits_for: Option<Key>, backlog_bytes: u64, now: Duration) -> bool {
         if backlog_bytes == 0 {
             self.allowed_bytes = 0;
         }
         let waits_for = waits_for.filter(|_| backlog_bytes >= self.allowed_bytes);
         if waits_for != self.blocked.as_ref().map(|blocked| blocked.on) {
             let chase_at = now + Backoff::UNANSWERED.after(0);
-            self.blocked = waits_for.map(|on| Blocked { on, chase_at, tries: 0 });
+            let unanswered_for = Duration::ZERO;
+            self.blocked = waits_for.map(|on| Blocked { on, chase_at, tries: 0, unanswered_for });
         }
         waits_for.is_none()
     }
@@ -58,11 +59,20 @@ impl Deadlock {
 
     pub fn tick(&mut self, post: &mut Post) {
         if let Some(blocked) = self.blocked.as_mut().filter(|it| it.chase_at <= post.now) {
+            blocked.unanswered_for = Backoff::UNANSWERED.after(blocked.tries);
             blocked.tries = blocked.tries.saturating_add(1);
             blocked.chase_at = post.now + Backoff::UNANSWERED.after(blocked.tries);
             let me = post.from.me;
-            post.chase(blocked.on, Chase { origin: me, marker: me, hops: 0, awaited_port: None });
+            post.chase(
+                blocked.on.peer,
+                Chase { origin: me, marker: me, hops: 0, awaited_port: None },
+            );
         }
+    }
+
+    /// The stream that the sender is blocked on, and the time that its latest chase stands for.
+    pub fn take_chased(&mut self) -> Option<(Key, Duration)> {
+        self.blocked.as_mut().map(|it| (it.on, std::mem::take(&mut it.unanswered_for)))
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -88,7 +98,7 @@ impl Deadlock {
         let (next, awaited_port) = match (&self.blocked, awaited) {
             (_, Some(key)) => (key.peer, Some(key.port)),
             // Only the chase of a cycle's highest sender need get round it, so others are dropped.
-            (Some(blocked), None) if chase.origin >= me => (blocked.on, None),
+            (Some(blocked), None) if chase.origin >= me => (blocked.on.peer, None),
             _ => return,
         };
         if chase.marker == me || chase.origin == me {

@@ -68,6 +68,12 @@ impl Inbox {
         self.streams.range(Key::all_with(peer)).next().is_some()
     }
 
+    /// Whether the thread has taken a message of this sender since it was last asked.
+    pub fn has_read_from(&mut self, peer: ThreadId) -> bool {
+        let streams = self.streams.range_mut(Key::all_with(peer));
+        streams.fold(false, |any, (_, stream)| any | std::mem::take(&mut stream.is_read))
+    }
+
     /// The sender whose whole message has been on this port the longest. The inbox must have been
     /// indexed.
     pub fn first_ready(&self, port: u64) -> Option<ThreadId> {

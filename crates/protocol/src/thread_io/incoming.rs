@@ -44,6 +44,8 @@ pub struct Incoming {
     told_room: Option<u64>,
     used_room: u64,
     gap_told: bool,
+    /// The thread has taken a message since the sender's last chase.
+    pub is_read: bool,
     /// Something has been admitted since the last ack.
     pub owed: bool,
     /// The inbox will look at `owed` when its timer is due.
@@ -96,7 +98,7 @@ impl Incoming {
                 break;
             }
         }
-        self.messages -= 1;
+        (self.messages, self.is_read) = (self.messages - 1, true);
         if self.unread.is_empty() {
             self.unread.shrink_to(64);
         }

@@ -46,7 +46,7 @@ pub use stall::Waiting;
 
 use crate::job_recovery::Mode;
 use crate::recovery::Watermark;
-use crate::wire::mail::Haste;
+use crate::wire::mail::{Finding, Haste};
 use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
 use bytes::Bytes;
 use children::Children;
@@ -101,6 +101,9 @@ pub struct ThreadIo {
     dependence: Dependence,
     /// The receive that the thread is blocked in.
     wait: Option<Wait>,
+    /// When a receive last timed out.
+    #[serde(skip)]
+    polled_at: Option<Duration>,
     /// The thread is blocked in a send.
     sending: bool,
     /// What the node has been asked, and its answer until the thread collects it.
@@ -216,6 +219,7 @@ impl ThreadIo {
             coupling: None,
             dependence: Dependence::default(),
             wait: None,
+            polled_at: None,
             sending: false,
             need: None,
             answer: None,
@@ -405,8 +409,16 @@ impl ThreadIo {
                 *known = known.join(head.saved);
             }
             if let Some(chase) = head.chase {
+                if chase.origin == from && io.inbox.has_read_from(from) {
+                    post.finding(from, Finding::Reading);
+                } else if chase.origin != me && io.is_listening(chase.origin, post.now) {
+                    post.finding(chase.origin, Finding::Listening);
+                }
                 let awaited = io.awaited_stream();
                 io.outbox.on_chase(from, chase, awaited, &mut post);
+            }
+            if let Some(finding) = head.finding {
+                io.outbox.on_finding(finding);
             }
             if let Some(ack) = head.ack
                 && io.outbox.hear(from, packet.epoch, ack, io.size_bytes, &mut post).is_err()

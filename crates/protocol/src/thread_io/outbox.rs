@@ -5,12 +5,14 @@
 
 use super::deadlock::Deadlock;
 use super::id_set::IdSet;
-use super::limits::{BACKLOG_BYTES, kept_bytes, most_kept_bytes};
+use super::limits::{
+    BACKLOG_BYTES, BACKLOG_STREAM_BYTES, SPARE_ROOM_BYTES, kept_bytes, most_kept_bytes,
+};
 use super::luggage::Body;
 use super::outgoing::{Outgoing, Standing};
 use super::post::{Diverged, Key, Post};
 use super::slack::Slack;
-use crate::wire::mail::{Ack, Chase, Haste};
+use crate::wire::mail::{Ack, Chase, Finding, Haste};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -75,25 +77,48 @@ impl Outbox {
         self.departed.contains(peer)
     }
 
-    /// Whether a message may be sent now. Asks for the checkpoints that keep the answer yes.
-    pub fn admits(&mut self, key: Key, len: u64, thread_bytes: u64, post: &mut Post) -> bool {
+    /// Whether a message may be sent now, and if so, how much room its worker must have. Asks for the
+    /// checkpoints that keep the answer yes.
+    pub fn admits(
+        &mut self,
+        key: Key,
+        len: u64,
+        thread_bytes: u64,
+        post: &mut Post,
+    ) -> Option<u64> {
         if self.unsaved_bytes >= most_kept_bytes(thread_bytes) {
             self.urge(post);
-            return false;
+            return None;
         }
         self.trim(thread_bytes, post);
         let has_room = self.streams.get(&key).is_none_or(|stream| match key.port {
             port::ELASTIC => self.slack.allows(stream.backlog_bytes(), post.now),
             _ => stream.has_room_for(len),
         });
-        let waits_for = if !has_room {
-            Some(key.peer)
+        let is_earned = |key: &Key| {
+            let (stream, earned_bytes) = (&self.streams[key], self.streams[key].earned_bytes());
+            stream.backlog_bytes() < BACKLOG_STREAM_BYTES + earned_bytes
+                && self.backlog_bytes < BACKLOG_BYTES + earned_bytes
+        };
+        let full = if !has_room {
+            Some(key)
         } else if self.backlog_bytes >= BACKLOG_BYTES {
-            self.streams.iter().max_by_key(|(_, it)| it.backlog_bytes()).map(|(key, _)| key.peer)
+            self.streams.iter().max_by_key(|(_, it)| it.backlog_bytes()).map(|(key, _)| *key)
         } else {
             None
         };
-        self.deadlock.allows(waits_for, self.backlog_bytes, post.now)
+        let waits_for = full.filter(|key| !is_earned(key));
+        let room_bytes = if waits_for == full { len } else { len.max(SPARE_ROOM_BYTES) };
+        self.deadlock.allows(waits_for, self.backlog_bytes, post.now).then_some(room_bytes)
+    }
+
+    pub fn on_finding(&mut self, finding: Finding) {
+        let Some((key, waited)) = self.deadlock.take_chased() else { return };
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        stream.ignored_for = match finding {
+            Finding::Reading => Duration::ZERO,
+            Finding::Listening => stream.ignored_for.saturating_add(waited),
+        };
     }
 
     pub fn on_chase(

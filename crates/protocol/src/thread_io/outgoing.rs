@@ -10,6 +10,7 @@
 
 use super::limits::{
     BACKLOG_STREAM_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES, INBOX_STREAM_BYTES,
+    LISTENING_PATIENCE,
 };
 use super::luggage::Body;
 use super::post::{Diverged, Key, Post, cost};
@@ -40,6 +41,8 @@ pub struct Outgoing {
     is_end_saved: bool,
     /// The latest message that is larger than the backlog's bound: where it ends, and its cost.
     oversize: (u64, u64),
+    /// For how long a thread that only listens has held the sender back, since the receiver last read.
+    pub ignored_for: Duration,
     /// The newest ack, and its epoch.
     heard: Option<(Epoch, Ack)>,
     ask: Option<Ask>,
@@ -99,6 +102,11 @@ impl Outgoing {
             return self.backlog_bytes() < BACKLOG_STREAM_BYTES;
         }
         len <= BACKLOG_STREAM_BYTES && self.backlog_bytes() < BACKLOG_STREAM_BYTES + huge_bytes
+    }
+
+    /// By how much a backlog may pass its bound, for the time that the stream has been ignored.
+    pub fn earned_bytes(&self) -> u64 {
+        self.ignored_for.as_secs() / LISTENING_PATIENCE.as_secs() * BACKLOG_STREAM_BYTES
     }
 
     /// Numbers and keeps a message, whose hash is `digest`. Returns the count of fragments that
@@ -178,6 +186,9 @@ impl Outgoing {
         self.is_end_saved |= ack.is_end_saved;
         self.acked = ack.received.max(self.saved);
         self.most_acked = self.most_acked.max(self.acked);
+        if self.acked >= self.end {
+            self.ignored_for = Duration::ZERO;
+        }
         // What was in flight when the receiver ran out of room has been refused.
         let rewind = ack.resend || ack.room == 0;
         self.sent = if rewind { self.acked } else { self.sent.max(self.acked) };

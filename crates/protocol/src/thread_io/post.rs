@@ -1,7 +1,7 @@
 //! What both halves of a mailbox share: the names of streams, and the way out for packets.
 
 use super::limits::FRAGMENT_OVERHEAD_BYTES;
-use crate::wire::mail::{Ack, Chase, Head, Offer};
+use crate::wire::mail::{Ack, Chase, Finding, Head, Offer};
 use crate::wire::worker::Packet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,10 @@ impl Post<'_> {
 
     pub fn chase(&mut self, to: ThreadId, chase: Chase) {
         self.push(to, Head { chase: Some(chase), ..Head::default() }, Bytes::new());
+    }
+
+    pub fn finding(&mut self, to: ThreadId, finding: Finding) {
+        self.push(to, Head { finding: Some(finding), ..Head::default() }, Bytes::new());
     }
 
     fn push(&mut self, to: ThreadId, head: Head, body: Bytes) {

@@ -4,7 +4,7 @@
 //! next message or its end, and logs nothing. Any other logs its outcome, and on replay waits for
 //! the sender that the log names.
 
-use super::limits::Backoff;
+use super::limits::{Backoff, POLL_LIFE};
 use super::log::Entry;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
@@ -137,6 +137,7 @@ impl ThreadIo {
             polls: 0,
         });
         if wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
+            self.polled_at = Some(fx.now);
             return Poll::Ready(Entry::TimedOut);
         }
         self.wait = Some(wait);
@@ -164,6 +165,17 @@ impl ThreadIo {
     /// Whether the thread is blocked in a receive that nothing but another thread can end.
     pub(super) fn waits_for_ever(&self) -> bool {
         self.wait.as_ref().is_some_and(|wait| wait.deadline.is_none()) && !self.wait_is_over()
+    }
+
+    /// Whether the thread looks in vain for mail that may depend on `sender`. A wait for a third thread
+    /// is left to time out, unless it has lasted so long that it has asked after that thread.
+    pub(super) fn is_listening(&self, sender: ThreadId, now: Duration) -> bool {
+        let is_open = |wait: &Wait| {
+            wait.from
+                .is_none_or(|from| wait.deadline.is_some() && (from == sender || wait.polls > 0))
+        };
+        self.polled_at.is_some_and(|at| now < at + POLL_LIFE)
+            || (self.wait.as_ref().is_some_and(is_open) && !self.wait_is_over())
     }
 
     /// Whether the thread is blocked in a receive that ends if its job stands still.

@@ -18,6 +18,7 @@ pub struct Head {
     /// Set once the sender has been told of its job's [`Progress`](crate::job_recovery::Progress).
     pub position: Option<Position>,
     pub chase: Option<Chase>,
+    pub finding: Option<Finding>,
     /// What is saved of the packet's sender, if it recovers alone.
     pub saved: Watermark,
 }
@@ -31,6 +32,15 @@ pub struct Chase {
     pub hops: u32,
     /// Set if the thread that passed it on waits for a message on this port.
     pub awaited_port: Option<u64>,
+}
+
+/// What a [`Chase`] found at the packet's sender, which tells its origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    /// It has read some of the origin's mail since the last chase, so it is only slow.
+    Reading,
+    /// It polls, or waits for anyone, and finds nothing. What it waits for may have to come from the origin.
+    Listening,
 }
 
 /// Where a packet's sender stood in [its job's recovery](crate::job_recovery).

@@ -401,6 +401,31 @@ fn a_sender_gets_ahead_of_a_receiver_that_waits_for_it_on_another_port_or_throug
 }
 
 #[test]
+fn a_sender_gets_ahead_of_a_receiver_that_waits_for_anyone_or_for_a_thread_that_does() {
+    let word = |to| Call::Send { to: ThreadId(to), port: 17, len: 1, hops: 0 };
+    let hear = |from: Option<u64>| Call::Receive { from: from.map(ThreadId), port: 17 };
+    let sender = |to| Program::of(repeat_n(send(1, 2_000), 30).chain([word(to)]));
+    let receiver = |from| Program::of([hear(from)].into_iter().chain(repeat_n(receive(0), 30)));
+    in_all_weathers(&[sender(1), receiver(None)], |_| ());
+    in_all_weathers(&[sender(2), receiver(Some(2)), Program::of([hear(None), word(1)])], |_| ());
+}
+
+#[test]
+fn a_receiver_that_polls_between_its_receives_keeps_its_sender_bounded() {
+    let programs = [
+        Program::of(repeat_n(send(1, 100), 500)),
+        Program::of(times(500, &[pause(2, 2), receive(0)]).chain([send(2, 0)])),
+        Program::of([receive(1)]),
+    ];
+    let mut world = World::new(0, CALM, programs);
+    for _ in 0..100 {
+        world.run_for(Duration::from_secs(3));
+        let outbox = &world.threads[&ThreadId(0)].io.as_ref().unwrap().outbox;
+        assert!(outbox.bytes() - outbox.replay_bytes() < BACKLOG_STREAM_BYTES + 200);
+    }
+}
+
+#[test]
 fn a_thread_counts_as_waiting_only_if_time_will_not_help_it() {
     let waiting = |weather, sender: Program| {
         let other_port = Program::of([Call::Receive { from: None, port: 17 }]);
