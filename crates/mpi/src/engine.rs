@@ -5,6 +5,7 @@
 //! whenever its payload follows.
 
 mod flow;
+mod overflow;
 mod progress;
 mod stall;
 

@@ -59,6 +59,15 @@ pub enum Frame {
         serial: Serial,
     },
     Chase(Chase),
+    /// The sender is held up by this offer. A chase says that too.
+    Stalled {
+        serial: Serial,
+    },
+    /// The offer has not been matched, but there is room for so much of its payload.
+    Room {
+        serial: Serial,
+        upto: usize,
+    },
 }
 
 /// Follows the waits from a blocked send, to learn whether they lead back to it.
@@ -72,7 +81,7 @@ pub struct Chase {
 }
 
 impl Frame {
-    fn encode(self, credit_bytes: usize) -> [u64; 5] {
+    fn encode(self, credit_bytes: usize, deadlock_bits: u8) -> [u64; 5] {
         let both = |it: Envelope| u64::from(it.source as u32) << 32 | u64::from(it.tag as u32);
         let (kind, [a, b, c, d]) = match self {
             Self::Whole { envelope, len } => (0, [0, len as u64, envelope.context, both(envelope)]),
@@ -87,11 +96,13 @@ impl Frame {
             Self::Chase(Chase { origin: (rank, serial), via, hops }) => {
                 (7, [serial, rank.into(), via.unwrap_or(0), hops.into()])
             }
+            Self::Stalled { serial } => (8, [serial, 0, 0, 0]),
+            Self::Room { serial, upto } => (9, [serial, upto as u64, 0, 0]),
         };
-        [(credit_bytes as u64) << 8 | kind, a, b, c, d]
+        [(credit_bytes as u64) << 16 | u64::from(deadlock_bits) << 8 | kind, a, b, c, d]
     }
 
-    fn decode([first, serial, b, c, d]: [u64; 5]) -> (Self, usize) {
+    fn decode([first, serial, b, c, d]: [u64; 5]) -> (Self, usize, u8) {
         let envelope = Envelope { context: c, source: (d >> 32) as i32, tag: d as i32 };
         let frame = match first as u8 {
             0 => Self::Whole { envelope, len: b as usize },
@@ -101,12 +112,14 @@ impl Frame {
             4 => Self::Credit,
             5 => Self::Cancel { serial },
             6 => Self::Cancelled { serial },
+            8 => Self::Stalled { serial },
+            9 => Self::Room { serial, upto: b as usize },
             _ => {
                 let via = (c > 0).then_some(c);
                 Self::Chase(Chase { origin: (b as u32, serial), via, hops: d as u32 })
             }
         };
-        (frame, (first >> 8) as usize)
+        (frame, (first >> 16) as usize, (first >> 8) as u8)
     }
 }
 
@@ -128,17 +141,31 @@ pub struct Wire {
     outgoing: Vec<u8>,
     /// The last header received, and what came with it.
     incoming: Vec<u8>,
+    /// How many bits there are in the length of the longest send that has brought the whole job to a
+    /// standstill. Every frame passes that on.
+    deadlock_bits: u8,
 }
 
 impl Wire {
     pub const fn new() -> Self {
-        Self { outgoing: Vec::new(), incoming: Vec::new() }
+        Self { outgoing: Vec::new(), incoming: Vec::new(), deadlock_bits: 0 }
+    }
+
+    pub fn note_deadlock(&mut self, len: usize) {
+        self.deadlock_bits = self.deadlock_bits.max((usize::BITS - len.leading_zeros()) as u8);
+    }
+
+    /// Whether a send of about this length or more is known to have stopped the job.
+    pub fn has_deadlocked(&self, len: usize) -> bool {
+        self.deadlock_bits > 0 && len >> self.deadlock_bits == 0
     }
 
     pub fn send(&mut self, to: u32, frame: Frame, credit_bytes: usize, payload: &[u8]) {
         let is_inline = payload.len() <= INLINE_BYTES;
         self.outgoing.clear();
-        self.outgoing.extend(frame.encode(credit_bytes).map(u64::to_le_bytes).as_flattened());
+        self.outgoing.extend(
+            frame.encode(credit_bytes, self.deadlock_bits).map(u64::to_le_bytes).as_flattened(),
+        );
         self.outgoing.extend(if is_inline { payload } else { &[] });
         for bytes in [&self.outgoing[..]].into_iter().chain((!is_inline).then_some(payload)) {
             let arguments = [to.into(), port::ELASTIC, bytes.as_ptr() as u64, bytes.len() as u64];
@@ -158,8 +185,9 @@ impl Wire {
         self.incoming.resize(HEADER_BYTES + INLINE_BYTES, 0);
         let sender = receive(from, timeout, &mut self.incoming)?;
         let words = self.incoming.as_chunks().0;
-        let (frame, credit_bytes) =
+        let (frame, credit_bytes, deadlock_bits) =
             Frame::decode(core::array::from_fn(|at| u64::from_le_bytes(words[at])));
+        self.deadlock_bits = self.deadlock_bits.max(deadlock_bits);
         Ok(Arrival { sender, frame, credit_bytes })
     }
 

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A program counts on a send of 256 KiB being buffered, which is wrong by the standard, while the other rank polls. It ran while every send was eager.
-Now it hangs, since a send is buffered only once every rank is blocked."""
+"""A program counts on a send of 256 KiB being buffered, which is wrong by the standard, while its receiver polls for a later message. It must finish."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("unsafe-send-beside-a-poll.c"))

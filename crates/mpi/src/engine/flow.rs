@@ -11,11 +11,12 @@
 //!
 //! Invariant: what a rank has on its way to another, or waiting there, is bounded by the window, by
 //! what was asked for, and by a little for each send that it starts while it is held back, however long
-//! the messages are. Only [`super::stall`] widens that.
+//! the messages are. Only [`super::stall`] and [`super::overflow`] widen that.
 
+use super::overflow::Overflow;
 use super::{Engine, Mode, Payload, Status, Transfer, Unexpected};
 use crate::buffer::Cursor;
-use crate::wire::{self, Arrival, Frame, Serial};
+use crate::wire::{self, Arrival, Chase, Frame, Serial};
 use alloc::collections::{BTreeMap, BTreeSet};
 use alloc::{vec, vec::Vec};
 use core::{mem, time::Duration};
@@ -64,7 +65,8 @@ pub struct Link {
     /// What has been asked for and has not come.
     asked_bytes: usize,
     /// Payloads that came before their offers were matched.
-    early: BTreeMap<Serial, Vec<u8>>,
+    pub early: BTreeMap<Serial, Vec<u8>>,
+    pub overflow: Overflow,
 
     pub has_ended: bool,
 }
@@ -78,6 +80,8 @@ pub struct Send {
     /// When a call first found it stalled, and how long it had been so at its last chase, in seconds.
     pub stalled_at: Option<f64>,
     pub chased_after: f64,
+    /// Its receiver has been told so.
+    pub is_reported: bool,
 }
 
 struct Pull {
@@ -154,7 +158,16 @@ impl Engine {
         self.last_serial += 1;
         let (serial, from) = (self.last_serial, Cursor::new(buffer));
         let (sent_bytes, is_matched, stalled_at, chased_after) = (0, false, None, 0.0);
-        let send = Send { request, from, len, sent_bytes, is_matched, stalled_at, chased_after };
+        let send = Send {
+            request,
+            from,
+            len,
+            sent_bytes,
+            is_matched,
+            stalled_at,
+            chased_after,
+            is_reported: false,
+        };
         self.link(to).sends.insert(serial, send);
         self.link(to).queued.extend(needs_window.then_some(serial));
         if mode == Mode::Buffered && !is_own {
@@ -221,6 +234,10 @@ impl Engine {
                 }
             }
             Frame::Cancelled { serial } => self.drop_send(sender, serial, Status::CANCELLED),
+            Frame::Stalled { serial } | Frame::Chase(Chase { via: Some(serial), .. }) => {
+                self.note_stalled(sender, serial)
+            }
+            Frame::Room { serial, upto } => self.send_parts(sender, serial, upto),
             Frame::Credit | Frame::Chase(_) => {}
         }
         if credit_bytes > 0 {
@@ -241,9 +258,13 @@ impl Engine {
 
     /// Sends an offer's payload as far as `upto`, unless it has gone already.
     pub(super) fn serve(&mut self, to: u32, serial: Serial, upto: usize) {
+        self.link(to).sends.entry(serial).and_modify(|send| send.is_matched = true);
+        self.send_parts(to, serial, upto);
+    }
+
+    fn send_parts(&mut self, to: u32, serial: Serial, upto: usize) {
         let link = self.links.entry(to).or_default();
         let Some(send) = link.sends.get_mut(&serial) else { return };
-        send.is_matched = true;
         while send.sent_bytes < upto {
             let len = PART_BYTES.min(upto - send.sent_bytes);
             let credit_bytes = mem::take(&mut link.owed_bytes);
@@ -287,6 +308,7 @@ impl Engine {
         status: Status,
         mut into: Cursor,
     ) {
+        self.link(sender).overflow.note_match(serial);
         let early = self.link(sender).early.remove(&serial).unwrap_or_default();
         into.write(early.len(), |into| into.copy_from_slice(&early));
         if early.len() == status.len {
@@ -351,6 +373,7 @@ impl Engine {
     pub(super) fn received(&mut self, request: i32, sender: u32, status: Status) {
         self.complete(request, status);
         let link = self.link(sender);
+        link.overflow.note_receipt();
         link.owed_bytes += cost(status.len);
         if link.owed_bytes >= CREDIT_BYTES {
             self.post(sender, Frame::Credit, &[]);

@@ -7,24 +7,28 @@
 //!   rank that is not listening.
 //! - It is tiny, and has waited for a time that grows with the window. Other MPIs never hold those back.
 //! - A [`Chase`] has proved that it waits for itself, so that nothing else could end the wait.
-//! - The whole job has stood still for a long time, as when its receiver waits for a third rank.
+//! - The whole job has stood still for a long time, as when its receiver waits for a third rank. The program is
+//!   then known to be wrong, so at every rank that hears of it, such sends go as soon as they stall.
+//!
+//! A rank that polls is neither blocked nor still, so for that see [`super::overflow`].
 //!
 //! Every time that this depends on is logged, so a replay decides the same.
 
-use super::flow::{SHORT_BYTES, WINDOW_BYTES, cost};
+use super::flow::{Link, SHORT_BYTES, WINDOW_BYTES, cost};
 use super::progress::Goal;
 use super::{Engine, Mode, Peer, Status};
 use crate::process::{fatal, seconds};
 use crate::wire::{self, Chase, Frame, Serial, Silence};
 use alloc::vec::Vec;
-use core::time::Duration;
+use core::{mem, time::Duration};
 
 const RESERVE_BYTES: usize = WINDOW_BYTES;
 /// Sends that were only polled may have filled the reserve, so it grows for a send that goes on waiting.
 const RESERVE_BYTES_A_SECOND: f64 = 16e3;
-const TINY_BYTES: usize = 4 << 10;
+pub const TINY_BYTES: usize = 4 << 10;
 /// How fast the window of a rank that is not heard widens, for tiny messages.
 const WIDENING_BYTES_A_SECOND: f64 = 5e6;
+const REPORTED_AFTER_SECONDS: f64 = 0.1;
 const SECONDS_BETWEEN_ROLL_CALLS: f64 = 5.0;
 /// Once one rank has ended, a roll call waits so long for each other to say that it has.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
@@ -52,6 +56,8 @@ impl Engine {
         let wakes = if now - last_at < MOST_SECONDS_BETWEEN_WAKES { wakes + 1 } else { 0 };
         goal.standstill = Standstill { wakes, last_at: now };
         if wakes >= WAKES_OF_A_DEADLOCK {
+            let len = self.link(to).send(serial).len;
+            self.wire.note_deadlock(len.max(1));
             // Such a deadlock takes long to find, so the window is not widened step by step.
             self.link(to).widened_bytes += WIDE_BYTES;
             self.release(to, serial);
@@ -65,6 +71,7 @@ impl Engine {
             return true;
         }
         let now = seconds();
+        self.take_in_overflow(now);
         if now < *self.polls.roll_call_at.get_or_insert(now + SECONDS_BETWEEN_ROLL_CALLS) {
             return false;
         }
@@ -77,6 +84,9 @@ impl Engine {
         let mut now = None;
         for &request in goal.requests {
             let Some((to, serial)) = self.unmatched_send(request) else { continue };
+            if self.release_after_deadlock(to, serial) {
+                return true;
+            }
             let (now, link) = (*now.get_or_insert_with(seconds), self.link(to));
             let (window_bytes, used_bytes) = (link.window_bytes(), link.used_bytes);
             let send = link.send(serial);
@@ -92,12 +102,38 @@ impl Engine {
                 return true;
             }
             if goal.waits && goal.requests.len() == 1 && stalled >= 2.0 * send.chased_after {
-                send.chased_after = stalled;
+                (send.chased_after, send.is_reported) = (stalled, true);
                 let chase = Chase { origin: (wire::me(), serial), via: Some(serial), hops: 0 };
                 self.post(to, Frame::Chase(chase), &[]);
+            } else if !send.is_reported && stalled >= REPORTED_AFTER_SECONDS {
+                self.report_stalled_sends();
             }
         }
         false
+    }
+
+    /// A call that tests several requests stops at the first that is pending, so this reports all.
+    fn report_stalled_sends(&mut self) {
+        for request in Vec::from_iter(self.links.values().flat_map(Link::sending)) {
+            if let Some((to, serial)) = self.unmatched_send(request)
+                && to != wire::me()
+                && !mem::replace(&mut self.link(to).send(serial).is_reported, true)
+            {
+                self.post(to, Frame::Stalled { serial }, &[]);
+            }
+        }
+    }
+
+    /// Lets a send go if the like of it has stopped the job before. A window is widened only once for that.
+    fn release_after_deadlock(&mut self, to: u32, serial: Serial) -> bool {
+        let len = self.link(to).send(serial).len;
+        let is_wide = len <= SHORT_BYTES && self.link(to).widened_bytes >= WIDE_BYTES;
+        let goes = self.wire.has_deadlocked(len) && !is_wide;
+        if goes {
+            self.link(to).widened_bytes += if len <= SHORT_BYTES { WIDE_BYTES } else { 0 };
+            self.release(to, serial);
+        }
+        goes
     }
 
     /// Passes a chase on if this rank can do nothing until its own wait ends. It follows an offer on
