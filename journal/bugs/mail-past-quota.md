@@ -17,6 +17,4 @@ A job that waits for memory which other tenants hold goes on waiting.
 
 **Tests.** `tests/cases/mail/mail-waits-for-quota.py`, `mail-past-quota.py`, and `mail-waits-for-others.py`, whose jobs must not be failed.
 
-**Still open.** Mail arrives with a thread that moves whether or not there is quota for it (`moved-mail-escapes-quota.py`). To refuse such a move would hold up a drain.
-
 **Cost.** `JobLoad` has new fields.

@@ -45,6 +45,7 @@ mod link;
 mod locations;
 mod log_room;
 mod mail;
+mod mail_debt;
 mod mail_room;
 mod mappings;
 mod moves;

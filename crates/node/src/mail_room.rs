@@ -146,13 +146,18 @@ impl Room {
         }
     }
 
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         FREE_BYTES + self.charged_bytes
     }
 
     /// What the worker cannot do without, if that has been refused.
     pub fn refused_bytes(&self) -> u64 {
         if self.refusal.is_some() { self.lacking_bytes() } else { 0 }
+    }
+
+    /// Whether the worker has not asked for more since a moment ago.
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.want.is_none_or(|(_, at)| now > at + RETRY)
     }
 
     pub fn note_starved(&mut self) {

@@ -60,6 +60,7 @@ impl Session {
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
         self.fetch_files_if_missing(job);
+        let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
         let node = self.node.clone();
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
@@ -76,6 +77,7 @@ impl Session {
         process.set_machine(&machine);
         process.set_lease(deadline);
         process.set_mail_room(mail_room::FREE_BYTES);
+        process.set_mail_debt(mail_debt_bytes);
         sender.send(ToWorker::Recoveries(hosted.recoveries.count));
         tokio::spawn(listen(handle, job, serial, receiver, sender.clone()));
         hosted.worker = Some(Running {

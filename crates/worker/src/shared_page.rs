@@ -22,6 +22,8 @@ pub struct Fields {
     pub machine: AtomicU64,
     rate_bits: AtomicU64,
     mail_room_bytes: AtomicU64,
+    /// Mail that the job holds elsewhere with no room for it. Sends leave that much of this room empty.
+    pub mail_debt_bytes: AtomicU64,
     /// Another worker would use any CPU that this one leaves.
     pub is_contended: AtomicBool,
     /// The worker is exiting because the kernel refused it a runner.

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Sixteen ranks in turn fill the free room for mail on one node, and are then moved to another. Their quota of 32 MiB should stop them before they hold
-96 MiB. But mail arrives with its thread whether or not there is quota for it, and the room that it left is used again.
+"""Sixteen ranks in turn fill the free room for mail on one node, and are then moved to another. Their quota of 32 MiB must stop them before they hold
+96 MiB, although mail arrives with its thread whether or not there is quota for it.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

@@ -7,7 +7,7 @@
 use super::{Account, Ledger, PRESS_LIFE};
 use crate::wire::control::Want;
 use std::time::Duration;
-use tidewater_model::{SessionId, TenantId};
+use tidewater_model::{JobId, SessionId, TenantId};
 
 impl Ledger {
     pub fn set_transient_mail_room(&mut self, session: SessionId, bytes: &[(TenantId, u64)]) {
@@ -15,6 +15,18 @@ impl Ledger {
             [] => self.transient_mail_room.remove(&session),
             _ => self.transient_mail_room.insert(session, bytes.into()),
         };
+    }
+
+    /// Takes a session's word for the mail that it has no quota for, and returns that of all the others.
+    pub fn exchange_mail_debts(
+        &mut self,
+        session: SessionId,
+        debts: &[(JobId, u64)],
+    ) -> Vec<(JobId, u64)> {
+        self.mail_debts.remove(&session);
+        let others = self.mail_debts.values().flatten().copied().collect();
+        self.mail_debts.extend((!debts.is_empty()).then(|| (session, debts.into())));
+        others
     }
 
     /// The session reports it only in its next sync, and a refusal might come first.

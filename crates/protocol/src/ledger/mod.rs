@@ -44,6 +44,8 @@ pub struct Ledger {
     transient: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
     /// And those that rooms for mail can give back: see [`mail_room`].
     transient_mail_room: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
+    /// For each job, the mail that has moved to a session, and that is in no lease.
+    mail_debts: BTreeMap<SessionId, Vec<(JobId, u64)>>,
     /// Sessions from before this leader that have yet to say what they hold.
     unreported: BTreeSet<SessionId>,
     capacity: Capacity,
@@ -169,6 +171,7 @@ impl Ledger {
         }
         self.transient.remove(&session);
         self.transient_mail_room.remove(&session);
+        self.mail_debts.remove(&session);
         self.recall.forget(session);
         self.start_recall();
     }

@@ -188,6 +188,11 @@ impl Worker {
         self.page.set_mail_room(bytes);
     }
 
+    /// Has its threads' sends leave so much of that room empty.
+    pub fn set_mail_debt(&self, bytes: u64) {
+        self.page.mail_debt_bytes.store(bytes, Relaxed);
+    }
+
     /// The CPU time that the kernel has charged to the process.
     pub fn cpu_time(&self) -> Duration {
         // The kernel's encoding of "the scheduler's clock of that process".

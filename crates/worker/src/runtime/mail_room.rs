@@ -18,7 +18,12 @@ pub struct MailRoom {
 impl World {
     /// How much more the threads may send.
     pub fn free_mail_bytes(&self) -> u64 {
-        self.page.mail_room().saturating_sub(self.page.mail_bytes.load(Relaxed))
+        self.page.mail_room().saturating_sub(self.counted_mail_bytes())
+    }
+
+    /// A debt holds back sends, but not what arrives, since receiving may be what pays it.
+    fn counted_mail_bytes(&self) -> u64 {
+        self.page.mail_bytes.load(Relaxed).saturating_add(self.page.mail_debt_bytes.load(Relaxed))
     }
 
     /// The length of the packet's message from here on, if there is no room for that.
@@ -32,7 +37,7 @@ impl World {
     /// Asks the node for more if little is left. `message_bytes` is what has been held up, if
     /// anything. Returns whether it asked.
     pub fn ask_for_mail_room(&self, message_bytes: u64, now: Duration) -> bool {
-        let total_bytes = self.page.mail_bytes.load(Relaxed).saturating_add(message_bytes);
+        let total_bytes = self.counted_mail_bytes().saturating_add(message_bytes);
         let next_ns = &self.mail_room.next_ask_ns;
         let asks = total_bytes > self.page.mail_room() / 4 * 3
             && now.as_nanos() as u64 >= next_ns.load(Relaxed);
