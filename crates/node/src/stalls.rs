@@ -53,6 +53,7 @@ impl Session {
             lasted: worker.stall_watch.lasted,
             has_blocked_sender: load.blocked_senders > 0,
             has_blocked_parent: blocked_parents > 0,
+            has_expectant_thread: load.expectant_threads > 0,
             refused_bytes: worker.mail_room.refused_bytes(),
         })
     }

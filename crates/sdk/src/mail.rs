@@ -27,6 +27,8 @@ pub fn send(to: ThreadId, bytes: &[u8]) {
 /// Which sender came next is logged, and the thread's next send leaves only when that is on disk.
 /// [`recv_from`] has no such cost.
 ///
+/// If every other thread has ended and no message is left, the job fails after half a minute.
+///
 /// ```no_run
 /// for _ in 1..tidewater::size() {
 ///     let (from, report) = tidewater::recv();

@@ -22,8 +22,6 @@ pub struct Fields {
     pub machine: AtomicU64,
     rate_bits: AtomicU64,
     mail_room_bytes: AtomicU64,
-    /// Mail that the job holds elsewhere with no room for it. Sends leave that much of this room empty.
-    pub mail_debt_bytes: AtomicU64,
     /// Another worker would use any CPU that this one leaves.
     pub is_contended: AtomicBool,
     /// The worker is exiting because the kernel refused it a runner.
@@ -46,8 +44,6 @@ pub struct Fields {
     pub thread_times: ThreadTimes,
     pub progress: AtomicU64,
     pub mail_bytes: AtomicU64,
-    /// The part of that which checkpoints will free.
-    pub received_mail_bytes: AtomicU64,
     /// How many threads are not [waiting](tidewater_protocol::thread_io::Waiting), and how many wait to send.
     pub active_threads: AtomicU64,
     pub blocked_senders: AtomicU64,
@@ -56,6 +52,12 @@ pub struct Fields {
     /// About how many of the worker's mappings its threads take, and how many threads those are.
     pub mappings: AtomicU64,
     pub mapped_threads: AtomicU64,
+    /// Mail that the job holds elsewhere with no room for it. Sends leave that much of their room empty.
+    pub mail_debt_bytes: AtomicU64,
+    /// The part of `mail_bytes` that checkpoints will free.
+    pub received_mail_bytes: AtomicU64,
+    /// How many threads wait, and still expect an answer from a particular thread.
+    pub expectant_threads: AtomicU64,
     pub chute: Chute,
 }
 

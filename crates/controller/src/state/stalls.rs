@@ -3,6 +3,9 @@
 //! Their nodes are told, and let blocked senders get further ahead. If the tenant's quota has no room
 //! for that, and no other job of the tenant will ever give any back, the job fails.
 //!
+//! A job is *forsaken* if its threads all wait for mail from anyone, and none is on its way. It says so, and
+//! fails if only one thread is left, for which no sender can ever come.
+//!
 //! Invariant: a job stands still only if every thread in the directory is reported to, by its owner. So
 //! one that computes, sleeps, moves, is being restored or cannot be reached keeps its job alive.
 
@@ -24,12 +27,19 @@ const HOPELESS_AFTER: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct Stalls {
     jobs: BTreeSet<JobId>,
+    /// The jobs that seem forsaken, each with the reports that first showed that.
+    quiet: BTreeMap<JobId, BTreeMap<NodeId, Stall>>,
+    forsaken: BTreeSet<JobId>,
     next_check: Duration,
 }
 
 impl State {
     pub(super) fn is_stalled(&self, job: JobId) -> bool {
         self.stalls.jobs.contains(&job)
+    }
+
+    pub(super) fn is_forsaken(&self, job: JobId) -> bool {
+        self.stalls.forsaken.contains(&job)
     }
 
     pub(super) fn check_stalls(&mut self) {
@@ -45,13 +55,30 @@ impl State {
             }
         }
         reported.values_mut().for_each(|nodes| nodes.retain(|_, stall| stall.threads > 0));
+        let is_held_up =
+            |it: &Stall| it.has_blocked_sender || it.has_blocked_parent || it.refused_bytes > 0;
+        let mut quiet = BTreeMap::new();
+        for (&job, nodes) in &reported {
+            let is_quiet = |it: &Stall| !it.has_expectant_thread && !is_held_up(it);
+            if nodes.values().all(is_quiet) && self.covers_every_thread(job, nodes) {
+                let first = self.stalls.quiet.remove(&job).filter(|it| it.keys().eq(nodes.keys()));
+                quiet.insert(job, first.unwrap_or_else(|| nodes.clone()));
+            }
+        }
+        // A report may be older than the exit of the last sender, so only what has been seen since counts.
+        let forsaken = quiet.iter().filter(|&(job, first)| {
+            let mut both = first.values().zip(reported[job].values());
+            !first.is_empty()
+                && both
+                    .all(|(first, last)| last.lasted >= first.lasted.saturating_add(HOPELESS_AFTER))
+        });
+        let forsaken = BTreeSet::from_iter(forsaken.map(|(&job, _)| job));
+        forsaken.iter().for_each(|&job| self.fail_if_one_thread_is_left(job));
         reported.retain(|&job, nodes| {
-            let is_held_up =
-                |it: &Stall| it.has_blocked_sender || it.has_blocked_parent || it.refused_bytes > 0;
             nodes.values().any(is_held_up) && self.covers_every_thread(job, nodes)
         });
-        self.stalls =
-            Stalls { jobs: reported.keys().copied().collect(), next_check: self.now + CHECK_EVERY };
+        let jobs = reported.keys().copied().collect();
+        self.stalls = Stalls { jobs, quiet, forsaken, next_check: self.now + CHECK_EVERY };
         reported.keys().for_each(|&job| self.planner.note_standstill(self.now, job));
         reported.retain(|_, nodes| nodes.values().all(|stall| stall.lasted >= HOPELESS_AFTER));
         self.fail_a_job_past_its_quota(&reported);
@@ -65,6 +92,16 @@ impl State {
             *owned.entry(owner.node).or_default() += 1;
         }
         owned.into_iter().eq(nodes.iter().map(|(&node, stall)| (node, stall.threads)))
+    }
+
+    /// The nodes are asked, since the directory does not record the exits of a job that recovers as a whole.
+    fn fail_if_one_thread_is_left(&mut self, job: JobId) {
+        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        if loads.filter(|load| load.job == job).map(|load| load.threads).sum::<u64>() == 1 {
+            let reason = "a thread waits for a message from anyone, but every other thread has ended; \
+                have it receive no more than is sent, or give the receive a timeout";
+            self.directory.stop_job(job, Outcome::Broken(reason.into()));
+        }
     }
 
     /// Only one fails at a time, the newest, since its quota may be all that the others need.

@@ -212,6 +212,7 @@ impl State {
                         .or_else(|| self.awaited_room(id))
                         .or_else(|| why_waiting(job, tally, load.unsaved_threads))
                         .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))
+                        .or_else(|| self.is_forsaken(id).then(|| FORSAKEN.into()))
                         .or_else(|| {
                             let is_past = self.ledger.has_too_many_remains(submission.job.tenant);
                             (is_past && tally.exited > 0).then(|| TOO_MANY_REMAINS.into())
@@ -307,6 +308,9 @@ fn counters(counted: Counters) -> NodeCounters {
         threads_restored: counted.threads_restored,
     }
 }
+
+const FORSAKEN: &str = "its threads all wait for a message from anyone, and none is on its way, so it \
+    will never end; stop it with `tidewater cancel`";
 
 const NO_MAIL_ROOM: &str = "its unreceived mail has filled its tenant's quota of memory, or the \
     cluster; it goes on when some is received, or after `tidewater tenant set NAME --max-memory SIZE`";

@@ -56,6 +56,10 @@ impl Outbox {
         self.replay_bytes
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.backlog_bytes > 0
+    }
+
     pub fn is_finished(&self) -> bool {
         self.standing.finished
     }

@@ -41,6 +41,12 @@ impl ThreadIo {
         }
     }
 
+    /// Whether anything may yet come of a thread that waits: it has mail that is still to be admitted,
+    /// or it waits for a named sender, which will tell it if it has ended.
+    pub fn awaits_answer(&self) -> bool {
+        self.outbox.has_backlog() || self.awaited_stream().is_some()
+    }
+
     /// A number that changes whenever any of its mail is sent, received, read or let go.
     pub fn mail_changes(&self) -> u64 {
         self.inbox.changes + self.outbox.changes

@@ -66,6 +66,8 @@ pub struct Load {
     /// Threads that do not only wait for other threads or for room for mail, and those that wait to send.
     pub active_threads: u64,
     pub blocked_senders: u64,
+    /// Threads that wait, and still expect an answer from a particular thread.
+    pub expectant_threads: u64,
     /// About how many of the worker's mappings its threads take, and how many threads those are.
     pub mappings: u64,
     pub mapped_threads: u64,
@@ -286,6 +288,7 @@ impl Worker {
         load.received_mail_bytes = self.page.received_mail_bytes.load(Relaxed);
         load.active_threads = self.page.active_threads.load(Relaxed);
         load.blocked_senders = self.page.blocked_senders.load(Relaxed);
+        load.expectant_threads = self.page.expectant_threads.load(Relaxed);
         load.mappings = self.page.mappings.load(Relaxed);
         load.mapped_threads = self.page.mapped_threads.load(Relaxed);
         *load

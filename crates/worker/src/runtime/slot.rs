@@ -98,6 +98,7 @@ pub struct Seat {
     counted_mappings: u64,
     counted_active: bool,
     counted_blocked_sender: bool,
+    counted_expectant: bool,
     seen_mail_changes: u64,
     pub counted_buffered_bytes: u64,
     /// What the node was last told of its mail.
@@ -143,13 +144,14 @@ impl Seat {
     }
 
     pub fn publish_waiting(&mut self, page: &SharedPage) {
-        let (is_active, is_blocked_sender, changes) = match &self.occupant {
+        let (is_active, is_blocked_sender, is_expectant, changes) = match &self.occupant {
             Occupant::Thread(thread) => {
                 let waiting = thread.io.waiting();
                 let can_be_helped = matches!(waiting, Some(Waiting::ToSend | Waiting::ForStall));
-                (waiting.is_none(), can_be_helped, thread.io.mail_changes())
+                let is_expectant = waiting.is_some() && thread.io.awaits_answer();
+                (waiting.is_none(), can_be_helped, is_expectant, thread.io.mail_changes())
             }
-            _ => (false, false, 0),
+            _ => (false, false, false, 0),
         };
         if mem::replace(&mut self.seen_mail_changes, changes) != changes
             && !page.has_mail_moved.load(Relaxed)
@@ -159,6 +161,7 @@ impl Seat {
         for (count, counted, now) in [
             (&page.active_threads, &mut self.counted_active, is_active),
             (&page.blocked_senders, &mut self.counted_blocked_sender, is_blocked_sender),
+            (&page.expectant_threads, &mut self.counted_expectant, is_expectant),
         ] {
             if mem::replace(counted, now) != now {
                 count.fetch_add(u64::from(now).wrapping_sub(u64::from(!now)), Relaxed);
