@@ -37,3 +37,8 @@ The frames between ranks changed. They are private to the library, which is link
 **Two bugs that the fix brought** (`sends-make-progress.py`). A rank that called nothing but `MPI_Bsend` never answered its receiver, and kept every copy until it died. That call
 now reads what has come, and waits while the copies would take more than the attached buffer, which a right program never asks for. And sends that were only polled could fill the
 reserve, so that a later one hung although its receive was posted. The reserve now grows by 16 kB for each second that a send has waited. Such a send may take a minute.
+
+**An attempt at `short-sends-to-everyone.py`.** A rank that awaited over 2 MiB of short messages was made to offer its own instead of sending them, and to ask for 512 KiB at a time from all its senders
+together. Its mail then needed under 1 MiB. But the offers took a little heap, and a thread whose heap grows is charged an eighth ahead, which is 2 MiB for these ranks. That used up the quota, so the job
+still stood still, or a rank's `malloc` failed. With 3 MiB to spare for each rank the job finished with or without the change. The change would also have added round trips to every wide exchange, so it was not kept.
+A fix needs threads to give back what they were charged ahead when their tenant is short. That changes when a thread's charge falls, which its replay must repeat.
