@@ -1,12 +1,12 @@
-# A pthread that works until another sets a flag never ends
+# A pthread that worked until another set a flag never ended
 
-This bug is open.
+**How it showed.** One pthread slept for a second and set a flag. Another computed, and wrote a file after each step, until the flag was set. Natively that takes a second, and on Tidewater it never ended.
 
-**How it shows.** One pthread sleeps for a second and sets a flag. Another computes, and writes a file after each step, until the flag is set. Natively that takes a second, and on Tidewater it never ends.
+**Cause.** The worker kept its turn, since it never waited, read the clock or polled. Other calls did not count, because a program may make them under a spin lock of its own.
 
-**Cause.** The worker keeps its turn, since it never waits, reads the clock or polls. A turn can end only where a replay would end it too.
+**Fix.** A pthread that spins [now gives way](spinning-pthread-keeps-its-turn.md), so a turn also ends after 256 system calls of any kind.
 
-**What was considered.** Ending a turn after so many calls of any kind would mend this program, but would hang one that [prints under a spin lock of its own](polling-pthread-keeps-its-turn.md), unless the
-pthread that then spins gives way. A loop with no call at all needs a count of instructions that is the same on every machine. Neither was tried.
+**Test.** `tests/cases/programs/timer-pthread-never-runs.py`.
 
-**Test.** `tests/cases/programs/timer-pthread-never-runs.py` is expected to fail.
+**Cost.** The record changed. A pthread can now lose its turn in any call under a spin lock of its own making. If another then waits for that lock in a loop that counts and never yields, the job hangs, as it
+already did if the clock was read under such a lock. That is the open bug of loops with no call, `tests/cases/programs/spin-that-counts.py`, and far rarer than this one.

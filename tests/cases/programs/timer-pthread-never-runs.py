@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """One pthread sleeps for a second and sets a flag. Another works, and writes a file after each step, until that flag is set. The job must end."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

@@ -2,8 +2,8 @@
 //!
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
 //! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
-//! release of one that another fibre is starved of, a sleep, a yield, an exit, the start of one fibre too many, or one of many readings
-//! of the clock or of a file's state. Any other call that blocks, blocks all. It also ends in a loop that only another fibre can end: see `spinning`.
+//! release of one that another fibre is starved of, a sleep, a yield, an exit, the start of one fibre too many, or the last of many
+//! calls. Any other call that blocks, blocks all. It also ends in a loop that only another fibre can end: see `spinning`.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
@@ -24,6 +24,8 @@ const MOST_FIBRES: usize = 1024;
 const CLOCK_READS_PER_TURN: u32 = 64;
 /// So must one that does nothing but look for a change.
 const LOOKS_PER_TURN: u32 = 64;
+/// So must one that works until it is told to stop, whatever calls it makes.
+const CALLS_PER_TURN: u32 = 256;
 pub(super) const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
 const THREAD_FLAGS: i32 = libc::CLONE_VM | libc::CLONE_THREAD | libc::CLONE_SETTLS;
 
@@ -36,6 +38,8 @@ pub struct Fibres {
     clock_reads: u32,
     /// How many of the latest calls in a row have changed nothing.
     looks: u32,
+    /// How many calls the running fibre has made in this turn.
+    calls: u32,
     /// Why the running fibre is giving up its turn, until it has.
     pub leaving: Option<Leaving>,
 }
@@ -113,10 +117,12 @@ impl Fibres {
         has_woken
     }
 
-    /// A call has ended. Other calls end no turn, since the fibre may hold a spin lock of its own making.
+    /// A call has ended.
     pub(super) fn count_call(&mut self, has_only_looked: bool) {
         self.looks = if has_only_looked { (self.looks + 1) % LOOKS_PER_TURN } else { 0 };
-        if has_only_looked && self.looks == 0 && self.are_several() {
+        self.calls = self.calls.saturating_add(u32::from(self.are_several()));
+        let is_due = (has_only_looked && self.looks == 0) || self.calls >= CALLS_PER_TURN;
+        if is_due && self.are_several() {
             self.leaving.get_or_insert(Leaving::ForNow);
         }
     }
@@ -231,7 +237,7 @@ impl Thread {
             fibres.others.extend(Some(left).filter(|_| fibres.leaving == Some(Leaving::ForNow)));
         }
         let next = if fibres.running.signals.is_cancelled() { Next::Cancel } else { Next::Resume };
-        (fibres.leaving, self.state.next) = (None, next);
+        (fibres.leaving, fibres.calls, self.state.next) = (None, 0, next);
         Ok(())
     }
 
