@@ -15,6 +15,7 @@ mod recall;
 mod remains;
 #[cfg(test)]
 mod tests;
+mod waits;
 mod workers;
 
 use crate::wire::control::{Grant, Want};
@@ -23,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::units::Size;
 use tidewater_model::{Amount, JobId, SessionId, TenantId};
+use waits::Waits;
 
 /// This part of the cluster's memory is never granted, so that moves have somewhere to go.
 const HEADROOM_DIVISOR: u64 = 16;
@@ -52,6 +54,7 @@ pub struct Ledger {
     recall: Recalls,
     /// Askers that did not fit.
     tickets: BTreeMap<(Asker, TenantId), Ticket>,
+    waits: Waits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -333,9 +336,13 @@ impl Ledger {
         if !self.unreported.is_empty() || in_doubt {
             return Grant::Later;
         }
+        let key = (asker, want.tenant);
         let Some(shortfall) = self.shortfall(account, want.need, usable_bytes) else {
+            self.waits.end(key);
             return Grant::Granted(want.need + self.spare(account, want));
         };
+        let waits_for_others =
+            matches!(shortfall, Shortfall::Cluster(_)) && self.waits.is_patient(key, now);
         let fits_without = |mail_bytes: u64| match shortfall {
             Shortfall::Quota(_) => {
                 let peak_bytes = self.transient_bytes(Some(want.tenant));
@@ -344,8 +351,12 @@ impl Ledger {
                 want.need.fits_in(account.quota - account.born - lasting)
             }
             Shortfall::Cluster(_) => {
-                let coming_bytes = absent_bytes + self.transient_bytes(None) + mail_bytes;
-                self.accounts.values().any(|account| account.lost_bytes > 0)
+                let only = (!waits_for_others).then_some(want.tenant);
+                let is_awaited = |(tenant, account): (&TenantId, &Account)| {
+                    account.lost_bytes > 0 && only.is_none_or(|it| it == *tenant)
+                };
+                let coming_bytes = absent_bytes + self.transient_bytes(only) + mail_bytes;
+                self.accounts.iter().any(is_awaited)
                     || want.need.bytes <= self.free_bytes(usable_bytes + coming_bytes)
             }
         };
@@ -359,7 +370,6 @@ impl Ledger {
             self.press_for_mail_room(want.tenant, now);
         }
 
-        let key = (asker, want.tenant);
         if fits_in_time {
             self.press(&hoarders, now);
         } else if self.tickets.get(&key).is_some_and(|ticket| ticket.was_promising) {
@@ -377,6 +387,7 @@ impl Ledger {
         }
         self.start_recall();
         if self.recall.is_complete(round) && !fits_in_time {
+            self.waits.end(key);
             Grant::Refused(reason)
         } else {
             Grant::Later

@@ -331,3 +331,37 @@ fn a_tenant_that_is_slow_to_free_quota_holds_up_no_other_tenants_answer() {
     answer_recall(&mut ledger, A, 700);
     refusal(ask(&mut ledger, A, 700, 400));
 }
+
+/// What a session is told that has asked once a second for so long, with each recall answered.
+fn answer_after(ledger: &mut Ledger, holder: (TenantId, u64), need: u64, seconds: u64) -> Grant {
+    let want =
+        Want { tenant: TENANT, need: Amount::bytes(need), extra: Amount::ZERO, first_asked: 1 };
+    let mut answers = (0..seconds).map(Duration::from_secs).map(|now| {
+        (0..2).for_each(|_| _ = ledger.heartbeat(A));
+        ledger.sync(A, &[(holder.0, Amount::bytes(holder.1))], &[], now);
+        ledger.sync(B, &[], &[want], now).remove(0)
+    });
+    answers.find(|grant| *grant != Grant::Later).unwrap_or(Grant::Later)
+}
+
+#[test]
+fn another_tenants_replay_keeps_a_request_waiting_only_for_a_while() {
+    let answer = |holder, seconds| {
+        let mut ledger = ledger();
+        ledger.set_transient(A, &[(holder, 800)]);
+        answer_after(&mut ledger, (holder, 900), 700, seconds)
+    };
+    assert_eq!(answer(OTHER, 290), Grant::Later);
+    assert!(refusal(answer(OTHER, 310)).contains("the cluster has room for"));
+    assert_eq!(answer(TENANT, 10_000), Grant::Later);
+}
+
+#[test]
+fn so_does_another_tenants_thread_that_is_never_restored() {
+    let mut ledger = ledger();
+    ledger.sync(SessionId(3), &[(OTHER, Amount::bytes(900))], &[], NOW);
+    ledger.set_job(JobId(1), OTHER, Amount { threads: 1, bytes: 1 }, 1);
+    ledger.end_session(SessionId(3));
+    assert_eq!(answer_after(&mut ledger.clone(), (OTHER, 0), 700, 290), Grant::Later);
+    assert!(refusal(answer_after(&mut ledger, (OTHER, 0), 700, 310)).contains("the cluster"));
+}
