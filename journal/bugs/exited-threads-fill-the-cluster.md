@@ -15,8 +15,7 @@ child stays until its parent's next checkpoint, and that timing must not decide 
 
 **Tests.** `tests/cases/security/mailboxes-fill-a-node.py`, and `threads_wait_while_those_that_have_exited_take_as_much_as_the_quota`.
 
-**Still open.** A worker that has been taken over can spawn a few children at a time without asking, which the leader notices only if too many are alive at once.
-A test with `known_issue` in its name, in `crates/controller`, shows that.
+**Since then.** [Children that were never granted](ungranted-children-pass-the-allowance.md) are held to a bound too.
 
 **Cost.** A parent under a quota takes a checkpoint for each quota's worth of children, about 200 for 64 MiB. A job that needs more exited senders than that before anyone reads now needs a
 larger quota. The protocol with controllers has a new `Grant` and a new field in `Stall`.

@@ -5,9 +5,13 @@ use crate::clock;
 use crate::error::{Error, Result};
 use crate::records::{History, Key, Submission};
 use std::time::Duration;
+use tidewater_model::units::Size;
 use tidewater_model::{Amount, JobId};
 use tidewater_protocol::directory::{Outcome, Tally};
 use tokio::sync::watch;
+
+/// For living and exited threads together. It is one more than an honest tenant can reach.
+const MOST_QUOTAS_OF_THREADS: u64 = 4;
 
 /// A job's record and output are kept until the cluster has been up for this long after its end.
 const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
@@ -86,15 +90,24 @@ impl State {
 
     /// Fails a job whose worker has spawned threads that it was never granted. A restored thread
     /// honestly repeats grants that have since gone to others, which can at most double the count.
+    ///
+    /// Threads that have exited may take one quota more, and no grant is made once they have. The
+    /// living may then exit too, so all of them together honestly come to three quotas at most.
     pub(super) fn check_births(&mut self, id: JobId) {
         let Some(job) = self.jobs.get(&id).filter(|job| job.history.end.is_none()) else { return };
-        let (born, ceiling) = (self.ledger.born(job.submission.job.tenant), job.history.ceiling);
-        if !born.fits_in(ceiling + ceiling) {
-            let why =
-                format!("it spawned without asking, until its tenant had {} threads", born.threads);
-            self.directory.end_job(id, Outcome::Broken(why));
-            self.absorb_directory();
-        }
+        let (tenant, ceiling) = (job.submission.job.tenant, job.history.ceiling);
+        let born = self.ledger.born(tenant);
+        let all_bytes = born.bytes.saturating_add(self.ledger.remains_bytes(tenant));
+        let had = if !born.fits_in(ceiling + ceiling) {
+            format!("{} threads", born.threads)
+        } else if all_bytes > ceiling.bytes.saturating_mul(MOST_QUOTAS_OF_THREADS) {
+            format!("{} of threads, most of which had exited", Size(all_bytes))
+        } else {
+            return;
+        };
+        let why = format!("it spawned without asking, until its tenant had {had}");
+        self.directory.end_job(id, Outcome::Broken(why));
+        self.absorb_directory();
     }
 
     /// The job has no threads left.

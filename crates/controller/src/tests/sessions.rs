@@ -163,8 +163,7 @@ fn an_inherited_node_whose_clock_is_in_doubt_holds_up_no_success() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_children_that_were_never_granted_pass_the_allowance_for_exited_threads() {
+fn children_that_were_never_granted_do_not_pass_the_allowance_for_exited_threads() {
     let (rig, seat, first) = Rig::with_job(1);
     let birth_bytes = rig.sync(seat, vec![(rank(first, 0), BORN, Op::Ask)]).jobs[0].birth_bytes;
     let limit = TenantChange { max_memory_bytes: Some(4 * birth_bytes), ..TenantChange::default() };

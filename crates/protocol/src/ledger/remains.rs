@@ -21,6 +21,10 @@ impl Ledger {
         }
     }
 
+    pub fn remains_bytes(&self, tenant: TenantId) -> u64 {
+        self.accounts.get(&tenant).map_or(0, |account| account.remains_bytes)
+    }
+
     pub fn has_too_many_remains(&self, tenant: TenantId) -> bool {
         self.accounts.get(&tenant).is_some_and(Account::has_too_many_remains)
     }
