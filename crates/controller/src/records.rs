@@ -87,6 +87,8 @@ pub struct Submission {
     /// The tenant may be removed once the job has ended.
     pub tenant_name: String,
     pub submitted_at: f64,
+    /// How many nodes there were then.
+    pub nodes: u64,
 }
 
 /// What has become of a job.

@@ -71,7 +71,8 @@ impl State {
         let (key, tenant_name) = (key.clone(), self.tenant_name(tenant));
         let (ranks, program) = (spec.ranks, &spec.name);
         tracing::info!(job = %id, tenant = tenant_name, ranks, program, "job admitted");
-        let submission = Submission { job, key, tenant_name, submitted_at: clock::unix_s() };
+        let (submitted_at, nodes) = (clock::unix_s(), self.ledger.nodes());
+        let submission = Submission { job, key, tenant_name, submitted_at, nodes };
         self.writes.put(Key::Submission(id), &submission);
         self.insert_job(submission);
         let quota = self.tenants[&tenant].quota();

@@ -79,9 +79,10 @@ impl State {
     }
 
     pub(super) fn count_job(&mut self, id: JobId, tally: Tally) {
-        let JobState { submission: Submission { job, .. }, history, .. } = &self.jobs[&id];
+        let JobState { submission: Submission { job, nodes, .. }, history, .. } = &self.jobs[&id];
         let born = Amount { threads: tally.living, bytes: tally.living * job.birth_bytes };
         self.ledger.set_job(id, job.tenant, born, tally.restoring);
+        self.ledger.set_admitted_with(id, *nodes);
         self.ledger.set_remains(id, tally.exited * job.birth_bytes);
         if history.recoveries != tally.recoveries {
             self.change_history(id, |history| history.recoveries = tally.recoveries);

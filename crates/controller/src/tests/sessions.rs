@@ -187,3 +187,27 @@ fn children_that_were_never_granted_do_not_pass_the_allowance_for_exited_threads
     }
     assert!(!is_running(), "a quota of four threads' memory keeps {exited} that have exited");
 }
+
+#[test]
+fn a_node_that_is_added_takes_no_spawn_from_jobs_that_run_already() {
+    let (mut rig, first, job) = Rig::with_job(4);
+    let known = rig.sync(first, vec![(rank(job, 0), BORN, Op::Ask)]).jobs.remove(0);
+    let max_memory_bytes = Some(40 * known.birth_bytes);
+    rig.client
+        .set_tenant("default", &TenantChange { max_memory_bytes, ..Default::default() })
+        .unwrap();
+    (0..7).for_each(|_| _ = rig.client.start(&rig.launch(4)).unwrap());
+    let added = ["a", "b", "c"].map(|name| rig.join(name, 1).unwrap());
+    let need = Amount { threads: 1, bytes: known.birth_bytes };
+    let want = Want { tenant: known.tenant, need, extra: Amount::ZERO, first_asked: 0 };
+    let spawn = |rig: &Rig| {
+        eventually(|| {
+            added.iter().for_each(|&seat| _ = rig.sync(seat, Vec::new()));
+            let grant = rig.sync_quota(first, vec![], vec![], vec![want]).grants.remove(0);
+            Some(grant).filter(|grant| *grant != Grant::Later)
+        })
+    };
+    assert_eq!(spawn(&rig), Grant::Granted(need));
+    rig.restart();
+    assert_eq!(spawn(&rig), Grant::Granted(need));
+}

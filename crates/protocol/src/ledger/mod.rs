@@ -41,6 +41,8 @@ pub struct Ledger {
     jobs: BTreeMap<JobId, (TenantId, Amount, u64)>,
     /// The bytes that each job's exited threads take, if any.
     remains: BTreeMap<JobId, u64>,
+    /// How many nodes there were when each job was admitted.
+    admitted_with: BTreeMap<JobId, u64>,
     leases: BTreeMap<SessionId, BTreeMap<TenantId, Amount>>,
     /// Of the leases, the bytes that threads hold only for a while: see [`crate::peak`].
     transient: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
@@ -151,6 +153,7 @@ impl Ledger {
             self.set_job(job, tenant, Amount::ZERO, 0);
             self.set_remains(job, 0);
             self.jobs.remove(&job);
+            self.admitted_with.remove(&job);
         }
     }
 
@@ -323,7 +326,7 @@ impl Ledger {
                 Size(largest_node_bytes)
             ));
         }
-        if let Some(reason) = self.lack_of_workers(account, asker, want.need.threads) {
+        if let Some(reason) = self.lack_of_workers(want.tenant, asker, want.need.threads) {
             return Grant::Refused(reason);
         }
         if want.need.threads > 0 && account.has_too_many_remains() {

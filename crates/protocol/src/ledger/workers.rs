@@ -4,9 +4,14 @@
 //! must not decide whether an allocation fits. A job therefore counts for all the workers that it could
 //! have, against an allowance beside the quota: as much memory again, and a few workers more, so that any
 //! one job fits.
+//!
+//! Invariant: nodes that come or go take no spawn from jobs that run already. Those go on being judged by
+//! the cluster that they were admitted to, since a larger one gives no single node more of their workers.
 
-use super::{Account, Asker, Capacity, Ledger};
+use super::{Asker, Capacity, Ledger};
+use std::collections::BTreeSet;
 use tidewater_model::units::Size;
+use tidewater_model::{JobId, TenantId};
 
 /// What a node sets aside for each worker.
 const WORKER_BYTES: u64 = 10 << 20;
@@ -20,6 +25,25 @@ impl Capacity {
 }
 
 impl Ledger {
+    /// How many nodes a job that is admitted now is judged by.
+    pub fn nodes(&self) -> u64 {
+        self.capacity.nodes
+    }
+
+    pub fn set_admitted_with(&mut self, job: JobId, nodes: u64) {
+        self.admitted_with.insert(job, nodes);
+    }
+
+    /// Whether the tenant's jobs, as they are now, fit in a cluster that one of them was admitted to.
+    fn fits_as_admitted(&self, tenant: TenantId, spare_workers: u64) -> bool {
+        let jobs = Vec::from_iter(self.jobs.iter().filter(|(_, (of, ..))| *of == tenant));
+        let sizes = jobs.iter().filter_map(|(job, _)| self.admitted_with.get(job));
+        BTreeSet::from_iter(sizes).into_iter().any(|&nodes| {
+            let workers: u64 = jobs.iter().map(|(_, (_, born, _))| born.threads.min(nodes)).sum();
+            workers <= spare_workers + nodes
+        })
+    }
+
     pub(super) fn recount_workers(&mut self) {
         self.accounts.values_mut().for_each(|account| account.workers = 0);
         for (tenant, born, _) in self.jobs.values() {
@@ -32,17 +56,18 @@ impl Ledger {
     /// spawns are refused only once earlier ones have passed the allowance.
     pub(super) fn lack_of_workers(
         &self,
-        account: &Account,
+        tenant: TenantId,
         asker: Asker,
         threads: u64,
     ) -> Option<String> {
-        let more = match asker {
-            Asker::Submission(_) => self.capacity.workers_for(threads),
-            Asker::Node(..) => 0,
-        };
-        let allowed = account.quota.bytes / WORKER_BYTES + self.capacity.nodes + FREE_WORKERS;
+        let account = &self.accounts[&tenant];
+        let spare_workers = account.quota.bytes / WORKER_BYTES + FREE_WORKERS;
+        let is_new_job = matches!(asker, Asker::Submission(_));
+        let more = if is_new_job { self.capacity.workers_for(threads) } else { 0 };
+        let allowed = spare_workers + self.capacity.nodes;
         let (name, workers) = (&account.name, account.workers + more);
-        (threads > 0 && workers > allowed).then(|| {
+        let is_past = threads > 0 && workers > allowed;
+        (is_past && (is_new_job || !self.fits_as_admitted(tenant, spare_workers))).then(|| {
             format!(
                 "the jobs of tenant {name} could need {workers} workers of {} each, one for each \
                  job on each node, but its quota of memory allows {allowed}; run fewer jobs at \
