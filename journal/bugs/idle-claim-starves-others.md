@@ -13,6 +13,6 @@ under 70% of its claim for some seconds is taken to want what it uses. Its rate 
 to repay a burst, was doubted (`a_worker_that_holds_itself_back_to_repay_an_overrun_is_believed`). And a liar could stay busy, claim next to no threads, and once a second claim
 a vast number, which the governor remembers and the check did not. A busy worker now claims at least one thread (`a_busy_worker_claims_at_least_one_thread_whatever_it_says`).
 
-**What is left.** With a rate of several CPUs, a liar that does use one can keep the rest in that way. A unit test with `known_issue` in its name shows that.
+**Since then.** With a rate of several CPUs, a liar that did use one could keep the rest in that way. [That is fixed too](moments-claim-keeps-many-cpus.md).
 
 **Cost.** A worker can still leave 30% of its rate idle. An honest one whose virtual machine has more than 30% of its time stolen may be doubted. A kernel that does not count waits doubts nobody.

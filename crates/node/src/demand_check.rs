@@ -3,6 +3,10 @@
 //! CPU is set aside for such a claim, and a tenant that is not served runs up a lag that others must
 //! pay back. So a worker that goes on leaving its rate unused, without waiting for a core, is taken to
 //! want only what it uses. Its rate is not lowered, so it can prove itself at any time.
+//!
+//! A moment's claim to very many threads raises the mean for long, though the worker need use its rate only
+//! for that moment. So the mean is checked too. Where it is not borne out, no moment counts for more threads
+//! than the node has CPUs.
 
 use std::time::Duration;
 use tidewater_scheduler::Sample;
@@ -20,17 +24,41 @@ const DOUBTED_PAST: f64 = 3.0;
 pub struct DemandCheck {
     /// The CPUs that the worker is free to use.
     pub rate: f64,
+    /// The most that it could be given here.
+    pub node_cpus: f64,
     last: Sample,
     /// What has been left out of its runnable and its busy time.
     discounts: [Duration; 2],
     window: Window,
     queued_time: Duration,
-    shortfall: f64,
+    /// Against what it claims at each moment, and against its mean claim over each window.
+    shortfall: Shortfall,
+    mean_shortfall: Shortfall,
+}
+
+#[derive(Default)]
+struct Shortfall(f64);
+
+impl Shortfall {
+    fn add(&mut self, claimed_s: f64, used_s: f64, rate: f64) {
+        if claimed_s > 0.0 {
+            let offered_s = claimed_s.max(rate * WINDOW.as_secs_f64());
+            self.0 += (LEAST_USE * claimed_s - used_s) / offered_s;
+            self.0 = self.0.clamp(-MOST_CREDIT, MOST_SHORTFALL);
+        }
+    }
+
+    fn is_doubted(&self) -> bool {
+        self.0 > DOUBTED_PAST
+    }
 }
 
 #[derive(Default)]
 struct Window {
     began: Duration,
+    /// All that it claimed, all that its rate allowed while it was busy, and the lesser at each moment.
+    runnable_s: f64,
+    allowed_s: f64,
     claimed_s: f64,
     used_s: f64,
 }
@@ -48,8 +76,11 @@ impl DemandCheck {
         let runnable = said.runnable_time.saturating_sub(last.runnable_time);
         let busy = said.busy_time.saturating_sub(last.busy_time);
         // While it is busy it has at least one thread to run, whatever it says.
-        let claimed_s = runnable.max(busy).as_secs_f64();
-        self.window.claimed_s += claimed_s.min(busy.as_secs_f64() * self.rate);
+        let (runnable_s, allowed_s) =
+            (runnable.max(busy).as_secs_f64(), busy.as_secs_f64() * self.rate);
+        self.window.runnable_s += runnable_s;
+        self.window.allowed_s += allowed_s;
+        self.window.claimed_s += runnable_s.min(allowed_s);
         self.window.used_s += used.as_secs_f64();
         if now >= self.window.began + WINDOW {
             let was_doubted = self.is_doubted();
@@ -63,6 +94,9 @@ impl DemandCheck {
             for (discount, claimed) in self.discounts.iter_mut().zip([runnable, busy]) {
                 *discount += claimed.saturating_sub(used);
             }
+        } else if self.mean_shortfall.is_doubted() {
+            let most_threads = self.node_cpus.max(self.rate).ceil() as u32;
+            self.discounts[0] += runnable.saturating_sub(busy.saturating_mul(most_threads));
         }
         Sample {
             runnable_time: said.runnable_time.saturating_sub(self.discounts[0]),
@@ -73,22 +107,24 @@ impl DemandCheck {
     }
 
     fn is_doubted(&self) -> bool {
-        self.shortfall > DOUBTED_PAST
+        self.shortfall.is_doubted()
     }
 
     fn end_window(&mut self, now: Duration, queued_time: impl FnOnce() -> Duration) {
-        let Window { claimed_s, mut used_s, .. } =
+        let Window { runnable_s, allowed_s, claimed_s, mut used_s, .. } =
             std::mem::replace(&mut self.window, Window { began: now, ..Window::default() });
-        if used_s < LEAST_USE * claimed_s {
+        let mean_claim_s = runnable_s.min(allowed_s);
+        if used_s < LEAST_USE * mean_claim_s {
             let before = std::mem::replace(&mut self.queued_time, queued_time());
             used_s += self.queued_time.saturating_sub(before).as_secs_f64();
         }
-        // A kernel that does not count waits cannot show that a claim is false.
-        let is_known = used_s >= LEAST_USE * claimed_s || !self.queued_time.is_zero();
-        if claimed_s > 0.0 && is_known {
-            let offered_s = claimed_s.max(self.rate * WINDOW.as_secs_f64());
-            self.shortfall += (LEAST_USE * claimed_s - used_s) / offered_s;
-            self.shortfall = self.shortfall.clamp(-MOST_CREDIT, MOST_SHORTFALL);
+        for (shortfall, claimed_s) in
+            [(&mut self.shortfall, claimed_s), (&mut self.mean_shortfall, mean_claim_s)]
+        {
+            // A kernel that does not count waits cannot show that a claim is false.
+            if used_s >= LEAST_USE * claimed_s || !self.queued_time.is_zero() {
+                shortfall.add(claimed_s, used_s, self.rate);
+            }
         }
     }
 }
@@ -152,8 +188,12 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "expected to fail"]
-    fn known_issue_a_moments_claim_keeps_many_cpus_for_a_worker_that_uses_one() {
+    fn a_moments_claim_does_not_keep_many_cpus_for_a_worker_that_uses_one() {
         assert!(reported_of_spikes(16.0, 1.0) < 2.0);
+    }
+
+    #[test]
+    fn a_worker_that_uses_its_rate_is_believed_whatever_it_claims() {
+        assert!(reported_of_spikes(16.0, 16.0) > 1000.0);
     }
 }
