@@ -69,6 +69,7 @@ pub mod streams;
 mod sync;
 mod tending;
 mod unfit;
+mod unread;
 mod vigil;
 mod warden;
 mod wishes;

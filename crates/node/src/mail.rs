@@ -8,6 +8,7 @@ use crate::controllers::RETRY;
 use crate::resident::Resident;
 use crate::session::Session;
 use crate::spending::Work;
+use crate::unread;
 use crate::vigil::Vigil;
 use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
@@ -20,10 +21,13 @@ use tidewater_protocol::wire::worker::{Packet, Purpose, ToWorker};
 
 const MAX_HOPS: u8 = 3;
 const NOTICE_BYTES: usize = 128 << 10;
-const WORKER_BACKLOG_BYTES: u64 = 32 << 20;
 const PARKED_PACKETS: usize = 64;
+/// A thread may have as much parked as it is charged for, or this.
+const PARKED_BYTES: u64 = 256 << 10;
 /// For each job, so that mail to threads that do not exist holds up nobody else's.
 const UNROUTED_BYTES: usize = 8 << 20;
+/// Once all jobs together have twice that, each may have only this.
+const LEAST_UNROUTED_BYTES: usize = 1 << 20;
 /// With less mail than this in its whole worker, a thread carries its own.
 const LUGGAGE_BYTES: u64 = 1 << 20;
 
@@ -32,6 +36,7 @@ pub struct State {
     /// Packets that wait for the directory to say where their thread is.
     unrouted: BTreeMap<ThreadKey, Vec<Packet>>,
     unrouted_bytes: HashMap<JobId, usize>,
+    all_unrouted_bytes: usize,
     looking_up: bool,
     pub vigil: Vigil,
 }
@@ -49,8 +54,12 @@ fn must_wait(thread: &Resident) -> bool {
 }
 
 fn park(thread: &mut Resident, packet: Packet) {
-    if thread.copy.parked.len() < PARKED_PACKETS {
-        thread.copy.parked.push(packet);
+    let (parked, most_bytes) =
+        (&mut thread.copy.parked, thread.copy.charge_bytes.max(PARKED_BYTES));
+    if parked.len() < PARKED_PACKETS
+        && parked.iter().map(weight).sum::<usize>() < most_bytes as usize
+    {
+        parked.push(packet);
     }
 }
 
@@ -119,7 +128,7 @@ impl Session {
     fn pass_to_worker(&self, job: JobId, packets: Vec<Packet>) {
         if !packets.is_empty()
             && let Some(worker) = self.worker(job)
-            && worker.sender.backlog_bytes() < WORKER_BACKLOG_BYTES
+            && unread::has_room_for_mail(&worker.sender)
         {
             worker.sender.send(ToWorker::Mail(packets));
         }
@@ -138,7 +147,9 @@ impl Session {
 
     fn await_location(&mut self, to: ThreadKey, packet: Packet) {
         let waiting_bytes = self.mail.unrouted_bytes.entry(to.job).or_default();
-        if *waiting_bytes < UNROUTED_BYTES {
+        let is_crowded = self.mail.all_unrouted_bytes >= 2 * UNROUTED_BYTES;
+        if *waiting_bytes < if is_crowded { LEAST_UNROUTED_BYTES } else { UNROUTED_BYTES } {
+            self.mail.all_unrouted_bytes += weight(&packet);
             *waiting_bytes += weight(&packet);
             self.mail.unrouted.entry(to).or_default().push(packet);
         }
@@ -186,7 +197,9 @@ impl Session {
     fn on_located(&mut self, key: ThreadKey, location: Location) {
         let packets = self.mail.unrouted.remove(&key).unwrap_or_default();
         let waiting = self.mail.unrouted_bytes.entry(key.job).or_default();
-        *waiting -= packets.iter().map(weight).sum::<usize>();
+        let bytes: usize = packets.iter().map(weight).sum();
+        *waiting -= bytes;
+        self.mail.all_unrouted_bytes -= bytes;
         if *waiting == 0 {
             self.mail.unrouted_bytes.remove(&key.job);
         }

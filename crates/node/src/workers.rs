@@ -6,15 +6,13 @@
 use crate::file_use::Stay;
 use crate::mail_room;
 use crate::session::{Handle, Session};
+use crate::unread;
 use crate::warden::{Dropping, Scales};
 use std::collections::HashMap;
 use std::time::Duration;
 use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::worker::{Command, ToWorker};
 use tidewater_worker::host::{Receiver, Sender, Setup, Worker};
-
-/// A worker with this much unread is not listened to, since each of its requests earns an answer.
-const UNREAD_BYTES: u64 = 64 << 20;
 
 pub struct Running {
     pub process: Worker,
@@ -61,7 +59,9 @@ impl Session {
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
         self.fetch_files_if_missing(job);
         let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
-        let node = self.node.clone();
+        let (node, tenant) = (self.node.clone(), self.hosted(job).job.tenant);
+        let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
+        let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
         hosted.stay.get_or_insert_with(|| Stay::begin(node, hosted.job.clone(), files.clone()));
@@ -72,6 +72,7 @@ impl Session {
             inputs: &files.inputs,
             runners,
             short_slices,
+            backlogs: backlogs.unwrap_or_default(),
         })?;
         process.set_clock_origin(clock_origin);
         process.set_machine(&machine);
@@ -176,7 +177,7 @@ async fn listen(session: Handle, job: JobId, serial: u64, mut worker: Receiver, 
     while let Some(message) = worker.recv().await {
         session.post(move |session| session.on_worker_message(job, serial, message));
         tokio::task::consume_budget().await;
-        while answers.backlog_bytes() > UNREAD_BYTES && !answers.is_closed() {
+        while !unread::has_room_for_answers(&answers) && !answers.is_closed() {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
     }

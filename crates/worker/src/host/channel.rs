@@ -29,11 +29,13 @@ pub(super) fn open(
     socket: UnixStream,
     greeting: &Greeting,
     page: Arc<SharedPage>,
+    backlogs: Backlogs,
 ) -> io::Result<(Sender, Receiver)> {
     socket.set_nonblocking(true)?;
     rustix::net::sockopt::set_socket_send_buffer_size(&socket, KEEP_BYTES)?;
     let (bell, rung) = mpsc::channel(1);
-    let sender = Sender { queue: Arc::default(), bell, page };
+    let queue = Queue { pending: Mutex::default(), backlog_bytes: AtomicUsize::new(0), backlogs };
+    let sender = Sender { queue: Arc::new(queue), bell, page };
     let mut frames = Vec::new();
     frame::append(&mut frames, greeting);
     sender.announce(frames.len());
@@ -57,10 +59,27 @@ pub struct Sender {
     page: Arc<SharedPage>,
 }
 
-#[derive(Debug, Default)]
+/// The sum of several workers' backlogs.
+#[derive(Clone, Debug, Default)]
+pub struct Backlogs(Arc<AtomicUsize>);
+
+impl Backlogs {
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Relaxed) as u64
+    }
+}
+
+#[derive(Debug)]
 struct Queue {
     pending: Mutex<Pending>,
     backlog_bytes: AtomicUsize,
+    backlogs: Backlogs,
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        self.backlogs.0.fetch_sub(*self.backlog_bytes.get_mut(), Relaxed);
+    }
 }
 
 #[derive(Debug, Default)]
@@ -113,7 +132,13 @@ impl Sender {
         self.queue.backlog_bytes.load(Relaxed) as u64
     }
 
+    /// The sum that this backlog is part of.
+    pub fn backlogs(&self) -> &Backlogs {
+        &self.queue.backlogs
+    }
+
     fn announce(&self, bytes: usize) {
+        self.queue.backlogs.0.fetch_add(bytes, Relaxed);
         self.queue.backlog_bytes.fetch_add(bytes, Relaxed);
         // If it is full, it has been rung already.
         let _ = self.bell.try_send(());
@@ -162,6 +187,7 @@ async fn write_all(queue: &Queue, mut socket: &UnixStream, mut rest: &[u8]) -> i
             Ok(written) => {
                 rest = &rest[written..];
                 queue.backlog_bytes.fetch_sub(written, Relaxed);
+                queue.backlogs.0.fetch_sub(written, Relaxed);
                 give_way(written).await;
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {

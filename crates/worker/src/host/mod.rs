@@ -10,7 +10,7 @@ mod memory;
 
 pub use crate::checksums::{Checksums, ChecksumsBuilder};
 pub use crate::job_files::JobFile;
-pub use channel::{Receiver, Sender};
+pub use channel::{Backlogs, Receiver, Sender};
 pub use link_memory::LinkMemory;
 pub use memory::{Memory, Scan};
 
@@ -43,6 +43,8 @@ pub struct Setup<'a> {
     pub runners: usize,
     /// Whether its kernel threads start with [`Slice::Short`].
     pub short_slices: bool,
+    /// What it has yet to read is added to this.
+    pub backlogs: Backlogs,
 }
 
 /// What a worker claims about itself.
@@ -133,7 +135,7 @@ impl Worker {
             short_slices: setup.short_slices,
             dirty_tracking,
         };
-        let (sender, receiver) = channel::open(channel, &greeting, page.clone())?;
+        let (sender, receiver) = channel::open(channel, &greeting, page.clone(), setup.backlogs)?;
         let memory = Memory::new(pid, hatch);
         Ok((
             Self { _child: child, pid, page, memory, link_hatch, seen: Mutex::default() },

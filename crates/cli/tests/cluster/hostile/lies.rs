@@ -106,8 +106,7 @@ fn known_issue_a_worker_that_says_it_is_full_keeps_a_thread_on_a_draining_node()
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_mail_that_workers_do_not_read_fills_their_node_past_their_quota() {
+fn mail_that_workers_do_not_read_does_not_fill_their_node_past_their_quota() {
     let scene = Scene::start();
     let resident_mib =
         || status_number(scene.cluster.pid("node-0").unwrap(), "VmRSS").unwrap() >> 10;

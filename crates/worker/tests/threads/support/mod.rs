@@ -81,6 +81,7 @@ impl Plan {
                 inputs: &inputs,
                 runners: self.runners,
                 short_slices: true,
+                backlogs: Default::default(),
             };
             let spawn = if self.tracked { Worker::spawn } else { Worker::spawn_untracked };
             let (worker, sender, mut receiver) = spawn(setup).unwrap();
