@@ -22,15 +22,15 @@ After [one false want](false-want-fills-the-cluster.md) and [one false exit](fal
 | `Mail { bytes }` | much mail | It is believed only as far as the kernel agrees. |
 | `Spawn` | children that were not granted | The leader fails the job. **Fixed** (2). |
 | `Exited` | a thread that runs on | **Fixed**: [the false exit](false-exit.md). If its captures lie too, the exit is recorded, and what runs on is still governed and weighed. |
-| `Exited` | mail that it will hold for ever | **Fixed**: [such threads have an allowance](exited-threads-fill-the-cluster.md), which only children that were never granted escape. |
+| `Exited` | mail that it will hold for ever | **Fixed**: [such threads have an allowance](exited-threads-fill-the-cluster.md), and [so do children that were never granted](ungranted-children-pass-the-allowance.md). |
 | `Watermarks` | that its peers have saved more than they have | Own job, which fails at its next restore. The list is bounded. |
 | `Drained` | before any exit | **Fixed**: it is ignored. It had ended the thread's checkpoints, so `health` could warn for ever. Test: `a_thread_that_says_it_is_drained_before_its_exit_is_still_saved`. |
 | `Broken`, `NoRoom`, `OutOfMappings` | trouble that it does not have | Own job, which fails or is not given more threads there. |
 | `Fault`, `Whole` | pages that it does not wait for | Faults are counted against its pages, and tenants take turns at the disk. |
 | `Stopped`, `SavedLast` | too early, or never | Own job, which `cancel --force` ends. |
-| `Replayed` | never | Its peak stays charged to its own quota. In a full cluster, others' requests for that memory wait and are not refused. |
+| `Replayed` | never | Its peak stays charged to its own quota. **Fixed**: [others waited for it for ever](replay-holds-up-other-tenants.md). |
 | `Reached`, `WantRound`, `Vote`, `Veto` | a different story each time | **Fixed** (3). Otherwise own job. |
-| nothing | it does not read what its node sends | **Open**: the node keeps up to 64 MiB for such a worker, and 8 MiB of mail that has no route, against no quota. |
+| nothing | it does not read what its node sends | **Fixed**: [what waits for it had no bound for the tenant](unread-messages-fill-a-node.md). |
 
 1. A worker that was given a new thread could say that its log named 4,000 children. The node took their quota unasked, 1.2 GiB for each such thread, and the leader then thought
    the cluster full. Only a restored thread is now believed, and only up to twice the quota. Test: `children_that_were_never_promised_take_none_of_the_clusters_memory`.
@@ -51,7 +51,6 @@ After [one false want](false-want-fills-the-cluster.md) and [one false exit](fal
 | `mappings`, `mapped_threads`, `lacks_runners` | a worker that is full or unfit | Own job, which is not given more threads there. |
 | the ring for mail | counts and the door | Own mail. |
 
-A liar can keep its own threads on a node that is being drained, by refusing them everywhere else. So can an honest thread that fits nowhere else. Other tenants' threads
-still leave, and stopping the node then costs only the liar. Tests with `known_issue` in their names, in `hostile/lies.rs`, show this and the unread messages.
+A liar could keep its own threads on a node that was being drained, by refusing them everywhere else. [They are now suspended](full-workers-block-a-drain.md).
 
 **Cost.** None. No format changed.

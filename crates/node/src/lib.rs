@@ -66,6 +66,7 @@ mod shortage;
 mod spending;
 mod stalls;
 pub mod streams;
+mod suspension;
 mod sync;
 mod tending;
 mod unfit;

@@ -171,8 +171,16 @@ impl Session {
     }
 
     fn on_job_advice(&mut self, advice: JobAdvice) {
-        let JobAdvice { job, recoveries, weight, most_bytes, has_quota, is_stalled, retreat } =
-            advice;
+        let JobAdvice {
+            job,
+            recoveries,
+            weight,
+            most_bytes,
+            has_quota,
+            is_stalled,
+            is_shut_out,
+            retreat,
+        } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
         hosted.has_quota = has_quota;
@@ -180,6 +188,7 @@ impl Session {
             self.keys_of(job).into_iter().for_each(|key| self.stir(key));
         }
         self.on_recoveries(job, recoveries);
+        self.suspend_if_shut_out(job, is_shut_out);
         if is_stalled {
             self.on_job_stalled(job);
         }

@@ -22,6 +22,7 @@ mod placement;
 mod published;
 mod rounds;
 mod sessions;
+mod shut_out;
 mod stalls;
 mod stopping;
 mod storage;

@@ -90,8 +90,7 @@ fn a_flood_of_forged_spawns_reaches_the_leader_a_few_at_a_time() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_worker_that_says_it_is_full_keeps_a_thread_on_a_draining_node() {
+fn a_worker_that_says_it_is_full_keeps_no_thread_on_a_draining_node() {
     let scene = Scene::with(2, "", |_| ());
     let client = scene.cluster.client();
     let job = scene.cluster.submit(&Launch { ranks: 2, ..super::hostile(&["full"]) });

@@ -1,0 +1,31 @@
+//! Finds the jobs whose own workers keep their threads from leaving a draining node.
+//!
+//! A worker that has all the mappings that it may have takes no more threads. Any program can arrange that,
+//! at no cost in quota, so it must not hold up a drain. The draining node is told, and suspends those threads.
+
+use super::{Node, State};
+use std::collections::BTreeSet;
+use tidewater_model::{JobId, NodeId};
+use tidewater_protocol::wire::control::JobLoad;
+
+impl State {
+    /// The jobs for which other nodes have the memory, but none of those a worker that takes a thread.
+    pub(super) fn shut_out_jobs(&self, node: NodeId, loads: &[JobLoad]) -> BTreeSet<JobId> {
+        if !self.nodes[&node].member.draining {
+            return BTreeSet::new();
+        }
+        let is_shut_out = |load: &&JobLoad| {
+            let Some(job) = self.jobs.get(&load.job) else { return false };
+            let could_run_it = |other: &&Node| {
+                let spec = &other.member.spec;
+                other.is_usable()
+                    && spec.cpu.meets(job.submission.job.cpu)
+                    && other.report.memory_bytes + load.largest_thread_bytes <= spec.memory_bytes
+            };
+            let mut others = self.nodes.values().filter(could_run_it).peekable();
+            others.peek().is_some()
+                && !others.any(|other| self.planner.can_map_another(load.job, other.member.id))
+        };
+        loads.iter().filter(|load| load.threads > 0).filter(is_shut_out).map(|it| it.job).collect()
+    }
+}
