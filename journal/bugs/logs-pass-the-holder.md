@@ -12,6 +12,6 @@ A restore reads only logs that holders had room for, so this bounds those too, u
 
 **Tests.** `tests/cases/mail/logs-pass-the-holder.py`, and a unit test of the refusal. `mail/long-logs-restore.py` now has large holders, so that its logs stay long.
 
-**Still open.** Those 17 MiB add up (`mail/coupled-logs-pass-the-holder.py`). Refusing them could void one cut after another for ever. Holders would have to keep logs only on disk.
+**Since then.** Those 17 MiB added up, so [holders now move long logs to the disk](coupled-logs-pass-the-holder.md).
 
 **Cost.** Threads that log much take more checkpoints, above all beside small nodes. The protocol between nodes has a new notice and a new refusal.

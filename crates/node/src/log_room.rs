@@ -4,6 +4,8 @@
 //! logs pass their budget, the holder asks the owners of the longer ones for checkpoints. Far past it, it
 //! also refuses to add to those, and the owner then has no other way to confirm them.
 //!
+//! A coupled rank's log cannot always be refused. So whatever is past twice the budget is moved to the disk.
+//!
 //! Invariant: a log that is no longer than its equal share is left alone, whatever other tenants do.
 
 use crate::Node;
@@ -26,6 +28,7 @@ const BUDGET_DIVISOR: u64 = 64;
 const LEAST_BUDGET_BYTES: u64 = 8 << 20;
 /// Appends are refused at this many times the budget.
 const REFUSAL_FACTOR: u64 = 4;
+const OFFLOAD_FACTOR: u64 = 2;
 /// A cut is committed only with the log that was written while it was taken. So a coupled rank may always
 /// have this much, which is where a small one blocks by itself.
 const COUPLED_BYTES: u64 = 17 << 20;
@@ -64,6 +67,9 @@ impl LogRoom {
         count.offered_bytes += appends.iter().map(|(_, it)| it.bytes.len() as u64).sum::<u64>();
         if count.offered_bytes > self.budget_bytes / COUNT_DIVISOR {
             drop(count);
+            if let Err(refusal) = chains.offload_logs(OFFLOAD_FACTOR * self.budget_bytes) {
+                tracing::debug!("logs stay in memory for now: {refusal}");
+            }
             if !self.recount(chains).is_empty() {
                 self.is_crowded.notify_one();
             }

@@ -5,9 +5,10 @@
 //! makes the whole store a new disk. A write refused with [`Refusal::Disk`] had no effect if the
 //! disk was full, and may have had one if a sync failed.
 
-use crate::{Checkpoint, Finished, Saving, ledger::Entry, saving, store::Store, table::Change};
+use crate::table::{Change, Table};
+use crate::{Checkpoint, Finished, Saving, ledger::Entry, offload, saving, store::Store};
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
+use std::{borrow::Cow, collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp, Summary};
 use tidewater_protocol::lineage::Basis;
@@ -20,6 +21,7 @@ struct Open {
     store: Arc<Store>,
     /// The thread and the address that the next scrub starts from.
     scrub_from: Mutex<(Bound<ThreadKey>, u64)>,
+    offloading: Mutex<()>,
 }
 
 impl Drop for Open {
@@ -32,7 +34,11 @@ impl Chains {
     /// Opens or creates the store in `dir`, which one process at a time may use.
     pub fn open(dir: impl AsRef<Path>) -> io::Result<Self> {
         let store = Store::open(&std::path::absolute(dir)?)?;
-        Ok(Self(Arc::new(Open { store, scrub_from: Mutex::new((Bound::Unbounded, 0)) })))
+        Ok(Self(Arc::new(Open {
+            store,
+            scrub_from: Mutex::new((Bound::Unbounded, 0)),
+            offloading: Mutex::default(),
+        })))
     }
 
     /// Stays the same for as long as the store has lost nothing that it cannot name.
@@ -68,9 +74,10 @@ impl Chains {
     }
 
     /// Seals chains durably, then shows them. An unknown thread has the default chain. One that
-    /// is damaged or was forgotten is sealed too, but is [`Refusal::Corrupt`].
+    /// is damaged or was forgotten is sealed too, but is [`Refusal::Corrupt`]. What has been offloaded of a log is left out.
     pub fn seal(&self, seals: Vec<(ThreadKey, Epoch)>) -> Vec<Result<Chain, Refusal>> {
-        self.seal_and(seals.into_iter().map(|(key, epoch)| (key, epoch, None)), Chain::clone)
+        let seals = seals.into_iter().map(|(key, epoch)| (key, epoch, None));
+        self.seal_and(seals, |table, key| table.chain(key).map(Cow::into_owned))
     }
 
     /// As [`Chains::seal`], but it leaves the logs for [`Chains::read_log`]. A chain that has kept the
@@ -79,15 +86,21 @@ impl Chains {
         &self,
         seals: Vec<(ThreadKey, Epoch, Option<Stamp>)>,
     ) -> Vec<Result<Summary, Refusal>> {
-        self.seal_and(seals, Chain::summary)
+        self.seal_and(seals, Table::summary)
     }
 
     /// See [`Chain::read_log`].
     pub fn read_log(&self, key: ThreadKey, part: &Summary) -> Option<Vec<u8>> {
-        self.store().ledger.lock().table.chain(key).ok()?.read_log(part).map(Vec::from)
+        offload::read_log(self.store(), key, part)
     }
 
-    /// The length of each thread's log, which is in memory. Empty ones are left out.
+    /// If logs take more than `most_bytes` of memory, moves the longest to the disk until half of that is left.
+    pub fn offload_logs(&self, most_bytes: u64) -> Result<(), Refusal> {
+        let _turn = self.0.offloading.lock();
+        offload::run(self.store(), most_bytes)
+    }
+
+    /// The length of each thread's log. Empty ones are left out.
     pub fn log_lengths(&self) -> Vec<(ThreadKey, u64)> {
         self.store().ledger.lock().table.log_lengths().collect()
     }
@@ -95,7 +108,7 @@ impl Chains {
     /// How long the log would be after `append`, and whether an older checkpoint is kept beside it.
     pub fn log_after(&self, key: ThreadKey, append: &Append) -> (u64, bool) {
         let table = &self.store().ledger.lock().table;
-        let from = table.chain(key).map_or(0, |chain| chain.log_from);
+        let from = table.summary(key).map_or(0, |chain| chain.log.start);
         let end = append.from.saturating_add(append.bytes.len() as u64);
         (end.saturating_sub(from), table.has_kept(key))
     }
@@ -103,7 +116,7 @@ impl Chains {
     fn seal_and<T>(
         &self,
         seals: impl IntoIterator<Item = (ThreadKey, Epoch, Option<Stamp>)>,
-        show: impl Fn(&Chain) -> T,
+        show: impl Fn(&Table, ThreadKey) -> Result<T, Refusal>,
     ) -> Vec<Result<T, Refusal>> {
         let changes = seals.into_iter().map(|(key, epoch, stamp)| match stamp {
             Some(stamp) => Change::Revert(key, epoch, stamp),
@@ -114,7 +127,7 @@ impl Chains {
             let (Change::Seal(key, _) | Change::Revert(key, ..)) = entry.change else {
                 unreachable!("these are all seals")
             };
-            state.table.chain(key).map(|chain| show(&chain))
+            show(&state.table, key)
         })
     }
 
@@ -171,6 +184,7 @@ impl Chains {
     /// stopping after the last. Returns every thread that is known to be corrupt.
     pub fn scrub(&self, mut budget_bytes: u64) -> Vec<ThreadKey> {
         let store = self.store();
+        offload::scrub(store, budget_bytes);
         let mut from = self.0.scrub_from.lock();
         while budget_bytes > 0 {
             let next = store.ledger.lock().table.images(from.0).next().map(|(key, _)| key);

@@ -24,6 +24,7 @@ mod image;
 mod journal;
 mod ledger;
 mod merge;
+mod offload;
 mod saving;
 mod scatter;
 mod sectors;

@@ -21,7 +21,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_model::ThreadKey;
-use tidewater_protocol::chain::{Refusal, Stamp};
+use tidewater_protocol::chain::{Refusal, Stamp, Summary};
 
 /// Reads mean a move or a recovery. Merges leave them the disk until they have ceased for this long.
 const READ_LULL: Duration = Duration::from_millis(250);
@@ -44,7 +44,9 @@ impl Store {
         let ledger = Ledger::open(dir)?;
         let images: Vec<_> = {
             let state = ledger.lock();
-            state.table.images(Bound::Unbounded).map(|(key, image)| (key, image.clone())).collect()
+            let segments = state.table.segments().map(|(key, segment)| (key, &segment.image));
+            let images = state.table.images(Bound::Unbounded).chain(segments);
+            images.map(|(key, image)| (key, image.clone())).collect()
         };
         heap.adopt(images.iter().flat_map(|(_, image)| image.pieces()).map(|piece| &piece.span));
         let len_slots = heap.len_slots()?;
@@ -112,9 +114,12 @@ impl Store {
     /// Passes on the failure to read `piece`. If it is corrupt and still counts, so is the thread.
     pub fn blame(self: &Arc<Self>, key: ThreadKey, piece: &Arc<Piece>, why: Refusal) -> Refusal {
         let mut state = self.ledger.lock();
+        let saved = state.table.image(key).ok().flatten().map(|(.., image)| image);
+        let images = state.table.segments_of(key).map(|segment| &segment.image).chain(saved);
+        let still_counts = images.flat_map(Image::pieces).any(|it| Arc::ptr_eq(it, piece));
         if why == Refusal::Corrupt
-            && let Ok(Some((stamp, _, image))) = state.table.image(key)
-            && image.pieces().any(|current| Arc::ptr_eq(current, piece))
+            && still_counts
+            && let Ok(Summary { stamp, .. }) = state.table.summary(key)
             && state.apply(&Change::Condemn(key).into()).is_ok()
         {
             drop(state);

@@ -7,10 +7,11 @@
 //! its pieces with the newer one wherever that builds on it.
 
 use crate::image::{Image, Piece};
+use crate::offload::{Offloaded, Segment};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap, ops::Bound, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
-use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp};
+use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp, Summary};
 use tidewater_protocol::lineage::Basis;
 
 /// How many forgotten threads are remembered as such. A job may spawn millions.
@@ -35,7 +36,9 @@ pub struct Table {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Held {
+    /// Its log is only the tail that follows `offloaded`.
     chain: Chain,
+    offloaded: Offloaded,
     body: Body,
 }
 
@@ -77,6 +80,8 @@ pub enum Change {
     Revert(ThreadKey, Epoch, Stamp),
     /// The job's next changes rest on the catalog up to here.
     Advance(JobId, Basis),
+    /// The segment takes the place of the start of the log's tail.
+    Offload(ThreadKey, Segment),
 }
 
 impl Table {
@@ -101,6 +106,7 @@ impl Table {
                         return Ok(None);
                     };
                     held.chain = Chain { sealed: *epoch, ..kept.chain };
+                    held.offloaded = kept.offloaded;
                     Ok(Some(kept.body))
                 })
             }
@@ -120,12 +126,16 @@ impl Table {
             Change::Merge { key, victims, merged } => {
                 self.update(*key, retired, |held| held.merge(victims, merged))
             }
+            Change::Offload(key, segment) => {
+                self.update(*key, retired, |held| held.offload(segment))
+            }
             Change::Condemn(key) => self.update(*key, retired, |_| Ok(Some(Body::Corrupt))),
             Change::Forget(key, before) => self.forget(*key, *before, retired),
             Change::ForgetJob(job) => {
                 let keys = ThreadKey { job: *job, thread: ThreadId(0) }..=last_key(*job);
                 let gone: Vec<_> = self.threads.extract_if(keys, |_, _| true).collect();
-                gone.into_iter().for_each(|(_, held)| self.retire(held.body, retired));
+                gone.into_iter()
+                    .for_each(|(_, held)| self.retire(held.body, held.offloaded, retired));
                 self.trim_bases();
                 Ok(())
             }
@@ -137,7 +147,34 @@ impl Table {
         }
     }
 
-    /// The chain, if it can be believed.
+    /// What the chain has, if it can be believed.
+    pub fn summary(&self, key: ThreadKey) -> Result<Summary, Refusal> {
+        let Summary { stamp, log } = self.chain(key)?.summary();
+        let from = self.threads.get(&key).map_or(log.start, Held::log_from);
+        Ok(Summary { stamp, log: from..log.end })
+    }
+
+    /// The part of the log that is in memory, and where that begins.
+    pub fn tail(&self, key: ThreadKey) -> Option<(u64, &[u8])> {
+        self.threads.get(&key).map(|held| (held.chain.log_from, &held.chain.log[..]))
+    }
+
+    /// The length of every tail that is not empty, kept ones too.
+    pub fn tail_lengths(&self) -> impl Iterator<Item = (ThreadKey, u64)> + '_ {
+        let all = self.threads.iter().map(|(key, held)| (*key, held.chain.log.len() as u64));
+        all.filter(|(_, bytes)| *bytes > 0)
+    }
+
+    pub fn segments_of(&self, key: ThreadKey) -> impl Iterator<Item = &Segment> {
+        self.threads.get(&key).into_iter().flat_map(|held| &held.offloaded.segments)
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = (ThreadKey, &Segment)> {
+        let all = self.threads.iter();
+        all.flat_map(|(key, held)| held.offloaded.segments.iter().map(|segment| (*key, segment)))
+    }
+
+    /// The chain with only the tail of its log, if it can be believed.
     pub fn chain(&self, key: ThreadKey) -> Result<Cow<'_, Chain>, Refusal> {
         match self.threads.get(&key) {
             Some(Held { body: Body::Corrupt | Body::Forgotten { .. }, .. }) => {
@@ -150,8 +187,8 @@ impl Table {
     /// The checkpoint, with its stamp and the log offset that it starts from.
     pub fn image(&self, key: ThreadKey) -> Result<Option<(Stamp, u64, &Image)>, Refusal> {
         match self.threads.get(&key) {
-            Some(Held { chain, body: Body::Saved(image) }) => {
-                Ok(Some((chain.stamp, chain.log_from, image)))
+            Some(held @ Held { chain, body: Body::Saved(image), .. }) => {
+                Ok(Some((chain.stamp, held.log_from(), image)))
             }
             Some(Held { body: Body::Corrupt, .. }) => Err(Refusal::Corrupt),
             _ => Ok(None),
@@ -167,8 +204,10 @@ impl Table {
     pub fn share_pieces(&mut self) {
         let mut pieces = BTreeMap::new();
         for held in self.threads.values_mut() {
-            let Body::Saved(Image { head, layers, .. }) = &mut held.body else { continue };
-            for piece in layers.iter_mut().chain([head]) {
+            let segments = held.offloaded.segments.iter_mut().map(|segment| &mut segment.image);
+            let saved = if let Body::Saved(image) = &mut held.body { Some(image) } else { None };
+            let images = segments.chain(saved);
+            for piece in images.flat_map(|it| it.layers.iter_mut().chain([&mut it.head])) {
                 let first_slot = piece.span.slots().next();
                 if let Some(slot) = first_slot {
                     *piece = pieces.entry(slot).or_insert_with(|| piece.clone()).clone();
@@ -186,7 +225,8 @@ impl Table {
 
     /// The length of every log that is not empty, kept ones aside.
     pub fn log_lengths(&self) -> impl Iterator<Item = (ThreadKey, u64)> + '_ {
-        let all = self.threads.iter().map(|(key, held)| (*key, held.chain.log.len() as u64));
+        let all =
+            self.threads.iter().map(|(key, held)| (*key, held.chain.log_end() - held.log_from()));
         all.filter(|(key, bytes)| *bytes > 0 && owner_key(*key) == *key)
     }
 
@@ -253,11 +293,11 @@ impl Table {
             return;
         }
         if let Some(old) = self.threads.remove(&key) {
-            self.retire(old.body, retired);
+            self.retire(old.body, old.offloaded, retired);
         }
         let birth = stamp.filter(|stamp| stamp.is_birth());
         let birth = birth
-            .map(|stamp| Held { chain: Chain { stamp, ..Chain::default() }, body: Body::Birth });
+            .map(|stamp| Held { chain: Chain { stamp, ..Chain::default() }, ..Held::default() });
         let kept = before.filter(|held| held.can_be_built_on().is_ok()).or(birth);
         self.threads.extend(kept.map(|kept| (key, kept)));
     }
@@ -280,6 +320,7 @@ impl Table {
                 None => Stamp { lineage: Epoch(before.lineage.0 - 1), number: u64::MAX },
             };
             held.chain = Chain { sealed: held.chain.sealed, stamp, ..Chain::default() };
+            held.offloaded = Offloaded::default();
             Ok(Some(Body::Forgotten { tombstone }))
         })?;
         self.keep(key, None, None, retired);
@@ -297,7 +338,7 @@ impl Table {
         Ok(())
     }
 
-    /// Runs `edit`, which may give the thread a new body.
+    /// Runs `edit`, which may give the thread a new body. Only then may it drop segments of the log.
     fn update(
         &mut self,
         key: ThreadKey,
@@ -306,11 +347,12 @@ impl Table {
     ) -> Result<(), Refusal> {
         let is_new = !self.threads.contains_key(&key);
         let held = self.threads.entry(key).or_default();
+        let offloaded = held.offloaded.clone();
         match edit(held) {
             Ok(None) => {}
             Ok(Some(body)) => {
                 let old = std::mem::replace(&mut held.body, body);
-                self.retire(old, retired);
+                self.retire(old, offloaded, retired);
             }
             Err(refusal) => {
                 if is_new {
@@ -322,7 +364,8 @@ impl Table {
         Ok(())
     }
 
-    fn retire(&mut self, body: Body, retired: &mut Vec<Image>) {
+    fn retire(&mut self, body: Body, offloaded: Offloaded, retired: &mut Vec<Image>) {
+        retired.extend(offloaded.segments.into_iter().map(|segment| segment.image));
         match body {
             Body::Saved(image) => retired.push(image),
             Body::Forgotten { tombstone } => _ = self.tombstones.remove(&tombstone),
@@ -332,6 +375,21 @@ impl Table {
 }
 
 impl Held {
+    fn log_from(&self) -> u64 {
+        self.offloaded.range().map_or(self.chain.log_from, |range| range.start)
+    }
+
+    fn offload(&mut self, segment: &Segment) -> Result<Option<Body>, Refusal> {
+        let (chain, range) = (&mut self.chain, &segment.range);
+        if range.start != chain.log_from || range.end > chain.log_end() {
+            return Err(Refusal::Gap);
+        }
+        chain.log = chain.log.split_off((range.end - range.start) as usize);
+        chain.log_from = range.end;
+        self.offloaded.push(segment.clone());
+        Ok(None)
+    }
+
     fn append(&mut self, append: &Append) -> Result<Option<Body>, Refusal> {
         let is_rebirth =
             append.since_birth && append.from == 0 && append.lineage > self.chain.stamp.lineage;
@@ -339,6 +397,9 @@ impl Held {
             self.can_be_built_on()?;
         }
         self.chain.append(append)?;
+        if is_rebirth {
+            self.offloaded = Offloaded::default();
+        }
         Ok(is_rebirth.then_some(Body::Birth))
     }
 
@@ -371,7 +432,15 @@ impl Held {
                 _ => return Err(Refusal::Gap),
             }
         }
-        self.chain.save(save)?;
+        let keeps_segments = save.stamp.lineage == self.chain.stamp.lineage
+            && self.offloaded.range().is_some_and(|range| range.contains(&save.log_from));
+        if keeps_segments {
+            self.chain.save(&Save { log_from: self.chain.log_from, ..*save })?;
+            self.offloaded.drop_before(save.log_from);
+        } else {
+            self.chain.save(save)?;
+            self.offloaded = Offloaded::default();
+        }
         self.chain.log.shrink_to_fit();
         Ok(Some(Body::Saved(image)))
     }

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """The 24 small ranks of a job that recovers as a whole each write megabytes of log between two rounds.
-No node should hold more than the 256 MiB that it declares. Instead the holders take all those logs at once, and copy them.
+No node may hold more than the 256 MiB that it declares, and the job must succeed.
 """
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -14,4 +13,4 @@ with Cluster(nodes=2, cpus=2, memory="256MiB") as cluster:
         return max(int(line.split()[1]) >> 10 for line in lines if line.startswith("VmHWM"))
 
     until(lambda: most_mib() > 256 or cluster.listing("jobs")[0]["ended_at"], 90)
-    verdict(most_mib() <= 256, f"a node had up to {most_mib()} MiB")
+    verdict(most_mib() <= 256 and cluster.listing("jobs")[0]["state"] == "succeeded", f"a node had up to {most_mib()} MiB, and the job is {cluster.listing('jobs')[0]['state']}")

@@ -4,6 +4,7 @@ mod damage;
 mod full_disk;
 mod kept;
 mod kit;
+mod offload;
 mod power_loss;
 mod rules;
 mod space;
