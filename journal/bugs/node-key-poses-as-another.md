@@ -19,11 +19,10 @@ entries, write its threads' output, answer at its address as a holder, and relea
 | an offer of a thread | The source is who it says. At the release it must also be the owner in the directory. |
 | direct links, and notices that name their sender | The sender is who it says. |
 
-A node is still trusted with every thread and checkpoint. A holder has no lease and no directory, so it serves any node of its cluster.
+[A later fix](node-key-destroys-checkpoints.md) has holders check who asks, too.
 
 **Tests.** `a_nodes_key_can_neither_join_nor_leave_nor_speak_as_another` in the controller, `a_lease_is_not_renewed_for_another_nodes_certificate` in its steward,
-`only_a_nodes_own_key_can_answer_under_its_name` in the transport, and `tests/cases/security/node-key-poses-as-another.py`. Those on offers, releases and notices are tried in `hostile/peers.rs`,
-where a test with `known_issue` in its name also shows that a node's key can read and destroy any checkpoint.
+`only_a_nodes_own_key_can_answer_under_its_name` in the transport, and `tests/cases/security/node-key-poses-as-another.py`. Those on offers, releases and notices are tried in `hostile/peers.rs`.
 
 **Cost.** The wire protocol between controllers changed. A node's name now defaults to the one in its certificate and not to its host's, and any other `--name` is refused at the start.
 Certificates need not be issued again. A move from a node that the destination has not yet heard of waits for one heartbeat.

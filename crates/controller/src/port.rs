@@ -175,6 +175,7 @@ fn answer_all(
         |state: &mut State, question: &Option<(Sender, Question)>| match question.as_ref()? {
             (sender, Question::Sync(sync)) => Some(state.sync(sender, sync)),
             (_, Question::Locate(keys)) => Some(state.locate(keys)),
+            (_, Question::Owners(keys)) => Some(state.owners(keys)),
             (_, Question::Output(_)) => None,
         };
     let held =

@@ -5,7 +5,7 @@
 use crate::session::Session;
 use crate::spending::Work;
 use crate::streams::Opening;
-use crate::{Node, holder, link, moves};
+use crate::{Node, access, holder, link, moves};
 use std::io;
 use std::sync::Arc;
 use tidewater_model::NodeId;
@@ -23,7 +23,7 @@ pub async fn serve(node: Arc<Node>, mut incoming: Incoming) {
             }),
             Inbound::Call { peer, bytes, responder } => decode(&bytes).map(|request: Request| {
                 if may_say(peer.role, request.is_a_controllers()) {
-                    on_request(&node, request, responder)
+                    on_request(&node, peer.name, request, responder)
                 }
             }),
             Inbound::Direct { peer, invitation, link } => {
@@ -83,7 +83,7 @@ fn post_from(
     });
 }
 
-fn on_notice(node: &Node, sender: Arc<str>, notice: Notice) {
+fn on_notice(node: &Arc<Node>, sender: Arc<str>, notice: Notice) {
     match notice {
         Notice::Mail { job, origin, hops, packets } => {
             let route =
@@ -111,13 +111,11 @@ fn on_notice(node: &Node, sender: Arc<str>, notice: Notice) {
                 session.sync.request();
             }
         }),
-        Notice::Forget(chains) => {
-            chains.into_iter().for_each(|(key, before)| node.chains.forget(key, before));
-        }
+        Notice::Forget(chains) => access::forget(node, sender, chains),
     }
 }
 
-fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
+fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: Responder) {
     let holder = node.clone();
     match request {
         Request::Move { job, threads, to } => {
@@ -132,15 +130,15 @@ fn on_request(node: &Arc<Node>, request: Request, responder: Responder) {
             });
         }
         Request::Append(whom, appends, seen) => drop(spawn_blocking(move || {
-            responder.reply(&holder::append(&holder, whom, appends, seen))
+            responder.reply(&holder::append(&holder, Some(&sender), whom, appends, seen))
         })),
         Request::ReadBlob { digest, offset, len } => drop(tokio::spawn(async move {
             responder.reply(&Reply::Blob(holder.library.lend(digest, offset, len).await))
         })),
         Request::Ping => responder.reply(&Reply::Pong),
-        Request::Seal(keys, seen) => {
-            drop(spawn_blocking(move || responder.reply(&holder::seal(&holder, keys, seen))))
-        }
+        Request::Seal(keys, seen) => drop(spawn_blocking(move || {
+            responder.reply(&holder::seal(&holder, Some(&sender), keys, seen))
+        })),
     }
 }
 
@@ -154,16 +152,18 @@ fn on_stream(node: &Arc<Node>, stream: BulkStream) -> io::Result<()> {
             moves::receive(node.clone(), *job, (from, sender), to, writer, reader)
         }
         Opening::Save { holder, tenant, keys } => {
-            let take = || holder::take_saves(node, holder, &keys, writer, reader);
+            let take = || holder::take_saves(node, &sender, holder, &keys, writer, reader);
             let bytes = unless_disk_hangs(node, abort, take)?;
             post(node, move |session| session.cpu.spending.count(tenant, Work::Checkpoint, bytes));
             Ok(())
         }
         Opening::Probe => link::absorb(node, writer, reader),
         Opening::FetchLogs(wanted) => {
+            access::allow_reading(node, &sender, &wanted)?;
             unless_disk_hangs(node, abort, || holder::give_logs(node, wanted, writer))
         }
         Opening::Fetch(wanted) => {
+            access::allow_reading(node, &sender, &wanted)?;
             unless_disk_hangs(node, abort, || holder::give_checkpoints(node, wanted, writer))
         }
     }

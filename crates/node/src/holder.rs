@@ -5,11 +5,13 @@
 //! checkpoint and the directory has recorded it anew.
 
 use crate::Node;
+use crate::access::{self, Name};
 use crate::disk_watch::DiskWatch;
 use crate::errand::CHUNK_BYTES;
 use crate::streams::{Committed, Deposit, Head, chunk_buffer, read_pages};
 use bytes::Bytes;
 use std::io;
+use std::sync::Arc;
 use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Append, Refusal, Stamp, Summary};
 use tidewater_protocol::entry::Holder;
@@ -40,16 +42,36 @@ fn make_room_if_refused<'a>(
     }
 }
 
+/// Acts on the items that are allowed, and answers the others with `refusal`.
+fn act_on_allowed<T, A>(
+    mut items: Vec<T>,
+    allowed: Vec<bool>,
+    refusal: Refusal,
+    act: impl FnOnce(Vec<T>) -> Vec<Result<A, Refusal>>,
+) -> Vec<Result<A, Refusal>> {
+    let mut each = allowed.iter();
+    items.retain(|_| each.next() == Some(&true));
+    let mut answers = act(items).into_iter();
+    let answer = |is: bool| is.then(|| answers.next()).flatten().unwrap_or(Err(refusal.clone()));
+    allowed.into_iter().map(answer).collect()
+}
+
+/// Here and below, no `sender` is this node itself.
 pub fn append(
-    node: &Node,
+    node: &Arc<Node>,
+    sender: Option<&Name>,
     holder: Holder,
     appends: Vec<(ThreadKey, Append)>,
     seen: Position,
 ) -> Reply {
     let answers = match check(node, holder) {
         Ok(()) => {
-            node.disk.time(|| node.rest_on(appends.iter().map(|(key, _)| key.job), seen));
-            append_what_fits(node, appends)
+            let chains = Vec::from_iter(appends.iter().map(|(key, _)| *key));
+            let allowed = access::allow(node, sender, &chains);
+            act_on_allowed(appends, allowed, Refusal::Fenced, |appends| {
+                node.disk.time(|| node.rest_on(appends.iter().map(|(key, _)| key.job), seen));
+                append_what_fits(node, appends)
+            })
         }
         Err(refusal) => vec![Err(refusal); appends.len()],
     };
@@ -58,28 +80,32 @@ pub fn append(
     Reply::Appended(answers)
 }
 
-fn append_what_fits(
-    node: &Node,
-    mut appends: Vec<(ThreadKey, Append)>,
-) -> Vec<Result<(), Refusal>> {
+fn append_what_fits(node: &Node, appends: Vec<(ThreadKey, Append)>) -> Vec<Result<(), Refusal>> {
     let fits = node.log_room.admit(&node.chains, &appends);
-    let mut each = fits.iter();
-    appends.retain(|_| each.next() == Some(&true));
-    let mut answers = node.disk.time(|| node.chains.append(appends)).into_iter();
-    let answer =
-        |fits: bool| fits.then(|| answers.next()).flatten().unwrap_or(Err(Refusal::LongLog));
-    fits.into_iter().map(answer).collect()
+    act_on_allowed(appends, fits, Refusal::LongLog, |it| node.disk.time(|| node.chains.append(it)))
 }
 
-pub fn seal(node: &Node, keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>, seen: Position) -> Reply {
+pub fn seal(
+    node: &Arc<Node>,
+    sender: Option<&Name>,
+    keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>,
+    seen: Position,
+) -> Reply {
     // Only the disk and the boot matter to the asker, whose connection is to this node by name.
     let holder =
         Holder { node: NodeId::default(), disk: node.chains.disk_id(), boot: node.spec.boot };
     let answers = match check(node, holder) {
-        Ok(()) => node.disk.time(|| {
-            node.rest_on(keys.iter().map(|(key, ..)| key.job), seen);
-            node.chains.revert(keys)
-        }),
+        Ok(()) => {
+            let chains = Vec::from_iter(keys.iter().map(|(key, ..)| *key));
+            let allowed = access::allow(node, sender, &chains);
+            let revert = |keys: Vec<(ThreadKey, _, _)>| {
+                node.disk.time(|| {
+                    node.rest_on(keys.iter().map(|(key, ..)| key.job), seen);
+                    node.chains.revert(keys)
+                })
+            };
+            act_on_allowed(keys, allowed, Refusal::Fenced, revert)
+        }
         Err(refusal) => vec![Err(refusal); keys.len()],
     };
     Reply::Sealed(holder, answers)
@@ -95,15 +121,22 @@ pub fn stamps(
 
 /// Takes a batch of checkpoints, and syncs them together.
 pub struct Intake<'a> {
-    node: &'a Node,
+    node: &'a Arc<Node>,
     open: Option<(ThreadKey, Result<Saving, Refusal>)>,
     finished: Vec<(ThreadKey, Finished)>,
     refused: Committed,
+    seen: Position,
 }
 
 impl<'a> Intake<'a> {
-    pub fn new(node: &'a Node) -> Self {
-        Self { node, open: None, finished: Vec::new(), refused: Vec::new() }
+    pub fn new(node: &'a Arc<Node>) -> Self {
+        Self {
+            node,
+            open: None,
+            finished: Vec::new(),
+            refused: Vec::new(),
+            seen: Position::default(),
+        }
     }
 
     /// `bytes` are those of `Deposit::Pages`.
@@ -120,10 +153,7 @@ impl<'a> Intake<'a> {
                 Some((key, Err(refusal))) => self.refused.push((key, Err(refusal))),
                 None => {}
             },
-            Deposit::Commit(seen) => {
-                self.open = None;
-                node.rest_on(self.finished.iter().map(|(key, _)| key.job), *seen);
-            }
+            Deposit::Commit(seen) => (self.open, self.seen) = (None, *seen),
         })
     }
 
@@ -136,10 +166,14 @@ impl<'a> Intake<'a> {
         }
     }
 
-    pub fn commit(self) -> Committed {
+    pub fn commit(self, sender: Option<&Name>) -> Committed {
         let node = self.node;
         let (keys, finished): (Vec<_>, Vec<_>) = self.finished.into_iter().unzip();
-        let answers = node.disk.time(|| node.chains.commit(finished));
+        let allowed = access::allow(node, sender, &keys);
+        let jobs = keys.iter().zip(&allowed).filter(|(_, is)| **is).map(|(key, _)| key.job);
+        node.disk.time(|| node.rest_on(jobs, self.seen));
+        let commit = |finished| node.disk.time(|| node.chains.commit(finished));
+        let answers = act_on_allowed(finished, allowed, Refusal::Fenced, commit);
         let committed = keys.into_iter().zip(answers).chain(self.refused);
         let committed = Committed::from_iter(committed);
         make_room_if_refused(node, committed.iter().map(|(_, answer)| answer));
@@ -149,7 +183,8 @@ impl<'a> Intake<'a> {
 
 /// Returns the bytes of pages that it took.
 pub fn take_saves(
-    node: &Node,
+    node: &Arc<Node>,
+    sender: &Name,
     holder: Holder,
     keys: &[ThreadKey],
     mut writer: BulkWriter,
@@ -173,7 +208,7 @@ pub fn take_saves(
         }
     }
     reach(Step::HolderTookPages);
-    let committed = intake.commit();
+    let committed = intake.commit(Some(sender));
     reach(Step::HolderSynced);
     writer.send(&committed)?;
     writer.finish().map(|()| bytes)

@@ -21,6 +21,7 @@
 //! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
 //! words.
 
+mod access;
 mod affiliation;
 mod args;
 mod blobs;
@@ -112,6 +113,7 @@ struct Node {
     joined: tokio::sync::Notify,
     chains: Chains,
     log_room: log_room::LogRoom,
+    writers: access::Writers,
     disk: Arc<disk_watch::DiskWatch>,
     library: blobs::Library,
     session: parking_lot::Mutex<Option<session::Handle>>,
@@ -180,6 +182,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let disk = Arc::<disk_watch::DiskWatch>::default();
     let node = Arc::new(Node {
         loader: Default::default(),
+        writers: Default::default(),
         log_room: log_room::LogRoom::new(args.declared_memory_bytes()),
         spec,
         declared_memory_bytes: args.declared_memory_bytes(),

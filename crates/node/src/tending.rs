@@ -37,6 +37,7 @@ pub async fn tend(node: Arc<Node>) {
             (store.chains.scrub(SCRUB_BYTES), store.chains.keys(), store.chains.forgotten_spawns())
         });
         let Ok((corrupt, keys, forgotten)) = found.await else { continue };
+        node.writers.keep_only(&keys);
         for keys in keys.chunks(KEYS_AT_ONCE) {
             let Some(located) = locate(&node, keys).await else { break };
             show_owners(&node, located, &corrupt);

@@ -153,6 +153,11 @@ impl Chains {
         state.table.image(key).ok().flatten().map(|(stamp, ..)| stamp)
     }
 
+    /// Whether the store has no trace of the thread. Does no I/O.
+    pub fn is_vacant(&self, key: ThreadKey) -> bool {
+        self.store().ledger.lock().table.is_vacant(key)
+    }
+
     /// Drops the thread's chain, if its stamp is earlier than `before`. Its seal stays, and no late
     /// write from before `before` can start it again. Does not wait for the disk.
     pub fn forget(&self, key: ThreadKey, before: Stamp) {

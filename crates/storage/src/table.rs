@@ -130,6 +130,8 @@ impl Table {
                 self.update(*key, retired, |held| held.offload(segment))
             }
             Change::Condemn(key) => self.update(*key, retired, |_| Ok(Some(Body::Corrupt))),
+            // The directory would say that a kept checkpoint's key is of a thread that has gone.
+            Change::Forget(key, _) if owner_key(*key) != *key => Err(Refusal::Fenced),
             Change::Forget(key, before) => self.forget(*key, *before, retired),
             Change::ForgetJob(job) => {
                 let keys = ThreadKey { job: *job, thread: ThreadId(0) }..=last_key(*job);
@@ -228,6 +230,11 @@ impl Table {
         let all =
             self.threads.iter().map(|(key, held)| (*key, held.chain.log_end() - held.log_from()));
         all.filter(|(key, bytes)| *bytes > 0 && owner_key(*key) == *key)
+    }
+
+    /// Whether a write under this key could replace nothing, and pass for no kept checkpoint.
+    pub fn is_vacant(&self, key: ThreadKey) -> bool {
+        owner_key(key) == key && !self.threads.contains_key(&key)
     }
 
     pub fn has_kept(&self, key: ThreadKey) -> bool {

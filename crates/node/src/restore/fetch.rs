@@ -75,7 +75,7 @@ async fn consult(
             None => {
                 let sealer = node.clone();
                 tokio::select! {
-                    reply = spawn_blocking(move || holder::seal(&sealer, keys, seen)) => reply.ok(),
+                    reply = spawn_blocking(move || holder::seal(&sealer, None, keys, seen)) => reply.ok(),
                     () = node.disk.hung() => None,
                 }
             }

@@ -158,7 +158,7 @@ async fn send(
         }
         None => {
             let writer = node.clone();
-            let append = move || holder::append(&writer, holder, appends, seen);
+            let append = move || holder::append(&writer, None, holder, appends, seen);
             tokio::select! {
                 reply = tokio::task::spawn_blocking(append) => reply.ok(),
                 () = node.disk.hung() => None,

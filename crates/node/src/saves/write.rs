@@ -9,6 +9,7 @@ use crate::holder::{self, Intake};
 use crate::streams::{Committed, Deposit, Opening, chunk_buffer};
 use crate::{Node, session::Session};
 use std::io;
+use std::sync::Arc;
 use tidewater_model::{NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Save, Stamp};
 use tidewater_protocol::entry::Holder;
@@ -70,7 +71,7 @@ struct Crew<'a> {
 }
 
 pub fn write(
-    node: &Node,
+    node: &Arc<Node>,
     flow: Flow,
     hurry: Hurry,
     holders: &[(Holder, Option<String>)],
@@ -114,7 +115,7 @@ pub fn write(
 impl<'a> Crew<'a> {
     fn run(
         &mut self,
-        node: &'a Node,
+        node: &'a Arc<Node>,
         flow: Flow,
         holders: &[(Holder, Option<String>)],
         batch: &[(Errand, Save)],
@@ -155,7 +156,7 @@ impl<'a> Crew<'a> {
         // This disk syncs first, while the other holder is doing the same.
         self.sinks.sort_by_key(|(_, sink)| matches!(sink, Sink::There(..)));
         let commit = |(holder, sink)| match sink {
-            Sink::Here(intake) => Ok((holder, intake.commit())),
+            Sink::Here(intake) => Ok((holder, intake.commit(None))),
             Sink::There(writer, mut reader) => {
                 let committed = reader.recv().map_err(|error| (holder, error))?;
                 let _ = writer.finish();
@@ -246,7 +247,7 @@ impl<'a> Crew<'a> {
 
 /// Reaches a holder, and learns which checkpoint it has of each thread.
 fn open<'a>(
-    node: &'a Node,
+    node: &'a Arc<Node>,
     flow: Flow,
     holder: Holder,
     address: Option<&str>,

@@ -23,6 +23,8 @@ pub enum Question {
     Sync(Sync),
     Locate(Vec<ThreadKey>),
     Output(Vec<(ThreadKey, Epoch, OutputChunk)>),
+    /// A holder asks who may touch these threads' chains.
+    Owners(Vec<ThreadKey>),
 }
 
 /// From the leader to a steward. It may be lost.

@@ -6,9 +6,11 @@ use std::{fs, time::Duration};
 use tidewater_model::{
     CpuNeed, Digest, Epoch, Job, JobSpec, NodeId, PageSet, SessionId, TenantId, ThreadId, ThreadKey,
 };
+use tidewater_node::streams::{Committed, Deposit};
 use tidewater_node::streams::{Effects, Offer, OfferId, Opening, Receipt, Release, Shipment};
+use tidewater_protocol::chain::{Append, Refusal, Save, Stamp, Summary};
 use tidewater_protocol::wire::peer::{Notice, Reply, Request};
-use tidewater_protocol::{chain::Stamp, durability::History, entry::Seat};
+use tidewater_protocol::{durability::History, entry::Seat};
 use tidewater_transport::{Authority, BulkReader, BulkWriter, Class, Endpoint, Flow};
 use tidewater_transport::{Incoming, Options, Role};
 use tokio::runtime::Runtime;
@@ -187,23 +189,57 @@ fn a_notice_that_names_another_node_as_its_sender_is_ignored() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_nodes_key_can_read_and_destroy_a_checkpoint_that_is_not_its_own() {
+fn a_nodes_key_can_neither_read_nor_destroy_a_checkpoint_that_is_not_its_own() {
     let scene = Scene::start();
     let key = ThreadKey { job: scene.bystander, thread: ThreadId(0) };
     until("it is saved", || scene.cluster.running(key.job)[0].checkpoint_age_s.is_some());
     let thief = Thief::new(&scene, "visitor");
-    // With the stamp that this tells it, it could fetch the pages.
-    let is_shown = || {
-        let seal = Request::Seal(
-            vec![(key, Epoch(scene.cluster.running(key.job)[0].epoch), None)],
-            Default::default(),
-        );
-        let call = thief.endpoint.call(&thief.node, &seal, Duration::from_secs(30));
-        matches!(thief.runtime.block_on(call), Ok(Reply::Sealed(_, chains)) if chains[0].is_ok())
+    let ask = |request: Request| {
+        let call = thief.endpoint.call(&thief.node, &request, Duration::from_secs(30));
+        thief.runtime.block_on(call).unwrap()
     };
-    let was_shown = is_shown();
+    let open = |opening: Opening| {
+        let flow = Flow { tenant: TenantId::default(), weight: 1.0, class: Class::Recovery };
+        let (mut writer, reader) = thief.endpoint.open(&thief.node, flow).unwrap().split();
+        writer.send(&opening).and_then(|()| writer.flush()).unwrap();
+        (writer, reader)
+    };
+    let (epoch, last) = (Epoch(scene.cluster.running(key.job)[0].epoch), Stamp::LAST.lineage);
+
+    let Reply::Sealed(holder, chains) =
+        ask(Request::Seal(vec![(key, epoch, None), (key, last, None)], Default::default()))
+    else {
+        panic!("a seal is answered")
+    };
+    assert!(chains.iter().all(|it| *it == Err(Refusal::Fenced)), "it was shown {chains:?}");
+
+    let (mut writer, mut reader) =
+        open(Opening::Save { holder, tenant: TenantId(0), keys: vec![key] });
+    let stamp = reader.recv::<Result<Vec<Option<Stamp>>, Refusal>>().unwrap().unwrap()[0].unwrap();
+    let save = Save { epoch: last, stamp: Stamp::LAST, base: None, log_from: 0, keep: None };
+    let finish =
+        Deposit::Finish { record: "forged".into(), present: PageSet::default(), log_from: 0 };
+    for deposit in [Deposit::Begin(key, save), finish, Deposit::Commit(Default::default())] {
+        writer.send(&deposit).and_then(|()| writer.flush()).unwrap();
+    }
+    assert_eq!(reader.recv::<Committed>().unwrap(), [(key, Err(Refusal::Fenced))]);
+
+    let rebirth =
+        Append { epoch: last, lineage: last, since_birth: true, from: 0, bytes: "x".into() };
+    let answer = ask(Request::Append(holder, vec![(key, rebirth)], Default::default()));
+    assert!(matches!(answer, Reply::Appended(answers) if answers == [Err(Refusal::Fenced)]));
+
+    let log = Summary { stamp, log: 0..0 };
+    for opening in [Opening::Fetch(vec![(key, stamp)]), Opening::FetchLogs(vec![(key, log)])] {
+        let (_writer, mut reader) = open(opening);
+        assert!(reader.recv::<Option<()>>().is_err(), "it was answered");
+    }
+
     thief.notify(&Notice::Forget(vec![(key, Stamp::LAST)]));
     std::thread::sleep(Duration::from_secs(1));
-    assert!(!was_shown, "it was shown the checkpoint; and destroyed it: {}", !is_shown());
+    let (_writer, mut reader) =
+        open(Opening::Save { holder, tenant: TenantId(0), keys: vec![key] });
+    let stamps = reader.recv::<Result<Vec<Option<Stamp>>, Refusal>>().unwrap().unwrap();
+    assert!(stamps[0] >= Some(stamp), "it destroyed the checkpoint");
+    scene.assert_unharmed();
 }
