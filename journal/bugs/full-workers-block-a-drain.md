@@ -8,8 +8,10 @@
 the node *suspends* those threads (`node::suspension`). Each takes a checkpoint and is then given up, as if its worker had died, and is restored as soon as some node can take it. A job that recovers as a whole can put off its cut,
 so after a minute with no checkpoint under way its ranks are given up without one.
 
+A worker could also say that it had room, and then fail each thread that came. One that has done so within a minute and a half counts as taking none. One that does not answer is killed, as before.
+
 Threads that lack memory elsewhere still stay, and `drain` says so. The quota of memory bounds that.
 
-**Test.** `a_worker_that_says_it_is_full_keeps_no_thread_on_a_draining_node`, and `tests/cases/scale/suspended-thread-comes-back.py` for an honest job.
+**Test.** `a_worker_that_says_it_is_full_keeps_no_thread_on_a_draining_node` and the test after it, and `tests/cases/scale/suspended-thread-comes-back.py` for an honest job.
 
-**Cost.** An honest job that is at the limit of mappings on every other node now waits until a node is added or undrained, where it used to run on and block the drain. While it waits, its holders are not replaced. The protocol with controllers has a new field in `JobAdvice`.
+**Cost.** An honest job that is at the limit of mappings on every other node now waits until a node is added or undrained, where it used to run on and block the drain. While it waits, its holders are not replaced. The protocol with controllers has a new field in `JobAdvice` and one in `JobLoad`.

@@ -183,6 +183,7 @@ impl Errand {
         parking_lot::MutexGuard::unlock_fair(tracker);
         result.map_err(|error| {
             tracing::warn!("cannot reach the memory of thread {}: {error}", self.key);
+            self.post(Session::note_refusal);
             // A page is destroyed, so this copy can never be saved or moved. It is restored instead.
             if error.kind() == std::io::ErrorKind::InvalidData {
                 self.post(Session::lose);

@@ -33,6 +33,7 @@ impl Session {
     /// A thread that fails even in a worker of its own will land nowhere, so only that counts against it.
     pub fn on_out_of_mappings(&mut self, key: ThreadKey) {
         tracing::warn!("thread {key} cannot land: its worker is at vm.max_map_count");
+        self.note_refusal(key);
         if self.worker(key.job).is_some_and(|worker| worker.threads > 1) {
             let what = "cannot map another of its threads; add a node, or raise vm.max_map_count";
             self.give_back(key.job, vec![key], what);

@@ -73,6 +73,7 @@ impl Session {
             activity: hosted.worker.as_ref().map(|it| it.meter.activity()).unwrap_or_default(),
             progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
             most_threads: hosted.worker.as_ref().and_then(Running::most_threads),
+            has_refused: hosted.worker.as_ref().is_some_and(Running::has_refused),
             is_refused_mail_room: hosted
                 .worker
                 .as_ref()

@@ -1,4 +1,4 @@
-//! Suspends threads that cannot leave a draining node because their job's workers elsewhere are full.
+//! Suspends threads that cannot leave a draining node because their job's workers elsewhere take none.
 //!
 //! Each takes a checkpoint and is then given up, as if its worker had died. It is restored as soon as some
 //! node can take it, which may be this one once it is undrained.
@@ -8,15 +8,34 @@
 
 use crate::resident::Resident;
 use crate::session::Session;
+use crate::workers::Running;
 use std::time::{Duration, Instant};
-use tidewater_model::JobId;
+use tidewater_model::{JobId, ThreadKey};
+use tidewater_protocol::custody::Phase;
 
 /// A worker may be full only until some of its threads have moved or ended.
 const GRACE: Duration = Duration::from_secs(5);
 /// A job that recovers as a whole can put off its next cut for ever.
 const CUT_PATIENCE: Duration = Duration::from_secs(60);
+/// Longer than a worker can put off its answer to the next offer.
+const REFUSAL_LIFE: Duration = Duration::from_secs(90);
+
+impl Running {
+    pub fn has_refused(&self) -> bool {
+        self.refused_at.is_some_and(|at| at.elapsed() < REFUSAL_LIFE)
+    }
+}
 
 impl Session {
+    /// The thread's worker has failed it. That counts against the worker if the thread was moving here.
+    pub fn note_refusal(&mut self, key: ThreadKey) {
+        if matches!(self.thread(key).custody.phase(), Phase::Arriving { .. })
+            && let Some(worker) = &mut self.hosted(key.job).worker
+        {
+            worker.refused_at = Some(Instant::now());
+        }
+    }
+
     /// Called with each piece of advice on the job.
     pub fn suspend_if_shut_out(&mut self, job: JobId, is_shut_out: bool) {
         let since = &mut self.hosted(job).shut_out_since;
@@ -30,13 +49,17 @@ impl Session {
             waited > CUT_PATIENCE && !keys.iter().any(|key| is_saving(&self.threads[key]));
         for key in keys {
             let Some(thread) = self.threads.get_mut(&key) else { continue };
-            let is_at_rest = thread.custody.is_settled() && thread.copy.started;
-            if !is_at_rest || thread.entry().exited || thread.entry().must_stop {
+            // It may be offered again and again, and so never be settled.
+            let is_here = matches!(thread.custody.phase(), Phase::Settled | Phase::Leaving { .. });
+            if !is_here || !thread.copy.started || thread.entry().exited || thread.entry().must_stop
+            {
                 continue;
             }
             let is_fresh = thread.copy.saving.age().is_some_and(|age| age <= waited);
             if is_hopeless || (is_fresh && thread.is_checkpoint_committed()) {
-                tracing::warn!("thread {key} is suspended: its job's other workers are full");
+                tracing::warn!(
+                    "thread {key} is suspended: its job's other workers will not take it"
+                );
                 self.lose(key);
             } else if !is_fresh && !thread.copy.saving.is_captured() {
                 thread.copy.saving.want(true);

@@ -9,7 +9,7 @@ use crate::session::{Handle, Session};
 use crate::unread;
 use crate::warden::{Dropping, Scales};
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::worker::{Command, ToWorker};
 use tidewater_worker::host::{Receiver, Sender, Setup, Worker};
@@ -29,6 +29,8 @@ pub struct Running {
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
     pub dropping: HashMap<ThreadId, Dropping>,
     pub scales: Scales,
+    /// When it last failed to take in a thread that was moving here.
+    pub refused_at: Option<Instant>,
 }
 
 impl Session {
@@ -94,6 +96,7 @@ impl Session {
             links: Default::default(),
             dropping: HashMap::new(),
             scales: Scales::default(),
+            refused_at: None,
         });
         self.cpu.step_now();
         self.count_overhead();

@@ -226,6 +226,16 @@ static void full(void) {
     for (;; RAW(SYS_clock_nanosleep, CLOCK_MONOTONIC, 0, &pause)) page[MAPPINGS] = 1l << 40, page[MAPPINGS + 1] = 1;
 }
 
+/* brim: rank 0 takes all the mappings that its worker may have, and leaves the worker's count of them as it was. */
+static void brim(void) {
+    while (tw_me()) sleep(1000);
+    say("attacking");
+    for (char *page = (char *)(40l << 40);; page += 2 * PAGE)
+        if (RAW(SYS_mmap, page, PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1) < 0) break;
+    say("full");
+    for (;;) sleep(1000);
+}
+
 /* deaf [TIMES]: rank 0 puts the rest of its worker to sleep for good, and speaks for it. It writes the input
  * file `frames` to the node, a frame a second, and each so many times. Other ranks only sleep. */
 static void deaf(void) {
@@ -319,6 +329,7 @@ int main(int argc, char **argv) {
     if (!strcmp(what, "rings")) rings();
     if (!strcmp(what, "scribble")) scribble();
     if (!strcmp(what, "full")) full();
+    if (!strcmp(what, "brim")) brim();
     if (!strcmp(what, "hoard")) hoard();
     if (!strcmp(what, "speak")) speak();
     if (!strcmp(what, "deaf")) deaf();

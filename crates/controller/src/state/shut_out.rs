@@ -1,7 +1,7 @@
 //! Finds the jobs whose own workers keep their threads from leaving a draining node.
 //!
-//! A worker that has all the mappings that it may have takes no more threads. Any program can arrange that,
-//! at no cost in quota, so it must not hold up a drain. The draining node is told, and suspends those threads.
+//! A worker that has all the mappings that it may have takes no more threads, and a hostile one can fail each
+//! that comes. Neither costs any quota, so neither may hold up a drain. The draining node suspends those threads.
 
 use super::{Node, State};
 use std::collections::BTreeSet;
@@ -22,9 +22,12 @@ impl State {
                     && spec.cpu.meets(job.submission.job.cpu)
                     && other.report.memory_bytes + load.largest_thread_bytes <= spec.memory_bytes
             };
+            let takes_it = |other: &Node| {
+                self.planner.can_map_another(load.job, other.member.id)
+                    && !other.report.jobs.iter().any(|it| it.job == load.job && it.has_refused)
+            };
             let mut others = self.nodes.values().filter(could_run_it).peekable();
-            others.peek().is_some()
-                && !others.any(|other| self.planner.can_map_another(load.job, other.member.id))
+            others.peek().is_some() && !others.any(takes_it)
         };
         loads.iter().filter(|load| load.threads > 0).filter(is_shut_out).map(|it| it.job).collect()
     }

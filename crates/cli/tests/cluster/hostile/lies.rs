@@ -105,6 +105,19 @@ fn a_worker_that_says_it_is_full_keeps_no_thread_on_a_draining_node() {
 }
 
 #[test]
+fn nor_does_one_that_says_it_has_room_and_fails_each_thread_that_comes() {
+    let scene = Scene::with(2, "", |_| ());
+    let job = scene.cluster.submit(&Launch { ranks: 2, ..super::hostile(&["brim"]) });
+    scene.cluster.lines(job, 2);
+    let nodes = Vec::from_iter(scene.cluster.running(job).into_iter().flat_map(|it| it.node));
+    assert_ne!(nodes[0], nodes[1], "the test needs a rank on each node");
+
+    let drained = scene.cluster.client().drain(&nodes[1], Duration::from_secs(40)).unwrap();
+
+    assert_eq!(drained.threads_left, 0, "{drained:?}");
+}
+
+#[test]
 fn mail_that_workers_do_not_read_does_not_fill_their_node_past_their_quota() {
     let scene = Scene::start();
     let resident_mib =
