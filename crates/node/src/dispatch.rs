@@ -111,6 +111,7 @@ fn on_notice(node: &Arc<Node>, sender: Arc<str>, notice: Notice) {
                 session.sync.request();
             }
         }),
+        Notice::Released { key, to } => node.writers.note_release(key, &sender, &to),
         Notice::Forget(chains) => access::forget(node, sender, chains),
     }
 }

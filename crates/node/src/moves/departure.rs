@@ -71,6 +71,9 @@ impl Session {
         if is_planned {
             self.count_planned_move(key.job);
         }
+        if let Phase::Leaving { to, .. } = self.thread(key).custody.phase() {
+            self.tell_holders_of_release(key, to.node);
+        }
         self.quota.released.insert(key);
         let thread = self.thread(key);
         thread.custody.release();

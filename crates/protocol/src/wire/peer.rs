@@ -23,6 +23,8 @@ pub enum Notice {
     Holding { holder: NodeId, sound: Vec<ThreadKey>, corrupt: Vec<ThreadKey> },
     /// From a holder to an owner: these threads' logs take too much of its memory.
     LongLogs { holder: NodeId, keys: Vec<ThreadKey> },
+    /// From an owner to a holder: the thread has been released to the node of this name.
+    Released { key: ThreadKey, to: String },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
