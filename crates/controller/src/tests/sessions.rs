@@ -199,7 +199,13 @@ fn a_node_that_is_added_takes_no_spawn_from_jobs_that_run_already() {
     (0..7).for_each(|_| _ = rig.client.start(&rig.launch(4)).unwrap());
     let added = ["a", "b", "c"].map(|name| rig.join(name, 1).unwrap());
     let need = Amount { threads: 1, bytes: known.birth_bytes };
-    let want = Want { tenant: known.tenant, need, extra: Amount::ZERO, first_asked: 0 };
+    let want = Want {
+        tenant: known.tenant,
+        need,
+        extra: Amount::ZERO,
+        first_asked: 0,
+        outranks_mail: false,
+    };
     let spawn = |rig: &Rig| {
         eventually(|| {
             added.iter().for_each(|&seat| _ = rig.sync(seat, Vec::new()));

@@ -334,8 +334,13 @@ fn a_tenant_that_is_slow_to_free_quota_holds_up_no_other_tenants_answer() {
 
 /// What a session is told that has asked once a second for so long, with each recall answered.
 fn answer_after(ledger: &mut Ledger, holder: (TenantId, u64), need: u64, seconds: u64) -> Grant {
-    let want =
-        Want { tenant: TENANT, need: Amount::bytes(need), extra: Amount::ZERO, first_asked: 1 };
+    let want = Want {
+        tenant: TENANT,
+        need: Amount::bytes(need),
+        extra: Amount::ZERO,
+        first_asked: 1,
+        outranks_mail: false,
+    };
     let mut answers = (0..seconds).map(Duration::from_secs).map(|now| {
         (0..2).for_each(|_| _ = ledger.heartbeat(A));
         ledger.sync(A, &[(holder.0, Amount::bytes(holder.1))], &[], now);
