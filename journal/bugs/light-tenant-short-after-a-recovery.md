@@ -16,3 +16,4 @@
 **Cost.** A tenant that is owed CPU waits for it until no node is silent and no thread is being restored.
 
 **What is left.** With three times as many busy processes as cores, one campaign in six still missed, by 16%, in a window of which only 18 s were judged.
+Of 19 that ran five to eight at once on 16 cores, one missed, by 10.1%. Where the kernel keeps a heavy tenant from its rate, the others are held back only once they are a second or two ahead, and that is a tenth of so short a window.

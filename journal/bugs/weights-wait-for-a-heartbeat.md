@@ -9,3 +9,5 @@
 **Test.** `the_nodes_that_make_up_for_a_small_job_hear_of_it_at_once`.
 
 **Cost.** A few more heartbeats for each small job. With a fortieth or a fiftieth in place of a thirtieth, `an_owner_of_a_batch_that_runs_down_keeps_its_share` fails, as it does with some other seeds either way.
+
+**What is left.** The full spike still has late lapses: `handover_s` was 12 and 53 in two runs. Their cause was not traced.
