@@ -19,7 +19,7 @@ const CHECKSUM_AT: usize = SECTOR - 8;
 const MAGIC: &[u8; 8] = b"TWCHAINS";
 
 /// Covers the heap's layout and the encoding of the table and its changes too.
-pub const VERSION: u32 = 7;
+pub const VERSION: u32 = 8;
 
 const BLANK: u16 = 0;
 const MORE: u16 = 1;

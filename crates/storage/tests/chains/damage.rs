@@ -181,11 +181,11 @@ fn a_large_record_that_came_in_parts_is_whole_and_its_rot_is_found() {
 
 /// If this fails, the format has changed: raise its version, and say how old stores are handled.
 #[test]
-fn the_format_is_still_version_7() {
+fn the_format_is_still_version_8() {
     let Sample { heap, journal, .. } = Sample::new();
     let payloads = journal[512..6 * 512].chunks(512).flat_map(|sector| &sector[..504]);
     let bytes: Vec<u8> = payloads.chain(&heap).copied().collect();
-    assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (7, 9804339733767402125));
+    assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (8, 9804339733767402125));
 }
 
 proptest::proptest! {
