@@ -16,7 +16,7 @@ The planner took a thread to want as much as the largest node *offers*, though n
 
 | seed | `fair_error` | why |
 |---|---|---|
-| 9102 | 0.07 | |
+| 9102 | 0.07, 0.09 | One more run, on a disk that other programs used, had **0.27**. Its jobs of 0.37 s then lived 0.53 s and not 0.40, though their rate was never the limit. That was not traced. |
 | 31005 | 0.20 | One tenant has the cluster nearly to itself, and its nodes' quotas come to 0.91 CPUs. In the worst minute its threads get 80% of that, and about 3% is idle. The nodes use the rest to checkpoint, restore and move them, so no division of the CPU can pass. |
 | 31009 | 0.18, 0.21 | All twelve tenants are short. They get 88% of the capacity between them, and about 4% is idle. The nodes use the rest, and move 4.8 GiB. The worst tenant's jobs last a quarter of a second. |
 
