@@ -12,7 +12,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Addresses](address-scheme.md) | Each job has the whole address space, and a thread asks the directory for more of it as it grows. |
 | [Isolation](isolation.md) | A node believes the kernel's accounting, and never what a worker says of itself. |
 | [A node's memory](node-memory.md) | What a node declares covers its own overhead, and records are passed on in parts, so that mail is never in memory twice. |
-| [MPI](mpi.md) | Sends are eager, on one stream for each pair of ranks, so that most receives need no log. |
+| [MPI](mpi.md) | Each pair of ranks has one stream, so that most receives need no log. Long sends are [no longer eager](bugs/mpi-sends-are-all-eager.md). |
 
 ## The promises
 
@@ -95,11 +95,13 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 One file for each: how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 [The known issues](../README.md#known-issues) list those that are still open.
 
+- [A blackout just after rot in one etcd member lost confirmed writes](bugs/blackout-just-after-rot.md)
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
 - [A borrower grew back by copying every thread in full](bugs/spike-regrows-cold.md)
 - [A borrower was left on the nodes that it had shrunk to](bugs/borrower-is-stranded.md)
 - [A cancelled `MPI_Issend` could never be waited for](bugs/cancelled-issend-hangs.md)
 - [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
+- [A catalog that went back in the same power cut as its nodes was not noticed](bugs/old-catalog-in-a-power-cut.md)
 - [A checkpoint that had returned fitted on no node](bugs/checkpoint-fits-nowhere.md)
 - [A child that crashed as its job succeeded lost its last lines](bugs/lost-child-loses-its-last-lines.md)
 - [A child that was lost as its job succeeded delivered older files](bugs/lost-child-delivers-older-files.md)
@@ -107,32 +109,45 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
 - [A crash made a pthread repeat all its short sleeps](bugs/pthread-repeats-its-sleeps.md)
+- [A crash while files were delivered made them pass the limit on storage](bugs/redelivery-takes-the-storage.md)
 - [A deep path got an honest worker killed](bugs/deep-path-kills-the-worker.md)
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
+- [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
 - [A folder of a few thousand files could not be an input](bugs/folder-of-many-inputs.md)
 - [A holder passed its declared memory with other threads' logs](bugs/logs-pass-the-holder.md)
 - [A holder whose disk hung stopped checkpoints for ever](bugs/hung-disk-stops-checkpoints.md)
 - [A huge stack frame overwrote another rank's heap](bugs/huge-stack-frame.md)
+- [A job read a damaged input, and its node died before anybody noticed](bugs/rotten-input-and-a-dead-node.md)
 - [A job succeeded without its unjoined children's files and output](bugs/unjoined-children-lose-their-results.md)
 - [A job that ended just after a crash delivered old files in silence](bugs/cancel-after-a-crash-loses-files.md)
 - [A job that failed or was cancelled lost what its other ranks had printed](bugs/failed-job-loses-its-last-output.md)
+- [A job that was ending did not say that the controllers' disks were full](bugs/ending-job-hides-a-full-disk.md)
 - [A job whose inputs took hours to upload never started](bugs/long-upload-never-starts.md)
+- [A job whose rank had failed lost files in a crash](bugs/failed-job-loses-files-in-a-crash.md)
+- [A job whose workers were full blocked a drain for good](bugs/full-workers-block-a-drain.md)
 - [A job within its quota was killed for printing](bugs/printing-is-killed.md)
+- [A job's success waited for a second machine that it did not need](bugs/success-waits-for-a-second-machine.md)
 - [A key that was used again got the old job's id](bugs/reused-key-gets-old-job-id.md)
 - [A large tenant's lag stopped at what small ones could owe](bugs/large-tenants-lag-stops.md)
 - [A leader whose disk hung led for ever](bugs/controller-disk-hangs.md)
 - [A leader whose disk was full led for ever](bugs/leader-with-a-full-disk-leads-for-ever.md)
+- [A light tenant got half its share after a recovery](bugs/light-tenant-short-after-a-recovery.md)
+- [A link's memory was freed under a worker that was stopped](bugs/link-is-freed-under-a-worker.md)
 - [A long log killed its worker](bugs/long-log-kills-the-worker.md)
+- [A loop that started many short pthreads was refused](bugs/many-short-pthreads.md)
 - [A lost reply turned `tenant remove` and `forget` into errors](bugs/lost-reply-becomes-an-error.md)
 - [A lost thread never got room that two small moves would have made](bugs/lost-thread-never-gets-room.md)
 - [A lowered quota never bound a running job](bugs/lowered-quota.md)
 - [A message that fitted on no node had its receiver moved for ever](bugs/message-fits-nowhere.md)
 - [A message was dropped if its receiver's worker died during a move](bugs/message-lost-in-a-move.md)
 - [A misspelt limit was confirmed and ignored, and bad bodies had unlisted statuses](bugs/bad-bodies.md)
+- [A moment's claim to very many threads kept many CPUs](bugs/moments-claim-keeps-many-cpus.md)
 - [A mutex with priority inheritance let two pthreads in](bugs/inheriting-mutex-does-not-exclude.md)
 - [A node did not notice a quota of CPU, and lent a starved worker's CPU](bugs/hidden-quota.md)
+- [A node forgot its quota, and a lone thread was owed more than any node had](bugs/quota-is-forgotten.md)
+- [A node kept 72 MiB for each worker that did not read](bugs/unread-messages-fill-a-node.md)
 - [A node that could not start a kernel thread went deaf, or wedged a move](bugs/no-kernel-thread.md)
 - [A node with a full disk held threads for ever](bugs/full-disk-holds-threads.md)
 - [A node's certificate passed as a controller's](bugs/node-key-answers-as-controller.md)
@@ -143,18 +158,24 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A pthread could be starved of a mutex for ever](bugs/starved-of-a-mutex.md)
 - [A pthread that polled for a file never gave up its turn](bugs/polling-pthread-keeps-its-turn.md)
 - [A pthread that slept with `select` or `poll` hung its rank](bugs/sleep-by-select-hangs.md)
+- [A pthread that waited by spinning hung its job](bugs/spinning-pthread-keeps-its-turn.md)
 - [A pthread that waited for a spin lock hung its job](bugs/spin-lock-hangs.md)
+- [A pthread that worked until another set a flag never ended](bugs/timer-pthread-never-runs.md)
 - [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
 - [A replay that strayed went unnoticed once its receiver had ended](bugs/stray-replay-unnoticed.md)
 - [A replay's overdraft let a cheat hold more than before](bugs/overdraft-helps-a-cheat.md)
+- [A right program could not have a stack of over 16 MiB](bugs/stack-stops-at-16-mib.md)
 - [A rollback and a stop erased a finished rank's files](bugs/finished-rank-loses-its-files.md)
 - [A send within the quota was starved by its neighbours' small messages](bugs/send-is-starved.md)
+- [A sender waited for ever behind a receiver that polled](bugs/poller-holds-its-sender-back.md)
 - [A sender waited for ever if its receiver first waited on another port](bugs/waits-through-a-receive.md)
 - [A slow leader set every node's time back](bugs/queued-heartbeat-is-a-wrong-clock.md)
 - [A slow plan, or a thousand waiting jobs, stalled the leader](bugs/slow-plans-stall-the-leader.md)
 - [A small job shared a core with a worker that could have waited](bugs/small-job-shares-a-core.md)
 - [A storm of moves deadlocked a node](bugs/storm-of-moves-deadlocks.md)
 - [A tenant could use files that it had not uploaded](bugs/uploads-are-shared.md)
+- [A tenant that moved its threads could hold any amount of mail](bugs/moved-mail-escapes-quota.md)
+- [A tenant's neighbour paid for its checkpoints](bugs/neighbour-pays-for-checkpoints.md)
 - [A thread of 16 MiB wrote a checkpoint of 600 MiB](bugs/checkpoint-past-memory.md)
 - [A thread that was stolen back landed without its pages](bugs/stolen-back-without-pages.md)
 - [A thread whose offer was never answered took no more checkpoints](bugs/offer-is-never-answered.md)
@@ -164,6 +185,9 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A worker that claimed to have a thread to run, and ran none, starved other tenants](bugs/idle-claim-starves-others.md)
 - [A worker that could not start was held against its job](bugs/worker-that-cannot-start.md)
 - [A worker that was slow to answer held up other tenants' restores and moves](bugs/stalled-worker-holds-up-others.md)
+- [Adding a node made a small tenant's spawns fail](bugs/added-node-refuses-spawns.md)
+- [After a change of leader, a node whose clock was in doubt held up every job's success](bugs/doubted-clock-holds-up-success.md)
+- [After a crash in a job's end, its files were older than its last lines](bugs/files-older-than-the-last-line.md)
 - [After a crash, joined children counted against the quota](bugs/joined-child-takes-quota.md)
 - [After a power loss, one wrong clock cut sleeps short and stayed in the threads](bugs/wrong-clock-after-a-power-loss.md)
 - [After one crash, replays reserved their peaks all at once](bugs/replays-reserve-their-peaks.md)
@@ -172,11 +196,16 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An honest worker was killed for time that its own node had taken from it](bugs/throttled-worker-is-killed.md)
 - [An input came back after the file that replaced it was removed](bugs/replaced-input-comes-back.md)
 - [An input's empty folder did not exist for the job](bugs/empty-input-folder.md)
+- [Another tenant's replay could keep a request for memory waiting for ever](bugs/replay-holds-up-other-tenants.md)
 - [Children that had exited kept their places](bugs/exited-children-keep-their-places.md)
+- [Children that were never granted passed the allowance for exited threads](bugs/ungranted-children-pass-the-allowance.md)
+- [Ctrl-C on `run | tee log` lost the job's files](bugs/closed-pipe-loses-files.md)
 - [Every port on which a thread had sent to itself stayed in its mailbox](bugs/own-ports-leak.md)
 - [Jobs computed from a damaged copy of an input](bugs/cached-input-rots.md)
 - [Jobs that wrote at once passed their tenant's limit on storage](bugs/output-passes-storage.md)
 - [Locking a robust mutex whose owner had ended hung](bugs/robust-mutex-hangs.md)
+- [MPI programs that count on buffering hung beside a poll, or stood still for minutes](bugs/mpi-sends-that-need-buffering.md)
+- [Mail that had been received made an allocation fail](bugs/received-mail-takes-the-quota.md)
 - [Mail that passed the quota hung its job in silence](bugs/mail-past-quota.md)
 - [Once etcd had reached its quota, the cluster was down for good](bugs/etcd-quota.md)
 - [One awkward name kept all later files from being fetched](bugs/one-name-blocks-fetch.md)
@@ -185,6 +214,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [One job's output filled the disk, and the whole cluster froze](bugs/output-fills-the-catalogs-disk.md)
 - [One large write to standard output was cut short](bugs/large-write-cut-short.md)
 - [One node that nobody could dial hung every job, and `health` was content](bugs/node-that-nobody-can-dial.md)
+- [One node's key could read or destroy any checkpoint](bugs/node-key-destroys-checkpoints.md)
 - [One node's key could speak as any node](bugs/node-key-poses-as-another.md)
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)
 - [Packing, or a crash, drove a healthy job past `vm.max_map_count`](bugs/packing-passes-the-limit-of-mappings.md)
@@ -201,12 +231,17 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Tenants' data was readable by every user of the machine](bugs/files-readable-by-all.md)
 - [The CPU time of `times` went back after a restore](bugs/cpu-time-goes-back.md)
 - [The SDK never freed a channel, or what was left in it](bugs/channels-are-never-freed.md)
+- [The last thread of a job waited for ever, with no word](bugs/last-thread-waits-for-anyone.md)
 - [The leader committed nothing while it read a stored file back](bugs/reading-back-stalls-the-leader.md)
 - [The leader went on serving a rotten upload](bugs/leader-serves-a-rotten-upload.md)
+- [The logs of a coupled job's ranks took a holder past its memory](bugs/coupled-logs-pass-the-holder.md)
+- [The owner fell short whenever a small job came or went](bugs/weights-wait-for-a-heartbeat.md)
 - [The owner kept falling short all through the spike](bugs/owner-keeps-falling-short.md)
+- [Thousands of orders at once cost healthy nodes their leases](bugs/thousands-of-orders-at-once.md)
 - [Threads that each sent a lot before they received waited for ever](bugs/senders-wait-for-one-another.md)
 - [Threads that had exited filled the cluster](bugs/exited-threads-fill-the-cluster.md)
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
+- [Threads' records can take far more of a disk than their tenant's quota](bugs/records-fill-the-disk.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)
 - [Workers that their own node had stopped were killed for it](bugs/honest-workers-are-killed.md)
@@ -223,6 +258,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`pthread_cancel` ended the job](bugs/cancelled-pthread-ends-the-job.md)
 - [`run` deleted its private cluster with the only copy of the results](bugs/private-cluster-drops-results.md)
 - [`run` reported failure while its job ran](bugs/run-fails-but-job-starts.md)
+- [`run` waited for ever if a member of its private cluster died](bugs/private-cluster-loses-a-member.md)
 - [`setrlimit` reported success and did nothing](bugs/raised-stack-limit-is-ignored.md)
 - [`sigwait` returned at once](bugs/sigwait-does-not-wait.md)
 

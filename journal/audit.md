@@ -1,7 +1,7 @@
 # The independent audit
 
-Ten audits are recorded here; [the tenth](#a-tenth-independent-audit) is the latest. Its recorded loads had no violation. Aimed faults and unusual programs found six bugs, which are fixed,
-and one hang, which is open. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
+Ten audits are recorded here; [the tenth](#a-tenth-independent-audit) is the latest. Its recorded loads had no violation. Aimed faults and unusual programs found seven bugs, which are fixed.
+Older entries call a finding open as of their own time. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
 README, `docs/`, the SDK's documentation, `tidewater.h` and `--help`. The tools are in
@@ -474,12 +474,12 @@ These loads are not in the repository.
 
 ### Findings
 
-26. **A job can succeed without an unjoined child's output.** It has since been [fixed for whole lines](bugs/lost-child-loses-its-last-lines.md), and is open for an unfinished one (`promises/unfinished-line-is-lost.py`). The child prints and tells its parent, the parent exits, and the child's node dies before
+26. **A job can succeed without an unjoined child's output.** It has since been [fixed for whole lines](bugs/lost-child-loses-its-last-lines.md), and [for an unfinished one](bugs/unfinished-line-is-lost.md). The child prints and tells its parent, the parent exits, and the child's node dies before
     the lines are stored. Only children with files are replayed and saved before a job stops. `wait` warns, and exits 0. One fix to try is to treat a child that has printed like one that has files.
-27. **A job that fails or is cancelled just after a crash lacks files, and `fetch` does not say so. Open** (`promises/cancel-after-a-crash-loses-files.py`). The lost thread is stopped at its last checkpoint,
+27. **A job that fails or is cancelled just after a crash lacks files, and `fetch` does not say so.** It has since been [fixed](bugs/cancel-after-a-crash-loses-files.md). The lost thread is stopped at its last checkpoint,
     though its output shows that it had got further. The cause is that of 26: a stopped thread does not replay.
-28. **A replay takes a tenant past its quota of memory. Open** (`promises/replay-overdraws-quota.py`): 120 MiB of 80. The architecture says so, and the alternative there is a hang.
-29. **An empty folder among the inputs does not exist for the job. Open** (`promises/empty-input-folder.py`).
+28. **A replay takes a tenant past its quota of memory:** 120 MiB of 80. It has since been [fixed](bugs/freed-memory-is-needed-again.md).
+29. **An empty folder among the inputs does not exist for the job.** It has since been [fixed](bugs/empty-input-folder.md).
 30. [A misspelt limit was confirmed and ignored](bugs/bad-bodies.md), and [a variable that was given twice had its earlier value](bugs/variable-given-twice.md). Both are fixed.
 31. **`tidewater_recoveries_total` rises when a drained node is stopped.** Threads that have exited stay behind with their mail, and their restores are counted. No living thread was left, in 11 drains.
 
@@ -557,7 +557,7 @@ The new loads met kills, pauses of up to 35 s, one-way cuts of up to 45 s, drain
 
 The cases are in `tests/cases/promises`.
 
-39. **Room for mail that has been received makes an allocation fail. Open** (`received-mail-takes-the-quota.py`). It depends on timing, so two jobs that fit their quota failed amid faults. 203bcc6 has it too.
+39. **Room for mail that has been received makes an allocation fail.** It has since been [fixed](bugs/received-mail-takes-the-quota.md). It depends on timing, so two jobs that fit their quota failed amid faults. 203bcc6 has it too.
 40. **A crash while a cancelled job delivered its files lost them** (`crash-while-a-cancel-delivers.py`). `fetch` said so. It is [fixed](bugs/cancel-after-a-crash-loses-files.md) for a cancel.
     A rank's failure can still lose files in that way: in a job that recovers as a whole (`coupled-failure-loses-files.py`), and once in one that spawns, which has no case.
 41. **A `cancel` that was repeated after a lost reply counted as a second one,** and gave up the replay (`repeated-cancel-loses-files.py`). It is fixed.
@@ -598,7 +598,7 @@ five files lost synced bytes, and twice the disk would no longer mount. In 200 w
 47. **[A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md).** It is fixed.
 48. **[A loop that started many short pthreads was refused](bugs/many-short-pthreads.md).** It is fixed.
 49. **A path that is not UTF-8 failed without a word.** It is [now named](bugs/refused-without-a-notice.md).
-50. **A pthread that works until a timer's pthread sets a flag never ends. Open** (`programs/timer-pthread-never-runs.py`). That is so even if it writes a file in every step, since only calls that poll count towards the end of a turn.
+50. **[A pthread that worked until a timer's pthread set a flag never ended](bugs/timer-pthread-never-runs.md),** even if it wrote a file in every step. It has since been fixed for any loop that makes a call.
 
 Smaller differences from Linux were left as they are. A pthread's CPU clock shows the whole thread's time, `SEEK_DATA` and `SEEK_HOLE` fail without a word, and a copy that is made only if its source is newer is skipped, since files have no times.
 

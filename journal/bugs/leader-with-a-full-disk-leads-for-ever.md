@@ -9,6 +9,6 @@ a majority of all the controllers can write. If they cannot, no successor could 
 
 **Test.** `tests/cases/control/leader-disk-full.py`.
 
-**Still so.** A disk that hangs, or fails only its syncs, is not noticed.
+A disk that hangs needed [a fix of its own](controller-disk-hangs.md).
 
 **Cost.** One small write a second, which is not synced. The protocol between controllers has the new request `TryWriting`.
