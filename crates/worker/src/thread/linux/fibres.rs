@@ -266,7 +266,9 @@ impl Thread {
         }
         let fibres = &mut self.state.process.fibres;
         let has_made_way = mem::take(&mut fibres.running.has_made_way);
-        if fibres.others.len() + 1 >= MOST_FIBRES {
+        // Room is kept for those that have made way.
+        let ahead = fibres.others.iter().filter(|(it, _)| it.has_made_way && !has_made_way).count();
+        if fibres.others.len() + 1 + ahead >= MOST_FIBRES {
             if !has_made_way {
                 // Many of them may only need a turn to end, so the call is made again after that.
                 (fibres.running.has_made_way, fibres.leaving) = (true, Some(Leaving::ForNow));
@@ -295,6 +297,10 @@ impl Thread {
         fibres
             .others
             .push_back((Fibre { number, id_address, signals, ..Fibre::default() }, registers));
+        if fibres.others.len() + 1 == MOST_FIBRES {
+            // This one has taken the room that they made way for, so they may do so again.
+            fibres.others.iter_mut().for_each(|(fibre, _)| fibre.has_made_way = false);
+        }
         Ok(id)
     }
 
