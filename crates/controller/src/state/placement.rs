@@ -80,7 +80,9 @@ impl State {
 
     fn try_to_place(&mut self, job: JobId) {
         let wait = self.place_job_somewhere(job).err();
-        if matches!(wait, Some(Wait::NoMemory { .. })) {
+        if matches!(wait, Some(Wait::NoMemory { .. }))
+            && self.planner.lacks_only_memory(self.now, job)
+        {
             // Its own threads may have the room, and free it only when they stop.
             self.directory.give_up_on_catching_up(job);
         }

@@ -33,9 +33,10 @@ impl Planner {
             }
             node.metered_at_s = Some(now_s);
         }
+        let was_silent = node.is_silent(now_s);
         node.reported_at_s = Some(now_s);
         let unfit_for = report.unfit_for.iter().map(|(job, _)| *job).collect();
-        if std::mem::replace(&mut node.unfit_for, unfit_for) != node.unfit_for {
+        if std::mem::replace(&mut node.unfit_for, unfit_for) != node.unfit_for || was_silent {
             self.stages.clear();
         }
         node.is_restoring = report.jobs.iter().any(|load| load.restoring_threads > 0);
