@@ -8,6 +8,9 @@
 //! while as much again stays free, in the quota and on the node, unless its threads are stuck.
 //! On the node it also needs a *margin* of half as much again, which mail from other workers may fill.
 //!
+//! A sender that gets ahead of a receiver which only polls has a mere *wish* for room. It could have waited, so that
+//! is met only while seven times as much stays free, however long it waits.
+//!
 //! While a request of its tenant waits for that memory, a room is *pressed*: it shrinks as its mail is let go. So
 //! an allocation is refused only on account of mail that is unreceived, and has been given time to be received.
 
@@ -38,6 +41,8 @@ const QUOTA_PATIENCE: Duration = Duration::from_secs(5);
 const NODE_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a request waits for unreceived mail, which may be meant for the very thread that asks.
 const UNRECEIVED_PATIENCE: Duration = Duration::from_secs(5);
+/// A wish gets the room no more than this part of what would be free without it.
+const WISH_DIVISOR: u64 = 8;
 
 /// One worker's.
 #[derive(Default)]
@@ -46,6 +51,8 @@ pub struct Room {
     pub charged_bytes: u64,
     /// The worker's latest request, and when it came. It repeats one that is not met.
     want: Option<(MailWant, Instant)>,
+    /// That request is only a wish.
+    is_wish: bool,
     /// Since when a message has been larger than all the room.
     hopeless_since: Option<Instant>,
     /// Since when neither the room nor the mail in it has changed.
@@ -71,29 +78,31 @@ pub struct Room {
 struct Growth {
     least_bytes: u64,
     most_bytes: u64,
-    /// What the room has now, if as much as it ends up with must stay free.
-    matched_bytes: Option<u64>,
+    /// What the room has now.
+    charged_bytes: u64,
+    /// What it ends up with must stay free this many times over.
+    matches: u64,
 }
 
 impl Growth {
     /// What must be free for the room to grow by `bytes`.
     fn takes(self, bytes: u64) -> u64 {
-        self.matched_bytes.map_or(bytes, |matched| matched + 2 * bytes)
+        bytes + self.matches * (self.charged_bytes + bytes)
     }
 
     /// As [`Growth::within`], for a node's memory, which must also hold the margin. A room that cannot
     /// wait gets the least that it needs even without that, since the alternative is a deadlock.
     fn within_node(self, session: &Session, job: JobId) -> u64 {
         let free_bytes = session.free_bytes();
-        let needed_bytes = if self.matched_bytes.is_none() { self.least_bytes } else { 0 };
+        let needed_bytes = if self.matches == 0 { self.least_bytes } else { 0 };
         let held_bytes = session.mail_beyond_room_bytes(job);
         let least_bytes = needed_bytes.min(held_bytes + free_bytes).max(held_bytes);
         self.within(free_bytes / 3 * 2).max(least_bytes.min(self.most_bytes))
     }
 
     fn within(self, free_bytes: u64) -> u64 {
-        let spared = |matched| free_bytes.saturating_sub(matched) / 2;
-        self.matched_bytes.map_or(free_bytes, spared).min(self.most_bytes)
+        let unmatched_bytes = free_bytes.saturating_sub(self.matches * self.charged_bytes);
+        (unmatched_bytes / (1 + self.matches)).min(self.most_bytes)
     }
 }
 
@@ -101,18 +110,20 @@ impl Room {
     fn growth(&self) -> Option<Growth> {
         let (want, _) = self.want?;
         let lacking_bytes = self.lacking_bytes();
-        let (least_bytes, most_bytes, matched_bytes) = if self.is_stuck() {
-            (lacking_bytes, lacking_bytes.max(self.bytes() / 4), None)
+        let (least_bytes, most_bytes, matches) = if self.is_stuck() {
+            (lacking_bytes, lacking_bytes.max(self.bytes() / 4), 0)
         } else if want.message_bytes > self.bytes() {
             let bytes = want.message_bytes - self.bytes();
-            (bytes, bytes + STEP_BYTES, None)
+            (bytes, bytes + STEP_BYTES, 0)
         } else if self.is_pressed {
             return None;
+        } else if self.is_wish {
+            (STEP_BYTES, (want.total_bytes * 2).checked_sub(self.bytes())?, WISH_DIVISOR - 1)
         } else {
             let most_bytes = (want.total_bytes / 2 * 3).checked_sub(self.bytes())?;
-            (lacking_bytes.max(STEP_BYTES), most_bytes, Some(self.charged_bytes))
+            (lacking_bytes.max(STEP_BYTES), most_bytes, 1)
         };
-        Some(Growth { least_bytes, most_bytes, matched_bytes })
+        Some(Growth { least_bytes, most_bytes, charged_bytes: self.charged_bytes, matches })
     }
 
     fn is_stuck(&self) -> bool {
@@ -155,6 +166,11 @@ impl Room {
         if self.refusal.is_some() { self.lacking_bytes() } else { 0 }
     }
 
+    /// Whether some send waits for room that has been refused.
+    pub fn is_refused(&self) -> bool {
+        self.refused_bytes() > 0 || (self.refusal.is_some() && self.is_wish && self.want.is_some())
+    }
+
     /// Whether the worker has not asked for more since a moment ago.
     pub fn is_silent(&self, now: Instant) -> bool {
         self.want.is_none_or(|(_, at)| now > at + RETRY)
@@ -170,7 +186,8 @@ impl Room {
 
     /// What the worker cannot do without.
     fn lacking_bytes(&self) -> u64 {
-        self.want.map_or(0, |(want, _)| want.total_bytes.saturating_sub(self.bytes()))
+        let want = self.want.filter(|_| !self.is_wish);
+        want.map_or(0, |(want, _)| want.total_bytes.saturating_sub(self.bytes()))
     }
 }
 
@@ -205,11 +222,25 @@ impl Session {
         {
             room.still_since = Some(now);
         }
+        room.is_wish = false;
+        self.seek_mail_room(job, now);
+        self.urge_if_short(job, now);
+        self.fail_if_hopeless(job, want.message_bytes, now);
+    }
+
+    /// It gives way to a request that has yet to be met.
+    pub fn on_mail_wish(&mut self, job: JobId, total_bytes: u64) {
+        let Some(room) = self.room(job).filter(|room| room.lacking_bytes() == 0) else { return };
+        let want = MailWant { total_bytes: total_bytes.min(LARGEST_CLAIM_BYTES), message_bytes: 0 };
+        let now = Instant::now();
+        (room.want, room.is_wish, room.still_since) = (Some((want, now)), true, Some(now));
+        self.seek_mail_room(job, now);
+    }
+
+    fn seek_mail_room(&mut self, job: JobId, now: Instant) {
         if self.grow_mail_room(job) && self.room(job).is_some_and(|it| it.not_before < Some(now)) {
             self.quota.short_of_mail_room.insert(job);
         }
-        self.urge_if_short(job, now);
-        self.fail_if_hopeless(job, want.message_bytes, now);
     }
 
     /// The thread is blocked until its worker has that much room.

@@ -77,7 +77,7 @@ impl Session {
             is_refused_mail_room: hosted
                 .worker
                 .as_ref()
-                .is_some_and(|it| it.mail_room.refused_bytes() > 0),
+                .is_some_and(|it| it.mail_room.is_refused()),
             stall: self.stall_of(hosted),
             ..JobLoad::default()
         };

@@ -8,6 +8,7 @@ use super::limits::{
     CRAMPED_DELAY, CRAMPED_REPORT_GAP, LARGEST_WRITE_BYTES, RATION_BYTES, log_bytes,
 };
 use super::log::Entry;
+use super::outbox::Admission;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
 use crate::wire::control::Stream;
@@ -34,18 +35,22 @@ impl ThreadIo {
             return Poll::Ready(Err(MailError::TooLarge));
         }
         self.call(fx, |io, fx| {
-            let room_bytes = match to == io.me() {
-                true => Some(len),
-                false => io.outbox.admits(key, len, io.size_bytes, &mut fx.post(io.identity)),
-            };
             io.sending = true;
-            let Some(room_bytes) = room_bytes else {
-                io.cramped = None;
-                return Poll::Pending;
-            };
-            if fx.free_bytes.is_some_and(|free_bytes| room_bytes >= free_bytes) {
+            if to != io.me() {
+                let has_spare_room = fx.spare_bytes.is_none_or(|spare_bytes| len < spare_bytes);
+                let post = &mut fx.post(io.identity);
+                let admission = io.outbox.admits(key, len, io.size_bytes, has_spare_room, post);
+                if admission == Admission::GivenSpareRoom {
+                    fx.wished_bytes = len + 1;
+                }
+                if admission != Admission::Now {
+                    io.cramped = None;
+                    return Poll::Pending;
+                }
+            }
+            if fx.free_bytes.is_some_and(|free_bytes| len >= free_bytes) {
                 io.resend_at.get_or_insert(fx.now + CRAMPED_DELAY);
-                fx.lacking_bytes = room_bytes + 1;
+                fx.lacking_bytes = len + 1;
                 let (since, tell_at) = io.cramped.get_or_insert((fx.now, fx.now + CRAMPED_DELAY));
                 if *tell_at <= fx.now {
                     *tell_at = fx.now + CRAMPED_REPORT_GAP;

@@ -8,7 +8,8 @@
 //!
 //! A thread that polls, or waits for anyone, *listens*. Nobody can tell whom it waits for, so a chase that
 //! reaches one proves nothing. Its origin then gets ahead only slowly, by a fixed amount for each second,
-//! and starts again from nothing whenever its receiver reads. A receiver that reads, computes or sleeps
+//! and starts again from nothing whenever its receiver reads. It uses only room that its worker has to spare,
+//! since it may well have been right to wait. A receiver that reads, computes or sleeps
 //! therefore keeps its senders bounded. It goes faster if the whole job stands still: see `stall`.
 //!
 //! A thread cannot tell whether a call blocked, so none of this is logged, or kept in its record.

@@ -43,8 +43,6 @@ pub const BACKLOG_BYTES: u64 = 1024 * MIB;
 pub const LISTENING_PATIENCE: Duration = Duration::from_secs(4);
 /// A poll that finds nothing counts as listening for this long, which is more than lies between two chases.
 pub const POLL_LIFE: Duration = Duration::from_secs(2);
-/// Such a sender stops when its worker has less room than this, which is left for other mail.
-pub const SPARE_ROOM_BYTES: u64 = 2 * MIB;
 
 /// A sender that keeps this much received mail asks for checkpoints. Each costs about a thread's
 /// size, so asking sooner costs more of them; asking later makes the sender heavier to move.

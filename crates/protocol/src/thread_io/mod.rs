@@ -148,6 +148,10 @@ pub struct Effects {
     pub free_bytes: Option<u64>,
     /// The length of a message that was held up by that.
     pub lacking_bytes: u64,
+    /// How much of that room a sender may use to get ahead of a receiver that only listens.
+    pub spare_bytes: Option<u64>,
+    /// The length of a message that was held up by that.
+    pub wished_bytes: u64,
     /// The sum of [`ThreadIo::buffered_bytes`] over the worker's threads.
     pub buffered_bytes: u64,
     pub packets: Vec<Packet>,

@@ -5,9 +5,7 @@
 
 use super::deadlock::Deadlock;
 use super::id_set::IdSet;
-use super::limits::{
-    BACKLOG_BYTES, BACKLOG_STREAM_BYTES, SPARE_ROOM_BYTES, kept_bytes, most_kept_bytes,
-};
+use super::limits::{BACKLOG_BYTES, BACKLOG_STREAM_BYTES, kept_bytes, most_kept_bytes};
 use super::luggage::Body;
 use super::outgoing::{Outgoing, Standing};
 use super::post::{Diverged, Key, Post};
@@ -47,6 +45,14 @@ pub struct Outbox {
     alarms: BinaryHeap<Reverse<(Duration, Key)>>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Admission {
+    Now,
+    /// The sender has earned it, but still counts as blocked by its receiver.
+    GivenSpareRoom,
+    Later,
+}
+
 impl Outbox {
     pub fn bytes(&self) -> u64 {
         self.backlog_bytes + self.unsaved_bytes
@@ -81,18 +87,18 @@ impl Outbox {
         self.departed.contains(peer)
     }
 
-    /// Whether a message may be sent now, and if so, how much room its worker must have. Asks for the
-    /// checkpoints that keep the answer yes.
+    /// Whether a message may be sent now. Asks for the checkpoints that keep the answer yes.
     pub fn admits(
         &mut self,
         key: Key,
         len: u64,
         thread_bytes: u64,
+        has_spare_room: bool,
         post: &mut Post,
-    ) -> Option<u64> {
+    ) -> Admission {
         if self.unsaved_bytes >= most_kept_bytes(thread_bytes) {
             self.urge(post);
-            return None;
+            return Admission::Later;
         }
         self.trim(thread_bytes, post);
         let has_room = self.streams.get(&key).is_none_or(|stream| match key.port {
@@ -111,9 +117,13 @@ impl Outbox {
         } else {
             None
         };
-        let waits_for = full.filter(|key| !is_earned(key));
-        let room_bytes = if waits_for == full { len } else { len.max(SPARE_ROOM_BYTES) };
-        self.deadlock.allows(waits_for, self.backlog_bytes, post.now).then_some(room_bytes)
+        let is_earned = full.as_ref().is_some_and(is_earned);
+        let waits_for = full.filter(|_| !(is_earned && has_spare_room));
+        match self.deadlock.allows(waits_for, self.backlog_bytes, post.now) {
+            true => Admission::Now,
+            false if is_earned => Admission::GivenSpareRoom,
+            false => Admission::Later,
+        }
     }
 
     pub fn on_finding(&mut self, finding: Finding) {

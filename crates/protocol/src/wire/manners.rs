@@ -21,7 +21,9 @@ impl FromWorker {
             Self::Mail(packets) if packets.iter().any(|it| it.body.len() > PACKET_BYTES) => {
                 return Err("sent too large a packet");
             }
-            Self::Mail(_) | Self::MailWant(_) | Self::LinkClosed(_) => return Ok(()),
+            Self::Mail(_) | Self::MailWant(_) | Self::MailWish { .. } | Self::LinkClosed(_) => {
+                return Ok(());
+            }
         };
         let fits = match event {
             Event::Broken(reason) => shorten(Some(reason)),

@@ -168,6 +168,10 @@ pub enum FromWorker {
     MailWant(MailWant),
     /// The link has failed, or its keys are worn out.
     LinkClosed(LinkId),
+    /// A sender would get further ahead of a receiver that only polls, if there were room to spare.
+    MailWish {
+        total_bytes: u64,
+    },
 }
 
 /// Names a direct connection between two workers, at one of its ends.

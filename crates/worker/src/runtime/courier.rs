@@ -295,5 +295,9 @@ impl Courier {
         if grown as i64 > 0 || lacking_bytes > 0 {
             self.has_news |= self.world.ask_for_mail_room(lacking_bytes, self.fx.now);
         }
+        let wished_bytes = mem::take(&mut self.fx.wished_bytes);
+        if wished_bytes > 0 {
+            self.has_news |= self.world.wish_for_mail_room(wished_bytes, self.fx.now);
+        }
     }
 }

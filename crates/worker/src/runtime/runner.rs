@@ -208,6 +208,7 @@ impl Runner {
                 break Leaving::Stopped;
             };
             self.courier.fx.free_bytes = Some(self.world.free_mail_bytes());
+            self.courier.fx.spare_bytes = Some(self.world.spare_mail_bytes());
             self.courier.fx.buffered_bytes = self.world.buffered_bytes.load(Relaxed);
             let standing = thread.advance(&mut self.courier.fx);
             seat.blocked = standing == Standing::Blocked;

@@ -231,7 +231,9 @@ impl Rig {
         match heard.flatten().expect("a worker died") {
             (_, FromWorker::LinkClosed(_)) => panic!("no worker is given a link here"),
             (place, FromWorker::Thread(id, event)) => self.answer(place, id, event),
-            (_, FromWorker::MailWant(_)) => panic!("the room for mail has no limit"),
+            (_, FromWorker::MailWant(_) | FromWorker::MailWish { .. }) => {
+                panic!("the room for mail has no limit")
+            }
             (_, FromWorker::Mail(packets)) => {
                 for packet in packets {
                     if let Some(seen) = self.threads.get(&packet.to).filter(|seen| !seen.moving) {
