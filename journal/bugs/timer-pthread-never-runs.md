@@ -4,7 +4,7 @@
 
 **Cause.** The worker kept its turn, since it never waited, read the clock or polled. Other calls did not count, because a program may make them under a spin lock of its own.
 
-**Fix.** A pthread that spins [now gives way](spinning-pthread-keeps-its-turn.md), so a turn also ends after 256 system calls of any kind.
+**Fix.** A pthread that spins [now gives way](spinning-pthread-keeps-its-turn.md), so a turn also ends after 256 calls of any kind. That [caused two bugs](cut-turns-and-mail.md) in programs that receive mail.
 
 **Test.** `tests/cases/programs/timer-pthread-never-runs.py`.
 

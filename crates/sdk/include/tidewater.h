@@ -130,8 +130,13 @@ static inline int tw_port_recv_alloc(uint64_t port, tw_thread from, uint64_t tim
                                      void **bytes, tw_envelope *envelope) {
     int error = tw_port_recv(port, from, timeout_ns, NULL, 0, envelope);
     if (error) return error;
-    if (!(*bytes = malloc(envelope->len + 1))) return TW_OUT_OF_MEMORY;
-    return tw_port_recv(port, envelope->from, TW_FOREVER, *bytes, envelope->len, NULL);
+    /* Another pthread may take that message meanwhile, so the same question is asked again. */
+    do {
+        if (!(*bytes = malloc(envelope->len + 1))) return TW_OUT_OF_MEMORY;
+        error = tw_port_recv(port, from, timeout_ns, *bytes, envelope->len, envelope);
+        if (error) free(*bytes), *bytes = NULL;
+    } while (error == TW_BUFFER_TOO_SMALL);
+    return error;
 }
 
 static inline int tw_send(tw_thread to, const void *bytes, size_t len) {

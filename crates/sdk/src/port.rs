@@ -54,14 +54,18 @@ impl Port {
     ) -> Result<(ThreadId, Vec<u8>), Error> {
         // A short message comes with the first call. A longer one needs its length known first.
         let mut short = [0; 128];
-        let Envelope { from, len } = self.recv_into(from, timeout, &mut short)?;
+        let Envelope { from: sender, mut len } = self.recv_into(from, timeout, &mut short)?;
         if let Some(message) = short.get(..len) {
-            return Ok((from, message.to_vec()));
+            return Ok((sender, message.to_vec()));
         }
-        let mut message = Vec::with_capacity(len);
-        let mut request = self.request(Some(from), None);
-        check(worker()?.receive_appending(&mut request, &mut message), from.0)?;
-        Ok((from, message))
+        // Another OS thread may take that message meanwhile, so the same question is asked again.
+        loop {
+            let (mut message, mut request) = (Vec::with_capacity(len), self.request(from, timeout));
+            if check(worker()?.receive_appending(&mut request, &mut message), request.from)? == 1 {
+                return Ok((ThreadId(request.sender), message));
+            }
+            len = request.len as usize;
+        }
     }
 
     /// Like [`Port::recv`], into the start of `buffer`. A message that is longer than `buffer` is

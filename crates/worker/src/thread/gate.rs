@@ -4,7 +4,6 @@ use super::{Outcome, Stop, Thread, ready};
 use crate::cpu::Reg;
 use std::mem::offset_of;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 use tidewater_abi::{Receive, call, error};
 use tidewater_model::ThreadId;
 use tidewater_protocol::thread_io::{Effects, MailError};
@@ -13,10 +12,12 @@ impl Thread {
     pub(super) fn gate_call(&mut self, fx: &mut Effects) -> Outcome<i64> {
         let args =
             [Reg::Rdi, Reg::Rsi, Reg::Rdx, Reg::Rcx, Reg::R8].map(|reg| self.state.registers[reg]);
-        match self.answer_at_gate(args, fx) {
-            Err(Stop::Errno(_)) => Ok(error::INVALID),
-            other => other,
-        }
+        let result = match self.answer_at_gate(args, fx) {
+            Err(Stop::Errno(_)) => error::INVALID,
+            other => other?,
+        };
+        self.state.process.fibres.count_call(false);
+        Ok(result)
     }
 
     fn answer_at_gate(&mut self, [number, a, b, c, d]: [u64; 5], fx: &mut Effects) -> Outcome<i64> {
@@ -59,8 +60,7 @@ impl Thread {
         self.space.bytes_mut(request, size_of::<Receive>() as u64)?;
         self.space.bytes_mut(address, if peek == 0 { capacity } else { 0 })?;
         let from = (from != Receive::ANYONE).then_some(ThreadId(from));
-        let timeout = (timeout_ns != Receive::FOREVER).then(|| Duration::from_nanos(timeout_ns));
-        let envelope = match ready(self.io.try_receive(from, port, timeout, fx))? {
+        let envelope = match self.find_message(from, port, timeout_ns, fx)? {
             Ok(envelope) => envelope,
             Err(error) => return Ok(error.code()),
         };

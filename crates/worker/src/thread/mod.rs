@@ -323,9 +323,6 @@ impl Thread {
                 self.cover_red_zone(fx)?;
                 let result = self.syscall(fx)?;
                 self.finish_call(result);
-                if self.state.process.fibres.leaving.is_some() {
-                    self.state.next = Next::Switch;
-                }
             }
             Next::Switch => self.switch_fibres(fx)?,
             Next::Cancel => self.enter_cancel_handler(fx)?,
@@ -356,7 +353,8 @@ impl Thread {
 
     fn finish_call(&mut self, result: u64) {
         self.state.registers[Reg::Rax] = result;
-        self.state.next = Next::Resume;
+        let is_leaving = self.state.process.fibres.leaving.is_some();
+        self.state.next = if is_leaving { Next::Switch } else { Next::Resume };
     }
 
     /// Puts a line on the thread's standard error, unless one about `topic` has been.

@@ -3,10 +3,11 @@
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
 //! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
 //! release of one that another fibre is starved of, a sleep, a yield, an exit, the start of one fibre too many, or the last of many
-//! calls. Any other call that blocks, blocks all. It also ends in a loop that only another fibre can end: see `spinning`.
+//! calls. Any other call that blocks, blocks all, but see `receiving`. It also ends in a loop that only another fibre can end: see `spinning`.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
+use super::receiving::Deadline;
 use super::signals::FibreSignals;
 use super::{Args, fail};
 use crate::cpu::{Reg, Registers};
@@ -66,6 +67,10 @@ pub(super) struct Fibre {
     woken_on: Option<(u64, u32)>,
     /// The lock that was last taken back by the fibre that had woken it.
     starved_of: Option<u64>,
+    /// Its last turn ended only because it had made many calls.
+    is_cut_short: bool,
+    /// That of the receive in hand.
+    pub deadline: Option<Deadline>,
     /// It has given up its turn in the call in hand, to make room for another fibre.
     has_made_way: bool,
 }
@@ -101,6 +106,10 @@ impl Fibres {
         self.others.iter().any(|(fibre, _)| fibre.wait.is_none_or(|wait| wait.until_ns.is_some()))
     }
 
+    pub(super) fn is_one_cut_short(&self) -> bool {
+        self.others.iter().any(|(fibre, _)| fibre.is_cut_short)
+    }
+
     pub fn wake_for_file_lock(&mut self) {
         if self.repeat_calls(Awaited::FileLock, Sysno::flock) {
             self.leaving = Some(Leaving::ForNow);
@@ -118,12 +127,12 @@ impl Fibres {
     }
 
     /// A call has ended.
-    pub(super) fn count_call(&mut self, has_only_looked: bool) {
+    pub fn count_call(&mut self, has_only_looked: bool) {
         self.looks = if has_only_looked { (self.looks + 1) % LOOKS_PER_TURN } else { 0 };
         self.calls = self.calls.saturating_add(u32::from(self.are_several()));
         let is_due = (has_only_looked && self.looks == 0) || self.calls >= CALLS_PER_TURN;
-        if is_due && self.are_several() {
-            self.leaving.get_or_insert(Leaving::ForNow);
+        if is_due && self.are_several() && self.leaving.is_none() {
+            (self.leaving, self.running.is_cut_short) = (Some(Leaving::ForNow), true);
         }
     }
 
@@ -236,6 +245,7 @@ impl Thread {
             let left = (mem::replace(&mut fibres.running, fibre), mem::replace(registers, theirs));
             fibres.others.extend(Some(left).filter(|_| fibres.leaving == Some(Leaving::ForNow)));
         }
+        fibres.running.is_cut_short = false;
         let next = if fibres.running.signals.is_cancelled() { Next::Cancel } else { Next::Resume };
         (fibres.leaving, fibres.calls, self.state.next) = (None, 0, next);
         Ok(())

@@ -1,0 +1,66 @@
+//! Receives for a thread whose fibres take turns.
+//!
+//! Invariant: no receive waits while another fibre's turn has been cut short. A wait holds up all
+//! fibres, and that one may have been about to send what the sender needs. So the receive only looks,
+//! which is logged. If nothing has come it gives way, and is made again in its fibre's next turn.
+
+use super::fibres::Leaving;
+use crate::cpu::Reg;
+use crate::thread::{Outcome, Thread, ready};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_abi::{GATE_ADDRESS, Receive};
+use tidewater_model::ThreadId;
+use tidewater_protocol::thread_io::{Effects, Envelope, MailError};
+
+/// When a receive that may take several turns times out.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Deadline {
+    at_ns: u64,
+    /// By this turn's reading of the clock, which a call that blocks must not log twice.
+    left_ns: Option<u64>,
+}
+
+impl Thread {
+    /// If the call is to be made again, its caller never sees the result.
+    pub(in crate::thread) fn find_message(
+        &mut self,
+        from: Option<ThreadId>,
+        port: u64,
+        timeout_ns: u64,
+        fx: &mut Effects,
+    ) -> Outcome<Result<Envelope, MailError>> {
+        let only_looks = self.state.process.fibres.is_one_cut_short();
+        let is_timed = (1..Receive::UNTIL_STALLED).contains(&timeout_ns);
+        let takes_turns = only_looks || self.state.process.fibres.running.deadline.is_some();
+        let left_ns =
+            if is_timed && takes_turns { self.time_left_ns(timeout_ns, fx)? } else { timeout_ns };
+        let wait_ns = if only_looks { 0 } else { left_ns };
+        let timeout = (wait_ns != Receive::FOREVER).then(|| Duration::from_nanos(wait_ns));
+        let found = ready(self.io.try_receive(from, port, timeout, fx))?;
+
+        let fibres = &mut self.state.process.fibres;
+        let deadline = fibres.running.deadline.take();
+        if only_looks && matches!(found, Err(MailError::TimedOut)) {
+            fibres.leaving = Some(Leaving::ForNow);
+            if left_ns > 0 {
+                fibres.running.deadline = deadline.map(|it| Deadline { left_ns: None, ..it });
+                self.state.registers[Reg::Rip] = GATE_ADDRESS as u64;
+            }
+        }
+        Ok(found)
+    }
+
+    fn time_left_ns(&mut self, timeout_ns: u64, fx: &mut Effects) -> Outcome {
+        let deadline = self.state.process.fibres.running.deadline;
+        if let Some(left_ns) = deadline.and_then(|it| it.left_ns) {
+            return Ok(left_ns);
+        }
+        let now_ns = self.now_ns(fx)?;
+        let at_ns = deadline.map_or(now_ns.saturating_add(timeout_ns), |it| it.at_ns);
+        let left_ns = at_ns.saturating_sub(now_ns);
+        self.state.process.fibres.running.deadline =
+            Some(Deadline { at_ns, left_ns: Some(left_ns) });
+        Ok(left_ns)
+    }
+}
