@@ -6,9 +6,10 @@ machine's 32,768 process ids, and only 16 threads moved.
 **Cause.** Each node bounds its own streams, but nothing bounded the cluster's. Every plan added orders to those that were still open. All moves pass through the leader,
 so its queue grew until heartbeats waited for longer than a lease, and each lost node gave it more to do.
 
-**Fix.** While 800 orders are open, the search moves only threads that must move: those on a node that is draining or out of memory (`planner/search.rs`).
+**Fix.** While 800 orders are open, the search moves only threads that must move: those on a node that is draining or out of memory (`planner/allowance.rs`).
+A review found that one tenant's slow orders could then stop all other tenants' moves, so 200 more are divided among the tenants.
 
-**Test.** `a_very_large_cluster_has_a_bounded_number_of_orders_open_and_still_shrinks`, in the scheduler's stories. In one run of `spike-1000` each with bounds of 200 and 800, no lease was lost,
+**Test.** `a_very_large_cluster_has_a_bounded_number_of_orders_open_and_still_shrinks`, in the scheduler's stories. The reserve has a unit test. Before it was added, in one run of `spike-1000` each with bounds of 200 and 800, no lease was lost,
 and the machine had at most 14,000 kernel threads.
 
 **Cost.** In a cluster of more than some hundreds of nodes, a borrower shrinks in several waves. No format changed.

@@ -3,6 +3,7 @@
 //! A node may call an order done a moment before the directory shows its last threads arrive, or give
 //! up on it. Either way the order lingers briefly, so that it is not at once given again.
 
+use super::allowance::Allowance;
 use super::survey::{Lot, Survey};
 use crate::parameters::REPORTS_DUE_S;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,8 +45,12 @@ impl Orders {
         self.by_source.get(&node).map_or(&[], Vec::as_slice)
     }
 
-    pub fn count(&self) -> usize {
-        self.by_source.values().map(Vec::len).sum()
+    pub fn allowance(&self, survey: &Survey) -> Allowance {
+        let tenants = BTreeMap::from_iter(survey.jobs.iter().map(|job| (job.id, job.tenant)));
+        let mut open = vec![0; survey.tenants.len()];
+        let orders = self.by_source.values().flatten();
+        orders.filter_map(|it| tenants.get(&it.order.job)).for_each(|&tenant| open[tenant] += 1);
+        Allowance::new(open)
     }
 
     pub fn of(&self, node: NodeId, job: JobId) -> impl Iterator<Item = &Open> {

@@ -4,6 +4,7 @@
 //! second batch that then leaves that node more than makes up for it. What the budget leaves undone,
 //! the next plan takes up.
 
+use super::allowance::Allowance;
 use super::layout::{Change, Layout, Step};
 use super::objective::{Cost, link_price};
 use super::retreat::FAN_OUT;
@@ -14,17 +15,13 @@ use std::collections::{BTreeMap, VecDeque};
 const BUDGET: usize = 40_000;
 /// It ends sooner if so many in a row bring nothing, since the costliest nodes come first.
 const PATIENCE: usize = BUDGET / 5;
-/// Every move passes through the leader, which must also renew every lease. So while this many orders
-/// are open, threads move only if they must.
-const MOST_ORDERS: usize = 800;
 /// In a larger cluster than this, only a sample of the nodes is tried as a destination.
 const DESTINATIONS: usize = 24;
 
 pub struct Search<'a> {
     layout: &'a mut Layout,
     tries: usize,
-    /// How many more orders may be opened for moves that could wait.
-    spare_orders: usize,
+    allowance: Allowance,
     luck: u64,
     /// The sites, the least loaded first; and those with the most memory free first.
     emptiest: Vec<usize>,
@@ -44,7 +41,7 @@ pub struct Outcome {
 
 impl<'a> Search<'a> {
     /// The same `seed` gives the same search.
-    pub fn new(layout: &'a mut Layout, seed: u64, open_orders: usize) -> Self {
+    pub fn new(layout: &'a mut Layout, seed: u64, allowance: Allowance) -> Self {
         let sites = &layout.survey.sites;
         let sorted = |key: &dyn Fn(usize) -> f64| {
             let mut keyed = Vec::from_iter((0..sites.len()).map(|at| (key(at), at)));
@@ -71,7 +68,7 @@ impl<'a> Search<'a> {
         Self {
             layout,
             tries: 0,
-            spare_orders: MOST_ORDERS.saturating_sub(open_orders),
+            allowance,
             luck: seed,
             emptiest,
             roomiest,
@@ -204,7 +201,8 @@ impl<'a> Search<'a> {
     fn commit(&mut self, change: &Change, gain: Cost) {
         let (joined, _) = self.layout.apply(change);
         self.layout.note_pause(change);
-        self.spare_orders = self.spare_orders.saturating_sub(1);
+        let survey = &self.layout.survey;
+        self.allowance.charge(survey.jobs[survey.lots[joined].job].tenant);
         // Threads that are only sent somewhere better still leave for the first reason.
         let reason = self.outcome.reasons.get(&change.step.lot).copied().unwrap_or(gain.reason());
         self.outcome.reasons.entry(joined).or_insert(reason);
@@ -240,7 +238,7 @@ impl<'a> Search<'a> {
                 && !lot.is_fixed
                 && (must
                     || !(job.pinned
-                        || self.spare_orders == 0
+                        || !self.allowance.has_room_for(job.tenant)
                         || job.fleeting
                         || ((job.young || job.is_resting)
                             && !(job.is_pushed_back && self.layout.is_stray(lot, site)))))
