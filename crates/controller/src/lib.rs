@@ -47,6 +47,8 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 const TRIM_EVERY: Duration = Duration::from_secs(20);
+/// Spare threads take turns at the work, so with a long wait none would end, and each keeps some memory.
+const SPARE_THREADS_KEPT: Duration = Duration::from_millis(100);
 
 /// Runs a controller until SIGINT or SIGTERM.
 pub fn main(args: Args) -> anyhow::Result<()> {
@@ -63,7 +65,8 @@ pub fn main(args: Args) -> anyhow::Result<()> {
 
     let cores = std::thread::available_parallelism().map_or(2, usize::from);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(cores.clamp(2, 8)).enable_all().build()?;
+    runtime.worker_threads(cores.clamp(2, 8)).thread_keep_alive(SPARE_THREADS_KEPT);
+    let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(run(args));
     runtime.shutdown_background();
     outcome

@@ -38,6 +38,7 @@ impl Server {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut runtime = Builder::new_multi_thread();
         runtime.worker_threads((cores / 2).clamp(1, 4)).thread_name("api").enable_all();
+        runtime.thread_keep_alive(crate::SPARE_THREADS_KEPT);
         let (listener, runtime) = (listener.into_std()?, runtime.build()?);
         runtime.spawn(async move {
             let listener = TcpListener::from_std(listener).expect("it was just a tokio socket");

@@ -38,6 +38,7 @@ pub fn read(cluster: &Cluster, reach_bytes: u64) -> Vec<(Gauge, f64)> {
         held("workers: mappings", 100.0, sum(&workers, mappings)),
         held("leader: memory MiB", 2.0, most(&heads, memory_mib)),
         held("leader: descriptors", 4.0, most(&heads, descriptors)),
+        held("leader: kernel threads", 4.0, most(&heads, kernel_threads)),
         // The output of ended jobs is kept for two weeks.
         held("controllers: disk MiB", 4.0, disk(&controllers, |_| true)),
         held("etcd: memory MiB", 8.0, most(&members, memory_mib)),
