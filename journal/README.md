@@ -124,6 +124,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A job that ended just after a crash delivered old files in silence](bugs/cancel-after-a-crash-loses-files.md)
 - [A job that failed or was cancelled lost what its other ranks had printed](bugs/failed-job-loses-its-last-output.md)
 - [A job that was ending did not say that the controllers' disks were full](bugs/ending-job-hides-a-full-disk.md)
+- [A job that was ending gave up its files when the other nodes were silent](bugs/cancel-in-a-power-cut.md)
 - [A job whose inputs took hours to upload never started](bugs/long-upload-never-starts.md)
 - [A job whose rank had failed lost files in a crash](bugs/failed-job-loses-files-in-a-crash.md)
 - [A job whose workers were full blocked a drain for good](bugs/full-workers-block-a-drain.md)
@@ -167,6 +168,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A right program could not have a stack of over 16 MiB](bugs/stack-stops-at-16-mib.md)
 - [A rollback and a stop erased a finished rank's files](bugs/finished-rank-loses-its-files.md)
 - [A send within the quota was starved by its neighbours' small messages](bugs/send-is-starved.md)
+- [A sender took the quota of a receiver that polled](bugs/sender-takes-a-pollers-quota.md)
 - [A sender waited for ever behind a receiver that polled](bugs/poller-holds-its-sender-back.md)
 - [A sender waited for ever if its receiver first waited on another port](bugs/waits-through-a-receive.md)
 - [A slow leader set every node's time back](bugs/queued-heartbeat-is-a-wrong-clock.md)
@@ -200,6 +202,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Children that had exited kept their places](bugs/exited-children-keep-their-places.md)
 - [Children that were never granted passed the allowance for exited threads](bugs/ungranted-children-pass-the-allowance.md)
 - [Ctrl-C on `run | tee log` lost the job's files](bugs/closed-pipe-loses-files.md)
+- [Ending turns after many calls broke programs whose pthreads receive mail](bugs/cut-turns-and-mail.md)
 - [Every port on which a thread had sent to itself stayed in its mailbox](bugs/own-ports-leak.md)
 - [Jobs computed from a damaged copy of an input](bugs/cached-input-rots.md)
 - [Jobs that wrote at once passed their tenant's limit on storage](bugs/output-passes-storage.md)
@@ -234,6 +237,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [The last thread of a job waited for ever, with no word](bugs/last-thread-waits-for-anyone.md)
 - [The leader committed nothing while it read a stored file back](bugs/reading-back-stalls-the-leader.md)
 - [The leader went on serving a rotten upload](bugs/leader-serves-a-rotten-upload.md)
+- [The leader's memory crept, because its spare kernel threads never ended](bugs/leader-keeps-spare-threads.md)
 - [The logs of a coupled job's ranks took a holder past its memory](bugs/coupled-logs-pass-the-holder.md)
 - [The owner fell short whenever a small job came or went](bugs/weights-wait-for-a-heartbeat.md)
 - [The owner kept falling short all through the spike](bugs/owner-keeps-falling-short.md)

@@ -9,7 +9,7 @@ During the spike such jobs now get 0.99 CPU seconds in a life of 1.03 s, where t
 
 **Test.** `a_worker_that_cannot_catch_up_goes_first_only_beside_one_that_can`. The effect shows only on real processes, in `cargo xtask bench spike`.
 
-**Cost.** It needs root or an `RLIMIT_NICE` of 30. Without either, or if the node was started under `nice`, nothing changes. Other programs on the machine get less of a core that they share with such a worker.
+**Cost.** It needs root or an `RLIMIT_NICE` of 30, which the unit file in `deploy` gives. Without either, or if the node was started under `nice`, nothing changes. Other programs on the machine get less of a core that they share with such a worker.
 
 **What is left.** Jobs that start in the first seconds of a handover take up to a second to start and to end. It seems to be the one disk that all the nodes and the controller share there. In a copy with 8 nodes,
 such jobs stalled as long while other programs kept the disk busy, and not at all with the disks in memory, even with threads of the full size.
