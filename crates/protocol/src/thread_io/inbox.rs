@@ -159,6 +159,7 @@ impl Inbox {
         &mut self,
         packet: Packet,
         offer: Offer,
+        is_held_up: bool,
         post: &mut Post,
     ) -> Result<Option<Haste>, Diverged> {
         let key = Key { peer: packet.from, port: offer.port };
@@ -203,8 +204,12 @@ impl Inbox {
                 }
                 self.ack_at.get_or_insert(post.now + ACK_DELAY);
             }
-            Answer::Now => self.send_ack(key, false, post),
-            Answer::Resend => self.send_ack(key, true, post),
+            answer @ (Answer::Now | Answer::Resend) => {
+                let resend = matches!(answer, Answer::Resend);
+                if let Some(ack) = self.ack(key) {
+                    post.ack(key.peer, Ack { resend, is_held_up, ..ack });
+                }
+            }
         }
         Ok(haste)
     }
@@ -417,5 +422,6 @@ fn all_saved(offer: &Offer, serial: u64) -> Ack {
         resend: false,
         waiting: false,
         wants_logged: 0,
+        is_held_up: false,
     }
 }

@@ -219,6 +219,7 @@ impl Incoming {
             resend: false,
             waiting: false,
             wants_logged: 0,
+            is_held_up: false,
         }
     }
 

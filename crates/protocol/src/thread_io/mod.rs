@@ -441,7 +441,8 @@ impl ThreadIo {
             }
             let mut post = fx.post(io.identity);
             if let Some(offer) = head.offer {
-                match io.inbox.offer(packet, offer, &mut post) {
+                let is_held_up = offer.fragment.is_none() && io.is_held_up(post.now);
+                match io.inbox.offer(packet, offer, is_held_up, &mut post) {
                     Ok(None) => {}
                     Ok(Some(_)) if io.mode() == Mode::Job => {}
                     Ok(Some(Haste::Eventually)) => {

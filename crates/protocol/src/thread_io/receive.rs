@@ -9,6 +9,7 @@ use super::log::Entry;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
 use crate::wire::worker::Event;
+use crate::wire::worker::Need;
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
 use std::time::Duration;
@@ -174,8 +175,21 @@ impl ThreadIo {
             wait.from
                 .is_none_or(|from| wait.deadline.is_some() && (from == sender || wait.polls > 0))
         };
-        self.polled_at.is_some_and(|at| now < at + POLL_LIFE)
+        self.has_just_polled(now)
             || (self.wait.as_ref().is_some_and(is_open) && !self.wait_is_over())
+    }
+
+    /// Whether the thread waits for something that it may never have had before: memory, other mail or a receiver.
+    pub(super) fn is_held_up(&self, now: Duration) -> bool {
+        let waits = self.sending
+            || matches!(self.need, Some(Need::Memory { .. } | Need::Child))
+            || self.has_just_polled(now)
+            || (self.wait.is_some() && !self.wait_is_over());
+        waits && !self.log.is_replaying()
+    }
+
+    fn has_just_polled(&self, now: Duration) -> bool {
+        self.polled_at.is_some_and(|at| now < at + POLL_LIFE)
     }
 
     /// Whether the thread is blocked in a receive that ends if its job stands still.

@@ -120,4 +120,6 @@ pub struct Ack {
     pub waiting: bool,
     /// The thread has exited, and stays until [`Offer::logged`] comes to this.
     pub wants_logged: u64,
+    /// The thread waits for something else, so time alone may not make it read on.
+    pub is_held_up: bool,
 }
