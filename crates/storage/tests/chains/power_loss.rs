@@ -8,6 +8,8 @@
 use crate::kit::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{env, fs, path::Path, process::Command, time::Duration};
+use tidewater_model::PageSet;
+use tidewater_protocol::chain::Save;
 use tidewater_storage::Chains;
 
 const THREADS: u64 = 4;
@@ -22,6 +24,12 @@ fn shell(dir: &Path, script: &str) {
     assert!(status.success(), "`{script}` failed");
 }
 
+/// Writes to one thread's chain, and remembers what was confirmed.
+trait Owner: Default + Send {
+    fn write_until_refused(&mut self, chains: &Chains, thread: u64, seed: u64);
+    fn check(&mut self, chains: &Chains, thread: u64);
+}
+
 /// What one thread has had confirmed, and the save that was in flight.
 #[derive(Default)]
 struct Promised {
@@ -34,7 +42,7 @@ fn log_bytes(range: std::ops::Range<u64>) -> Vec<u8> {
     range.map(|at| (at % 251) as u8).collect()
 }
 
-impl Promised {
+impl Owner for Promised {
     fn write_until_refused(&mut self, chains: &Chains, thread: u64, seed: u64) {
         let mut random = SmallRng::seed_from_u64(seed);
         loop {
@@ -62,14 +70,66 @@ impl Promised {
     }
 }
 
+/// A log that is offloaded all the time. Saves drop its older segments, whose slots are then used again.
+#[derive(Default)]
+struct LongLog {
+    number: u64,
+    log: std::ops::Range<u64>,
+    /// Where the log begins if the last save that was tried took effect.
+    next_from: u64,
+}
+
+impl Owner for LongLog {
+    fn write_until_refused(&mut self, chains: &Chains, thread: u64, seed: u64) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        loop {
+            let end = self.log.end + random.random_range(1..60_000);
+            let more = log(self.log.end, &log_bytes(self.log.end..end));
+            let Ok(()) = append(chains, key(thread), more) else { return };
+            self.log.end = end;
+            let Ok(()) = chains.offload_logs(0) else { return };
+            if random.random_ratio(3, 4) {
+                continue;
+            }
+            let (stamp, log_from) = (stamp(self.number + 1), random.random_range(self.log.clone()));
+            self.next_from = log_from;
+            let save = Save { epoch: EPOCH, stamp, base: None, log_from, keep: None };
+            let Ok(saving) = chains.begin(key(thread), save) else { return };
+            let finished = saving.finish("".into(), PageSet::default(), log_from);
+            let Ok(()) = chains.commit(vec![finished]).remove(0) else { return };
+            (self.number, self.log.start) = (stamp.number, log_from);
+        }
+    }
+
+    fn check(&mut self, chains: &Chains, thread: u64) {
+        let held = chains.revert(vec![(key(thread), EPOCH, None)]).remove(0).unwrap();
+        if held.stamp.number != self.number {
+            (self.number, self.log.start) = (self.number + 1, self.next_from);
+        }
+        assert_eq!((held.stamp.number, held.log.start), (self.number, self.log.start));
+        assert!(held.log.end >= self.log.end);
+        assert!(chains.read_log(key(thread), &held) == Some(log_bytes(held.log.clone())));
+    }
+}
+
 #[test]
 #[ignore = "needs root, to mount a loop device"]
 fn nothing_that_was_confirmed_is_lost() {
+    cut_power_under::<Promised>("nothing_that_was_confirmed_is_lost");
+}
+
+#[test]
+#[ignore = "needs root, to mount a loop device"]
+fn no_log_is_lost_while_it_is_offloaded() {
+    cut_power_under::<LongLog>("no_log_is_lost_while_it_is_offloaded");
+}
+
+fn cut_power_under<O: Owner>(test: &str) {
     // A process that copied this mount into a new namespace would keep the dead filesystem alive,
     // and the next mount would get that one again. So the test hides in a namespace of its own.
     if env::var_os(HIDDEN).is_none() {
         let mut again = Command::new("unshare");
-        again.arg("-m").arg(env::current_exe().unwrap()).args(["--ignored", "power_loss::"]);
+        again.arg("-m").arg(env::current_exe().unwrap()).args(["--ignored", test]);
         let output = again.env(HIDDEN, "1").output().unwrap();
         let text = String::from_utf8_lossy(&output.stdout);
         return assert!(output.status.success() && text.contains("1 passed"), "{text}");
@@ -80,7 +140,7 @@ fn nothing_that_was_confirmed_is_lost() {
     let mut random = SmallRng::seed_from_u64(5);
     for _ in 0..10 {
         shell(dir, "truncate -s 512M image && mkfs.ext4 -qF image");
-        let mut threads: Vec<Promised> = (0..THREADS).map(|_| Promised::default()).collect();
+        let mut threads: Vec<O> = (0..THREADS).map(|_| O::default()).collect();
         let mut disk_id = None;
         for _ in 0..10 {
             shell(dir, "mount -o loop image disk");
