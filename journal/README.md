@@ -165,6 +165,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
 - [A replay that strayed went unnoticed once its receiver had ended](bugs/stray-replay-unnoticed.md)
 - [A replay's overdraft let a cheat hold more than before](bugs/overdraft-helps-a-cheat.md)
+- [A restored receiver's allocation waited for ever for its own mail](bugs/allocation-waits-for-its-own-mail.md)
 - [A right program could not have a stack of over 16 MiB](bugs/stack-stops-at-16-mib.md)
 - [A rollback and a stop erased a finished rank's files](bugs/finished-rank-loses-its-files.md)
 - [A send within the quota was starved by its neighbours' small messages](bugs/send-is-starved.md)

@@ -14,5 +14,7 @@ and the machine had at most 14,000 kernel threads.
 
 **Cost.** In a cluster of more than some hundreds of nodes, a borrower shrinks in several waves. No format changed.
 
-**What is left.** The jobs of `spike-1000` still do not end within its limit, because the last threads first run after about 145 s. They were as late in a run with no moves at all, so moves are not the cause.
+**What is left.** On a host that took a tenth of the machine's time, a later run still lost 218 leases. Heartbeats wait in one queue with the directory's requests (`controller/src/port.rs`), and serving them first has not been tried.
+
+The jobs of `spike-1000` still do not end within its limit, because the last threads first run after about 145 s. They were as late in a run with no moves at all, so moves are not the cause.
 A node there has 12 ms of CPU a second for 200 threads, and threads that wake go ahead of those that have yet to start. That may be the cause, but it has not been shown.

@@ -216,6 +216,9 @@ fn show(history: &[Entry], verdict: &Verdict) {
     }
     if let Some(error) = verdict.error_with_all_time {
         println!("With no time left out, the worst was off by {:.1}%.", 100.0 * error);
+        if error > ALLOWED_ERROR {
+            println!("KNOWN    P4 is missed if the time until lost threads are restored counts");
+        }
     }
 }
 
