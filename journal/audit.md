@@ -603,3 +603,21 @@ five files lost synced bytes, and twice the disk would no longer mount. In 200 w
 Smaller differences from Linux were left as they are. A pthread's CPU clock shows the whole thread's time, `SEEK_DATA` and `SEEK_HOLE` fail without a word, and a copy that is made only if its source is newer is skipped, since files have no times.
 
 **Not checked:** shares, the rows on security, the cases of known bugs, controllers' disks that hang or fill, clocks that jump, and an upgrade between two commits. The fixes for 44 to 49 are the auditor's own, so this audit is no check of them.
+
+## An eleventh independent audit
+
+An eleventh auditor, who had written none of Tidewater, had under half an hour on 16 crowded cores. It aimed at holders that serve only a chain's owner, at logs that are moved to the disk, at writes that carry the catalog's position,
+and at pthreads whose turns are cut short. It tried rows 1 to 4, 6 to 11, 15, 20, 21 and 29, and whatever else `tests/audit/run` covers.
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| the 58 cases of `tests/audit/run` that are not about shares, at 7be0abf | | | all passed |
+| all 67 cases, at 82d7f2c | | | all passed but `hot_heap`: finding 51 |
+| rings of ranks, most with several pthreads, that log much and print a hash of their turns, clocks and mail. They met power cuts, kills, moves, and controllers or etcd members that were killed or paused during restores, once with stewards | 90 | 144 | no violation |
+| `power.py` and `audit.py`, on a build that moves logs to the disk past 16 KiB, as one of those five runs did | 40 | 60 | no violation |
+| a new test, which cuts the power under a store that moves logs to its disk | 100 | | nothing was lost. It fails if they are not synced first |
+
+51. **`hot_heap` once missed its 90 s,** with twelve cases, a build and other loads on those cores. Nothing hung: one rank had ended, and the other was running and had been moved 62 times. A rank of 200 MiB that is moved without pause hardly runs.
+    Side by side, four runs took 34 to 49 s, and four of 2d000f2 took 33 to 56 s. It is not fixed, and the case is as it was.
+
+**Not checked:** a holder that is cut off from the leader alone, the rows on security beyond `tokens`, the cases of known bugs, and any commit after 82d7f2c. The rings are not in the repository.
