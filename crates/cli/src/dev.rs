@@ -53,6 +53,9 @@ pub struct Args {
     /// How many nodes count as one machine, and so never hold both copies of a checkpoint
     #[arg(long, default_value = "1", value_name = "N")]
     nodes_per_machine: NonZeroUsize,
+    // This lets you watch a cluster carry on without a member. Nothing was measured. It is off so
+    // that a local cluster mends itself, as it would under systemd. Turn it on to try a lasting
+    // failure. See journal/the-users-side.md.
     /// Leave a node or controller that dies dead
     #[arg(long)]
     no_restart: bool,

@@ -20,9 +20,15 @@ Example: tidewater health --wait && ssh head-2 sudo reboot
 
 The exit status is 0 if one may, 1 if not yet, and 2 if something is lost already.")]
 pub struct Args {
+    // This holds a script until the copies are whole, which took 14.6 to 16.2 s after a head with
+    // 1,280 MiB of results was wiped. It is off so that a plain question gets its answer at once.
+    // Turn it on between the steps of a rolling restart. See journal/health.md.
     /// Return only once one may, or something is found to be lost
     #[arg(long)]
     wait: bool,
+    // This lets maintenance go on after a loss, which shows for as long as its job is on record.
+    // Nothing was measured. It is off so that no script passes over lost data. Turn it on once you
+    // have seen to the losses. See journal/health.md.
     /// Show what is lost already, but judge only by what could still be lost
     #[arg(long)]
     accept_losses: bool,

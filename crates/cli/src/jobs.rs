@@ -62,12 +62,16 @@ fn wait_for_end(client: &Client, mut job: JobInfo) -> Result<JobInfo> {
 pub struct Logs {
     #[command(flatten)]
     job: Job,
+    // This shows output as it comes. It is off so that `logs` returns at once. Turn it on to watch
+    // a running job. Nothing was measured, and no journal entry covers it.
     /// Keep printing until the job ends; Ctrl-C leaves it running
     #[arg(short, long)]
     follow: bool,
     /// Only what this thread wrote; a rank's id is its rank
     #[arg(long, visible_alias = "rank", value_name = "ID")]
     thread: Option<u64>,
+    // This shows which thread wrote what. It is off so that output is exactly the program's. Turn
+    // it on to debug a job of many threads. Nothing was measured, and no journal entry covers it.
     /// Start each line with the thread that wrote it
     #[arg(long)]
     label: bool,
@@ -92,6 +96,9 @@ pub struct Fetch {
     /// Where to put them
     #[arg(long, default_value = ".", value_name = "DIR")]
     output_dir: PathBuf,
+    // This keeps the job's own names for its files. It is off because it destroys local files. Turn
+    // it on when those are an earlier run's, and can go. Nothing was measured, and no journal entry
+    // covers it.
     /// Replace local files of the same names, instead of writing NAME.job-ID beside them
     #[arg(long)]
     overwrite: bool,
@@ -117,6 +124,9 @@ impl Fetch {
 pub struct Cancel {
     #[command(flatten)]
     job: Job,
+    // This ends a job that waits for a machine that is away. The time saved was not measured. It is
+    // off because it loses results that would still arrive. Turn it on when you do not want them,
+    // or the machine will not be back. See journal/bugs/files-given-up-on-a-timer.md.
     /// Give up the job's files and last output, instead of waiting while its threads deliver them
     #[arg(long)]
     force: bool,

@@ -114,6 +114,9 @@ Examples:
     #[command(after_help = "Example: tidewater forget n01")]
     Forget {
         node: String,
+        // This ends the wait of threads whose last checkpoint is on the node. The time saved was
+        // not measured. It is off because their jobs then fail, and the node may only be away. Turn
+        // it on when its disk is certainly gone. See journal/clocks-and-absence.md.
         /// Do it even if the node has the last copy of a checkpoint, whose job will fail
         #[arg(long)]
         force: bool,
@@ -259,6 +262,9 @@ fn log_to_stderr() {
         .with_writer(io::stderr)
         // Or it would panic on being unable to say that the log's disk is full.
         .log_internal_errors(false);
+    // JSON gives a log collector each field by name. It is off because people read plain lines more
+    // easily. Turn it on where a collector reads the log. Nothing was measured, and no journal
+    // entry covers it.
     match std::env::var("TIDEWATER_LOG_FORMAT").as_deref() {
         Ok("json") => log.json().flatten_event(true).init(),
         _ => log.init(),

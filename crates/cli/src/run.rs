@@ -65,22 +65,38 @@ pub struct Args {
     /// How much work a crash may cost
     #[arg(long, default_value = "60s", value_name = "DURATION|never", value_parser = parse_every)]
     checkpoint_every: Every,
+    // Forcing `job` halved the time of a solver that sends much (6.8 to 6.9 s against 12.5 to
+    // 15.4), and made no clear difference to two other jobs. Neither kind is forced by default,
+    // because the runtime chooses as the ranks behave, and under `job` a crash rolls back every
+    // rank and none can spawn. Force one if you know better than that choice. See
+    // journal/job-recovery.md.
     /// What a crash rolls back: the lost threads, or the whole job, whose messages are then cheaper
     /// [default: job while 2 to 128 ranks keep waiting for each other, and otherwise thread]
     #[arg(long, value_name = "thread|job", value_parser = parse_recovery)]
     recovery: Option<Recovery>,
+    // Instructions such as `rcpss` give other answers on Intel than on AMD, and this keeps a job's
+    // answer and its replay from depending on where it ran. Neither gain nor cost was measured. It
+    // is off because it leaves the job fewer nodes, and most programs never use those instructions.
+    // Turn it on for one that does, if the cluster's processors differ. See journal/fleet.md.
     /// Keep to identical processors, as a program built with -Ofast or -ffast-math should
     #[arg(long)]
     one_cpu_kind: bool,
+    // This frees the terminal. It is off so that `run` acts as the program itself would. Turn it on
+    // in scripts and for long jobs. Nothing was measured, and no journal entry covers it.
     /// Print the job's id and return at once
     #[arg(long, short)]
     detach: bool,
     /// Where to put the files that the job writes
     #[arg(long, default_value = ".", value_name = "DIR", conflicts_with = "detach")]
     output_dir: PathBuf,
+    // This keeps the job's own names for its files. It is off because it destroys local files. Turn
+    // it on when those are an earlier run's, and can go. Nothing was measured, and no journal entry
+    // covers it.
     /// Replace local files of the same names, instead of writing NAME.job-ID beside them
     #[arg(long, conflicts_with = "detach")]
     overwrite: bool,
+    // This shows which thread wrote what. It is off so that output is exactly the program's. Turn
+    // it on to debug a job of many threads. Nothing was measured, and no journal entry covers it.
     /// Start each line of output with the thread that wrote it
     #[arg(long, conflicts_with = "detach")]
     label: bool,

@@ -12,6 +12,9 @@ use tidewater_model::units::Elapsed;
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct Format {
+    // This gives every field, in a form that programs can read. It is off because people read
+    // tables more easily. Turn it on in scripts. Nothing was measured, and no journal entry covers
+    // it.
     /// Print JSON instead of a table
     #[arg(long)]
     pub json: bool,

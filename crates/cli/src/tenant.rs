@@ -28,6 +28,9 @@ Examples:
     /// Print a new token, which reaches only this tenant's jobs
     Token {
         name: String,
+        // This saves writing a config by hand. It is off so that a script gets the bare token. Turn
+        // it on for a tenant that has no config yet. Nothing was measured, and no journal entry
+        // covers it.
         /// Print a whole client config with the token in it, to hand to the tenant
         #[arg(long)]
         config: bool,

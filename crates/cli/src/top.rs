@@ -16,6 +16,8 @@ const FRAME_LINES: usize = 11;
 /// Watch tenants, nodes, jobs and moves; Ctrl-C leaves
 #[derive(clap::Args)]
 pub struct Args {
+    // This leaves one screen in the terminal. It is off because `top` is for watching. Turn it on
+    // to copy the figures. Nothing was measured, and no journal entry covers it.
     /// Print one screen and leave, as when the output is not a terminal
     #[arg(long)]
     once: bool,

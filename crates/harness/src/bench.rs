@@ -36,6 +36,8 @@ pub struct Args {
     /// What `random` may use of this machine. By default, most of its cores and a quarter of its memory.
     #[arg(long, value_name = "CPUS,GIB")]
     fit: Option<Budget>,
+    // This shows when a share was missed, and by whom. It is off because it is long. Turn it on to
+    // trace a miss. Nothing was measured, and no journal entry covers it.
     /// Also prints each tenant's service and entitlement, second by second.
     #[arg(long)]
     explain: bool,
@@ -45,6 +47,10 @@ pub struct Args {
     /// Uses the running cluster that this administrator's config names, with its own nodes.
     #[arg(long, value_name = "CONFIG", conflicts_with = "Subject")]
     cluster: Option<PathBuf>,
+    // With this, shares are judged against the nodes that were left. Runs whose faults the harness
+    // knew nothing of showed errors of 0.40 and 0.72, but the gain was not measured alone. It is
+    // off because a lease that is lost without a fault must fail the run. Turn it on only if you
+    // deal faults yourself. See journal/faults-at-scale.md.
     /// You will deal that cluster faults yourself, so a node that loses its lease counts as struck.
     #[arg(long, requires = "cluster")]
     faults_by_hand: bool,

@@ -25,9 +25,14 @@ pub struct Args {
     /// One seed, or a range such as `0..300`. By default, a hundred that are new.
     #[arg(value_parser = parse_seeds)]
     seeds: Option<Range<u64>>,
+    // This gives a drawn scenario as a file that `bench` can run. It is off because it judges
+    // nothing. Turn it on to study or keep a seed that missed. Nothing was measured, and no journal
+    // entry covers it.
     /// Prints each scenario, and plays none.
     #[arg(long)]
     toml: bool,
+    // This shows when a share was missed, and by whom. It is off because it is long. Turn it on to
+    // trace a miss. Nothing was measured, and no journal entry covers it.
     /// Prints each tenant's service and entitlement, second by second.
     #[arg(long)]
     explain: bool,

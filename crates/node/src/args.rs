@@ -36,6 +36,11 @@ pub struct Args {
     /// Nodes that fail together must name the same machine [default: the host's name]
     #[arg(long)]
     pub machine: Option<String>,
+    // With this, `checkpoint()` returns on a cluster of one machine, and does not wait for a
+    // second. No gain in speed was measured. It is off because a cluster that is starting looks
+    // like a cluster of one: when nodes guessed, seven of a million simulated runs lost a job's
+    // only copy. Turn it on only if there is one machine, and its disk may take the jobs with it.
+    // See journal/holders.md.
     /// Keep one copy of each checkpoint for as long as no other machine has joined
     #[arg(long)]
     pub single_machine: bool,
@@ -46,12 +51,23 @@ pub struct Args {
     #[arg(long, value_parser = parse_link, value_name = "RATE", default_value = "auto")]
     #[arg(overrides_with = "link")]
     pub link: Link,
+    // Without pacing, a link carried about two points more payload (95.4% against 93.5%), and a
+    // small spike's borrower was packed in 8.8 to 10.5 s against 9.6 to 12.2. It is off because
+    // other tenants' messages then queue behind pages: their p99 in the handover was 15 to 122 ms
+    // against 4.5 to 6. Turn it on only to measure pacing. See journal/storm-control.md.
     /// Send pages as fast as TCP will take them, to see what pacing buys
     #[arg(long, env = "TIDEWATER_NO_STORM_CONTROL")]
     pub no_storm_control: bool,
+    // Without parking, the borrower's longest stall was 3.8 to 4.7 s against 8.7 to 9.1. It is off
+    // because the owner, who was promised the machines, then waited 9.7 to 11.7 s for its share
+    // against 1.5 to 2.7. Turn it on only to measure parking. See journal/parking.md.
     /// Make threads that need memory wait for the link, to see what parking on the disk buys
     #[arg(long, env = "TIDEWATER_NO_PARKING")]
     pub no_parking: bool,
+    // Forcing a method gains little. At best `post` paused a swept heap for 19 ms against 29, and
+    // `stop` and `post` send each byte once, where `auto` sent up to 22% more. None is forced by
+    // default, because each paused some heap for 750 ms or more where `auto` took under 50. Force
+    // one to measure or test it. See journal/move-methods.md.
     /// How threads are copied when they leave this node
     #[arg(long, value_enum, default_value_t, env = "TIDEWATER_MOVE_METHOD")]
     pub move_method: Method,

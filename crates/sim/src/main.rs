@@ -11,6 +11,10 @@ struct Args {
     first: u64,
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
+    // Each of these three simulates another protocol, and gains coverage of it: 200,000 seeds were
+    // run with stewards, and 300,000 with each of the others. They are off because a run tries one
+    // at a time. Turn one on after a change to its protocol. See journal/cells.md and
+    // journal/job-recovery.md.
     /// Has stewards renew most leases.
     #[arg(long)]
     cells: bool,

@@ -44,6 +44,10 @@ pub struct Args {
     /// Which of them this is, counting from 0
     #[arg(long)]
     pub index: usize,
+    // With this, two members can start while the third is gone for good, where they would wait for
+    // it. The time saved was not measured. It is off because a member with an old disk could then
+    // vote, and confirmed writes be lost. Turn it on for one start, in the case below. See
+    // journal/catalog.md.
     /// Vote with the data on this disk without hearing from the others; only for when a machine is
     /// lost for good, and you know that this disk was never restored from an older copy
     #[arg(long)]

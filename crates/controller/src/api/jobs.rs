@@ -36,6 +36,8 @@ pub async fn wait(
 
 #[derive(serde::Deserialize)]
 pub struct Cancel {
+    // This is `cancel --force`. `Cancel` in crates/cli/src/jobs.rs says what it gains, why it is
+    // off and when to turn it on. See journal/bugs/files-given-up-on-a-timer.md.
     #[serde(default)]
     force: bool,
     key: Option<u64>,

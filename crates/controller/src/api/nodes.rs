@@ -64,6 +64,8 @@ pub async fn list(caller: Caller) -> Result<Json<Vec<NodeInfo>>> {
 
 #[derive(Deserialize)]
 pub struct Forget {
+    // This is `forget --force`. `Forget` in crates/cli/src/main.rs says what it gains, why it is
+    // off and when to turn it on. See journal/clocks-and-absence.md.
     #[serde(default)]
     force: bool,
 }

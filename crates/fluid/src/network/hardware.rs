@@ -5,9 +5,15 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Hardware {
+    // This makes the model match a cluster on one machine. Its gain was not measured alone. It is
+    // off because real nodes have cores of their own. Turn it on to compare with a local run. See
+    // journal/fleet-600.md.
     /// All the nodes really share one host, and so one set of `move_cpus`.
     #[serde(default)]
     pub one_host: bool,
+    // This makes the model show what a crash costs a job that recovers thread by thread. Its gain
+    // was not measured alone. It is off because a job that recovers as a whole has no such wait.
+    // Turn it on for loads with crashes under such jobs. See journal/one-planner.md.
     /// A lost rank redoes its work since its checkpoint, and the ranks that depend on it wait. Without
     /// this, all ranks work on at once, as they do in a job that recovers as a whole.
     #[serde(default)]

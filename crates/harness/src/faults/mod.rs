@@ -59,6 +59,9 @@ pub struct Args {
     /// Makes cells of this many nodes, so that stewards serve all but the first so many.
     #[arg(long, value_name = "COUNT")]
     cell_nodes: Option<u32>,
+    // This and `--changing` put other kinds of recovery under faults. They gain coverage, which was
+    // not measured. They are off because a campaign tries one kind at a time. Turn them on after a
+    // change to recovery, as CI does. See journal/job-recovery.md.
     /// Has the jobs that talk recover as a whole, and not thread by thread.
     #[arg(long)]
     coupled: bool,

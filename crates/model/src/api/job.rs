@@ -27,6 +27,8 @@ pub struct Submit {
     pub memory_cap_bytes: Option<u64>,
     /// `None` means never.
     pub checkpoint_every_s: Option<f64>,
+    // This is `run --one-cpu-kind`. `Args` in crates/cli/src/run.rs says what it gains, why it is
+    // off and when to turn it on. See journal/fleet.md.
     /// Keeps the job to identical processors, even where others could pass for them.
     #[serde(default)]
     pub one_cpu_kind: bool,
