@@ -3,6 +3,8 @@
 **How it showed.** A rank read the clock, received 100 MiB, and was lost before that reading was safe. Restored, it saw a later time, and so allocated before it received. That did not fit beside the mail, and
 the job hung with no word. Until [allocations waited for received mail](received-mail-takes-the-quota.md), the request had been refused, and the job had gone on.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** Mail that a receiver had read before a crash counted as sure to be read again. That holds only as far as its log goes, or for as long as it is given no new answer.
 
 **Fix.** A receiver that answers a probe says whether it is held up: past the end of its log, it waits for memory, for other mail or to send, or it has just polled in vain. While it says so and has no room,

@@ -3,6 +3,8 @@
 **How it showed.** One member's record of the leader rotted, so it refused writes that the others applied. Every head lost power before it had noticed. That member had as long a log as any, so the cluster was rebuilt from
 its database, without those writes.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A member learnt that it had missed a write only by comparing itself with the others, and a member that rebuilds runs alone.
 
 **Fix.** Each conditional write now has a *witness*: a second test, on other bytes of the database, that implies the condition on a sound member. A term's writes are witnessed by the beat, which now has a value of each term's own.

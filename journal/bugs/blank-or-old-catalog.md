@@ -5,6 +5,8 @@ checkpoint. The same happened when one head of three was started without `--etcd
 cluster, whose leader deleted all stored output half an hour later. A catalog that was a few seconds old left its jobs running for ever, with no reason given. Controllers
 that shared etcd but lacked `--peers` failed every job at a failover.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A cluster had no identity, and "I do not know this job" was sent as "this job has ended". The flags alone chose the catalog and the list of controllers.
 
 **Fix.**

@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent audit a borrower of 100 threads was pushed back to two nodes of seven. It stayed there for a minute after the owner had gone, with 1.0 of its 2.8 CPUs.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Its threads had waited for one another while they were set up, so it was [taken for a coupled job](pool-is-starved.md). The shrink counted as a pause of such a job, which
 must then rest for 25 times as long. A resting job was not moved, whatever its tenant lacked.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One bit flipped in a node's copy of an input between two jobs. The second printed a wrong sum and succeeded. If the copy was deleted instead, every job that used it there failed, with a reason that blamed the program.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A node checked each file once, and believed it for as long as the file was in use and half an hour more.
 
 **Fix.** A job begins to use a file only after a check that began after it asked, and jobs that ask together share one check. Files in use are read back about once a minute, or at 16 MiB/s if that is slower. A job whose file is found damaged while in use fails, because nobody can tell which of its checkpoints were computed from the damage. A worker that finds a file missing has it fetched again.

@@ -2,6 +2,8 @@
 
 **How it showed.** A thread wrote a file and printed that it had. Its node died, and the job was cancelled. `fetch` succeeded without the file.
 
+**Found by.** A later independent audit.
+
 **Cause.** A thread that is restored into a stop does not replay, so it delivered the files of its last checkpoint. Nothing could tell whether those were old, since a change to a file left no trace in the log.
 
 **Fix.** A thread that has changed a file marks that in its log before it next sends or prints (`thread_io::results`). A cancel or a failure first asks each thread with files to catch up, which means to finish any replay. All threads run until those have answered, so a replay gets its mail as in any recovery. This is the step that [a success already took](lost-child-delivers-older-files.md), without the checkpoint.

@@ -2,6 +2,8 @@
 
 **How it showed.** `MPI_Cancel` accepted a synchronous send that nobody received, and `MPI_Wait` then hung.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Cancelling did nothing to a send.
 
 **Fix.** The sender asks the receiver to forget the offer, which it does unless a receive has matched it. So that the receiver hears, every wait listens to anyone in a program

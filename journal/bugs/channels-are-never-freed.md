@@ -3,6 +3,8 @@
 **How it showed.** A program that made a channel for each reply filled its worker with streams. Values that were unread when a `Receiver` was dropped were kept until the
 thread's next send blocked for ever. A `Sender` inside such a value, or inside the result of a child that nobody joined, kept its own channel connected, so its receiver hung.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Every channel took a new port, and dropping a receiver did nothing to the mail on it. Results of detached children were thrown away without being decoded.
 
 **Fix.** A dropped receiver decodes and drops what has arrived, and its port is used again once every sender's weight is back. Until then the port is a *leftover*, as a

@@ -3,6 +3,8 @@
 **How it showed.** A thread that nearly filled its node, and had a few MiB of unread mail, took a checkpoint. After one crash it waited for ever for a
 larger node, beside empty ones of the size that it had run on.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A restore counted the whole record against the node's capacity. A running worker has 8 MiB of mail outside that capacity, and its unsent log and
 the margin's mail are outside it too.
 

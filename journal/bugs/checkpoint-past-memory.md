@@ -2,6 +2,8 @@
 
 **How it showed.** A worker that had been taken over write-protected addresses that it had never touched. The kernel listed them as swapped out, and both holders wrote them all.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Nothing compared a scan of a thread's pages with its charge. The marks cost only page tables, so the warden did not see them.
 
 **Fix.** Every scan goes through `Errand::scan`, whether for a checkpoint, a move or parking. If it finds more than twice the thread's [peak](freed-memory-is-needed-again.md) and 1 MiB, the

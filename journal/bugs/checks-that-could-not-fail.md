@@ -2,6 +2,8 @@
 
 **How it showed.** An independent audit read the checks, after about a hundred bugs had stood behind a green run.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A skip never failed a run. Seven storms of the audit never ran, and other cases were dropped by the clock. Campaigns ran in two modes only, on
 seeds that were new each time, and nothing showed that one could still fail. A benchmark passed although healthy nodes lost their leases. A bound on a worker's page faults had been taken out.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in a case: with three controllers, the leader's disk stopped answering. etcd was sound, so it kept the lead, and no job could print or end.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A leader gave way only if a trial write failed, and that write had no deadline.
 
 **Fix.** Every controller writes, syncs and reads back one byte every five seconds (`store::outage`). If that takes 20 s, its disk counts as one that takes no writes: a leader gives way if the others can store

@@ -2,6 +2,8 @@
 
 **How it showed.** 24 ranks that recover as a whole each logged megabytes between two rounds. Nodes that declared 256 MiB passed that within seconds.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** [A holder refuses long logs](logs-pass-the-holder.md), but a coupled rank may always have 17 MiB, because a cut is committed only with the log that was written meanwhile. All of that was in memory, once more for the kept checkpoint,
 and several times more while the journal was renewed.
 

@@ -7,6 +7,8 @@
 
 It had also left a case open: a pthread whose only calls were Tidewater's own, such as `tw_progress` or `MPI_Iprobe`, still kept its turn for ever.
 
+**Found by.** A review of an earlier fix.
+
 **Cause.** A long message is received in two calls, with an allocation between them. The turn could now end there, and the second call took for granted that the same message was still next.
 A receive that waits holds up all pthreads, and the receiver now got a turn before the sender had finished its own.
 

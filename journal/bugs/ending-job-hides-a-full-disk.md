@@ -2,6 +2,8 @@
 
 **How it showed.** With two of three controllers' disks full, a cancelled job said only that its files had yet to be delivered, and suggested `cancel --force`, which would have given them up.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** The reason for an ending job's wait took the place of the one about its output.
 
 **Fix.** It gives both.

@@ -3,6 +3,8 @@
 **How it showed.** An independent audit lowered etcd's quota, and submitted and cancelled jobs with long arguments. etcd raised its alarm and refused all writes. No controller could lead again,
 even after every head was restarted, although the catalog itself was tiny. About ten tenants, each within its 128 MiB of the catalog, would have reached the real quota of 2 GiB.
 
+**Found by.** A later independent audit.
+
 **Cause.** Only a leader compacted, and leading takes a write. Nothing shrank etcd's file or cleared the alarm, and nothing bounded the catalog as a whole.
 
 **Fix.** Each supervisor looks for the alarm every second. It then compacts, shrinks its member's file and clears the alarm (`member::quota`), during a rebuild too.

@@ -3,6 +3,8 @@
 **How it showed.** In an independent audit a rank spawned and joined two children, over and over, beside a borrower. One node had room for both, yet a child kept going to a node of half a CPU,
 and its parent waited for it. The tenant got 33% too little.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A parent [hears of an exit](../short-children.md) before the directory does, so its next children were placed while the last still counted. And the demand that such a job had lately had was spread over
 whatever threads it had left, so the waiting parent counted as busy too. The best node thus looked full.
 

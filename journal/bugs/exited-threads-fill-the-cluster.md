@@ -2,6 +2,8 @@
 
 **How it showed.** A tenant with 8 threads and 64 MiB spawned children that each left a short message for a thread whose inbox was full. They exited, and soon took all the nodes' memory.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A thread that has exited keeps its entry, and `birth_bytes` of its node, until its receivers have saved its mail. The ledger counted only living threads.
 
 **Fix.** The ledger now counts these *remains* too (`ledger::remains`). They have an allowance beside the quota, of as much memory again. They are not in the quota, because nearly every

@@ -3,6 +3,8 @@
 **How it showed.** A rank failed in a job that recovers as a whole, and a node died while another rank's file was on its way. `fetch` had only the last cut, and failed. In any
 other job the same happened if the failed rank's own node died too.
 
+**Found by.** A later independent audit.
+
 **Cause.** A failed rank's exit was recorded at once, before its mail was safe, and a recorded exit cannot be taken back. So no replay could be fed and no cut
 could be taken, and the job stopped without [catching up](cancel-after-a-crash-loses-files.md).
 

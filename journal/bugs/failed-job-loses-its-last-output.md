@@ -3,6 +3,8 @@
 **How it showed.** One rank printed why the job could not go on, and then told another, which exited with an error. The line was
 usually missing from the log, and nothing said so.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A job with no files ended at the first failure, and output that came later was refused. A thread that was stopped for its
 files threw away whatever output was not yet stored.
 

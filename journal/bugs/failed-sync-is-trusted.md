@@ -3,6 +3,8 @@
 **How it showed.** An independent audit found it by reading. If a controller's first sync of a new segment failed, and the leader asked again, the
 controller said that it held the segment. Output was then confirmed with one copy fewer than it seemed to have.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Linux reports a failed sync once, and keeps the unwritten pages in its cache. The next check of the file synced it again, which
 succeeded, and read the bytes from that cache. It never synced the folder either.
 

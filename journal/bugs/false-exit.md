@@ -3,6 +3,8 @@
 **How it showed.** A worker said that a child had exited, and kept it running. The node took checkpoints of it without end, waiting for one that showed the exit, and
 would not move it. Meanwhile it told the leader that the child's quota was about to be free, so a recall never ended, and no other tenant's could begin.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Nothing compared the exit with the captures that followed it, and one recall ran at a time for all tenants.
 
 **Fix.** A worker is killed if it captures a living thread after it has reported that thread's exit. Recalls of one tenant's quota now run apart from

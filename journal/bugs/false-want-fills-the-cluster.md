@@ -2,6 +2,8 @@
 
 **How it showed.** A tenant with 16 MiB had its workers say that their mail needed a TiB. No other tenant's job could be placed, and no node drained.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The node reported the want as its own shortage of memory, capped only at its size. Likewise each of a tenant's threads could wait for the same
 leased bytes, so that they were reported many times over.
 

@@ -3,6 +3,8 @@
 **How it showed.** If the output folder had a link to a folder, a job could write there, and with `--overwrite` replace a file. A name with
 escapes or a newline could drive the terminal, or add a path to the list that `fetch` prints.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Folders were made with `create_dir_all`, which follows links, and names were used as they came.
 
 **Fix.** Each folder is entered by itself. If a link or a file has its name, it becomes `NAME.job-ID`. Control characters in a name become `_`, and

@@ -2,6 +2,8 @@
 
 **How it showed.** Under `--memory 140MiB`, writes to a file failed with `ENOSPC` at 123 MiB. A program that does not check its writes then succeeds with a short file, and one line on standard error.
 
+**Found by.** A later independent audit.
+
 **Cause.** A file's memory grew by a quarter at a time, and all of that step had to fit the cap and the quota.
 
 **Fix.** A step is now at most 1 MiB, or a 64th of a larger file. PROGRAMS.md says so.

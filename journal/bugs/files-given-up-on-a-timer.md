@@ -2,6 +2,8 @@
 
 **How it showed.** A cancelled job lost its files when the controller was paused for two minutes, or a machine with the checkpoints took that long to boot.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The leader ended any stop that had stored nothing for 120 s by the plain clock.
 
 **Fix.** No timer gives files up. The job says what it waits for, and `cancel --force` and `forget` are the ways out. The one timer that is left is for the

@@ -2,6 +2,8 @@
 
 **How it showed.** A thread kept writing a number to its file and printing it. The job was cancelled, and the node died during the delivery. The output ended with 122, the file had 110, and `fetch` succeeded.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A thread runs on after the checkpoint that [its job's end waits for](cancel-after-a-crash-loses-files.md), because others may need its mail for their replays. That checkpoint counted as final all the same.
 
 **Fix.** Once a thread has heard that its job is ending, it makes no new mark until a checkpoint has the change, or in a job that recovers as a whole until that cut is committed. Messages and output

@@ -2,6 +2,8 @@
 
 **How it showed.** Under a umask of 022, any user could read uploads, output and the embedded catalog, and the copy that `run` makes of its standard input.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Folders were made with the default mode.
 
 **Fix.** Controllers and nodes make their folders with mode 700, and so does `run`. They also close what exists already inside their `--dir`:

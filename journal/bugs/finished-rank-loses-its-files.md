@@ -3,6 +3,8 @@
 **How it showed.** In a job that recovers as a whole, one rank had exited and `fetch` got its file. Another rank's node crashed, and the job was
 cancelled during the replay. `fetch` then found nothing, and exited 0.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Nothing durable said that the rank had delivered. The rollback revived it, and the stop voided its files in favour of those of the older cut.
 
 **Fix.** `Op::Finish` now records the thread's files as `Delivered`, and a stop neither voids nor waits for such files. A spawned thread with

@@ -3,6 +3,8 @@
 **How it showed.** By reading. Each tenant could have a tenth of the leader's time, so ten could have all of it. On the members' port, 512 connections from one
 stranger closed a member's handshake that was under way. On the API's, so did one connection from each of 2,048 addresses.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** No limit covered all tenants. The members' port dropped the oldest handshake, whoever's it was, and the API did the same when all addresses had one.
 
 **Fix.** All tenants together have half of the leader's time, and take turns at it. On the members' port the address with the most handshakes loses its oldest. On the API's, an address that has shown a

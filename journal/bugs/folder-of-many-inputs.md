@@ -2,6 +2,8 @@
 
 **How it showed.** An independent audit gave `--input` a folder of 5,000 files. All were uploaded, and the job was then refused, with the advice to pass them with `--input`.
 
+**Found by.** A later independent audit.
+
 **Cause.** Each input is a line in the job's description, which is one record of the catalog and is at most 256 KiB. Each also took a record of its own, two requests, and one of a worker's 65,530 mappings.
 
 **Fix.** When the list would pass 32 KiB, the client sends the files in *packs* of about 64 MiB (`model::pack`). To controllers and nodes a pack is one input. The worker maps it once, and shows the job the files in it.

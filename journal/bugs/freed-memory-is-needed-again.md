@@ -4,6 +4,8 @@
 That came with [the fix for replays' peaks](replays-reserve-their-peaks.md). Smaller jobs ended, but held up to twice their quota on each node meanwhile. With no
 quota, the same job hung when its checkpoints together were more than the cluster's memory.
 
+**Found by.** A later independent audit.
+
 **Cause.** Memory was free for others as soon as a thread had freed it, although a crash would take that thread back to when it had it. The threads' checkpoints
 were of different moments, and nothing made them fit together. No rule for the recovery can mend that, short of swapping: threads may need one another in order to get past their peaks.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A worker that had been taken over said that it had all the mappings that Linux allows. Its job's thread on another node then had nowhere to go, and `drain` of that node never ended.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A full worker takes no more threads, and a drain had no way to remove a thread but a move. Asking the kernel would not have helped, since any program can really make that many mappings at no cost in quota.
 
 **Fix.** The leader tells a draining node of each job that is *shut out*: other nodes have the memory for its threads, but none of those has a worker that would take one (`state::shut_out`). After five seconds of that

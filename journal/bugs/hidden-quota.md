@@ -3,6 +3,8 @@
 **How it showed.** An independent audit held nodes to 70% of what they offered, by a cgroup that they could not read. A tenant of one thread got 48% too little, beside a borrower. Where the
 nodes could read the cgroup, a tenant of short jobs still got 34% too little.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A node that saw no throttling took its machine's idle processors for its own, and handed out more than the quota. The kernel then stopped all its workers alike, whatever their rates.
 And a starved worker's wait looked like a gap, which was lent in the idle class. That class yields a core, but not a quota, so the loan kept the gap open.
 

@@ -3,6 +3,8 @@
 **How it showed.** A tenant with a very small share and much mail called `checkpoint()`, and its worker was killed because it "did not answer in time". And
 after the controller had been paused for 45 s, a worker died as it resumed. Each was seen once, and cost a restore.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** All the parts of a record shared one deadline of 30 s, which ran on while the node had stopped the worker for passing its rate. And two nodes of one machine
 took their fenced workers' link for idle, closed it, and truncated its memory before the workers could unmap it.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A disk stopped answering while its node kept its lease. `checkpoint()` never returned in threads that had it as a holder, although other nodes stood by, and `health` exited 0.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Neither a save nor a local append had a deadline, and a stream never gives up on a peer that is alive.
 
 **Fix.** A node times its own writes of checkpoints, logs, programs and inputs (`node::disk_watch`). When one has taken 30 s, it breaks the streams of the saves that it is taking, fails its own, refuses further writes, gives back the jobs that wait for their files, and tells `health`. Owners then replace it as they would a disk that gives errors. The timeout doubles, up to 16 minutes, whenever the disk answers after all, so a disk that is only slow still gets its work done.

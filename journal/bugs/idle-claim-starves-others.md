@@ -2,6 +2,8 @@
 
 **How it showed.** Beside such a worker, a tenant that was due half of a node of 0.4 CPUs got 0.06, and then 0.04. The rest stood idle.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** The governor sets CPU aside for a worker's claim. The tenant was then not served what it was due, so its lag grew, its weight rose to pay that back, and more was set aside.
 
 **Fix.** The node compares the claim with the kernel's count of the time for which the worker ran or waited for a core (`node/src/demand_check.rs`). One that stays

@@ -2,6 +2,8 @@
 
 **How it showed.** A [stranded borrower](borrower-is-stranded.md) had a third of its share for 50 s, and its lag stayed at 0.8 s, where the bound is 3. So the largest errors raised the least alarm.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The sum of the contenders' lags was written off, as CPU that nobody had got. A small tenant's debt is cut off at 3 s of its own share, so the rest of the large one's lag was in that sum.
 
 **Fix.** Only what the contenders really lacked between them is written off, and whatever lag all of them have alike.

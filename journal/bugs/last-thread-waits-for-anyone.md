@@ -2,6 +2,8 @@
 
 **How it showed.** A thread called `recv` once more than the others had sent, after they had all ended. The job showed as running for ever.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A receive that names its sender learns of that sender's end from their stream. A receive from anyone has no stream to ask, and the controller looked only at jobs that
 stood still with a send held up.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** An hour's soak failed: the leader's memory was 16, 22 and 26 MiB in its three thirds. The other 16 gauges were level, the nodes' memory among them.
 
+**Found by.** A developer, in a run of the project's own scenarios or campaigns.
+
 **Cause.** The blocks that grew were of every size up to 1 KiB, and had the mark of the allocator's cache for each thread, which holds up to 240 KiB. The leader had 49 kernel threads.
 Each burst of writes to the disk adds threads to the pool for blocking work. A spare one ended after 10 s without work, but they take the work in turn, so a trickle kept them all.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent audit filled the disk of the leader among three controllers. No output was stored, so no job that printed could end. Killing the leader cured it.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Output and uploads go to the leader's own disk first, and nothing ended a term for that.
 
 **Fix.** The leader tries a write each second (`store/outage.rs`). After three failures in a row it asks the others to try one, and gives way if

@@ -2,6 +2,8 @@
 
 **How it showed.** A fault campaign missed P4 by 17%. For ten seconds the lightest tenant had half of its share, while the others' threads were moved again and again. Six campaigns at once beside a build missed twice more, by 13 and 16%.
 
+**Found by.** A developer, in a run of the project's own scenarios or campaigns.
+
 **Cause.** There were four.
 
 - A new job, and every job after a change of leader, is taken to want a CPU for each thread until it has been measured. A coupled job that is being moved is not measured. The guess made the planner move it, so the guess could last for ever.

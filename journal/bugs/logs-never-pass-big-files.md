@@ -2,6 +2,8 @@
 
 **How it showed.** With a few gigabytes of files before the next line, `logs` printed nothing, and failed after ten minutes.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** One request had to skip all the files. The client gave it up after 20 s, and asked again from the same offset.
 
 **Fix.** After a second the leader sends an empty page with the offset that it has reached.

@@ -2,6 +2,8 @@
 
 **How it showed.** A node that declared 256 MiB held ten logs of 29 MiB for another node's threads, and several times that while it renewed its journal.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Each thread bounded its own log, at 4 MiB or more, and a worker that had been taken over at 160 MiB. Nothing bounded their sum on a holder, which keeps them in memory.
 
 **Fix.** A holder has a budget for logs, a 64th of its memory and at least 8 MiB (`node::log_room`). While they pass it, it asks the owners of those that are longer than an equal share for

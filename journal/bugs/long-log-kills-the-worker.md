@@ -3,6 +3,8 @@
 **How it showed.** With no fault at all, a thread of over 64 MiB that read the clock a few million times was killed at its next print, again
 and again, until its job failed. The node said only that the worker had died.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The worker handed its node all the unsent log in one frame. A log may reach 128 MiB, and the node takes a frame of over 8 MiB for
 garbage. The node also put all appends for one pair of holders into one call, of any size, which had 3 s to be answered.
 

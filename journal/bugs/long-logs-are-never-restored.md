@@ -3,6 +3,8 @@
 **How it showed.** After one crash, ten threads with 29 MiB of log each stayed "being restored" for ever, and their other holder logged that its
 reply was over the limit. On a link of 100 Mbit/s, sixteen threads with 3.4 MiB each were enough.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The reply to `Seal` carried the whole logs of up to sixteen threads. It had to be under 256 MiB and to arrive within 3 s, and each
 retry formed the same batch.
 

@@ -3,6 +3,8 @@
 **How it showed.** It was found while [unjoined children's results](unjoined-children-lose-their-results.md) were being fixed. A child wrote a file and told its
 parent, its node crashed, and the parent exited. The child was stopped before it had replayed, and delivered the file of its last checkpoint.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A stopped thread does not replay. And a replay had no end to wait for, since a send that depends on no logged answer leaves no trace in the log.
 
 **Fix.** A child that has changed its files logs its next send. When the ranks have finished, the directory asks each such child for a last checkpoint, which it takes once

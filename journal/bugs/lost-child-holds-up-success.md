@@ -3,6 +3,8 @@
 **How it showed.** An idle child had no files, and both nodes with its checkpoint died. Its parent exited, and the job did not end. The same could happen if no
 node had room for the child. This came with [the fix for unjoined children](unjoined-children-lose-their-results.md).
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A success waited without limit for every child that had a checkpoint, in case that held output.
 
 **Fix.** A success gives up on lost children after the same 10 s as a failure does, if no files are left, and `run` and `wait` say so.

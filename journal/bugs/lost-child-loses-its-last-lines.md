@@ -2,6 +2,8 @@
 
 **How it showed.** A child printed 100 lines and told its parent, which exited without a join. The child's node crashed just then. The job succeeded with one line.
 
+**Found by.** A later independent audit.
+
 **Cause.** A message could overtake the output before it. A job that is ending replays nothing, so the lines were never printed again.
 
 **Fix.** A child's message leaves only once the lines that it printed before are stored, as its exit already did. So no rank can finish on the word of

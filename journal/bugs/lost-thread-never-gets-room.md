@@ -3,6 +3,8 @@
 **How it showed.** In an independent audit, a node died with a thread of 200 MiB. Another node could take it once two threads of 40 MiB had moved. In half the
 runs it was handed back every two seconds instead, for as long as anyone watched. The job said only that a thread was "being restored", as it did when no node had room at all.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** There were three.
 
 - The node whose turn it was came from a hash of the epoch, whose lowest bit changed only once in 90 tries.

@@ -2,6 +2,8 @@
 
 **How it showed.** After `tenant set --max-memory 16MiB`, a job that freed and allocated 200 MiB was granted it every time.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** What a thread freed stayed in its node's purse, and was spent again without the controller. Only a shortfall recalled it, and the job was never short.
 
 **Fix.** For as long as a tenant holds more than its quota, every heartbeat recalls what its nodes have to spare, threads as well as memory. It is also

@@ -3,6 +3,8 @@
 **How it showed.** Twelve ranks each sent 2 MiB to every other before they received. Under a quota of 128 MiB they all blocked, and the job showed as running
 with no reason.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A worker whose room for mail is full makes its senders wait, and nothing reported that more room had been refused.
 
 **Fix.** Nodes report the refusal, and the job says what it waits for. It goes on once the quota is raised.

@@ -2,6 +2,8 @@
 
 **How it showed.** A program started a detached pthread for each of 5,000 short tasks. Natively each ends at once. On Tidewater all but 1,023 failed with `EAGAIN`.
 
+**Found by.** A later independent audit.
+
 **Cause.** Starting a pthread does not end the turn, so none of them had run when the limit was reached.
 
 **Fix.** At the limit the caller gives the others one turn, and then makes its call again. It does not do so sooner, since a new pthread may spin until its creator sets a flag.

@@ -2,6 +2,8 @@
 
 **How it showed.** A rank with a heap of 300 MiB was sent 110 MiB, on nodes that have 345. It was moved hundreds of times, and its job showed as running.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The shortfall made the planner move the thread, though no node would do. The patience after which the job fails belongs to the worker, so each
 move began it again.
 

@@ -3,6 +3,8 @@
 **How it showed.** A thread took a message with a wildcard receive, and its worker was killed while it was being moved. It was restored
 from before the message, nobody sent that again, and the job ran for ever.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A quiet sender asks its receivers whether they have rolled back only when the job's count of recoveries rises, which takes an
 `Op::Lost`. The move noticed the death first and sent `Abort`. That raised the epoch, so the `Lost` behind it was ignored. The node repeated
 such a `Lost` only for ranks of a job that recovers as a whole.

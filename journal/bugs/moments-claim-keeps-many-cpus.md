@@ -2,6 +2,8 @@
 
 **How it showed.** A worker with a rate of 16 CPUs ran one thread, and once a second claimed a million for 20 ms. The planner was told that it had thousands to run.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** [The check on claims](idle-claim-starves-others.md) asked at each moment that the worker use what it claimed, up to its rate. The governor and the planner go by the mean, which one moment can raise without limit.
 
 **Fix.** The mean over each second is now checked in the same way. While it is not borne out, no moment counts for more threads than the node has CPUs, so a worker can claim only what it uses in those moments.

@@ -2,6 +2,8 @@
 
 **How it showed.** Sixteen ranks in turn filled the 8 MiB of room that a worker has for nothing, and were moved to another node. They held 96 MiB under a quota of 32.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** Mail arrives with its thread whether or not the worker has room for it, and the room that it left behind was filled again.
 
 **Fix.** The move is still not refused, since that would hold up a drain. Mail beyond the room is now the job's debt (`node/src/mail_debt.rs`), and its node keeps asking for quota for it.

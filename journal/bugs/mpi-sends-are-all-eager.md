@@ -3,6 +3,8 @@
 **How it showed.** A rank that collected from the others in order stood still, once those whose turn had not come had filled the room for mail. Two ranks that traded more
 than that room by `Sendrecv`, `Alltoall` or `Isend` both blocked. A consumer that polled between blocks took all that its producer sent into its heap, and died.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A send pushed its whole message into the worker's mail, whatever the receiver was doing, and a rank that was blocked there never received.
 
 **Fix.** The library has flow control of its own (`engine/flow.rs`). A short message goes at once while its receiver's window has room, and the room comes back when it is

@@ -3,6 +3,8 @@
 **How it showed.** A rank sent 256 KiB and then a word, and its receiver polled for the word. That is wrong by the standard, but it ran until [MPI had flow control](mpi-sends-are-all-eager.md), and then hung.
 Eight ranks that each sent a long message to every other before they received stood still for minutes.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A send went without its receive only if a chase proved a cycle, or if the whole job had stood still for 20 seconds. A rank that polls is neither blocked nor still.
 And a standstill let go only one pair of ranks' messages, so the job stood still again for each pair.
 

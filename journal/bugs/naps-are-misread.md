@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent audit a thread that worked and slept by turns of 0.29 s got 18% more than its share, while the planner thought it 6% short. `share-sleepers` missed by 13%.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.**
 
 - The account averaged demand over a slice of 100 ms before it took the share. A tenant that wants twice its share was thus due all of it for a slice in which it was half asleep. Nodes also dated every waking too early.

@@ -2,6 +2,8 @@
 
 **How it showed.** On two nodes that offer all their cores, the nodes used 0.43 CPUs on one tenant's checkpoints. A neighbour that only computes got 0.78 CPUs, where it was due 0.94.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A node counts work at list prices, and scales that down to its own CPU time in the same tenth of a second. A batch of checkpoints takes a second or so, and is counted when it ends, so most of its time was charged to nobody. The tenant also kept its whole allowance, however far past it the work went.
 
 **Fix.** The work and the CPU time are compared over some seconds. The allowance shrinks as it is passed, and a tenant that spends twice as much pays for everything. The neighbour now gets all that it is due.

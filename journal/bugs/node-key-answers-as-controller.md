@@ -2,6 +2,8 @@
 
 **How it showed.** A process with a node's key listened at the address of a controller that was down. The leader counted its word as the second copy of a job's output, which was then lost with one disk.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Only the side that accepted a connection looked at the other's role.
 
 **Fix.** Whoever dials an address without a node's name now insists on a controller's certificate, before it sends anything. That covers nodes, stewards, the controllers' stores and the supervisors of etcd.

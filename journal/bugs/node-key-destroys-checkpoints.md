@@ -2,6 +2,8 @@
 
 **How it showed.** With the key of a node that had never joined, a test sealed a bystander's chain, was shown it, and had it dropped. It could as well have fetched it, saved over it, or sealed it at the last epoch.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A holder served any node of its cluster.
 
 **Fix.** A holder lets at a chain only the node that began it, one that the directory names as the thread's owner, or one that such a node has released the thread to (`node::access`). That covers seals, appends, saves, fetches and dismissals.

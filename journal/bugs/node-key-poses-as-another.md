@@ -4,6 +4,8 @@
 another node, whose threads were then restored while they still ran, which breaks P1. It could also renew a dead node's lease, change its
 entries, write its threads' output, answer at its address as a holder, and release a thread that its owner had not yet frozen.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Only the role in a certificate was checked. Names and seats were taken from the messages.
 
 **Fix.** The transport passes up the certificate's name with its role, and every claim to be a certain node is compared with it.

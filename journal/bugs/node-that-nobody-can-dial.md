@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent audit a node could reach the others, but its own port was closed. It was shown as up and given threads, and every job with a thread there hung with no reason given.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A lease needs only a node's own calls to the controllers. Nothing checked the other direction, or the way between nodes.
 
 **Fix.** Each node pings the three that follow it, and the one before it, once a second, and reports which answer and which have failed five times in a row (`node::pings`). `health` names every such pair, and `jobs` does if the job has a thread there.

@@ -2,6 +2,8 @@
 
 **How it showed.** A destination answers an offer once it has the job's files. If it could get them from nowhere, the thread stayed `moving`, and its `checkpoint()` never returned.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A source saves nothing of a thread that is leaving, and had no deadline for the answer.
 
 **Fix.** It withdraws an offer after 30 s, and a second more for each 4 MiB of inputs. The job's next offers from that node get twice as long, so a destination that is only slow gets its files in the end.

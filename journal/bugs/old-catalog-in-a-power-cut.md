@@ -2,6 +2,8 @@
 
 **How it showed.** Every machine lost power, and the only controller came back with a disk that was a second old. A job's checkpoint had dropped output that the controller no longer had, and the job hung.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A node saved its position in the catalog every five seconds, but its checkpoints rested on later ones.
 
 **Fix.** After a power cut a node has nothing but its store, so that is where the position belongs. Every append, checkpoint and seal carries its sender's position. The holder puts that in its journal just before the write, for that job,

@@ -3,6 +3,8 @@
 **How it showed.** In an independent audit, a job wrote more than the only controller's disk held. The catalog on that disk could not commit, so nobody
 led, all threads froze, and `cancel --force` failed.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Output and uploads were written to the last block.
 
 **Fix.** They now leave 256 MiB free, or an eighth of a smaller disk. An upload past that is refused. A job whose output would pass it waits, and says why.

@@ -3,6 +3,8 @@
 **How it showed.** A review of [the fix for replays' peaks](replays-reserve-their-peaks.md) found that one worker could hold four times its tenant's quota,
 where the bound had been a little over two. Without any forgery, a node charged 151 MiB under a quota of 64.
 
+**Found by.** A review of an earlier fix.
+
 **Cause.** The warden had stopped looking at charges. Restores could take them to twice the quota, what the node had leased before could be granted on top
 of that, and the worker could take another quota unasked. A node that had yet to hear of the quota also let in any number of moved threads.
 

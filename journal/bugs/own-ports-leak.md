@@ -2,6 +2,8 @@
 
 **How it showed.** A thread that used three million ports, one after another, outgrew its node and was killed until its job failed.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A stream was dropped only once its sender had exited.
 
 **Fix.** A thread's stream to itself has no numbers to remember, so it is dropped whenever it is empty.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the full `spike`, `handover_s` was 52 to 60. The borrower had shrunk after 4 s, but the owner must also have 90% of its share in every later 250 ms. It had 93% at the median, and fell short 26 times.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The bystanders use 5% of the cluster, and the judge gives them no share. So the owner has 5% to spare, and two things used that up.
 
 - The owner had nine nodes and the borrower seven, with hardly a thread in common. When a small job landed on one of the owner's, no weights could make up for it. The owner's jobs are meant to be spread a little too widely, for just that reason.

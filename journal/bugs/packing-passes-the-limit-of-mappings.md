@@ -3,6 +3,8 @@
 **How it showed.** An independent audit ran 1,200 ranks of 32 OS threads each on four nodes. When another tenant arrived, or three nodes crashed, the
 ranks were heaped on one node, and the job failed with `Cannot allocate memory`. So did 38,000 plain threads, when one node crashed while another drained.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The planner took a worker to hold 15,000 threads, whatever they mapped. It also counted threads that were only ordered to leave as gone, and gave
 their places to others; if their destination then died, they stayed. Neither node nor worker enforced a limit, and a thread that could not land failed its job.
 

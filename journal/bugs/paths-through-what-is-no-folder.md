@@ -2,6 +2,8 @@
 
 **How it showed.** `missing/../file` and `file/` both found the file, and `std::filesystem::weakly_canonical` threw.
 
+**Found by.** A later independent audit.
+
 **Cause.** Paths were shortened as text, before anything was looked up.
 
 **Fix.** A name that is followed by `.`, `..` or a last `/` is first checked to be a folder.

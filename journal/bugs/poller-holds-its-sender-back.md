@@ -2,6 +2,8 @@
 
 **How it showed.** Rank 0 sent 16 MiB on one port and then a word on another. Rank 1 polled for that word, or would have taken it from anyone while a third rank kept running. The job hung.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A sender that is 4 MiB ahead got further only if a chase proved a cycle, or if the whole job stood still. Neither can be shown of a thread that polls.
 
 **Fix.** No rule can tell such a receiver from one that will read in an hour, so the sender now gets ahead slowly. A chase that reaches a thread which is looking for mail in vain

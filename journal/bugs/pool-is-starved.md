@@ -3,6 +3,8 @@
 **How it showed.** An independent audit ran a master and six workers, which always had tasks, beside two tenants that only spin. The pool got 1.7 to 1.9 CPUs of the 2.62 that it was due,
 and the spinners up to twice their shares. `tidewater share` put its demand at 0.5 CPUs while it used 1.5.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** There were three, and each began with the pool's being taken for a coupled job.
 
 - A node does not count each thread's CPU where no thread waits. It lists large threads all the same, with a use of zero, and the planner believed that zero.

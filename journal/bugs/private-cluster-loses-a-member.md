@@ -2,6 +2,8 @@
 
 **How it showed.** With no cluster configured, the node that `run` had started was killed. `run` told the user to start it again, which only `run` knew how to do. Without its controller it gave up after ten minutes.
 
+**Found by.** A later independent audit.
+
 **Cause.** `dev` starts dead members again, and `run` did not.
 
 **Fix.** A thread of `run` now does so (`private_cluster.rs`).

@@ -2,6 +2,8 @@
 
 **How it showed.** Under heavy load in an independent audit, the nodes set their time back by 4.4 s, and forward again a second later.
 
+**Found by.** A later independent audit.
+
 **Cause.** The leader compared each heartbeat's wall clock with the moment at which it took the heartbeat up. While all of them waited in its queue, all the clocks seemed slow, and they agreed.
 
 **Fix.** A heartbeat also has the node's steady clock. The leader keeps the least difference that it has seen between that and its own, and dates each heartbeat by it (`time::Transit`).

@@ -2,6 +2,8 @@
 
 **How it showed.** The random loads 31002 and 31009 missed P4 on real processes. A node whose quota was 0.77 CPUs would report up to 0.96 for some seconds, and lend CPU meanwhile, so the kernel stopped all its tenants alike. A tenant with one thread was owed two seconds of CPU all the time.
 
+**Found by.** A developer, in a run of the project's own scenarios or campaigns.
+
 **Cause.** A node dropped its belief in a quota if, in any one reading, its workers were starved while they used well under it. But half a second can hold both a burst that runs into the quota and a lull. Four more signs were then needed to believe in it again.
 
 The planner took a thread to want as much as the largest node *offers*, though none delivered that. The difference came out of the other tenants' entitlements.

@@ -3,6 +3,8 @@
 **How it showed.** With 250 MiB of output on a slow disk, `tenant add` failed after 42 s. A tenant could cause the same stall at will, by
 asking for its own log at an offset where no record starts. Many such requests also held up other tenants' output. An independent audit found these.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** There were three.
 
 - The leader's sweep read whole files in the task that also commits batches and ends leases.

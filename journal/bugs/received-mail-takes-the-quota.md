@@ -3,6 +3,8 @@
 **How it showed.** A rank sent 100 MiB, heard that all of it had been received, and was refused 95 MiB under a quota of 100. A move, a pause or a crash changed how
 much was refused, and so could change a job's answer.
 
+**Found by.** A later independent audit.
+
 **Cause.** A worker's room for mail counts against the quota. It holds mail that is kept until its receiver's next checkpoint, and it shrank only after three idle seconds.
 The ledger waited for threads' peaks before it refused, but knew nothing of rooms.
 

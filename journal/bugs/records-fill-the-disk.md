@@ -5,6 +5,8 @@ This bug is open.
 **How it shows.** A thread's record has its mail. Threads that take turns at the room for mail, and are each saved during their turn, take that room once each on their holders' disks.
 A worker that has been taken over needs no turns: it can give each thread a record of twice its own size. The quota of threads times that of memory is the only bound.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** Each record is compared with the worker at the moment of its capture. The records stay, and nothing counts their sum.
 
 **What was considered.** Since a right program can do the same, the sum cannot tell a liar from it.

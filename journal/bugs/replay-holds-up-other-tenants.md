@@ -2,6 +2,8 @@
 
 **How it showed.** It was found by reading. In a cluster whose memory was full, an allocation or a new job was neither granted nor refused for as long as another tenant's worker said that it was replaying.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A request waits if it would fit once peaks have been given back, or once lost threads have been restored. Both rest on a worker's word, and neither had a deadline.
 
 **Fix.** A request waits for *other* tenants' peaks and lost threads for five minutes, as it does for a node that is down (`ledger::waits`). It is then judged as if they were using that memory, which they have the quota to do.

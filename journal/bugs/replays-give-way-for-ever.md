@@ -3,6 +3,8 @@
 **How it showed.** Two ranks had each filled their node in two steps, one after the other. After one crash the job never ended. This came with
 [the fix for replays' peaks](replays-reserve-their-peaks.md), and was found by a review of it.
 
+**Found by.** A review of an earlier fix.
+
 **Cause.** A replay does not sleep, so both took their first step at once. The second gave way after twenty seconds, but was restored so quickly that it took
 the same memory again before the first could. Ranks of a job that recovers as a whole never gave way at all.
 

@@ -3,6 +3,8 @@
 **How it showed.** Ranks that took turns at one large buffer deadlocked after a crash, or were killed for passing their quota until the job failed.
 A rank whose later heap nearly filled its node had no room for an earlier message, and was moved for ever.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A restore reserved the highest charge anywhere in the thread's log, from its first instruction. Those peaks had never coincided. The
 warden then took their sum for a lie.
 

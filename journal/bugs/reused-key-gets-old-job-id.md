@@ -3,6 +3,8 @@
 **How it showed.** A client of the API used one key again after its first job had been forgotten. Nodes remembered that id as ended and never started the job,
 and `fetch` listed the old job's files.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The id was a hash of the tenant and the key.
 
 **Fix.** The id comes from the job's random seed. The leader finds a repeated request by an index of keys, which it builds from the saved submissions.

@@ -2,6 +2,8 @@
 
 **How it showed.** The next pthread waited for ever, where Linux gives `EOWNERDEAD`.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** `set_robust_list` succeeded and did nothing.
 
 **Fix.** Each fibre keeps its list, which is walked when it ends.

@@ -4,6 +4,8 @@
 confirmed, `health` was content, and they were gone when the member restarted. The same flip in `tidewater/beat` gave two leaders: the damaged member missed the takeover, and went on accepting the old leader's writes.
 A flip in a value, on the member that led etcd, was handed to each member that restarted, and after a rolling restart no controller could lead.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Raft replicates a transaction, but each member judges its condition by its own database, and we believed whichever answered first. Only a rebuild ever checked a database.
 
 **Fix.**

@@ -2,6 +2,8 @@
 
 **How it showed.** A node's copy of an input was damaged under a running job, which read it and took a checkpoint. The node died. The job went on elsewhere, and succeeded with a wrong sum.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** Files were checked before a job began and [read back afterwards](cached-input-rots.md), but the kernel may read a page from the disk at any time between. A dead node reads nothing back.
 
 **Fix.** When a node checks a file's digest, it also makes a checksum of each 64 KiB, and keeps those in memory. A worker copies each block that a thread reads, and checks the copy before the thread sees any of it (`worker::job_files`).

@@ -3,6 +3,8 @@
 **How it showed.** A receiver polled for other mail for 25 seconds, allocated 28 MiB of a quota of 40, and then read its sender's mail. The allocation was refused. It had succeeded until
 [senders were let ahead of receivers that poll](poller-holds-its-sender-back.md).
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** What such a sender gained was treated as any other mail. Its worker's room grew to half of the free quota, and after ten more seconds it was taken to be stuck, and could have all the rest.
 
 **Fix.** Such a send may use only the first three quarters of its worker's room, within which the worker never asks for more. Past that it makes a *wish*, which the node meets only while seven times the room's charge stays free,

@@ -3,6 +3,8 @@
 **How it showed.** Two ranks that each sent the other more than about 8 MiB, and only then received, hung. With messages of 8 bytes, 0.8 MB was enough,
 since each message counts 96 bytes more.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A sender blocks when it is 4 MiB ahead on a stream, or 1 GiB on all of them, so that a fast producer does not fill memory. Nothing told a slow
 receiver from one that was blocked in a send itself.
 

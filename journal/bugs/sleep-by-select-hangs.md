@@ -2,6 +2,8 @@
 
 **How it showed.** A helper polled a flag between sleeps of 10 ms, and the main thread never ran again.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Only `nanosleep` and its kin ended a fibre's turn.
 
 **Fix.** The one function that every sleep goes through now ends the turn. `times` and `getrusage` count as readings of the clock too.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent audit paused a single controller just after a job had ended, and moved its clocks on by 15 days, as when a laptop sleeps. The job and its output were gone before anybody could fetch them.
 
+**Found by.** A later independent audit.
+
 **Cause.** Ended jobs are kept for 14 days of the cluster's uptime. That was read from a clock that also runs while the machine sleeps.
 
 **Fix.** The leader adds up the gaps between its own ticks, and leaves out any gap of more than ten seconds.

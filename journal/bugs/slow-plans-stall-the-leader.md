@@ -3,6 +3,8 @@
 **How it showed.** An independent audit filled a cluster with one-thread jobs until some hundreds waited. The leader then used a whole
 core, healthy nodes lost their leases, and another tenant's job stood still. Any tenant could do this within its quota.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The next plan was due a fixed time after the last one *began*, and every decision planned if a plan was due. Once a plan
 took longer than that time, each heartbeat paid for a whole plan. After every plan, each waiting job was tried again, and each try
 surveyed the whole cluster. Every decision also walked the list of waiting jobs.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the full `spike`, the tenants whose jobs have one thread and last a second missed P4 by 14 to 18%. Their weights were right, and their rate was above one CPU. Yet many ran at half a CPU for most of their lives.
 
+**Found by.** A developer, in a run of the project's own scenarios or campaigns.
+
 **Cause.** The machine is nearly full, and the kernel often leaves two runners on one core, where it gives each half. A worker with many threads makes that up a moment later. A thread that is due a whole CPU never can.
 
 **Fix.** While a node has a worker that wants more than its rate, those that want less than theirs are given a `nice` of -9. They still keep to their rates. The node's main thread is given the same for that time, since it must go ahead of every runner.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the full `spike`, `regrow_s` was 12 to 19, where the first planner took 5. The threads came back at the speed of the links, although each had left a checkpoint on the node that it had come from.
 
+**Found by.** A developer, in a run of the project's own scenarios or campaigns.
+
 **Cause.** There were three.
 
 - A shrunk borrower's checkpoints are meant to stay where they are. But the planner does not count the checkpoints of threads that are under orders, so in the middle of a large handover the borrower looked cold. That ended the wait for good,

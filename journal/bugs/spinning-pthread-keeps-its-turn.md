@@ -2,6 +2,8 @@
 
 **How it showed.** An OpenMP loop with `ordered depend` hung, because libgomp waits for earlier iterations in a loop with no call. So did any program's own wait on an atomic.
 
+**Found by.** A later independent audit.
+
 **Cause.** A turn ended only at a call, or in glibc's spin lock, which was known by its bytes. A timer cannot end a turn, since a replay would end it elsewhere.
 
 **Fix.** Now and then an interrupted fibre that has a rival is run one instruction at a time, with the processor's trap flag (`linux::spinning`). A small decoder says which memory each instruction can write, and refuses any that asks

@@ -2,6 +2,8 @@
 
 **How it showed.** A program with a large automatic array, which runs after `ulimit -s unlimited`, died of a stack overflow although it had quota to spare. One that raised its own limit was refused. Pthreads and OpenMP's threads could already have any size.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** Every stack had the same fixed room, and nobody can run `ulimit` for a job.
 
 **Fix.** A stack now grows into the addresses below it, which were only a gap: 1 GiB in a job of up to 256 threads. Addresses must be set aside at birth, so a program that needs more says so with the linker's

@@ -2,6 +2,8 @@
 
 **How it showed.** A worker read the clock under a mutex in a loop, and the main thread never got that mutex.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The worker's turn ended only at a reading of the clock, and so always with the mutex held.
 
 **Fix.** A turn also ends when it wakes a fibre that is starved of the lock. That follows from the program's calls alone, so replays are unchanged by timing.

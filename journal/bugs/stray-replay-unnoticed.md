@@ -3,6 +3,8 @@
 **How it showed.** A rank sent a value from `rdtsc` to a child or another rank, which used it and ended. Then the sender's node crashed. The job
 succeeded, with a new value beside results that came from the old one. So it did if the replay sent to another port, or sent less.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** Only a stream's receiver had the hash of what had been sent, and mail for a thread that had ended was dropped unchecked.
 
 **Fix.** A sender keeps a running hash of all its messages and of where they went (`thread_io::sends`). A receiver that exits asks its senders to log that

@@ -2,6 +2,8 @@
 
 **How it showed.** A job left a child with a file, and only one machine of two was up. Its ranks exited, and it never ended. This came with [the fix for lost children's files](lost-child-delivers-older-files.md).
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A success waited without limit for a new checkpoint of every such child.
 
 **Fix.** It takes none if the last one has the files as they stand. And it waits without limit only for changes that the child has sent or printed since. For others it waits 10 s, as a cancel does.

@@ -3,6 +3,8 @@
 **How it showed.** In `spike-1000`, on an idle machine of 32 cores, 366 leases were lost with no fault. In a second run the nodes' streams used up the
 machine's 32,768 process ids, and only 16 threads moved.
 
+**Found by.** A developer, in a run of the project's own scenarios or campaigns.
+
 **Cause.** Each node bounds its own streams, but nothing bounded the cluster's. Every plan added orders to those that were still open. All moves pass through the leader,
 so its queue grew until heartbeats waited for longer than a lease, and each lost node gave it more to do.
 

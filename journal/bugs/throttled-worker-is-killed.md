@@ -3,6 +3,8 @@
 **How it showed.** A tenant with a tiny weight started 14,000 threads. Their births put the worker so far past its rate that the node stopped it for all but
 moments, and then killed it because a freeze had waited 30 s behind them. The next worker met the same.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** Deadlines counted the time for which the node itself held the worker stopped.
 
 **Fix.** The warden now keeps all the deadlines, on one clock. Time for which a worker is stopped does not count. Its CPU time does, thirty times over

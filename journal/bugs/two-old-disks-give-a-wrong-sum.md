@@ -3,6 +3,8 @@
 **How it showed.** Both holders of a parent came back with disks that were four seconds old, which is beyond the fault model. The job may then fail, but it
 succeeded with 6220 for 7260. A receiver in the same position waited for ever.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The parent went back behind spawns that the directory had. It was given new ids for them, those children were taken for recorded and never
 born, and it was told that they had ended. The receiver asked for mail that its sender had dropped, and the sender ignored that.
 

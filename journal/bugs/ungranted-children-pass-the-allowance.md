@@ -2,6 +2,8 @@
 
 **How it showed.** A worker that had been taken over spawned one child at a time without asking, and had each exit and keep mail. A quota of four threads' memory kept 500.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** The allowance was enforced only by withholding grants. The check on spawns that were never granted counted only the living.
 
 **Fix.** That check now also counts the threads that have exited. An honest tenant gets no grant once those take one quota. Its living threads take one more, and the children that a restored parent repeats one more again.

@@ -3,6 +3,8 @@
 **How it showed.** Children wrote a file or printed, told their parent by a message, and returned. The parent exited without
 a join. With no fault, `run` exited 0 with files missing or cut short, and most lines gone.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The directory ended a job as soon as its ranks had exited, whatever its other threads held, and did not count
 undelivered threads if the job had succeeded.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Six jobs of a tenant with 64 MiB sent themselves mail and never read from their sockets. Their node grew by about 190 MiB.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** Each queue was bounded for each worker, far above the 10 MiB that a worker counts for, and a tenant may have many workers.
 
 **Fix.** A tenant's workers on a node share one bound (`node::unread`). Each may always have 1 MiB waiting. Beyond that, mail is dropped once they have 32 MiB together, and senders try again. At twice those figures a worker is not listened to, since its requests earn answers.

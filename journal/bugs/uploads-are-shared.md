@@ -6,6 +6,8 @@
 - An empty `PUT` of an expired upload kept it on the leader's disk, free of charge, so `--max-storage` bounded nothing.
 - Jobs that were started together with one large input were refused, though it fitted the limit once.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** The leader looked for a file on its disk, which also marks it as wanted, before it asked whose it was. And each upload of one file reserved its size again.
 
 **Fix.** A file exists for a tenant only if that tenant has it among its uploads. Any other is sent, charged and written like a new one. An upload that is refused while

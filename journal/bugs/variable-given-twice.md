@@ -2,6 +2,8 @@
 
 **How it showed.** In an independent audit, a program that was run with `--env MODE=default --env MODE=chosen` saw `default`.
 
+**Found by.** A later independent audit.
+
 **Cause.** `run` passed both on, and `getenv` finds the first.
 
 **Fix.** `run` keeps the later value of each name, as `env` does.

@@ -2,6 +2,8 @@
 
 **How it showed.** Rank 0 sent 16 MiB on one port and then a word on another. Rank 1 received that word first, and the job hung.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** A sender blocks when it is 4 MiB ahead, unless it is found in a cycle. Only threads that were blocked in sends passed the chase on.
 
 **Fix.** A thread that is blocked in a receive from a named sender, with no timeout, passes the chase to that sender, which drops it if the awaited message is

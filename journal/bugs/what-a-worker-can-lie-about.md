@@ -54,3 +54,5 @@ After [one false want](false-want-fills-the-cluster.md) and [one false exit](fal
 A liar could keep its own threads on a node that was being drained, by refusing them everywhere else. [They are now suspended](full-workers-block-a-drain.md).
 
 **Cost.** None. No format changed.
+
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.

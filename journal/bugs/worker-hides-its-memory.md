@@ -2,6 +2,8 @@
 
 **How it showed.** A worker had its first kernel thread exit, and then took 1.5 GiB under a quota of 64 MiB. It was never killed.
 
+**Found by.** A developer or a reviewer, while other bugs were being fixed. The record does not say which.
+
 **Cause.** The node weighs a worker by `/proc/PID/status`, which shows no memory once the first thread has exited, although the others run on.
 
 **Fix.** Seccomp no longer allows `exit`. A worker's kernel threads only ever end together.

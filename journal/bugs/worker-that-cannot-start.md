@@ -2,6 +2,8 @@
 
 **How it showed.** One tenant's small jobs used up the nodes' process ids. Another tenant's next job failed within seconds, with the advice that its program writes over memory.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A worker that could not be spawned, or could not start its runners, counted as one that had died, and 25 deaths fail a job.
 
 **Fix.** The node gives such threads back with `Op::Unstarted`, which is not counted, and reports for five seconds that it is unfit for that job (`node::unfit`). Meanwhile it refuses the job's moves, the planner places the job elsewhere, and `jobs` gives the reason if there is nowhere else.

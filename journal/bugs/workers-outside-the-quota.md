@@ -3,6 +3,8 @@
 **How it showed.** A hundred sleeping jobs under a quota of 32 MiB filled two nodes, and another tenant's job never started. Six jobs under a quota of 16 MiB each read a sparse
 read-only mapping, and their page tables took a node that declared 256 MiB to 681.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A node sets 10 MiB aside for each worker, but the ledger counted only threads. The warden allowed every worker 128 MiB more, however many there were and however full the node was.
 And a read-only mapping of zeros is not charged, though reading it makes page tables.
 

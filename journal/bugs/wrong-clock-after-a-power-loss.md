@@ -2,6 +2,8 @@
 
 **How it showed.** An independent audit restarted every machine, one of four with its clock a day ahead. Threads that were restored there woke 5 s into a sleep of 600 s. A thread's clock never goes back, so they stayed a day ahead.
 
+**Found by.** The independent audit of effc595, which came before these fixes.
+
 **Cause.** A node ran threads by its own wall clock until the leader sent an agreed time, and a new leader has none for about two seconds.
 
 **Fix.** A node that has just started does not sync with the directory, and so gets no thread, until its time is confirmed. That takes the agreed time, or one other machine whose clock agrees with its own,
