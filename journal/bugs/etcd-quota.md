@@ -3,7 +3,7 @@
 **How it showed.** An independent audit lowered etcd's quota, and submitted and cancelled jobs with long arguments. etcd raised its alarm and refused all writes. No controller could lead again,
 even after every head was restarted, although the catalog itself was tiny. About ten tenants, each within its 128 MiB of the catalog, would have reached the real quota of 2 GiB.
 
-**Found by.** A later independent audit.
+**Found by.** The independent audit of effc595, which came before these fixes.
 
 **Cause.** Only a leader compacted, and leading takes a write. Nothing shrank etcd's file or cleared the alarm, and nothing bounded the catalog as a whole.
 
