@@ -17,6 +17,7 @@ and the machine had at most 14,000 kernel threads.
 **Cost.** In a cluster of more than some hundreds of nodes, a borrower shrinks in several waves. No format changed.
 
 **What is left.** On a host that took a tenth of the machine's time, a later run still lost 218 leases. Heartbeats wait in one queue with the directory's requests (`controller/src/port.rs`), and serving them first has not been tried.
+It is not a simple reordering: a recall of quota takes a sync that follows a node's second heartbeat as its answer, so a heartbeat must not overtake its own node's sync.
 
 The jobs of `spike-1000` still do not end within its limit, because the last threads first run after about 145 s. They were as late in a run with no moves at all, so moves are not the cause.
-A node there has 12 ms of CPU a second for 200 threads, and threads that wake go ahead of those that have yet to start. That may be the cause, but it has not been shown.
+A node there has 12 ms of CPU a second for 200 threads. We suspected that threads which wake go ahead of those that have yet to start, but both join the same line (`worker/src/runtime/run_queue.rs`). The cause is not known.

@@ -54,6 +54,10 @@ const EXCUSES: [&str; 9] = [
     "chromium",
 ];
 
+/// Some excuses name one of these beside what the machine cannot do. So that they excuse no missing
+/// tool, a strict run asks for each by itself.
+const FAULT_TOOLS: [&str; 5] = ["ip", "mkfs.ext4", "nft", "perl", "unshare"];
+
 #[derive(Default)]
 struct Summary {
     lines: Vec<String>,
@@ -167,6 +171,9 @@ pub fn run_all(is_strict: bool) -> Result<()> {
         ));
     }
     if is_strict {
+        for tool in FAULT_TOOLS.into_iter().filter(|tool| !tools::is_installed(tool)) {
+            summary.skip(&format!("some faults, because {tool} is missing"));
+        }
         summary.fail_unexcused_skips();
     }
     eprintln!("\n{}", summary.lines.join("\n"));
