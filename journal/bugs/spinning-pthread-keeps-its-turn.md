@@ -12,8 +12,7 @@ That state does not depend on when the interrupt came, so a replay switches in t
 
 **Tests.** `tests/cases/promises/openmp-wavefront-hangs.py`, and `tests/cases/programs/spin-waits.py`, which has six kinds of loop, with and without optimisation, and crashes their node.
 
-**What is left.** A loop that counts its rounds, or works with no call until it is told to stop, never repeats a state: `tests/cases/programs/spin-that-counts.py`. Its turn could end only at a moment that a replay cannot find again.
-A checkpoint at each such switch would not be enough, since a slower replay could switch where the first run did not. Every send of every program with pthreads would have to wait for a log entry that rules that out.
-A loop with an instruction that the decoder does not know, such as arithmetic on floating-point numbers, is not recognised either.
+**What was left.** A loop that counts its rounds, or works with no call until it is told to stop, never repeats a state. A loop with an instruction that the decoder does not know, such as
+arithmetic on floating-point numbers, is not recognised either. Such loops are [now preempted](spin-that-counts.md).
 
 **Cost.** A wait takes 2 ms or more to be noticed. A fibre that computes while another could run is traced for some hundredths of its time. The meaning of the record changed.

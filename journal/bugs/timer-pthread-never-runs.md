@@ -10,5 +10,5 @@
 
 **Test.** `tests/cases/programs/timer-pthread-never-runs.py`.
 
-**Cost.** The record changed. A pthread can now lose its turn in any call under a spin lock of its own making. If another then waits for that lock in a loop that counts and never yields, the job hangs, as it
-already did if the clock was read under such a lock. That is the open bug of loops with no call, `tests/cases/programs/spin-that-counts.py`, and far rarer than this one.
+**Cost.** The record changed. A pthread can now lose its turn in any call under a spin lock of its own making. If another then waited for that lock in a loop that counts and never yields, the job hung.
+That [has been fixed](spin-that-counts.md).

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A pthread counts until another, which has slept for a moment, tells it to stop. The job must finish.
-Instead it hangs, since the loop makes no call and never comes back to the same state, so it keeps its turn."""
+"""A pthread counts until another, which has slept for a moment, tells it to stop. The job must finish,
+although the loop makes no call and never comes back to the same state."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 source = SCRATCH / "counts.c"

@@ -68,6 +68,7 @@ impl ThreadIo {
                 return Poll::Ready(Ok(()));
             }
             ready!(io.mark_before_send(fx));
+            ready!(io.mark_unpreempted(fx));
             io.hold(key, bytes, fx);
             Poll::Ready(Ok(()))
         })
@@ -124,6 +125,7 @@ impl ThreadIo {
                 return Poll::Pending;
             }
             if !bytes.is_empty() {
+                ready!(io.mark_unpreempted(fx));
                 let point = if planted(Bug::ShowUnstableOutput) { 0 } else { io.need_certainty() };
                 io.output.write(stream, bytes, point, fx.now);
                 io.results.has_unfinished_line = io.parent.is_some() && !bytes.ends_with(b"\n");
@@ -255,6 +257,7 @@ impl ThreadIo {
 
     /// The thread is about to be given this answer, which [`Self::replayed`] gave or made room for.
     pub(super) fn commit(&mut self, answer: Entry) -> Entry {
+        self.is_preemptible = false;
         if self.log.is_replaying() {
             self.log.read();
         } else {

@@ -36,6 +36,8 @@ pub enum Entry {
         count: u64,
         hash: u32,
     },
+    /// The thread has come this far with no preemption since its checkpoint: see `preemption`.
+    Unpreempted,
 }
 
 impl Entry {

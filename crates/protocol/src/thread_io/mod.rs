@@ -29,6 +29,7 @@ mod outbox;
 mod outgoing;
 mod output;
 mod post;
+mod preemption;
 mod receive;
 mod results;
 mod saves;
@@ -113,6 +114,8 @@ pub struct ThreadIo {
     clock_ns: u64,
     /// The output's hash when the thread was last given an answer.
     logged_output_hash: u32,
+    /// Since it was last given an answer, the thread has run code that could be preempted.
+    is_preemptible: bool,
     captured_at: Duration,
     /// How often it has been packed, and whether any of its mail has a ticket.
     packings: u64,
@@ -230,6 +233,7 @@ impl ThreadIo {
             refusal: String::new(),
             clock_ns: 0,
             logged_output_hash: 0,
+            is_preemptible: false,
             captured_at: fx.now,
             packings: 0,
             packed: false,

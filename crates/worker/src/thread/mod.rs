@@ -80,6 +80,8 @@ enum Next {
     GrowStack(u64),
     /// It touched a page that had not arrived.
     AwaitPage(u64),
+    /// The fibre that ran is to lose its turn, once the thread has been saved.
+    Preempt,
     /// The fibre that ran has given up its turn.
     Switch,
     /// The fibre that has the turn was cancelled while it waited for one.
@@ -249,17 +251,19 @@ impl Thread {
     pub fn add_cpu_time(&mut self, time: Duration) {
         self.state.process.clocks.add_cpu_time(time);
         self.space.tend_tables(time);
+        self.use_time_slice(time);
     }
 
     /// Runs the thread's own code until it asks for something or is interrupted. It must be ready.
     #[inline(always)]
     pub fn run(&mut self, station: &Station) {
         assert!(matches!(self.state.next, Next::Resume), "a thread ran in the middle of a call");
+        self.allow_preemption();
         self.state.next = match self.run_until_trap(station) {
             Some(Trap::Fault(fault)) => self.on_fault(fault),
             _ if self.has_leapt_to_a_neighbour() => self.on_leap(),
             None => self.on_spin(),
-            Some(Trap::Interrupt) => Next::Resume,
+            Some(Trap::Interrupt) => self.on_interrupt(),
             Some(Trap::Gate) => Next::Gate,
             Some(Trap::Syscall) => Next::Syscall,
         };
@@ -324,6 +328,7 @@ impl Thread {
                 let result = self.syscall(fx)?;
                 self.finish_call(result);
             }
+            Next::Preempt => self.preempt(fx)?,
             Next::Switch => self.switch_fibres(fx)?,
             Next::Cancel => self.enter_cancel_handler(fx)?,
             Next::GrowStack(address) => {
@@ -332,6 +337,7 @@ impl Thread {
             }
             Next::Exit(exit) => {
                 self.require(0, u64::MAX)?;
+                ready(self.io.try_mark_unpreempted(fx))?;
                 if let Some(frames) = exit.reason.as_ref().and_then(|_| self.backtrace()) {
                     self.notice("backtrace", || format!("backtrace:{frames}"));
                 }

@@ -47,7 +47,7 @@ impl Clocks {
 
 impl Thread {
     /// What the thread's clock shows. It must not reach the thread except through the log.
-    fn peek_ns(&self) -> u64 {
+    pub(super) fn peek_ns(&self) -> u64 {
         let (clocks, node_ns) = (&self.state.process.clocks, self.program.page.unix_ns());
         clocks.lead_ns.update(|lead_ns| lead_ns.max(clocks.known_ns.saturating_sub(node_ns)));
         node_ns.saturating_add(clocks.lead_ns.get())

@@ -4,9 +4,11 @@
 //! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
 //! release of one that another fibre is starved of, a sleep, a yield, an exit, the start of one fibre too many, or the last of many
 //! calls. Any other call that blocks, blocks all, but see `receiving`. It also ends in a loop that only another fibre can end: see `spinning`.
+//! The one exception is a turn that lasts too long, which is never replayed: see `preemption`.
 //!
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
+use super::preemption::{TimeSlice, Watched};
 use super::receiving::Deadline;
 use super::signals::FibreSignals;
 use super::{Args, fail};
@@ -27,6 +29,9 @@ const CLOCK_READS_PER_TURN: u32 = 64;
 const LOOKS_PER_TURN: u32 = 64;
 /// So must one that works until it is told to stop, whatever calls it makes.
 const CALLS_PER_TURN: u32 = 256;
+/// But it may hold a lock that the next one spins on. So that bound is multiplied by this when another
+/// fibre has to be preempted, and each turn that it ends takes an eighth off again.
+const MORE_CALLS_FACTOR: u32 = 16;
 pub(super) const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
 const THREAD_FLAGS: i32 = libc::CLONE_VM | libc::CLONE_THREAD | libc::CLONE_SETTLS;
 
@@ -41,6 +46,9 @@ pub struct Fibres {
     looks: u32,
     /// How many calls the running fibre has made in this turn.
     calls: u32,
+    /// How many it may make beyond [`CALLS_PER_TURN`].
+    extra_calls: u32,
+    pub(super) slice: TimeSlice,
     /// Why the running fibre is giving up its turn, until it has.
     pub leaving: Option<Leaving>,
 }
@@ -69,6 +77,8 @@ pub(super) struct Fibre {
     starved_of: Option<u64>,
     /// Its last turn ended only because it had made many calls.
     is_cut_short: bool,
+    /// Set if its last turn ended only because it had lasted too long.
+    pub preempted: Option<Watched>,
     /// That of the receive in hand.
     pub deadline: Option<Deadline>,
     /// It has given up its turn in the call in hand, to make room for another fibre.
@@ -103,11 +113,27 @@ impl Fibres {
 
     /// Whether another fibre could use the turn, now or once its time has come.
     pub(super) fn has_rival(&self) -> bool {
-        self.others.iter().any(|(fibre, _)| fibre.wait.is_none_or(|wait| wait.until_ns.is_some()))
+        self.has_rival_by(u64::MAX)
+    }
+
+    pub(super) fn has_rival_by(&self, at_ns: u64) -> bool {
+        let is_over = |wait: Wait| wait.until_ns.is_some_and(|ns| ns <= at_ns);
+        self.others.iter().any(|(fibre, _)| fibre.wait.is_none_or(is_over))
     }
 
     pub(super) fn is_one_cut_short(&self) -> bool {
-        self.others.iter().any(|(fibre, _)| fibre.is_cut_short)
+        self.others.iter().any(|(fibre, _)| fibre.is_cut_short || fibre.preempted.is_some())
+    }
+
+    /// The running fibre has had to be preempted, perhaps because another was cut short under a lock.
+    pub(super) fn allow_more_calls(&mut self) {
+        if self.others.iter().any(|(fibre, _)| fibre.is_cut_short) {
+            self.extra_calls = self.most_calls().saturating_mul(MORE_CALLS_FACTOR) - CALLS_PER_TURN;
+        }
+    }
+
+    fn most_calls(&self) -> u32 {
+        CALLS_PER_TURN + self.extra_calls
     }
 
     pub fn wake_for_file_lock(&mut self) {
@@ -130,9 +156,10 @@ impl Fibres {
     pub fn count_call(&mut self, has_only_looked: bool) {
         self.looks = if has_only_looked { (self.looks + 1) % LOOKS_PER_TURN } else { 0 };
         self.calls = self.calls.saturating_add(u32::from(self.are_several()));
-        let is_due = (has_only_looked && self.looks == 0) || self.calls >= CALLS_PER_TURN;
+        let is_due = (has_only_looked && self.looks == 0) || self.calls >= self.most_calls();
         if is_due && self.are_several() && self.leaving.is_none() {
             (self.leaving, self.running.is_cut_short) = (Some(Leaving::ForNow), true);
+            self.extra_calls -= self.extra_calls.div_ceil(8);
         }
     }
 
@@ -248,6 +275,7 @@ impl Thread {
         fibres.running.is_cut_short = false;
         let next = if fibres.running.signals.is_cancelled() { Next::Cancel } else { Next::Resume };
         (fibres.leaving, fibres.calls, self.state.next) = (None, 0, next);
+        self.begin_time_slice();
         Ok(())
     }
 

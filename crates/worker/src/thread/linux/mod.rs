@@ -12,6 +12,7 @@ mod folders;
 mod inheriting_mutexes;
 mod machine;
 mod mappings;
+mod preemption;
 mod receiving;
 mod robust_mutexes;
 mod signals;

@@ -19,12 +19,16 @@ const SHORT_TRACE_EVERY_INTERRUPTS: u32 = 16;
 /// A fibre that has gone longer without a call is traced further, for loops that pause between looks.
 const STEPS_PER_INTERRUPT: u32 = 4;
 const MOST_INTERRUPTS: u32 = 1 << 13;
+/// They may go in the record, which is not charged.
+const MOST_TRACED_WORDS: usize = 64;
 
 #[derive(Default)]
 pub struct SpinDetector {
     /// Since the thread's last call or change of fibre.
     interrupts: u32,
     trace: Option<Box<Trace>>,
+    /// The first words that the last trace which found no cycle came across, by address.
+    traced_words: Vec<u64>,
 }
 
 struct Trace {
@@ -39,6 +43,10 @@ struct Trace {
 }
 
 impl SpinDetector {
+    pub(super) fn into_traced_words(self) -> Vec<u64> {
+        self.traced_words
+    }
+
     fn on_interrupt(&mut self, registers: &Registers) {
         self.interrupts = self.interrupts % MOST_INTERRUPTS + 1;
         let steps_left = match self.interrupts {
@@ -108,6 +116,7 @@ impl Thread {
             }
             let steps_left = trace.steps_left;
             if trace.prepare(registers, &self.space).is_none() {
+                self.spins.traced_words = trace.words.into_keys().take(MOST_TRACED_WORDS).collect();
                 // SAFETY: as above.
                 return Some(unsafe { station.enter(registers) });
             }

@@ -1,0 +1,97 @@
+//! Ends a fibre's turn wherever it has got to, once it has kept another fibre waiting for too long.
+//!
+//! Invariant: no replay could find that moment again, so the thread does nothing more until a
+//! checkpoint of it is safe. No replay then starts from before it. `thread_io::preemption` sees to it
+//! that a replay is not preempted where the first run was not.
+//!
+//! That is dear, and a fibre that only computes gains nothing by it. So turns get longer for as long
+//! as the fibres that are preempted do not seem to be waiting for others. Nothing that is measured
+//! here reaches the program, except through the moment of a preemption.
+
+use super::fibres::Leaving;
+use crate::thread::{Next, Outcome, Thread, ready};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_protocol::thread_io::Effects;
+
+const SHORTEST_SLICE: Duration = Duration::from_millis(100);
+const LONGEST_SLICE: Duration = Duration::from_secs(300);
+/// A larger thread takes longer to save.
+const SLICE_PER_MIB: Duration = Duration::from_millis(1);
+/// A slice is at least this many times as long as the last preemption took.
+const SLICE_PER_WAIT: u32 = 10;
+
+/// How long a turn may last while another fibre could use it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct TimeSlice {
+    used: Duration,
+    /// What it has grown to, through preemptions that did no good.
+    grown: Duration,
+    /// How long the last preemption waited for its checkpoint.
+    wait: Duration,
+    #[serde(skip)]
+    waiting_since: Option<Duration>,
+}
+
+/// Some of the words that a fibre was using when it was preempted, each with its value then.
+pub(super) type Watched = Vec<(u64, [u64; 1])>;
+
+impl TimeSlice {
+    fn length(&self, thread_bytes: u64) -> Duration {
+        let least = SHORTEST_SLICE + SLICE_PER_MIB * (thread_bytes >> 20) as u32;
+        least.max(self.grown).max(self.wait * SLICE_PER_WAIT).min(LONGEST_SLICE)
+    }
+}
+
+impl Thread {
+    /// To be called before the thread's own code runs.
+    pub(in crate::thread) fn allow_preemption(&mut self) {
+        if self.state.process.fibres.has_rival() {
+            self.io.note_preemptible();
+        }
+    }
+
+    pub(in crate::thread) fn use_time_slice(&mut self, time: Duration) {
+        let fibres = &mut self.state.process.fibres;
+        if fibres.has_rival() {
+            fibres.slice.used += time;
+        }
+    }
+
+    pub(in crate::thread) fn on_interrupt(&mut self) -> Next {
+        let fibres = &self.state.process.fibres;
+        let is_due = self.io.may_be_preempted()
+            && fibres.slice.used >= fibres.slice.length(self.space.used_bytes())
+            && fibres.has_rival_by(self.peek_ns());
+        if !is_due {
+            return Next::Resume;
+        }
+        let words = std::mem::take(&mut self.spins).into_traced_words().into_iter();
+        let watched = words.filter_map(|word| Some((word, self.space.words(word).ok()?)));
+        self.state.process.fibres.running.preempted = Some(watched.collect());
+        Next::Preempt
+    }
+
+    pub(in crate::thread) fn preempt(&mut self, fx: &mut Effects) -> Outcome<()> {
+        let fibres = &mut self.state.process.fibres;
+        let since = *fibres.slice.waiting_since.get_or_insert(fx.now);
+        ready(self.io.try_checkpoint(fx))?;
+        (fibres.slice.wait, fibres.slice.waiting_since) = (fx.now.saturating_sub(since), None);
+        fibres.allow_more_calls();
+        (fibres.leaving, self.state.next) = (Some(Leaving::ForNow), Next::Switch);
+        Ok(())
+    }
+
+    /// A fibre has been given the turn. If it was preempted, and others have since changed what it
+    /// was using, it may well have been waiting for that.
+    pub(super) fn begin_time_slice(&mut self) {
+        let fibres = &mut self.state.process.fibres;
+        fibres.slice.used = Duration::ZERO;
+        let Some(watched) = fibres.running.preempted.take() else { return };
+        let has_changed = |(word, was)| self.space.words(word).is_ok_and(|now| now != was);
+        fibres.slice.grown = match watched.into_iter().any(has_changed) {
+            true => Duration::ZERO,
+            false => fibres.slice.length(self.space.used_bytes()) * 5 / 4,
+        };
+    }
+}
