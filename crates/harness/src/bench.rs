@@ -5,7 +5,7 @@ use crate::{
     faults::{self, Witnesses},
     figures::{self, Figures},
     micro, model, places, report, run,
-    scenario::{Budget, Scenario, draw},
+    scenario::{Budget, Mix, Scenario, draw},
     testbed::Subject,
     trace::{Conditions, Trace},
 };
@@ -18,7 +18,7 @@ use std::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file, a name from `scenarios/`, `random`, `micro`, `peers`, or one part of those such as `micro-moves`.
+    /// A file, a name from `scenarios/`, `random`, `random-farms`, `micro`, `peers`, or one part of those such as `micro-moves`.
     /// A `.json` file from `--trace` is not run again, but has its figures worked out anew.
     scenario: String,
     /// Writes the figures here.
@@ -75,14 +75,14 @@ pub fn main(args: Args) -> Result<()> {
     }
 
     let mut notes = Vec::new();
-    let (path, text) = if args.scenario == "random" {
+    let (path, text) = if let Some(mix) = Mix::named(&args.scenario) {
         let budget = args.fit.unwrap_or_else(Budget::of_this_machine);
         notes.push(format!(
             "drawn with --fit {},{}",
             budget.cpus,
             budget.memory_mib as f64 / 1024.0
         ));
-        (places::scenarios().join("random"), draw(seed, Some(budget)))
+        (places::scenarios().join(&args.scenario), draw(seed, mix, Some(budget)))
     } else {
         let path = find(&args.scenario)?;
         (path.clone(), fs::read_to_string(path)?)

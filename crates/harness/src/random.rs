@@ -4,7 +4,7 @@ use crate::{
     faults::ALLOWED_ERROR,
     figures::{self, Figures, percentile},
     model, places,
-    scenario::{Budget, Scenario, draw},
+    scenario::{Budget, Mix, Scenario, draw},
     trace::{Conditions, Trace},
 };
 use anyhow::{Context, Result, anyhow, ensure};
@@ -64,7 +64,7 @@ pub fn main(args: Args) -> Result<()> {
     let first = u64::from(rand::random::<u32>());
     let seeds = args.seeds.clone().unwrap_or(first..first + 100);
     if args.toml {
-        seeds.for_each(|seed| print!("{}", draw(seed, args.fit)));
+        seeds.for_each(|seed| print!("{}", draw(seed, Mix::Plain, args.fit)));
         return Ok(());
     }
     let file = args.model.clone().unwrap_or(places::scenarios().join("hardware/machines.toml"));
@@ -101,7 +101,8 @@ pub fn main(args: Args) -> Result<()> {
 }
 
 fn play(seed: u64, args: &Args, hardware: &Hardware) -> Result<Played> {
-    let scenario = Scenario::parse(&draw(seed, args.fit)).context("the draw is faulty")?;
+    let scenario =
+        Scenario::parse(&draw(seed, Mix::Plain, args.fit)).context("the draw is faulty")?;
     let conditions = Conditions { scenario: "random".into(), seed, ..Conditions::default() };
     let trace = model::run(&scenario, hardware.clone(), conditions)?;
     let figures = Figures::of(&trace);

@@ -4,7 +4,7 @@
 //! `run.memory_mib` in each thread, and to compute until it has used `expect.native_cpu_s`.
 
 use crate::scenario::{Coupling, JobKind, Pattern, value_of};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::{Rng, seq::SliceRandom};
 use tidewater_fluid::{Exchange, Habit, Thread, World};
 use tidewater_model::{CpuNeed, JobId};
@@ -39,6 +39,10 @@ pub enum Ends {
 
 impl Workload {
     pub fn of(kind: &JobKind) -> Result<Self> {
+        ensure!(
+            !kind.has_master && kind.dwindles_s.is_none(),
+            "the model has no job with a master, and none whose threads end one by one"
+        );
         let (run, words) = (&kind.run, Vec::from_iter(kind.run.args.split_whitespace()));
         let (number, pattern) =
             (|flag| value_of::<f64>(&run.args, flag), Pattern::parse(&run.args));

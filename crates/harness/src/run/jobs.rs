@@ -35,6 +35,19 @@ pub fn add_demand(trace: &mut Trace, (name, kind): (&str, &JobKind), whole: Dema
         ..whole
     };
     let Span { from, until } = whole.during;
+    if let Some(every_s) = kind.dwindles_s {
+        let threads = kind.busy_threads();
+        let each = (1..=threads).map(|nth| Demand {
+            during: Span {
+                from,
+                until: if nth < threads { until.min(from + nth as f64 * every_s) } else { until },
+            },
+            cpus: whole.cpus / threads as f64,
+            free_threads: whole.free_threads / threads,
+            ..whole
+        });
+        return trace.demands.extend(each);
+    }
     let awake_s = kind.naps_s.unwrap_or(until - from);
     let wakings = std::iter::successors(Some(from), |from| Some(from + 2.0 * awake_s));
     trace.demands.extend(

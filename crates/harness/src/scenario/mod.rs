@@ -8,7 +8,7 @@ mod random;
 mod schedule;
 
 pub use pattern::{Coupling, Pattern, value_of};
-pub use random::{Budget, draw};
+pub use random::{Budget, Mix, draw};
 pub use schedule::{Action, Schedule};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -151,6 +151,11 @@ pub struct JobKind {
     pub native_cpus: Option<f64>,
     /// The job works for this many seconds from its submission, sleeps for as many, and so on.
     pub naps_s: Option<f64>,
+    /// One thread ends each time that this many seconds pass, until one is left.
+    pub dwindles_s: Option<f64>,
+    /// One thread only hands out work or collects results. The others always have work.
+    #[serde(default)]
+    pub has_master: bool,
     /// Put rank `r` on node `r % nodes` once the job has started.
     #[serde(default)]
     pub spread: bool,
@@ -320,7 +325,8 @@ impl JobKind {
 
     /// How many of its threads have work to do at a time.
     pub fn busy_threads(&self) -> usize {
-        self.run.threads * Pattern::parse(&self.run.args).map_or(1, |pattern| pattern.children)
+        let workers = self.run.threads.saturating_sub(self.has_master.into());
+        workers * Pattern::parse(&self.run.args).map_or(1, |pattern| pattern.children)
     }
 }
 

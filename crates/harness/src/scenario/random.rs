@@ -1,6 +1,6 @@
 //! Draws a scenario from a seed, and writes it as an ordinary scenario file.
 //!
-//! Invariant: a seed and a [`Budget`] always give the same text. Every job's memory fits the nodes
+//! Invariant: a seed, a [`Mix`] and a [`Budget`] always give the same text. Every job's memory fits the nodes
 //! that no fault strikes, so nothing that is drawn has to wait for another job to end.
 //!
 //! The first tenant borrows, and the second has the spike that `handover_s` is about. The others
@@ -21,6 +21,24 @@ prepare = ["synthetic calibrate"]
 "#;
 /// What a thread has beside its heap, generously.
 const BASE_KIB: f64 = 1024.0;
+
+/// The kinds of job that are drawn.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mix {
+    Plain,
+    /// Two jobs in three are pools of workers, stream to a collector, or have threads that end one by one.
+    Farms,
+}
+
+impl Mix {
+    pub fn named(scenario: &str) -> Option<Self> {
+        match scenario {
+            "random" => Some(Self::Plain),
+            "random-farms" => Some(Self::Farms),
+            _ => None,
+        }
+    }
+}
 
 /// What all the nodes together may have, so that they fit one machine.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -65,11 +83,28 @@ struct Job {
     tenant: usize,
     name: String,
     threads: usize,
-    pattern: Option<Pattern>,
-    naps_s: Option<f64>,
+    habit: Habit,
     /// Its part of the memory that is in use, relative to other jobs'.
     bulk: f64,
     timing: Timing,
+}
+
+#[derive(Clone, Copy)]
+enum Habit {
+    Free,
+    Coupled(Pattern),
+    Naps {
+        naps_s: f64,
+    },
+    Dwindles {
+        every_s: f64,
+    },
+    /// Rank 0 is the master of a `pool`, or the collector of a `stream`.
+    Farm {
+        pattern: &'static str,
+        step_ms: f64,
+        message_kib: f64,
+    },
 }
 
 enum Timing {
@@ -80,13 +115,14 @@ enum Timing {
 
 struct Draw {
     random: StdRng,
+    mix: Mix,
     nodes: Vec<Node>,
     end_s: f64,
 }
 
 /// Without a budget, the scenario has the full range of sizes, and suits only the model.
-pub fn draw(seed: u64, budget: Option<Budget>) -> String {
-    let mut draw = Draw { random: StdRng::seed_from_u64(seed), nodes: Vec::new(), end_s: 0.0 };
+pub fn draw(seed: u64, mix: Mix, budget: Option<Budget>) -> String {
+    let mut draw = Draw { random: StdRng::seed_from_u64(seed), mix, nodes: Vec::new(), end_s: 0.0 };
     draw.nodes = draw.nodes(budget);
     let most_tenants = budget.map_or(50.0, |it| (2.5 * it.cpus).clamp(2.0, 50.0));
     let tenants = draw.scale(2.0, most_tenants + 1.0) as usize;
@@ -172,8 +208,7 @@ impl Draw {
             tenant: 0,
             name: "t0-free".into(),
             threads: threads.ceil() as usize,
-            pattern: None,
-            naps_s: None,
+            habit: Habit::Free,
             bulk: cpus * self.scale(0.5, 4.0),
             timing: Timing::ToTheEnd { at: 0.0 },
         }];
@@ -203,7 +238,7 @@ impl Draw {
     fn job(&mut self, tenant: usize, suffix: &str, cpus: f64, timing: Timing) -> Job {
         let largest = self.nodes.iter().map(|node| node.cpus).fold(0.0, f64::max);
         let mut threads = (cpus / largest.min(1.0)).ceil().max(1.0);
-        let (step_ms, mut naps_s) = (self.scale(5.0, 200.0), None);
+        let step_ms = self.scale(5.0, 200.0);
         // At most a fifth of a step on the slowest link, for one rank.
         let slowest = self.nodes.iter().map(|node| node.link_mbit).min().unwrap_or(1000);
         let message_kib =
@@ -211,13 +246,20 @@ impl Draw {
         let even =
             Pattern { coupling: Coupling::Lockstep, step_ms, skew: 1.0, message_kib, children: 1 };
         let skew = self.scale(1.3, 4.0);
-        let (name, pattern) = match self.random.random_range(0..9) {
-            0 => ("lockstep", Some(even)),
-            1 => ("uneven", Some(Pattern { skew, ..even })),
-            2 => ("all-to-all", Some(Pattern { coupling: Coupling::AllToAll, skew, ..even })),
+        let kinds = if self.mix == Mix::Farms { 27 } else { 9 };
+        let (name, habit) = match self.random.random_range(0..kinds) {
+            0 => ("lockstep", Habit::Coupled(even)),
+            1 => ("uneven", Habit::Coupled(Pattern { skew, ..even })),
+            2 => (
+                "all-to-all",
+                Habit::Coupled(Pattern { coupling: Coupling::AllToAll, skew, ..even }),
+            ),
             3 => {
                 threads = 4.0 * (threads / 4.0).ceil();
-                ("request-reply", Some(Pattern { coupling: Coupling::RequestReply, ..even }))
+                (
+                    "request-reply",
+                    Habit::Coupled(Pattern { coupling: Coupling::RequestReply, ..even }),
+                )
             }
             4 => {
                 let (children, step_ms) =
@@ -226,23 +268,38 @@ impl Draw {
                 let coupling = Coupling::Spawning;
                 (
                     "spawning",
-                    Some(Pattern { coupling, step_ms, children, message_kib: 0.0, ..even }),
+                    Habit::Coupled(Pattern {
+                        coupling,
+                        step_ms,
+                        children,
+                        message_kib: 0.0,
+                        ..even
+                    }),
                 )
             }
-            5 => {
-                naps_s = Some(self.scale(0.2, 15.0));
-                ("naps", None)
+            5 => ("naps", Habit::Naps { naps_s: self.scale(0.2, 15.0) }),
+            6..9 => {
+                threads = (threads * self.scale(1.0, 8.0)).min(1000.0);
+                ("free", Habit::Free)
+            }
+            9..15 => {
+                threads = (threads * self.scale(1.0, 8.0)).ceil().clamp(2.0, 1000.0);
+                ("dwindling", Habit::Dwindles { every_s: round(self.scale(20.0, 120.0) / threads) })
             }
             _ => {
-                threads = (threads * self.scale(1.0, 8.0)).min(1000.0);
-                ("free", None)
+                let workers = (threads * self.scale(1.0, 3.0)).ceil().clamp(2.0, MOST_RANKS);
+                threads = workers + 1.0;
+                // All the results cross one link.
+                let message_kib = (message_kib / workers).ceil();
+                let pattern = self.pick(&["pool", "stream"]);
+                (pattern, Habit::Farm { pattern, step_ms, message_kib })
             }
         };
-        if pattern.is_some_and(|it| it.coupling != Coupling::Spawning) {
+        if matches!(habit, Habit::Coupled(it) if it.coupling != Coupling::Spawning) {
             threads = threads.clamp(2.0, MOST_RANKS);
         }
         let (name, bulk) = (format!("t{tenant}-{name}{suffix}"), cpus * self.scale(0.05, 1.0));
-        Job { tenant, name, threads: threads as usize, pattern, naps_s, bulk, timing }
+        Job { tenant, name, threads: threads as usize, habit, bulk, timing }
     }
 
     /// Jobs of under 2 s of work, which together want less than the tenant's share.
@@ -252,7 +309,7 @@ impl Draw {
         let every = round((cpu_s / cpus).clamp(0.5, 30.0));
         let work_ms = (1e3 * cpu_s.min(every * cpus) / threads as f64).ceil();
         let (name, timing) = (format!("t{tenant}-short"), Timing::Short { at, every, work_ms });
-        Job { tenant, name, threads, pattern: None, naps_s: None, bulk: 0.0, timing }
+        Job { tenant, name, threads, habit: Habit::Free, bulk: 0.0, timing }
     }
 
     /// When, which node, and for how long. They come one at a time.
@@ -283,12 +340,12 @@ impl Draw {
             let each_kib = full * room_kib * job.bulk / bulk / job.threads as f64 - BASE_KIB;
             let mean_kib = each_kib.clamp(64.0, 0.8 * largest_kib).floor();
             let mut args = format!("--seed {{seed}} --mean-kib {mean_kib}");
-            if job.pattern.is_none() && job.threads >= 16 {
+            if !matches!(job.habit, Habit::Coupled(_)) && job.threads >= 16 {
                 _ = write!(args, " --largest-kib {}", largest_kib.min(32.0 * mean_kib));
             }
             _ = write!(args, " --rewritten-percent {}", self.pick(&[2, 10, 10, 30, 90]));
-            job.pattern.inspect(|pattern| _ = write!(args, " {pattern}"));
-            job.naps_s.inspect(|naps_s| _ = write!(args, " --naps {naps_s} --since {{now}}"));
+            let (more_args, keys) = job.habit.describe();
+            args += &more_args;
             _ = match job.timing {
                 Timing::Short { work_ms, .. } => write!(args, " --work-ms {work_ms}"),
                 _ => write!(args, " --until {{end}}"),
@@ -303,8 +360,28 @@ impl Draw {
             if let Timing::Short { work_ms, .. } = job.timing {
                 _ = writeln!(text, "expect.native_cpu_s = {}", work_ms * threads as f64 / 1e3);
             }
-            job.naps_s.inspect(|naps_s| _ = writeln!(text, "naps_s = {naps_s}"));
-            text.push('\n');
+            _ = writeln!(text, "{keys}");
+        }
+    }
+}
+
+impl Habit {
+    /// The arguments that tell the program, and the keys that tell the judge.
+    fn describe(self) -> (String, String) {
+        match self {
+            Self::Free => Default::default(),
+            Self::Coupled(pattern) => (format!(" {pattern}"), String::new()),
+            Self::Naps { naps_s } => {
+                (format!(" --naps {naps_s} --since {{now}}"), format!("naps_s = {naps_s}\n"))
+            }
+            Self::Dwindles { every_s } => (
+                format!(" --dwindles {every_s} --since {{now}}"),
+                format!("dwindles_s = {every_s}\n"),
+            ),
+            Self::Farm { pattern, step_ms, message_kib } => (
+                format!(" --pattern {pattern} --step-ms {step_ms} --message-kib {message_kib}"),
+                "has_master = true\n".into(),
+            ),
         }
     }
 }
@@ -342,11 +419,11 @@ mod tests {
     #[test]
     fn every_draw_parses_repeats_and_keeps_to_its_budget() {
         let budget = Budget { cpus: 6.0, memory_mib: 8192 };
-        for seed in 0..500 {
-            assert_eq!(draw(seed, None), draw(seed, None));
-            let full = Scenario::parse(&draw(seed, None)).unwrap();
+        for (seed, mix) in (0..500).flat_map(|seed| [(seed, Mix::Plain), (seed, Mix::Farms)]) {
+            assert_eq!(draw(seed, mix, None), draw(seed, mix, None));
+            let full = Scenario::parse(&draw(seed, mix, None)).unwrap();
             assert!((4..=50).contains(&full.nodes.len()) && (2..=50).contains(&full.tenants.len()));
-            let nodes = Scenario::parse(&draw(seed, Some(budget))).unwrap().nodes;
+            let nodes = Scenario::parse(&draw(seed, mix, Some(budget))).unwrap().nodes;
             assert!(nodes.iter().map(|node| node.cpus).sum::<f64>() <= budget.cpus);
             assert!(nodes.iter().map(|node| node.memory_mib).sum::<u64>() <= budget.memory_mib);
         }

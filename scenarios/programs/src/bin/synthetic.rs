@@ -27,6 +27,8 @@ const ROUNDS: u64 = 4000;
 /// A send that follows a look at the clock waits for the log, so coupled ranks look only this often.
 const CLOCK_EVERY_MS: f64 = 250.0;
 const RANKS_PER_SERVER: u64 = 4;
+/// A pool's master keeps this many tasks at each worker, so that none waits for its next.
+const TASKS_PER_WORKER: u64 = 2;
 /// Memory swells for this many steps, and shrinks for as many.
 const SWELLING_STEPS: u64 = 40;
 
@@ -43,6 +45,8 @@ struct Options {
     swell_kib: usize,
     children: u64,
     naps_s: Option<f64>,
+    /// One more rank ends each time that this passes, from the last down. Rank 0 works on.
+    dwindles_s: Option<f64>,
     since: f64,
     deadline: f64,
     /// Each rank computes for this long, and heeds no deadline.
@@ -77,6 +81,10 @@ fn main() -> Result<()> {
             "all-to-all" => this.run_in_steps(true),
             "request-reply" if rank().is_multiple_of(RANKS_PER_SERVER) => this.serve(),
             "request-reply" => this.ask(),
+            "pool" if rank() == 0 => this.hand_out_tasks(),
+            "pool" => this.do_tasks(),
+            "stream" if rank() == 0 => this.collect(),
+            "stream" => this.stream(),
             "spawning" => this.spawn()?,
             other => bail!("there is no pattern `{other}`"),
         }
@@ -102,6 +110,7 @@ impl Options {
             largest_kib: args.opt_value_from_str("--largest-kib")?,
             pattern: args.opt_value_from_str("--pattern")?.unwrap_or("free".into()),
             naps_s: args.opt_value_from_str("--naps")?,
+            dwindles_s: args.opt_value_from_str("--dwindles")?,
             work_ms: args.opt_value_from_str("--work-ms")?,
         };
         let unknown = args.finish();
@@ -147,10 +156,12 @@ impl Rank {
     }
 
     fn run_free(&mut self) {
-        let Options { step_ms, deadline, since, naps_s, work_ms, .. } = self.options;
+        let Options { step_ms, deadline, since, naps_s, dwindles_s, work_ms, .. } = self.options;
         if let Some(ms) = work_ms {
             return self.compute(ms);
         }
+        let life_s = dwindles_s.filter(|_| rank() > 0).map(|it| it * (size() - rank()) as f64);
+        let deadline = life_s.map_or(deadline, |life_s| deadline.min(since + life_s));
         while let now = clock::now()
             && now < deadline
         {
@@ -221,6 +232,69 @@ impl Rank {
             assert!(recv_from(peer(server)) == request[request.len() - 8..], "a reply was wrong");
         }
         servers.iter().for_each(|&server| send(peer(server), &[]));
+    }
+
+    /// A task is its number. An empty one says that there are no more.
+    fn hand_out_tasks(&mut self) {
+        let (mut task, mut is_late) = (0, false);
+        let mut send_next = |worker| {
+            task += 1;
+            send(worker, &u64::to_le_bytes(task));
+        };
+        let workers = (1..size()).map(peer);
+        (0..TASKS_PER_WORKER).flat_map(|_| workers.clone()).for_each(&mut send_next);
+        let (mut open, mut step) = (TASKS_PER_WORKER * (size() - 1), 0);
+        while open > 0 {
+            let (worker, result) = recv();
+            let done = u64::from_le_bytes(result[..8].try_into().expect("it is one word"));
+            assert!(result[8..] == self.options.message(1.0, 0, 0, done), "task {done} was wrong");
+            step += 1;
+            is_late = is_late || self.is_late(step);
+            if is_late { open -= 1 } else { send_next(worker) }
+        }
+        workers.for_each(|worker| send(worker, &[]));
+    }
+
+    /// Most tasks take half a step, and one in sixteen takes eight.
+    fn do_tasks(&mut self) {
+        while let Ok(bytes) = <[u8; 8]>::try_from(recv_from(peer(0))) {
+            let task = u64::from_le_bytes(bytes);
+            self.compute(
+                self.options.step_ms * if mix(task).is_multiple_of(16) { 8.0 } else { 0.5 },
+            );
+            send(peer(0), &[&bytes[..], &self.options.message(1.0, 0, 0, task)].concat());
+        }
+    }
+
+    /// Each message begins with its sender's rank. An empty one says that its sender has finished.
+    fn collect(&mut self) {
+        let (mut senders, mut steps) = (size() - 1, vec![0; size() as usize]);
+        while senders > 0 {
+            let (_, result) = recv();
+            let Some((from, result)) = result.split_first_chunk() else {
+                senders -= 1;
+                continue;
+            };
+            let from = u64::from_le_bytes(*from);
+            let step = &mut steps[from as usize];
+            assert!(
+                result == self.options.message(1.0, from, 0, *step),
+                "{from} sent a wrong step"
+            );
+            *step += 1;
+        }
+    }
+
+    fn stream(&mut self) {
+        for step in 0.. {
+            if self.is_late(step) {
+                break;
+            }
+            self.compute(self.options.step_ms);
+            let result = self.options.message(1.0, rank(), 0, step);
+            send(peer(0), &[&rank().to_le_bytes()[..], &result].concat());
+        }
+        send(peer(0), &[]);
     }
 
     fn spawn(&mut self) -> Result<()> {
