@@ -116,6 +116,15 @@ fn one_checkpoint_does_not_hide_the_naps_of_a_job_that_runs_freely() {
 }
 
 #[test]
+fn threads_that_were_last_seen_waiting_keep_their_weight() {
+    let mut scene = Scene::new(&[4, 4]);
+    let waiting = Activity { cpus: 0.01, runnable: 0.01, busy: 0.5, waits_per_s: 0.0 };
+    scene.report(3, &[full(4.0, 0.0), waiting]);
+    let [busy, waiting] = [0, 1].map(|node| scene.world.planner.weights(NodeId(node))[0].1);
+    assert!(waiting >= 0.9 * busy, "their weight is {waiting}, and the busy ones' is {busy}");
+}
+
+#[test]
 fn a_brief_job_that_was_last_seen_idle_says_nothing_of_its_tenants_next() {
     let mut scene = Scene::new(&[1]);
     scene.report(1, &[Activity::default()]);
