@@ -4,6 +4,7 @@ use crate::table::Global;
 use alloc::format;
 use core::ffi::{c_int, c_void};
 use core::fmt::Arguments;
+use core::time::Duration;
 
 unsafe extern "C" {
     safe fn _exit(status: c_int) -> !;
@@ -51,14 +52,23 @@ pub fn give_way() {
 }
 
 /// Monotonic time. The reading is logged, so the next send waits for the log.
-pub fn seconds() -> f64 {
+///
+/// The library does its sums with time in integers. Floating point would set the program's own
+/// exception flags, and spring its traps.
+pub fn now() -> Duration {
     const CLOCK_MONOTONIC: c_int = 1;
-    /// An `f64` of seconds since 1970 would resolve only a quarter of a microsecond.
+    /// For `MPI_Wtime`. An `f64` of seconds since 1970 would resolve only a quarter of a microsecond.
     static ORIGIN: Global<Option<i64>> = Global::new(None);
     let mut time = [0; 2];
     // SAFETY: a `timespec` is two 64-bit words.
     unsafe { clock_gettime(CLOCK_MONOTONIC, &mut time) };
-    (time[0] - ORIGIN.with(|origin| *origin.get_or_insert(time[0]))) as f64 + time[1] as f64 * 1e-9
+    let seconds = time[0] - ORIGIN.with(|origin| *origin.get_or_insert(time[0]));
+    Duration::new(seconds.max(0) as u64, time[1] as u32)
+}
+
+/// How many bytes a rate comes to in this time.
+pub fn bytes_in(time: Duration, bytes_a_second: u64) -> usize {
+    ((time.as_micros() as u64).saturating_mul(bytes_a_second) / 1_000_000) as usize
 }
 
 #[cfg(feature = "linked")]

@@ -116,7 +116,7 @@ calls! {
 
 #[cfg_attr(feature = "linked", unsafe(no_mangle))]
 pub extern "C" fn MPI_Wtime() -> f64 {
-    process::seconds()
+    process::now().as_secs_f64()
 }
 
 #[cfg_attr(feature = "linked", unsafe(no_mangle))]

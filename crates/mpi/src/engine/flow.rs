@@ -78,8 +78,8 @@ pub struct Send {
     sent_bytes: usize,
     pub is_matched: bool,
     /// When a call first found it stalled, and how long it had been so at its last chase, in seconds.
-    pub stalled_at: Option<f64>,
-    pub chased_after: f64,
+    pub stalled_at: Option<Duration>,
+    pub chased_after: Duration,
     /// Its receiver has been told so.
     pub is_reported: bool,
 }
@@ -157,7 +157,7 @@ impl Engine {
 
         self.last_serial += 1;
         let (serial, from) = (self.last_serial, Cursor::new(buffer));
-        let (sent_bytes, is_matched, stalled_at, chased_after) = (0, false, None, 0.0);
+        let (sent_bytes, is_matched, stalled_at, chased_after) = (0, false, None, Duration::ZERO);
         let send = Send {
             request,
             from,

@@ -8,12 +8,14 @@
 
 use super::Engine;
 use super::stall::TINY_BYTES;
+use crate::process::bytes_in;
 use crate::wire::{Frame, Serial};
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
+use core::time::Duration;
 
-const PATIENCE_SECONDS: f64 = 3.0;
-const BYTES_A_SECOND: f64 = 1e6;
+const PATIENCE: Duration = Duration::from_secs(3);
+const BYTES_A_SECOND: u64 = 1_000_000;
 const MOST_BYTES: usize = 64 << 20;
 /// The most that is on its way from one sender, since the rank may stop polling and leave that in the mail.
 const STEP_BYTES: usize = 1 << 20;
@@ -23,7 +25,7 @@ const STEP_BYTES: usize = 1 << 20;
 pub struct Overflow {
     offers: BTreeMap<Serial, Stalled>,
     /// When a poll first found one, since the sender's last message was received.
-    ignored_since: Option<f64>,
+    ignored_since: Option<Duration>,
 }
 
 struct Stalled {
@@ -57,7 +59,7 @@ impl Engine {
     }
 
     /// A poll has failed for some time.
-    pub(super) fn take_in_overflow(&mut self, now: f64) {
+    pub(super) fn take_in_overflow(&mut self, now: Duration) {
         let stalled = self.links.iter().filter(|(_, link)| !link.overflow.offers.is_empty());
         let senders = Vec::from_iter(stalled.map(|(&sender, _)| sender));
         let reserved_bytes = senders.iter().map(|it| self.links[it].overflow.reserved_bytes());
@@ -72,14 +74,14 @@ impl Engine {
     fn make_room_for_overflow(
         &mut self,
         sender: u32,
-        now: f64,
+        now: Duration,
         free_bytes: &mut usize,
     ) -> Option<Frame> {
         let link = self.link(sender);
         let Overflow { offers, ignored_since } = &mut link.overflow;
-        let waited = now - *ignored_since.get_or_insert(now) - PATIENCE_SECONDS;
+        let waited = now.saturating_sub(*ignored_since.get_or_insert(now) + PATIENCE);
         let taken_bytes: usize = offers.values().map(|offer| offer.room_bytes).sum();
-        let earned_bytes = ((waited * BYTES_A_SECOND) as usize).saturating_sub(taken_bytes);
+        let earned_bytes = bytes_in(waited, BYTES_A_SECOND).saturating_sub(taken_bytes);
         let (&serial, offer) = offers.iter_mut().find(|(_, it)| it.room_bytes < it.len)?;
         let step_bytes = STEP_BYTES.min(offer.len - offer.room_bytes);
         if step_bytes > earned_bytes || (offer.room_bytes == 0 && offer.len > *free_bytes) {

@@ -89,7 +89,7 @@ pub struct Polls {
     passed_over: u32,
     empty_looks: u32,
     /// When a poll next asks whether its ranks have ended, in seconds.
-    pub roll_call_at: Option<f64>,
+    pub roll_call_at: Option<Duration>,
 }
 
 impl Polls {

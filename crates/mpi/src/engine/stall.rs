@@ -17,32 +17,32 @@
 use super::flow::{Link, SHORT_BYTES, WINDOW_BYTES, cost};
 use super::progress::Goal;
 use super::{Engine, Mode, Peer, Status};
-use crate::process::{fatal, seconds};
+use crate::process::{self, bytes_in, fatal};
 use crate::wire::{self, Chase, Frame, Serial, Silence};
 use alloc::vec::Vec;
 use core::{mem, time::Duration};
 
 const RESERVE_BYTES: usize = WINDOW_BYTES;
 /// Sends that were only polled may have filled the reserve, so it grows for a send that goes on waiting.
-const RESERVE_BYTES_A_SECOND: f64 = 16e3;
+const RESERVE_BYTES_A_SECOND: u64 = 16_000;
 pub const TINY_BYTES: usize = 4 << 10;
 /// How fast the window of a rank that is not heard widens, for tiny messages.
-const WIDENING_BYTES_A_SECOND: f64 = 5e6;
-const REPORTED_AFTER_SECONDS: f64 = 0.1;
-const SECONDS_BETWEEN_ROLL_CALLS: f64 = 5.0;
+const WIDENING_BYTES_A_SECOND: u64 = 5_000_000;
+const REPORTED_AFTER: Duration = Duration::from_millis(100);
+const BETWEEN_ROLL_CALLS: Duration = Duration::from_secs(5);
 /// Once one rank has ended, a roll call waits so long for each other to say that it has.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
 /// A wait is woken about once a second while its job stands still. A job that only lacks room for
 /// mail gets that well before so many wakes, and must not be made to send more.
 const WAKES_OF_A_DEADLOCK: u32 = 20;
-const MOST_SECONDS_BETWEEN_WAKES: f64 = 5.0;
+const MOST_BETWEEN_WAKES: Duration = Duration::from_secs(5);
 const WIDE_BYTES: usize = 64 << 20;
 
 /// Counts a wait's wakes in a row.
 #[derive(Clone, Copy, Default)]
 pub struct Standstill {
     wakes: u32,
-    last_at: f64,
+    last_at: Duration,
 }
 
 impl Engine {
@@ -52,8 +52,8 @@ impl Engine {
         else {
             return false;
         };
-        let (now, Standstill { wakes, last_at }) = (seconds(), goal.standstill);
-        let wakes = if now - last_at < MOST_SECONDS_BETWEEN_WAKES { wakes + 1 } else { 0 };
+        let (now, Standstill { wakes, last_at }) = (process::now(), goal.standstill);
+        let wakes = if now < last_at + MOST_BETWEEN_WAKES { wakes + 1 } else { 0 };
         goal.standstill = Standstill { wakes, last_at: now };
         if wakes >= WAKES_OF_A_DEADLOCK {
             let len = self.link(to).send(serial).len;
@@ -70,12 +70,12 @@ impl Engine {
         if self.ease_sends(goal) {
             return true;
         }
-        let now = seconds();
+        let now = process::now();
         self.take_in_overflow(now);
-        if now < *self.polls.roll_call_at.get_or_insert(now + SECONDS_BETWEEN_ROLL_CALLS) {
+        if now < *self.polls.roll_call_at.get_or_insert(now + BETWEEN_ROLL_CALLS) {
             return false;
         }
-        self.polls.roll_call_at = Some(now + SECONDS_BETWEEN_ROLL_CALLS);
+        self.polls.roll_call_at = Some(now + BETWEEN_ROLL_CALLS);
         self.call_the_roll(goal)
     }
 
@@ -87,13 +87,14 @@ impl Engine {
             if self.release_after_deadlock(to, serial) {
                 return true;
             }
-            let (now, link) = (*now.get_or_insert_with(seconds), self.link(to));
+            let (now, link) = (*now.get_or_insert_with(process::now), self.link(to));
             let (window_bytes, used_bytes) = (link.window_bytes(), link.used_bytes);
             let send = link.send(serial);
-            let (len, stalled) = (send.len, now - *send.stalled_at.get_or_insert(now));
-            let reserve_bytes = RESERVE_BYTES + (stalled * RESERVE_BYTES_A_SECOND) as usize;
+            let (len, stalled) =
+                (send.len, now.saturating_sub(*send.stalled_at.get_or_insert(now)));
+            let reserve_bytes = RESERVE_BYTES + bytes_in(stalled, RESERVE_BYTES_A_SECOND);
             if len <= TINY_BYTES {
-                if stalled * WIDENING_BYTES_A_SECOND >= window_bytes as f64 {
+                if bytes_in(stalled, WIDENING_BYTES_A_SECOND) >= window_bytes {
                     self.release(to, serial);
                     return true;
                 }
@@ -101,11 +102,11 @@ impl Engine {
                 self.serve(to, serial, len);
                 return true;
             }
-            if goal.waits && goal.requests.len() == 1 && stalled >= 2.0 * send.chased_after {
+            if goal.waits && goal.requests.len() == 1 && stalled >= 2 * send.chased_after {
                 (send.chased_after, send.is_reported) = (stalled, true);
                 let chase = Chase { origin: (wire::me(), serial), via: Some(serial), hops: 0 };
                 self.post(to, Frame::Chase(chase), &[]);
-            } else if !send.is_reported && stalled >= REPORTED_AFTER_SECONDS {
+            } else if !send.is_reported && stalled >= REPORTED_AFTER {
                 self.report_stalled_sends();
             }
         }
