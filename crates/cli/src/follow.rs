@@ -9,7 +9,7 @@ use std::{
     thread,
     time::Duration,
 };
-use tidewater_client::Client;
+use tidewater_client::{Client, Lines};
 use tidewater_model::{
     JobId,
     api::{JobInfo, JobState, LogRecord, LogStream},
@@ -30,32 +30,43 @@ pub struct Printer {
     status: StatusLine,
     /// Each thread's unfinished lines, if lines are labelled.
     unfinished: Option<BTreeMap<(u64, LogStream), Vec<u8>>>,
+    /// If they are not, these keep them whole.
+    merged: BTreeMap<LogStream, Lines>,
 }
 
 impl Printer {
-    pub fn new(label: bool, only_thread: Option<u64>) -> Self {
-        Self { only_thread, status: StatusLine::default(), unfinished: label.then(BTreeMap::new) }
+    pub fn new(ranks: u64, label: bool, only_thread: Option<u64>) -> Self {
+        let streams = [LogStream::Stdout, LogStream::Stderr].into_iter();
+        let merged = streams.filter(|_| only_thread.is_none()).map(|it| (it, Lines::new(ranks)));
+        let (status, unfinished) = (StatusLine::default(), label.then(BTreeMap::new));
+        Self { only_thread, status, unfinished, merged: merged.collect() }
     }
 
     /// Prints the output so far, or with `follow` until the job ends.
     pub fn print(mut self, client: &Client, job: JobId, follow: bool) -> Result<()> {
         let read = client.read_log(job, follow, |record| self.record(record));
         self.status.retire();
+        let mut labelled_rests = self.unfinished.unwrap_or_default().into_iter();
+        let mut rests = self.merged.into_iter();
+        let written = labelled_rests
+            .try_for_each(|((thread, stream), rest)| write(stream, &labelled(thread, &rest)))
+            .and_then(|()| rests.try_for_each(|(stream, lines)| write(stream, &lines.finish())));
         read?;
-        for ((thread, stream), rest) in self.unfinished.unwrap_or_default() {
-            write(stream, &labelled(thread, &rest))?;
-        }
-        Ok(())
+        Ok(written?)
     }
 
     fn record(&mut self, record: &LogRecord) -> io::Result<()> {
         if self.only_thread.is_some_and(|thread| thread != record.thread) {
             return Ok(());
         }
-        self.status.make_way(self.unfinished.is_some() || record.bytes.ends_with(b"\n"));
         let Some(unfinished) = &mut self.unfinished else {
-            return write(record.stream, &record.bytes);
+            let lines = self.merged.get_mut(&record.stream);
+            let merged = lines.map(|lines| lines.push(record.thread, &record.bytes));
+            let bytes = merged.as_deref().unwrap_or(&record.bytes);
+            bytes.last().inspect(|&&last| self.status.make_way(last == b'\n'));
+            return write(record.stream, bytes);
         };
+        self.status.make_way(true);
         let held = unfinished.entry((record.thread, record.stream)).or_default();
         held.extend(&record.bytes);
         let ready = match held.iter().rposition(|&byte| byte == b'\n') {

@@ -80,7 +80,7 @@ pub struct Logs {
 impl Logs {
     pub fn run(self) -> Result<()> {
         let (client, job) = self.job.attach()?;
-        let printer = Printer::new(self.label, self.thread);
+        let printer = Printer::new(job.ranks, self.label, self.thread);
         match self.follow {
             true => follow::stream(&client, job.id, printer),
             false => printer.print(&client, job.id, false),

@@ -164,7 +164,7 @@ impl Args {
         }
         admitted.send(job)?;
 
-        let printer = follow::Printer::new(self.label, None);
+        let printer = follow::Printer::new(self.threads, self.label, None);
         let collected =
             collect(&attached, job, printer, &canceller, &self.output_dir, self.overwrite);
         let (ended, printed) =

@@ -16,6 +16,7 @@ mod config;
 mod error;
 mod http;
 mod launch;
+mod lines;
 mod pack;
 mod routes;
 
@@ -23,4 +24,5 @@ pub use config::{CONFIG_VARIABLE, Config};
 pub use error::Error;
 pub use http::Client;
 pub use launch::{Launch, Upload, fresh_key};
+pub use lines::Lines;
 pub use routes::Output;

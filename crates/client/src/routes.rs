@@ -3,7 +3,7 @@
 //! A `job` is its id, or any prefix of it that is unique.
 
 use crate::{
-    Client, Error,
+    Client, Error, Lines,
     http::{Failure, LONG_SILENCE, SILENCE, escape, parse},
 };
 use std::{
@@ -97,11 +97,17 @@ impl Client {
 
     /// What the job has printed so far.
     pub fn output(&self, job: impl Display) -> Result<Output, Error> {
-        let mut output = Output::default();
+        let (mut output, mut stdout, mut stderr): (Output, Lines, Lines) = Default::default();
         self.read_log(job, false, |record| match record.stream {
-            LogStream::Stdout => output.stdout.write_all(&record.bytes),
-            LogStream::Stderr => output.stderr.write_all(&record.bytes),
+            LogStream::Stdout => {
+                output.stdout.write_all(&stdout.push(record.thread, &record.bytes))
+            }
+            LogStream::Stderr => {
+                output.stderr.write_all(&stderr.push(record.thread, &record.bytes))
+            }
         })?;
+        output.stdout.extend(stdout.finish());
+        output.stderr.extend(stderr.finish());
         Ok(output)
     }
 
