@@ -42,6 +42,13 @@ pub struct Member {
     pub forgotten: bool,
 }
 
+impl Member {
+    /// It takes no threads just now, but may again.
+    pub fn is_away(&self) -> bool {
+        !self.forgotten && (self.session.is_none() || self.draining)
+    }
+}
+
 /// Where a node finds the memory that another on its machine has made for a link between two workers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LinkMemoryName {

@@ -327,6 +327,8 @@ impl Session {
 
     fn fail_if_hopeless(&mut self, job: JobId, message_bytes: u64, now: Instant) {
         let (name, free_bytes) = (self.node.spec.name.clone(), self.free_bytes());
+        let since = self.room(job).and_then(|room| room.hopeless_since).unwrap_or(now);
+        let is_in_vain = self.quota.waited_in_vain(since, now) > NODE_PATIENCE;
         let Some(room) = self.room(job).filter(|room| message_bytes > room.bytes()) else { return };
         if room.hopeless_since.is_none() {
             // That was the answer to another question.
@@ -335,7 +337,7 @@ impl Session {
         let waited = now - *room.hopeless_since.get_or_insert(now);
         let why = match &room.refusal {
             Some(why) if waited > QUOTA_PATIENCE => why.clone(),
-            None if waited > NODE_PATIENCE && free_bytes == 0 => {
+            None if is_in_vain && free_bytes == 0 => {
                 format!("{name} has {} for mail, and no more could be made", Size(room.bytes()))
             }
             _ => return,

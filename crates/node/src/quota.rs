@@ -23,7 +23,7 @@ const MOST_JOINED: usize = 256;
 /// Nobody waits for such exits, so they are saved and recorded in batches, this far apart.
 const JOINED_BATCH: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
-/// If no room has been made by then, none can be.
+/// If no room has been made by then, with the whole cluster there, none can be.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -36,6 +36,8 @@ pub struct State {
     pub short_of_mail_room: BTreeSet<JobId>,
     /// Threads that the node lacks room for, and how much each wants.
     cramped: BTreeMap<ThreadKey, u64>,
+    /// When a node or the controller was last away, so that room could not be made.
+    away_at: Option<Instant>,
     pub charged_bytes: u64,
     children: u64,
     /// Threads whose parents have heard of exits that the directory does not have yet.
@@ -47,6 +49,11 @@ pub struct State {
 }
 
 impl State {
+    /// For how long a request that was made at `since` has waited with the whole cluster there.
+    pub fn waited_in_vain(&self, since: Instant, now: Instant) -> Duration {
+        now.saturating_duration_since(self.away_at.map_or(since, |at| at.max(since)))
+    }
+
     pub fn leased(&self) -> Vec<(TenantId, Amount)> {
         self.purses
             .iter()
@@ -214,6 +221,13 @@ impl Session {
         self.sync.request();
     }
 
+    /// Time in which a node or the controller is away does not count towards a refusal.
+    pub fn note_absence(&mut self, now: Instant) {
+        if self.cpu.fenced || self.roster.is_any_away() {
+            self.quota.away_at = Some(now);
+        }
+    }
+
     /// What the thread's request would take from the purse.
     pub fn price(&mut self, key: ThreadKey) -> Option<Amount> {
         let copy = &self.threads.get(&key)?.copy;
@@ -285,7 +299,7 @@ impl Session {
             let charge_bytes = self.thread(key).copy.charge_bytes + more_bytes;
             self.set_charge(key, charge_bytes);
             Command::Memory(Ok(()))
-        } else if now > since + PATIENCE {
+        } else if self.quota.waited_in_vain(since, now) > PATIENCE {
             let (name, free) = (&self.node.spec.name, Size(self.free_bytes()));
             let why = format!(
                 "{name} has {free} free of the {} wanted, and no room could be made",

@@ -16,6 +16,7 @@ pub struct Roster {
     members: BTreeMap<NodeId, Member>,
     several_machines: bool,
     may_be_alone: bool,
+    is_any_away: bool,
 }
 
 impl Roster {
@@ -31,6 +32,11 @@ impl Roster {
         let mut machines = remembered.map(|member| &member.spec.machine);
         let first = machines.next();
         self.several_machines = machines.any(|machine| Some(machine) != first);
+        self.is_any_away = self.members.values().any(Member::is_away);
+    }
+
+    pub fn is_any_away(&self) -> bool {
+        self.is_any_away
     }
 
     pub fn get(&self, node: NodeId) -> Option<&Member> {

@@ -208,6 +208,10 @@ impl State {
         let mut capacity = Capacity::default();
         for node in self.nodes.values() {
             let bytes = node.member.spec.memory_bytes;
+            if node.member.is_away() {
+                capacity.away_bytes += bytes;
+                capacity.largest_away_bytes = capacity.largest_away_bytes.max(bytes);
+            }
             if node.is_usable() {
                 capacity.usable_bytes += bytes;
             } else if node.is_absent(self.now) {

@@ -22,6 +22,7 @@ const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 struct Load {
     unsaved_threads: u64,
     is_refused_mail_room: bool,
+    is_cramped: bool,
     nodes: u64,
     memory_bytes: u64,
 }
@@ -164,6 +165,7 @@ impl State {
             let load = loads.entry(part.job).or_default();
             load.nodes += u64::from(part.threads > 0);
             load.unsaved_threads += part.unsaved_threads;
+            load.is_cramped |= part.wanted_bytes > 0;
             load.is_refused_mail_room |= part.is_refused_mail_room;
             load.memory_bytes = load.memory_bytes.saturating_add(part.memory_bytes);
         }
@@ -211,6 +213,7 @@ impl State {
                         .or_else(|| self.why_unfit(id, tally.unplaced))
                         .or_else(|| self.awaited_room(id))
                         .or_else(|| why_waiting(job, tally, load.unsaved_threads))
+                        .or_else(|| self.awaited_memory(submission.job.tenant, load.is_cramped))
                         .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))
                         .or_else(|| self.is_forsaken(id).then(|| FORSAKEN.into()))
                         .or_else(|| {

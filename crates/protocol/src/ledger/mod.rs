@@ -66,6 +66,8 @@ struct Ticket {
     asked: Duration,
     /// The request has since looked as if it would fit in time, so that recall cannot justify a refusal.
     was_promising: bool,
+    /// The cluster is full, and some of its nodes are away.
+    awaits_nodes: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -94,7 +96,12 @@ pub struct Capacity {
     pub usable_bytes: u64,
     /// On nodes that went down lately. What would fit with them waits instead of being refused.
     pub absent_bytes: u64,
+    /// Usable or absent.
     pub largest_node_bytes: u64,
+    /// On all nodes that are down or draining, until they are forgotten. A running job waits for these too,
+    /// since a refusal would end it or change its answer.
+    pub away_bytes: u64,
+    pub largest_away_bytes: u64,
     /// Usable or absent.
     pub nodes: u64,
 }
@@ -294,6 +301,14 @@ impl Ledger {
         self.recall.take_pokes()
     }
 
+    /// Whether a running job of the tenant's waits for memory that nodes which are away would bring.
+    pub fn awaits_nodes(&self, tenant: TenantId, now: Duration) -> bool {
+        self.tickets.iter().any(|(&(asker, of), ticket)| {
+            let is_waiting = ticket.awaits_nodes && now < ticket.asked + TICKET_LIFE;
+            is_waiting && of == tenant && matches!(asker, Asker::Node(..))
+        })
+    }
+
     /// All that a tenant holds, with what nodes have leased for it and not used.
     pub fn held(&self, tenant: TenantId) -> Amount {
         self.accounts.get(&tenant).map_or(Amount::ZERO, Account::held)
@@ -317,7 +332,11 @@ impl Ledger {
         let Some(account) = self.accounts.get(&want.tenant) else {
             return Grant::Refused("the tenant has been removed".into());
         };
-        let Capacity { usable_bytes, absent_bytes, largest_node_bytes, .. } = self.capacity;
+        let Capacity { usable_bytes, mut absent_bytes, mut largest_node_bytes, .. } = self.capacity;
+        if matches!(asker, Asker::Node(..)) && want.outranks_mail {
+            absent_bytes = absent_bytes.max(self.capacity.away_bytes);
+            largest_node_bytes = largest_node_bytes.max(self.capacity.largest_away_bytes);
+        }
         if piece_bytes > largest_node_bytes {
             return Grant::Refused(format!(
                 "a thread asked for {} but the largest node has {}; divide the work among more \
@@ -364,6 +383,8 @@ impl Ledger {
             }
         };
         let fits_in_time = fits_without(self.mail_room_bytes_for(want));
+        let awaits_nodes =
+            fits_in_time && absent_bytes > 0 && matches!(shortfall, Shortfall::Cluster(_));
         let needs_mail_room = fits_in_time && !fits_without(0);
         let (hoarders, reason) = match shortfall {
             Shortfall::Quota(reason) => (vec![want.tenant], reason),
@@ -382,8 +403,9 @@ impl Ledger {
             round: self.recall.request(hoarders),
             asked: now,
             was_promising: false,
+            awaits_nodes,
         });
-        ticket.was_promising = fits_in_time;
+        (ticket.was_promising, ticket.awaits_nodes) = (fits_in_time, awaits_nodes);
         let round = ticket.round;
         if !self.recall.is_complete(round) {
             ticket.asked = now;

@@ -8,8 +8,14 @@ const A: SessionId = SessionId(1);
 const B: SessionId = SessionId(2);
 const NOW: Duration = Duration::ZERO;
 /// 1,500 bytes of it can be granted.
-const CLUSTER: Capacity =
-    Capacity { usable_bytes: 1_600, absent_bytes: 0, largest_node_bytes: 800, nodes: 2 };
+const CLUSTER: Capacity = Capacity {
+    usable_bytes: 1_600,
+    absent_bytes: 0,
+    largest_node_bytes: 800,
+    away_bytes: 0,
+    largest_away_bytes: 0,
+    nodes: 2,
+};
 
 fn ledger() -> Ledger {
     let mut ledger = Ledger::default();
@@ -238,6 +244,16 @@ fn a_full_cluster_refuses_but_one_that_is_short_of_a_node_waits() {
     assert!(refusal(ask(&mut ledger, A, 0, 501)).contains("the cluster has room for"));
     ledger.set_capacity(Capacity { usable_bytes: 800, absent_bytes: 800, ..CLUSTER });
     assert_eq!(ask(&mut ledger, A, 0, 500), Grant::Later);
+}
+
+#[test]
+fn only_a_running_job_waits_for_a_node_that_is_drained_or_long_gone() {
+    let mut ledger = ledger();
+    let away = Capacity { away_bytes: 3_000, largest_away_bytes: 3_000, ..CLUSTER };
+    ledger.set_capacity(Capacity { usable_bytes: 800, ..away });
+    assert_eq!(ask(&mut ledger, A, 0, 900), Grant::Later);
+    assert!(ledger.awaits_nodes(TENANT, NOW) && !ledger.awaits_nodes(OTHER, NOW));
+    assert!(refusal(ledger.admit(JobId(1), OTHER, 1, 900, NOW)).contains("the largest node has"));
 }
 
 #[test]

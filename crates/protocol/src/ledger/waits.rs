@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::TenantId;
 
-/// As long as a request waits for a node that is down.
+/// As long as a new job waits for a node that is down.
 const PATIENCE: Duration = Duration::from_secs(300);
 /// An asker that has been silent for this long has gone.
 const SILENCE: Duration = Duration::from_secs(30);
