@@ -16,6 +16,8 @@ use tidewater_protocol::thread_io::Effects;
 
 const SHORTEST_SLICE: Duration = Duration::from_millis(100);
 const LONGEST_SLICE: Duration = Duration::from_secs(300);
+/// A thread is interrupted more often than this, so the rest was time for which it had no core.
+const LONGEST_RUN: Duration = Duration::from_millis(3);
 /// A larger thread takes longer to save.
 const SLICE_PER_MIB: Duration = Duration::from_millis(1);
 /// A slice is at least this many times as long as the last preemption took.
@@ -54,7 +56,7 @@ impl Thread {
     pub(in crate::thread) fn use_time_slice(&mut self, time: Duration) {
         let fibres = &mut self.state.process.fibres;
         if fibres.has_rival() {
-            fibres.slice.used += time;
+            fibres.slice.used += time.min(LONGEST_RUN);
         }
     }
 
