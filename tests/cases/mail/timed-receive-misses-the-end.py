@@ -3,7 +3,6 @@
 
 That holds if the sender is a child that has only just been spawned, and if the sender's node crashes after the first receive.
 """
-# Expected to fail.
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_suffix(".c"))

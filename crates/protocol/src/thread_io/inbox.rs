@@ -154,6 +154,14 @@ impl Inbox {
         }
     }
 
+    /// A receive on this stream has timed out. The last poll may have been lost, or its answer, or the
+    /// sender may have been restored since, so it is repeated from time to time.
+    pub fn note_timeout(&mut self, key: Key, post: &mut Post) {
+        if self.streams.get_mut(&key).is_some_and(|stream| stream.note_timeout(post.now)) {
+            self.poll(key, post);
+        }
+    }
+
     /// Takes an offer. Returns how soon its sender needs a new checkpoint of this thread, if at all.
     pub fn offer(
         &mut self,

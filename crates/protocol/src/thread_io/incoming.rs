@@ -4,7 +4,7 @@
 //! rollback. A checkpoint holds the unread ones too, so it covers all that were `received`.
 
 use super::limits::{
-    ACK_EVERY_BYTES, FIRST_WINDOW_BYTES, FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES,
+    ACK_EVERY_BYTES, Backoff, FIRST_WINDOW_BYTES, FRAGMENT_BYTES, FRAGMENT_OVERHEAD_BYTES,
     INBOX_STREAM_BYTES, WINDOW_BYTES,
 };
 use super::luggage::Body;
@@ -13,6 +13,7 @@ use crate::wire::mail::{Ack, Ask, Offer};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::time::Duration;
 use tidewater_model::Epoch;
 use tidewater_sabotage::{Bug, planted};
 
@@ -50,6 +51,9 @@ pub struct Incoming {
     pub owed: bool,
     /// The inbox will look at `owed` when its timer is due.
     pub listed: bool,
+    /// If receives have timed out since the last fragment: when to poll next, and how many polls there have been.
+    #[serde(skip)]
+    next_poll: Option<(Duration, u32)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -198,6 +202,7 @@ impl Incoming {
         (self.received, self.hash, self.gap_told) = (self.received + 1, head.hash_after, false);
         self.logged = self.logged.max(offer.logged.min(self.received));
         self.used_room += cost(&body);
+        self.next_poll = None;
         self.queue(body, head.rest, arrival);
         let room = self.told_room.unwrap_or(FIRST_WINDOW_BYTES);
         Ok(if self.used_room >= room.min(ACK_EVERY_BYTES) { Answer::Now } else { Answer::Later })
@@ -245,6 +250,17 @@ impl Incoming {
     /// Whether the sender has never been spoken to or heard from.
     pub fn is_new(&self) -> bool {
         self.told_room.is_none() && self.offered == 0
+    }
+
+    /// A receive has timed out. Returns whether to ask the sender again if it has ended.
+    pub fn note_timeout(&mut self, now: Duration) -> bool {
+        let (at, polls) = self.next_poll.get_or_insert((now + Backoff::TIMING_OUT.after(0), 0));
+        let is_due = *at <= now;
+        if is_due {
+            *polls = polls.saturating_add(1);
+            *at = now + Backoff::TIMING_OUT.after(*polls);
+        }
+        is_due
     }
 
     /// A sender that has retired has nothing left that a checkpoint here does not cover.

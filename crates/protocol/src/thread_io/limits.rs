@@ -114,6 +114,8 @@ impl Backoff {
     pub const PATIENT: Self = Self { first_ms: 500, longest_ms: 8_000 };
     /// A receiver that waits on a sender which may have ended.
     pub const WAITING: Self = Self { first_ms: 10_000, longest_ms: 600_000 };
+    /// A receiver whose receives from such a sender keep timing out.
+    pub const TIMING_OUT: Self = Self { first_ms: 2_000, longest_ms: 16_000 };
 
     pub fn after(self, tries: u32) -> Duration {
         Duration::from_millis((self.first_ms << tries.min(16)).min(self.longest_ms))

@@ -139,6 +139,9 @@ impl ThreadIo {
         });
         if wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
             self.polled_at = Some(fx.now);
+            if let Some(peer) = from {
+                self.inbox.note_timeout(Key { peer, port }, &mut fx.post(self.identity));
+            }
             return Poll::Ready(Entry::TimedOut);
         }
         self.wait = Some(wait);
