@@ -24,8 +24,9 @@ The test is `tests/cases/promises/only-an-undialled-node-fits.py`.
 **A fifth.** A node was pinged only by those before it, so in a partition of eight nodes or more the first on each side was shunned. The node after it now pings it too.
 The test is `every_node_is_pinged_from_its_own_side_of_a_partition`. A node that a partition parts from all four of those is still shunned, which costs time only.
 
-**Still so.** A thread that starts elsewhere, and grows until only such a node would do, waits, since a move is dialled by its source: `tests/cases/promises/thread-outgrows-the-dialled-nodes.py`.
-A cut between just two nodes delays their mail for as long as it lasts, and is named only if one of them pings the other.
+A thread that grows until only such a node would do [now gets there too](thread-outgrows-the-dialled-nodes.md).
+
+**Still so.** A cut between just two nodes delays their mail for as long as it lasts, and is named only if one of them pings the other.
 
 **Cost.** Four connections and four small calls a second for each node. A node that is cut off from all others for more than about 40 s now loses its threads' work since their last checkpoints.
 Nodes have a new request, and a report has two new fields.

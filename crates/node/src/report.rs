@@ -180,6 +180,7 @@ impl Session {
             has_quota,
             is_stalled,
             is_shut_out,
+            outgrown,
             retreat,
         } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
@@ -190,6 +191,7 @@ impl Session {
         }
         self.on_recoveries(job, recoveries);
         self.suspend_if_shut_out(job, is_shut_out);
+        outgrown.into_iter().for_each(|thread| self.suspend_outgrown(ThreadKey { job, thread }));
         if is_stalled {
             self.on_job_stalled(job);
         }

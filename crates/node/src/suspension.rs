@@ -1,4 +1,5 @@
-//! Suspends threads that cannot leave a draining node because their job's workers elsewhere take none.
+//! Suspends threads that cannot leave a draining node because their job's workers elsewhere take none,
+//! and threads that have outgrown every node that a move could reach.
 //!
 //! Each takes a checkpoint and is then given up, as if its worker had died. It is restored as soon as some
 //! node can take it, which may be this one once it is undrained.
@@ -48,23 +49,38 @@ impl Session {
         let is_hopeless =
             waited > CUT_PATIENCE && !keys.iter().any(|key| is_saving(&self.threads[key]));
         for key in keys {
-            let Some(thread) = self.threads.get_mut(&key) else { continue };
-            // It may be offered again and again, and so never be settled.
-            let is_here = matches!(thread.custody.phase(), Phase::Settled | Phase::Leaving { .. });
-            if !is_here || !thread.copy.started || thread.entry().exited || thread.entry().must_stop
-            {
-                continue;
-            }
-            let is_fresh = thread.copy.saving.age().is_some_and(|age| age <= waited);
-            if is_hopeless || (is_fresh && thread.is_checkpoint_committed()) {
-                tracing::warn!(
-                    "thread {key} is suspended: its job's other workers will not take it"
-                );
-                self.lose(key);
-            } else if !is_fresh && !thread.copy.saving.is_captured() {
-                thread.copy.saving.want(true);
-                self.stir(key);
-            }
+            self.suspend(key, waited, is_hopeless, "its job's other workers will not take it");
+        }
+    }
+
+    /// Called with each piece of advice that names the thread. It has done nothing since it asked for memory.
+    pub fn suspend_outgrown(&mut self, key: ThreadKey) {
+        let need = self.threads.get(&key).and_then(|thread| thread.copy.wishes.need);
+        if let Some((_, since)) = need.filter(|_| self.quota.wanted_by(key) > 0) {
+            self.suspend(
+                key,
+                since.elapsed(),
+                false,
+                "no move can reach a node that is large enough",
+            );
+        }
+    }
+
+    /// Gives the thread up if it has a checkpoint that is no older than `most_age`, and otherwise asks for one.
+    fn suspend(&mut self, key: ThreadKey, most_age: Duration, is_hopeless: bool, why: &str) {
+        let Some(thread) = self.threads.get_mut(&key) else { return };
+        // It may be offered again and again, and so never be settled.
+        let is_here = matches!(thread.custody.phase(), Phase::Settled | Phase::Leaving { .. });
+        if !is_here || !thread.copy.started || thread.entry().exited || thread.entry().must_stop {
+            return;
+        }
+        let is_fresh = thread.copy.saving.age().is_some_and(|age| age <= most_age);
+        if is_hopeless || (is_fresh && thread.is_checkpoint_committed()) {
+            tracing::warn!("thread {key} is suspended: {why}");
+            self.lose(key);
+        } else if !is_fresh && !thread.copy.saving.is_captured() {
+            thread.copy.saving.want(true);
+            self.stir(key);
         }
     }
 }

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A thread grows until only one node is large enough for it, and nobody can dial that node. The job needs no mail, so it could run there.
-Instead it waits until the node is mended, since a move needs a connection from its source."""
+"""A thread grows until only one node is large enough for it, and nobody can dial that node. The job needs no mail, so it must run there,
+although a move needs a connection from its source."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("work.c"))

@@ -4,9 +4,10 @@ use super::{Scope, State};
 use crate::clock;
 use crate::error::{Error, Result};
 use crate::records::{History, Key, Submission};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::units::Size;
-use tidewater_model::{Amount, JobId};
+use tidewater_model::{Amount, JobId, ThreadId};
 use tidewater_protocol::directory::{Outcome, Tally};
 use tokio::sync::watch;
 
@@ -23,6 +24,8 @@ pub(super) struct JobState {
     pub description_bytes: u64,
     /// Why the planner last had no node for its threads.
     pub unplaceable: Option<String>,
+    /// Threads that are being suspended because only an unreachable node is large enough, and what each needs.
+    pub outgrown: BTreeMap<ThreadId, u64>,
     /// Why its output last could not be stored.
     pub output_trouble: Option<String>,
     /// Its output that is being stored, which counts against its tenant's limit already.
@@ -40,6 +43,7 @@ impl JobState {
             history,
             description_bytes,
             unplaceable,
+            outgrown: BTreeMap::new(),
             output_trouble,
             unconfirmed_bytes,
             bell,

@@ -186,7 +186,7 @@ impl State {
         outcome
     }
 
-    fn give(&mut self, key: ThreadKey, node: NodeId) {
+    pub(super) fn give(&mut self, key: ThreadKey, node: NodeId) {
         let seat = self.nodes[&node].seat().expect("the planner chooses only nodes that are up");
         self.directory.place(key, seat);
         self.planner.locate(key, self.directory.entry(key).and_then(Entry::living_on));

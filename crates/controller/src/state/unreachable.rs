@@ -2,7 +2,8 @@
 //!
 //! No mail gets to a thread on such a node. So the planner treats it as draining. If its threads cannot
 //! leave either, its lease is left to run out, and they are restored elsewhere. It may join again, and
-//! until some node has reached it is given only jobs that no sound node could run.
+//! until some node has reached it is given only jobs that no sound node could run, and threads that
+//! have outgrown every sound node. A move is dialled by its source, so those are suspended and restored there.
 //!
 //! Invariant: one answered ping clears a node, so a sick node's own reports condemn nobody who has a
 //! sound neighbour. If most nodes cannot be reached the fault is the network's, and is only reported.
@@ -10,7 +11,7 @@
 use super::{Node, State};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tidewater_model::{JobId, Member, NodeId};
+use tidewater_model::{JobId, Member, NodeId, ThreadKey};
 use tidewater_protocol::wire::control::JobLoad;
 use tidewater_scheduler::Wait;
 
@@ -59,6 +60,7 @@ impl State {
 
     /// Places the job's waiting threads. If only an unreachable node could run them, they all go to one.
     pub(super) fn place_job_somewhere(&mut self, job: JobId) -> Result<(), Wait> {
+        self.place_outgrown_threads(job);
         let last_resort = self
             .shunned
             .keys()
@@ -71,10 +73,56 @@ impl State {
         let outcome = self.place_job(job);
         self.planner.set_member(&Member { draining: true, ..self.nodes[&id].member.clone() });
         if outcome.is_ok() {
-            // Its reports must show these threads before it is judged by them.
-            self.shunned.entry(id).and_modify(|it| it.reports = 0);
+            self.note_newcomers(id);
         }
         outcome
+    }
+
+    /// The threads among these that wait for memory which only an unreachable node has.
+    pub(super) fn note_outgrown_threads(&mut self, loads: &[JobLoad]) -> Vec<ThreadKey> {
+        let mut keys = Vec::new();
+        for JobLoad { job, notable, .. } in loads {
+            for load in notable.iter().filter(|it| it.wanted_bytes > 0) {
+                let bytes = load.bytes.saturating_add(load.wanted_bytes);
+                if self.only_host_for(*job, bytes).is_some()
+                    && let Some(state) = self.jobs.get_mut(job)
+                {
+                    state.outgrown.insert(load.thread, bytes);
+                    keys.push(ThreadKey { job: *job, thread: load.thread });
+                }
+            }
+        }
+        keys
+    }
+
+    /// A thread that this misses is restored anywhere, and is suspended again when it asks for the memory.
+    fn place_outgrown_threads(&mut self, job: JobId) {
+        let Some(state) = self.jobs.get_mut(&job) else { return };
+        let is_unplaced = |thread| self.directory.unplaced().contains(&ThreadKey { job, thread });
+        let suspended = state.outgrown.extract_if(.., |&thread, _| is_unplaced(thread));
+        for (thread, bytes) in Vec::from_iter(suspended) {
+            if let Some(id) = self.only_host_for(job, bytes) {
+                self.give(ThreadKey { job, thread }, id);
+                self.note_newcomers(id);
+            }
+        }
+    }
+
+    /// An unreachable node with room for a thread of this size, if no sound node is large enough.
+    fn only_host_for(&self, job: JobId, bytes: u64) -> Option<NodeId> {
+        let fits = |node: &Node, used_bytes: u64| {
+            self.could_run(node, job)
+                && bytes <= node.member.spec.memory_bytes.saturating_sub(used_bytes)
+        };
+        let mut unreachable = self.shunned.keys().filter_map(|id| self.nodes.get(id));
+        let host = unreachable.find(|node| fits(node, node.report.memory_bytes))?;
+        let mut sound = self.nodes.values().filter(|it| !self.shunned.contains_key(&it.member.id));
+        (!sound.any(|node| fits(node, 0))).then_some(host.member.id)
+    }
+
+    /// The node's reports must show the threads that it has just been given before it is judged by them.
+    fn note_newcomers(&mut self, id: NodeId) {
+        self.shunned.entry(id).and_modify(|it| it.reports = 0);
     }
 
     fn has_a_sound_host(&self, job: JobId) -> bool {
