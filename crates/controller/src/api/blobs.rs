@@ -7,7 +7,7 @@ use crate::store::{Item, PIECE_BYTES};
 use axum::body::{Body, HttpBody};
 use axum::extract::Path;
 use axum::http::StatusCode;
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::time::Duration;
 use tidewater_model::{Digest, INPUT_SPACE, TenantId};
@@ -17,8 +17,6 @@ use tokio::time::{Instant, sleep, timeout};
 const SILENCE: Duration = Duration::from_secs(120);
 /// No larger file could be mapped by a job.
 const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
-/// A file that could not be confirmed is garbage, and has been collected by then.
-const UNCONFIRMED_COUNTS_FOR: Duration = Duration::from_secs(3600);
 /// Less than a client waits for a reply.
 const WAIT_FOR_TWIN: Duration = Duration::from_secs(100);
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -72,7 +70,7 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
     let (store, declared) = (&caller.leader.store, body.size_hint().exact());
     // Looking for a file keeps it from being collected, so only its owner may. One that is here
     // already is only checked, since a second copy would need room of its own.
-    let is_here = caller.decide(|state| state.may_name(caller.scope, digest)).await?
+    let is_here = caller.decide(|state| state.claim_upload(caller.scope, digest)).await?
         && block_in_place(|| store.has_sound_blob(digest)).map_err(store_error)?;
     let reserve = |state: &mut State| state.reserve_upload(caller.scope, digest, declared);
     let room = if is_here { Ok(None) } else { caller.decide(reserve).await?.map(Some) };
@@ -105,7 +103,8 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
     let confirm = tokio::spawn(async move {
         let kept = keep(&caller, caller.scope.tenant(), &[digest]).await;
         if kept.is_err() {
-            tokio::spawn(sleep(UNCONFIRMED_COUNTS_FOR).map(move |()| drop(room)));
+            let charge = |state: &mut State| state.leave_unconfirmed(caller.scope, digest, room);
+            caller.leader.decide_at_once(charge);
         }
         kept
     });

@@ -2,7 +2,8 @@
 //!
 //! Each is in the catalog until nobody has used it for an hour. For that long it is copied to every
 //! controller, and counts against its tenant's limit. One that is still arriving counts too, at the
-//! size that it declared.
+//! size that it declared. So does one that arrived but could not be confirmed, once however often it
+//! is sent, until it has been collected.
 //!
 //! A job's files may take more than an hour to send. So a file that no job has named yet does not
 //! age while its owner is sending another.
@@ -44,14 +45,16 @@ pub(super) struct Uploads {
     /// By tenant. The administrator's are under `None`.
     kept: BTreeMap<Option<TenantId>, BTreeMap<Digest, Upload>>,
     arriving: BTreeMap<TenantId, Vec<Weak<Reservation>>>,
+    /// Files that are on this controller's disk, and that no client has been told are stored.
+    unconfirmed: BTreeMap<TenantId, BTreeMap<Digest, Upload>>,
     preparations: BTreeMap<Option<TenantId>, Preparation>,
     next_ageing: Duration,
 }
 
 impl Uploads {
     pub fn new(now: Duration) -> Self {
-        let (kept, arriving, preparations) = Default::default();
-        Self { kept, arriving, preparations, next_ageing: now + AGE_EVERY }
+        let (kept, arriving, unconfirmed, preparations) = Default::default();
+        Self { kept, arriving, unconfirmed, preparations, next_ageing: now + AGE_EVERY }
     }
 
     pub fn insert(&mut self, owner: Option<TenantId>, digest: Digest, upload: Upload) {
@@ -68,6 +71,7 @@ impl Uploads {
 
     pub fn bytes_of(&self, tenant: TenantId) -> u64 {
         let kept = self.kept.get(&Some(tenant)).into_iter().flat_map(BTreeMap::values);
+        let kept = kept.chain(self.unconfirmed.get(&tenant).into_iter().flat_map(BTreeMap::values));
         let arriving = self.arriving(tenant).map(|it| it.bytes);
         kept.map(|it| it.bytes.max(LEAST_BYTES)).chain(arriving).fold(0, u64::saturating_add)
     }
@@ -83,6 +87,19 @@ impl Uploads {
         self.arriving.get(&tenant)?.iter().position(|it| it.upgrade().is_some_and(is_its))
     }
 
+    /// Whether the tenant is charged for this very file, although it is not kept yet.
+    fn has_room_for(&self, tenant: TenantId, digest: Digest, bytes: u64) -> bool {
+        let unconfirmed = self.unconfirmed.get(&tenant).and_then(|theirs| theirs.get(&digest));
+        unconfirmed.is_some_and(|it| it.bytes >= bytes)
+            || self.find_reservation(tenant, digest, bytes).is_some()
+    }
+
+    /// Starts the hour of an unconfirmed file afresh. Returns whether there is one.
+    fn renew_unconfirmed(&mut self, tenant: TenantId, digest: Digest) -> bool {
+        let upload = self.unconfirmed.get_mut(&tenant).and_then(|theirs| theirs.get_mut(&digest));
+        upload.map(|upload| upload.idle = Duration::ZERO).is_some()
+    }
+
     fn get(&self, owner: Option<TenantId>, digest: Digest) -> Option<Upload> {
         self.kept.get(&owner)?.get(&digest).copied()
     }
@@ -92,6 +109,28 @@ impl State {
     /// Whether the caller may use a file by its digest alone.
     pub fn may_name(&self, scope: Scope, digest: Digest) -> bool {
         scope.tenant().is_none_or(|tenant| self.uploads.get(Some(tenant), digest).is_some())
+    }
+
+    /// Whether the caller has sent this file before, and is charged for it for as long as a look at it keeps it.
+    pub fn claim_upload(&mut self, scope: Scope, digest: Digest) -> bool {
+        self.may_name(scope, digest)
+            || scope.tenant().is_some_and(|tenant| self.uploads.renew_unconfirmed(tenant, digest))
+    }
+
+    /// A file has arrived, but could not be confirmed. `room` is what was reserved for it, if anything.
+    pub fn leave_unconfirmed(
+        &mut self,
+        scope: Scope,
+        digest: Digest,
+        room: Option<Arc<Reservation>>,
+    ) {
+        let Some(tenant) = scope.tenant().filter(|_| !self.may_name(scope, digest)) else { return };
+        if !self.uploads.renew_unconfirmed(tenant, digest)
+            && let Some(room) = room
+        {
+            let upload = Upload { bytes: room.bytes, idle: Duration::ZERO };
+            self.uploads.unconfirmed.entry(tenant).or_default().insert(digest, upload);
+        }
     }
 
     /// Whether the caller has room set aside for this file.
@@ -140,7 +179,7 @@ impl State {
         let new = BTreeMap::from_iter(new.copied());
         let more = new
             .iter()
-            .filter(|&(&it, &bytes)| self.uploads.find_reservation(tenant, it, bytes).is_none())
+            .filter(|&(&it, &bytes)| !self.uploads.has_room_for(tenant, it, bytes))
             .map(|(_, bytes)| LEAST_BYTES.max(*bytes));
         self.check_storage(tenant, more.fold(0, u64::saturating_add))?;
         self.check_records(tenant, new.len() as u64, 0)
@@ -152,7 +191,10 @@ impl State {
         self.lost.remove(&Item::Blob(digest));
         self.uploads.preparations.entry(owner).or_default().files.insert(digest);
         let before = self.uploads.get(owner, digest);
-        // A new record takes over the room that was reserved for it.
+        // A new record takes over the room that it has been charged for.
+        if let Some(theirs) = owner.and_then(|tenant| self.uploads.unconfirmed.get_mut(&tenant)) {
+            theirs.remove(&digest);
+        }
         if let Some(tenant) = owner.filter(|_| before.is_none())
             && let Some(index) = self.uploads.find_reservation(tenant, digest, bytes)
         {
@@ -191,5 +233,10 @@ impl State {
             });
         }
         self.uploads.kept.retain(|_, uploads| !uploads.is_empty());
+        self.uploads.unconfirmed.retain(|_, uploads| {
+            uploads.values_mut().for_each(|upload| upload.idle += AGE_EVERY);
+            uploads.retain(|_, upload| upload.idle <= KEPT_FOR);
+            !uploads.is_empty()
+        });
     }
 }
