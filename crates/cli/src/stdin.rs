@@ -14,9 +14,8 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::{thread, time::Duration};
+use tidewater_model::{STDIN_FILE_NAME, STDIN_PIPE_NAME};
 
-/// The name of the input that holds what was piped in.
-const INPUT_NAME: &str = ".stdin";
 /// How long an inherited pipe is given to show that it has something for the job.
 const FIRST_BYTE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 const EXPLAIN_AFTER: Duration = Duration::from_secs(2);
@@ -83,7 +82,8 @@ fn copy(mut from: File, scratch: &Path) -> Result<Stdin> {
             show::note("the job starts when standard input ends; `< /dev/null` gives it none");
         }
     });
-    let path = scratch.join(INPUT_NAME);
+    let path =
+        scratch.join(if from.metadata()?.is_file() { STDIN_FILE_NAME } else { STDIN_PIPE_NAME });
     let bytes = io::copy(&mut from, &mut File::create(&path)?);
     let bytes =
         bytes.with_context(|| format!("cannot copy standard input to {}", path.display()))?;

@@ -7,6 +7,10 @@ use std::time::Duration;
 /// The variable of a job that names the input which is rank 0's standard input. If it names none,
 /// the user had a standard input that was not sent, and rank 0 fails if it reads it.
 pub const STDIN_VARIABLE: &str = "TIDEWATER_STDIN";
+/// The names that it gives to a copy of the user's own standard input, if that was a file and if it
+/// was a pipe. Neither is shown in the job's folder.
+pub const STDIN_FILE_NAME: &str = ".stdin";
+pub const STDIN_PIPE_NAME: &str = ".stdin-pipe";
 
 /// What a user asked to run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +76,11 @@ pub struct Exit {
 }
 
 impl JobSpec {
+    /// The value of [`STDIN_VARIABLE`].
+    pub fn stdin_name(&self) -> Option<&str> {
+        self.env.iter().find(|(name, _)| name == STDIN_VARIABLE).map(|(_, file)| file.as_str())
+    }
+
     /// About how much the arguments, the environment and the list of inputs take in a record.
     pub fn description_bytes(&self) -> u64 {
         let env = self.env.iter().flat_map(|(name, value)| [name, value]);

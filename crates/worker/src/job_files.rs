@@ -15,7 +15,9 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs::File, io, ops::Range, slice};
-use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES, pack};
+use tidewater_model::{
+    INPUT_SPACE, Input, JobSpec, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack,
+};
 
 /// The node's copy of a program or an input.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,8 +45,11 @@ pub struct JobFiles {
 }
 
 impl JobFiles {
-    pub fn open(program: &JobFile, specs: &[Input], inputs: &[JobFile]) -> io::Result<Self> {
-        let inputs = Inputs::map(specs, inputs, program)?;
+    pub fn open(program: &JobFile, spec: &JobSpec, inputs: &[JobFile]) -> io::Result<Self> {
+        let mut inputs = Inputs::map(&spec.inputs, inputs, program)?;
+        if let Some(name @ (STDIN_FILE_NAME | STDIN_PIPE_NAME)) = spec.stdin_name() {
+            inputs.by_name.remove(name);
+        }
         let program_bytes = inputs.contents(inputs.program());
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
         let (code_windows, (program, _)) = (code_windows(&image), open(&program.path)?);

@@ -57,7 +57,7 @@ fn start() -> Result<Infallible> {
     }
     let tracker = Tracker::new().filter(|_| greeting.dirty_tracking);
     send_handles(hatch, tracker.as_ref())?;
-    let files = JobFiles::open(&greeting.program, &greeting.job.spec.inputs, &greeting.inputs)?;
+    let files = JobFiles::open(&greeting.program, &greeting.job.spec, &greeting.inputs)?;
     let world = &*Box::leak(Box::new(World {
         program: Program { job: greeting.job, files, page },
         tracker,

@@ -249,7 +249,7 @@ impl Thread {
     }
 
     pub fn add_cpu_time(&mut self, time: Duration) {
-        self.state.process.clocks.add_cpu_time(time);
+        self.state.process.add_cpu_time(time);
         self.space.tend_tables(time);
         self.use_time_slice(time);
     }

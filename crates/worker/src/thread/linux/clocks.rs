@@ -9,7 +9,7 @@
 //! back would have to be slept again, so every [`NOTED_SLEEP_NS`] of sleep the clock is put in the log.
 
 use super::fibres::Awaited;
-use super::{TICKS_PER_SECOND, fail};
+use super::{Process, TICKS_PER_SECOND, fail};
 use crate::cpu::Reg;
 use crate::thread::{Outcome, Stop, Thread, ready};
 use serde::{Deserialize, Serialize};
@@ -36,12 +36,13 @@ pub struct Clocks {
     /// The sleep that it has begun since it last had its log sent to its holders.
     unsecured_ns: u64,
     /// The time that it has had a runner.
-    cpu_ns: u64,
+    pub(super) cpu_ns: u64,
 }
 
-impl Clocks {
+impl Process {
     pub fn add_cpu_time(&mut self, time: Duration) {
-        self.cpu_ns += time.as_nanos() as u64;
+        self.clocks.cpu_ns += time.as_nanos() as u64;
+        self.fibres.running.cpu_ns += time.as_nanos() as u64;
     }
 }
 
@@ -60,9 +61,13 @@ impl Thread {
 
     pub(super) fn clock_gettime(&mut self, clock: i32, into: u64, fx: &mut Effects) -> Outcome {
         let ns = match clock {
-            ..0 | libc::CLOCK_PROCESS_CPUTIME_ID | libc::CLOCK_THREAD_CPUTIME_ID => {
-                self.cpu_ns(fx)?
-            }
+            libc::CLOCK_THREAD_CPUTIME_ID => self.fibre_cpu_ns(self.fibre_id(), fx)?,
+            // `pthread_getcpuclockid` puts a thread's id, inverted, above three bits of which this is one.
+            ..0 if clock & 4 != 0 => match !(clock >> 3) as u64 {
+                0 => self.fibre_cpu_ns(self.fibre_id(), fx)?,
+                id => self.fibre_cpu_ns(id, fx)?,
+            },
+            ..0 | libc::CLOCK_PROCESS_CPUTIME_ID => self.cpu_ns(fx)?,
             0..=libc::CLOCK_TAI => self.now_ns(fx)?,
             _ => return fail(libc::EINVAL),
         };
@@ -100,8 +105,12 @@ impl Thread {
     pub(super) fn getrusage(&mut self, who: i32, into: u64, fx: &mut Effects) -> Outcome {
         let mut usage = [0; size_of::<libc::rusage>() / 8];
         if who != libc::RUSAGE_CHILDREN {
-            usage[..2].copy_from_slice(&timeval(self.cpu_ns(fx)?));
-            usage[4] = self.space.used_bytes() >> 10;
+            let cpu_ns = match who {
+                libc::RUSAGE_THREAD => self.fibre_cpu_ns(self.fibre_id(), fx)?,
+                _ => self.cpu_ns(fx)?,
+            };
+            usage[..2].copy_from_slice(&timeval(cpu_ns));
+            usage[4] = self.state.process.peak_bytes >> 10;
         }
         self.space.put_words(into, &usage)?;
         Ok(0)
@@ -119,12 +128,16 @@ impl Thread {
     /// `select` with no descriptors is an old way to sleep.
     pub(super) fn select_nothing(&mut self, call: Sysno, fx: &mut Effects) -> Outcome {
         let timeout = self.state.registers[Reg::R8];
-        if call == Sysno::pselect6 || timeout == 0 {
-            return self.timeout(timeout).and_then(|timeout_ns| self.sleep_for(timeout_ns, fx));
-        }
-        let [seconds, micros] = self.space.words(timeout)?;
-        let time_ns = seconds.saturating_mul(SECOND_NS).saturating_add(micros.saturating_mul(1000));
-        self.sleep_for(Some(time_ns), fx)
+        let time_ns = if call == Sysno::pselect6 || timeout == 0 {
+            self.timeout(timeout)?
+        } else {
+            let [seconds, micros] = self.space.words(timeout)?;
+            Some(seconds.saturating_mul(SECOND_NS).saturating_add(micros.saturating_mul(1000)))
+        };
+        self.sleep_for(time_ns, fx)?;
+        // No time is left when it returns. As on Linux, memory that is read-only is left as it is.
+        let _ = self.space.put_words(timeout, &[0, 0]);
+        Ok(0)
     }
 
     /// With one fibre a wait can only time out.
@@ -226,6 +239,16 @@ impl Thread {
         let cpu_ns = &mut self.state.process.clocks.cpu_ns;
         *cpu_ns = ready(self.io.try_observe(*cpu_ns, fx))?;
         Ok(*cpu_ns)
+    }
+
+    fn fibre_cpu_ns(&mut self, id: u64, fx: &mut Effects) -> Outcome {
+        let number = id.wrapping_sub(self.pid());
+        let Process { clocks, fibres, .. } = &mut self.state.process;
+        let Some(fibre) = fibres.among_several(number) else { return self.cpu_ns(fx) };
+        fibre.cpu_ns = ready(self.io.try_observe(fibre.cpu_ns, fx))?;
+        // A replay may be given more time than it has had.
+        clocks.cpu_ns = clocks.cpu_ns.max(fibre.cpu_ns);
+        Ok(fibre.cpu_ns)
     }
 }
 

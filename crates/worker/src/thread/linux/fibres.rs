@@ -69,6 +69,8 @@ pub(super) struct Fibre {
     robust_list: u64,
     pub wait: Option<Wait>,
     pub signals: FibreSignals,
+    /// The time that it has had a runner.
+    pub cpu_ns: u64,
     /// What the futex held when it last began to wait on one.
     waited_at: u32,
     /// The futex on which the running fibre has woken it, and what that held then.
@@ -105,6 +107,12 @@ impl Fibres {
     /// What the running fibre clears when it ends.
     pub fn id_address(&self) -> u64 {
         self.running.id_address
+    }
+
+    /// The fibre with this number, unless the program has only ever had one.
+    pub(super) fn among_several(&mut self, number: u64) -> Option<&mut Fibre> {
+        let mut all = self.others.iter_mut().map(|(fibre, _)| fibre).chain([&mut self.running]);
+        all.find(|fibre| u64::from(fibre.number) == number).filter(|_| self.started > 0)
     }
 
     pub fn are_several(&self) -> bool {
@@ -330,6 +338,10 @@ impl Thread {
         (registers[Reg::Rax], registers[Reg::Rsp], registers.fs_base) = (0, stack, locals);
         let id_address = if has(libc::CLONE_CHILD_CLEARTID) { own_copy } else { 0 };
         let fibres = &mut self.state.process.fibres;
+        if fibres.started == 0 {
+            // Until now it has been shown the whole thread's time, and must not go back from that.
+            fibres.running.cpu_ns = self.state.process.clocks.cpu_ns;
+        }
         fibres.started = number;
         let signals = fibres.running.signals.inherited();
         fibres

@@ -3,6 +3,7 @@
 use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER};
 use super::{fail, files::identify};
 use crate::thread::{Outcome, Stop, Thread, ready};
+use tidewater_model::STDIN_PIPE_NAME;
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -28,6 +29,12 @@ impl Thread {
         }
         let (path, writes) = (self.resolve(path)?, flags & libc::O_ACCMODE != libc::O_RDONLY);
         let number = self.state.process.descriptors.lowest_free(0)?;
+        if let Some(descriptor) = self.linked_descriptor(&path).filter(|_| !writes)
+            && self.is_piped_input(descriptor)
+        {
+            // What has been read from a pipe is gone, however the pipe is reached.
+            return self.fcntl(descriptor, libc::F_DUPFD, 0);
+        }
         let has = |flag| flags & flag == flag;
         let node = match self.follow(&path) {
             Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => return fail(libc::EEXIST),
@@ -65,6 +72,8 @@ impl Thread {
             Err(missing) => {
                 if is_writable(&path) {
                     self.state.process.tree.last_missed = Some(path);
+                } else if let Some((topic, text)) = missing_system_data(&path) {
+                    self.notice(topic, || text.into());
                 } else if !SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) {
                     self.notice("path", || {
                         format!(
@@ -309,15 +318,30 @@ impl Thread {
         self.resolve(path).and_then(|path| self.follow(&path))
     }
 
-    /// As on Linux, `/dev/stdin` and its like are links to whatever their descriptors are now.
     fn follow(&mut self, path: &str) -> Outcome<Node> {
-        let descriptor = match self.find(path)? {
-            Node::Stdin => 0,
-            Node::Stdout => 1,
-            Node::Stderr => 2,
-            node => return Ok(node),
-        };
+        let Some(descriptor) = self.linked_descriptor(path) else { return self.find(path) };
         self.open_file(descriptor).map(|file| file.node.clone()).or(fail(libc::ENOENT))
+    }
+
+    /// As on Linux, `/dev/stdin` and its like are links to whatever their descriptors are now.
+    fn linked_descriptor(&self, path: &str) -> Option<u64> {
+        match self.find(path) {
+            Ok(Node::Stdin) => Some(0),
+            Ok(Node::Stdout) => Some(1),
+            Ok(Node::Stderr) => Some(2),
+            _ => {
+                let number =
+                    path.strip_prefix("/dev/fd/").or(path.strip_prefix("/proc/self/fd/"))?;
+                number.parse::<u32>().ok().map(u64::from)
+            }
+        }
+    }
+
+    fn is_piped_input(&mut self, descriptor: u64) -> bool {
+        let inputs = &self.program.job.spec.inputs;
+        let is_pipe = |nth: usize| inputs.get(nth).is_some_and(|it| it.name == STDIN_PIPE_NAME);
+        self.open_file(descriptor)
+            .is_ok_and(|it| matches!(it.node, Node::Input(nth) if is_pipe(nth)))
     }
 
     fn find(&self, path: &str) -> Outcome<Node> {
@@ -377,6 +401,21 @@ impl Thread {
         }
         fail(libc::ENAMETOOLONG)
     }
+}
+
+/// A topic and a line, if the C library gives other answers in silence when it lacks this file.
+fn missing_system_data(path: &str) -> Option<(&'static str, &'static str)> {
+    // A name with an offset in it is a rule, which needs no file.
+    let is_named = |zone: &str| {
+        !matches!(zone, "UTC" | "GMT" | "Etc/UTC" | "Universal" | "posixrules")
+            && (zone.starts_with("Etc/") || !zone.contains(|it: char| it.is_ascii_digit()))
+    };
+    if path.strip_prefix("/usr/share/zoneinfo/").is_some_and(is_named) {
+        let text = "there are no files of time zones, so a named zone is taken for UTC; give a rule such as TZ=JST-9";
+        return Some(("zone", text));
+    }
+    let text = "there are no files of locales, so the only one is \"C\"";
+    path.starts_with("/usr/lib/locale/").then_some(("locale", text))
 }
 
 fn is_writable(path: &str) -> bool {

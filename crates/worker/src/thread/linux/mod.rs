@@ -28,7 +28,7 @@ use crate::program::USUAL_STACK_BYTES;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use syscalls::Sysno;
-use tidewater_model::{Exit, Job, STDIN_VARIABLE, ThreadId};
+use tidewater_model::{Exit, Job, ThreadId};
 use tidewater_protocol::thread_io::Effects;
 use tree::Node;
 
@@ -49,6 +49,8 @@ pub struct Process {
     heap: Range<u64>,
     /// What `getrlimit` says. The stack may grow past it, since nobody can run `ulimit` for a job.
     soft_stack_bytes: u64,
+    /// The most memory that it has had at any call.
+    peak_bytes: u64,
     descriptors: files::Descriptors,
     /// How much the write in hand has already given to standard output or error.
     streamed_bytes: u64,
@@ -66,6 +68,7 @@ impl Process {
             maps_inputs: false,
             heap: heap_start..heap_start,
             soft_stack_bytes: USUAL_STACK_BYTES,
+            peak_bytes: 0,
             descriptors: files::Descriptors::standard(standard_input(job, me)),
             streamed_bytes: 0,
             tree: tree::Tree::new(),
@@ -76,10 +79,10 @@ impl Process {
 
 /// Rank 0 reads the input that the job names for that. Every other thread's is empty.
 fn standard_input(job: &Job, me: ThreadId) -> Node {
-    match job.spec.env.iter().find(|(name, _)| name == STDIN_VARIABLE && me.0 == 0) {
+    match job.spec.stdin_name().filter(|_| me.0 == 0) {
         None => Node::Stdin,
-        Some((_, file)) => {
-            let input = job.spec.inputs.iter().position(|input| input.name == *file);
+        Some(file) => {
+            let input = job.spec.inputs.iter().position(|input| input.name == file);
             input.map_or(Node::UnsentStdin, Node::Input)
         }
     }
@@ -116,6 +119,7 @@ impl Thread {
         if !self.space.is_whole() {
             self.require_pages_for(call, args)?;
         }
+        self.state.process.peak_bytes = self.state.process.peak_bytes.max(self.space.used_bytes());
         let families = [
             Self::fibre_call,
             Self::memory_call,
