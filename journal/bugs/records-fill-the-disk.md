@@ -15,6 +15,12 @@ A worker that has been taken over needs no turns: it can give each thread a reco
 - *Have the owner put off a record that would pass the sum,* while it saves the others afresh. A tenant escapes that by moving the threads that have large records. Refusing those moves would let it [block a drain](full-workers-block-a-drain.md) again.
 - *Have the holders count and refuse.* Nothing escapes that. But a restored thread must be saved before anything leaves it, and a cut needs every rank, so a refusal can stop a right job's recovery for good.
 
-What should work is to count a thread's saved mail against the quota until its next checkpoint, as [its peak](freed-memory-is-needed-again.md) is. That changes when a send must wait, and has not been built.
+- *Have the worker count a thread's saved mail as mail until its next checkpoint.* That would bound a right program, but not a worker that has been taken over, and any tenant can take its own over.
+  It would also make sends wait for checkpoints, and for whole cuts in a job that recovers as a whole.
+- *Have the node add each record to its thread's [peak](freed-memory-is-needed-again.md).* The node measures records itself, so no lie escapes that. But a peak is only counted, and a capture cannot be refused for it.
+  Mail that is both saved and still held would count twice, and so crowd out a right program's allocations.
+
+None of these has been built. A whole fix seems to need two of them together: the worker's count, so that no right program passes a bound, and holders that refuse well beyond that bound.
+The holders would have to know each tenant's quota and number of workers, and allow for a quota that has been lowered.
 
 **Test.** `tests/cases/security/records-fill-the-disk.py`, which is expected to fail.

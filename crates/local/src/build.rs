@@ -1,5 +1,6 @@
 //! Builds Rust programs as the static-PIE executables that Tidewater runs.
 
+use crate::rustflags;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use std::{
@@ -37,14 +38,14 @@ pub fn cargo(dir: &Path, options: &[impl AsRef<OsStr>]) -> Result<Vec<PathBuf>> 
     if !["--release", "-r", "--profile"].into_iter().any(given) {
         cargo.arg("--release");
     }
-    // Cargo takes flags from the first of these three places that has any.
+    // Cargo takes flags from the first of these places that has any. The last is its configuration.
     match (env::var("CARGO_ENCODED_RUSTFLAGS"), env::var("RUSTFLAGS")) {
         (Ok(flags), _) => {
             let all: Vec<_> = flags.split_terminator('\x1f').chain(FLAGS).collect();
             cargo.env("CARGO_ENCODED_RUSTFLAGS", all.join("\x1f"))
         }
         (_, Ok(flags)) => cargo.env("RUSTFLAGS", format!("{flags} {}", FLAGS.join(" "))),
-        _ => cargo.arg("--config").arg(format!("target.{TARGET}.rustflags={FLAGS:?}")),
+        _ => cargo.args(rustflags::options_to_add(dir, TARGET, &FLAGS)?),
     };
 
     let output = cargo.args(options).output().context("cannot run cargo; is Rust installed?")?;

@@ -29,6 +29,7 @@ mod keys;
 mod layout;
 mod ports;
 mod process;
+mod rustflags;
 
 pub use cluster::Cluster;
 pub use keys::Keys;

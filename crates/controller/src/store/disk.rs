@@ -1,7 +1,8 @@
 //! This controller's own copies. Every call blocks.
 //!
 //! Invariant: a file counts for only as much as this process has written or checked, and synced.
-//! So an old, torn or rotten file is simply a short one, and the rest is fetched again.
+//! So an old, torn or rotten file is simply a short one, and the rest is fetched again. So is one that
+//! cannot be read, but that error may pass, so it is never taken to show that the rest is lacking.
 //!
 //! Linux reports a failed sync once, and keeps the unwritten pages in its cache as if they were clean.
 //! So a write that fails is cut off again, and a check reads the disk and not the cache.
@@ -18,7 +19,7 @@ use std::ops::{Bound, Range};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use tidewater_model::Digest;
 use tidewater_model::units::Size;
 use tidewater_storage::{BlobWriter, Blobs, folder};
@@ -59,6 +60,8 @@ pub struct Slot {
     busy: Mutex<()>,
     /// How much of the file is sound, once it has been checked.
     sound_bytes: Mutex<Option<u64>>,
+    /// The last check ended at a read that failed, and the file has not been made whole since.
+    pub is_unreadable: AtomicBool,
     /// The offsets of some of a segment's frames, in order and about a piece apart.
     landmarks: Mutex<Vec<u64>>,
     /// Held while the file is fetched, so that it is fetched once.
@@ -89,6 +92,15 @@ impl Write for Upload<'_> {
 }
 
 impl Slot {
+    /// Notes how a check ended. Returns its finding, unless a read failed.
+    fn note_check<T>(&self, path: &Path, outcome: io::Result<T>) -> Option<T> {
+        let was_unreadable = self.is_unreadable.swap(outcome.is_err(), Relaxed);
+        if let Some(error) = outcome.as_ref().err().filter(|_| !was_unreadable) {
+            tracing::warn!("{} cannot be read, and will be fetched again: {error}", path.display());
+        }
+        outcome.ok()
+    }
+
     fn note_frames(&self, frames: &[u8], start: u64) {
         let mut landmarks = self.landmarks.lock();
         for at in frames::starts(frames, start) {
@@ -139,7 +151,8 @@ impl Disk {
             return Ok(Some(known));
         }
         let size = || fs::metadata(self.blobs.path(digest)).map(|file| file.len());
-        let sound = self.blobs.verify(digest)?.then(size).transpose()?;
+        let is_sound = slot.note_check(&self.blobs.path(digest), self.blobs.verify(digest));
+        let sound = (is_sound == Some(true)).then(size).transpose()?;
         *slot.sound_bytes.lock() = sound;
         Ok(sound)
     }
@@ -154,9 +167,10 @@ impl Disk {
     /// What is known of this controller's copy, without waiting for it to be checked or written.
     pub fn replica(&self, item: Item) -> Replica {
         let needed = if let Item::Output(segment) = item { segment.len } else { 0 };
-        let name = item.name();
-        match (self.known_bytes(name, &self.slot(name)), fs::metadata(self.path_of(name))) {
+        let (name, slot) = (item.name(), self.slot(item.name()));
+        match (self.known_bytes(name, &slot), fs::metadata(self.path_of(name))) {
             (Some(known), _) if known >= needed => Replica::Whole,
+            (Some(_), _) if slot.is_unreadable.load(Relaxed) => Replica::Unchecked,
             (Some(_), _) => Replica::Lacking,
             (None, Ok(file)) if file.len() < needed => Replica::Lacking,
             (None, Err(error)) if error.kind() == ErrorKind::NotFound => Replica::Lacking,
@@ -300,9 +314,7 @@ impl Disk {
             let is_sound = match name {
                 Name::Blob(digest) => self.blobs.verify(digest),
                 Name::Output(id) => {
-                    let sound =
-                        File::open(self.path(id)).and_then(|file| sound_prefix(&file, &slot));
-                    sound.map(|sound| sound >= known)
+                    File::open(self.path(id)).map(|file| sound_prefix(&file, &slot).0 >= known)
                 }
             };
             if !matches!(is_sound, Ok(true)) {
@@ -338,7 +350,8 @@ impl Disk {
         (self.sync)(&file)?;
         folder::sync(&self.output_dir)?;
         fadvise(&file, 0, None, Advice::DontNeed)?;
-        let sound = sound_prefix(&file, slot)?;
+        let (sound, outcome) = sound_prefix(&file, slot);
+        slot.note_check(&self.path(id), outcome);
         *slot.sound_bytes.lock() = Some(sound);
         Ok(sound)
     }
@@ -355,14 +368,14 @@ impl Disk {
     }
 }
 
-/// How many bytes of sound frames the file starts with.
-fn sound_prefix(file: &File, slot: &Slot) -> io::Result<u64> {
+/// How many bytes of sound frames the file starts with, and the error if a read failed after those.
+fn sound_prefix(file: &File, slot: &Slot) -> (u64, io::Result<()>) {
     let mut sound = 0;
     loop {
-        let frames = Frames::read(file, sound..u64::MAX, PIECE_BYTES)?;
-        if frames.bytes.is_empty() {
-            return Ok(sound);
-        }
+        let frames = match Frames::read(file, sound..u64::MAX, PIECE_BYTES) {
+            Ok(frames) if !frames.bytes.is_empty() => frames,
+            end => return (sound, end.map(drop)),
+        };
         slot.note_frames(&frames.bytes, sound);
         sound = frames.end();
     }

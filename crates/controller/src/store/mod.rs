@@ -231,7 +231,12 @@ impl Store {
             return Err(missing(Item::Blob(digest)));
         };
         let len = len.min(MOST_SERVED_BYTES) as usize;
-        Ok((block_in_place(|| self.disk.blobs.read(digest, at.min(total), len))?.into(), total))
+        Ok((block_in_place(|| self.read_blob(digest, at.min(total), len))?, total))
+    }
+
+    /// If the read fails, the blob is checked anew, and so fetched again if need be.
+    fn read_blob(&self, digest: Digest, at: u64, len: usize) -> io::Result<Bytes> {
+        self.blobs().read(digest, at, len).map(Bytes::from).inspect_err(|_| self.doubt_blob(digest))
     }
 
     /// Brings one controller, or with `None` this one, up to date with all that is needed.
@@ -293,6 +298,18 @@ impl Store {
     async fn hold_from(&self, item: Item, source: Option<&str>) -> io::Result<()> {
         let slot = self.disk.slot(item.name());
         let _once = slot.fetching.lock().await;
+        let outcome = self.fetch_from_any(item, source).await;
+        if outcome.is_ok() {
+            slot.is_unreadable.store(false, Relaxed);
+        } else if slot.is_unreadable.load(Relaxed) {
+            // It may be the only copy, and the next read may succeed.
+            self.disk.doubt(item.name());
+            return Err(unreadable(item));
+        }
+        outcome
+    }
+
+    async fn fetch_from_any(&self, item: Item, source: Option<&str>) -> io::Result<()> {
         let mut sources = Vec::from_iter(self.others());
         sources.sort_by_key(|&other| Some(other) != source);
         let (mut sources, mut all_lack_it) = (sources.into_iter(), true);
@@ -352,11 +369,12 @@ impl Store {
 
     fn piece(&self, item: Item, from: u64) -> io::Result<Bytes> {
         match item {
-            Item::Blob(digest) => Ok(self.blobs().read(digest, from, PIECE_BYTES)?.into()),
+            Item::Blob(digest) => self.read_blob(digest, from, PIECE_BYTES),
             Item::Output(Segment { id, len }) => {
                 let end = len.min(self.disk.segment_bytes(id)?);
                 if from >= end {
-                    return Err(missing(item));
+                    let is_unreadable = self.disk.slot(item.name()).is_unreadable.load(Relaxed);
+                    return Err(if is_unreadable { unreadable(item) } else { missing(item) });
                 }
                 Ok(self.disk.read(id, from..end, PIECE_BYTES)?.bytes)
             }
@@ -373,9 +391,19 @@ impl Store {
 }
 
 fn missing(item: Item) -> io::Error {
-    let what = match item {
+    io::Error::new(
+        ErrorKind::NotFound,
+        format!("no controller that is up holds {}", describe(item)),
+    )
+}
+
+fn unreadable(item: Item) -> io::Error {
+    io::Error::other(format!("a controller's disk cannot read {}", describe(item)))
+}
+
+fn describe(item: Item) -> String {
+    match item {
         Item::Blob(digest) => format!("the upload {digest}"),
         Item::Output(Segment { id, len }) => format!("all {len} bytes of the output {id:016x}"),
-    };
-    io::Error::new(ErrorKind::NotFound, format!("no controller that is up holds {what}"))
+    }
 }
