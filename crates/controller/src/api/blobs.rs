@@ -111,7 +111,7 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
     confirm.await.map_err(|_| Error::NotLeader)?.map(|_| StatusCode::NO_CONTENT)
 }
 
-/// Waits for the caller's other uploads of this file, which may hold the room that it lacked.
+/// Waits for the caller's other uploads of this file, of which one has the room for it.
 /// Returns whether the caller has the file now.
 async fn wait_for_twin(caller: &Caller, digest: Digest) -> Result<bool> {
     let (scope, deadline) = (caller.scope, Instant::now() + WAIT_FOR_TWIN);

@@ -164,6 +164,12 @@ impl State {
         if declared_bytes.is_none() && self.storage_limit(tenant).is_some() {
             return Err(Error::Invalid("an upload needs a Content-Length".into()));
         }
+        // Each would take room of its own, and together they could leave none for running jobs.
+        if self.storage_limit(tenant).is_some() && self.is_arriving(scope, digest) {
+            return Err(Error::Unavailable(
+                "this file is being uploaded already; try again".into(),
+            ));
+        }
         self.check_storage(tenant, bytes)?;
         self.check_records(tenant, 1, 0)?;
         let arriving = self.uploads.arriving.entry(tenant).or_default();

@@ -54,6 +54,8 @@ pub struct Store {
     /// Whether a sweep has ended, and the last one stored all that the others could give.
     caught_up: AtomicBool,
     is_hung: AtomicBool,
+    /// The last probe of the disk failed.
+    is_failing: AtomicBool,
 }
 
 /// The first `len` bytes of one file of output.
@@ -128,7 +130,7 @@ impl Store {
         address: String,
         others: Vec<String>,
     ) -> io::Result<Self> {
-        let (whole, caught_up, is_hung) = Default::default();
+        let (whole, caught_up, is_hung, is_failing) = Default::default();
         let identity = Identity::open(dir)?;
         Ok(Self {
             identity,
@@ -139,6 +141,7 @@ impl Store {
             whole,
             caught_up,
             is_hung,
+            is_failing,
         })
     }
 

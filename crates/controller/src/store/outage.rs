@@ -20,19 +20,23 @@ const PROBE_EVERY: Duration = Duration::from_secs(5);
 const HUNG_AFTER_WAITS: u32 = 20;
 
 impl Store {
-    /// For every controller. Notes whether its disk has stopped answering, and never returns.
+    /// For every controller. Notes whether its disk has stopped answering or fails its syncs, and never returns.
     pub async fn keep_probing(self: Arc<Self>) {
         loop {
             sleep(PROBE_EVERY).await;
             let store = self.clone();
             let (mut probe, mut waits) = (spawn_blocking(move || store.disk.probe()), 0);
-            while timeout(TRY_EVERY, &mut probe).await.is_err() {
+            let outcome = loop {
+                if let Ok(outcome) = timeout(TRY_EVERY, &mut probe).await {
+                    break outcome;
+                }
                 waits += 1;
                 if waits == HUNG_AFTER_WAITS {
                     tracing::error!("this controller's disk has not answered for {waits} s");
                     self.is_hung.store(true, Relaxed);
                 }
-            }
+            };
+            self.is_failing.store(matches!(outcome, Ok(Err(_))), Relaxed);
             if self.is_hung.swap(false, Relaxed) {
                 tracing::warn!("this controller's disk answers again");
             }
@@ -50,8 +54,13 @@ impl Store {
         let trial = async { spawn_blocking(move || store.disk.try_writing()).await };
         tokio::select! {
             biased;
-            () = hung => Err(io::Error::other("it does not answer")),
-            outcome = trial => outcome?,
+            () = hung => return Err(io::Error::other("it does not answer")),
+            outcome = trial => outcome??,
+        }
+        // The trial reaches only the cache.
+        match self.is_failing.load(Relaxed) {
+            true => Err(io::Error::other("what is written to it cannot be synced or read back")),
+            false => Ok(()),
         }
     }
 
