@@ -60,4 +60,4 @@ threads moved, although what it needed was there. It now refuses at once, and th
 
 - What a record says about each message is still copied whole, and so are payloads of under 16 bytes. For mail of such tiny messages that is up to half its size, for a moment.
 - A room that cannot wait gets the least that it needs even if its margin is not free, since the alternative is a deadlock. Mail from others can then pass the limit by up to that margin.
-- A restore holds the thread's log whole, which is at most 128 MiB and usually a few KB. Pages of programs and inputs are the kernel's cache, and are not counted.
+- A restore holds the thread's log whole, which is at most 128 MiB and usually a few KB. Pages of programs and inputs are the kernel's cache, and are not counted. [Workers' checked copies of them](bugs/mapped-input-rots.md) are.

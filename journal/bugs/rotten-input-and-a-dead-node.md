@@ -9,15 +9,15 @@
 **Fix.** When a node checks a file's digest, it also makes a checksum of each 64 KiB, and keeps those in memory. A worker copies each block that a thread reads, and checks the copy before the thread sees any of it (`worker::job_files`).
 If it is damaged the worker dies. Its node then fetches the file again, and the threads are restored. So damage now costs such a job only time, where it used to fail it.
 
-A job is still failed for damage to its program, or to an input if it has mapped any. Each thread's record says whether it has, and the worker tells the node.
+A job was still failed for damage to its program, or to an input if it has mapped any. Each thread's record says whether it has, and the worker tells the node.
 
 **Tests.** `input-rots-and-its-node-dies.py` and `cached-input-rots.py` in `tests/cases/control`. The tests of reading back now use a program that maps its input.
 
 **Cost.** A read takes one more copy and a hash. In one trial, 256 MiB took 40 ms instead of 28, and a small read at a random place 7.8 µs instead of 2.5. The checksums take 64 KiB for each gigabyte, in the node and in each worker. After any worker's death its node
 checks the job's files again before it starts another. The record, the worker's greeting and the shared page changed.
 
-**Still open: code, and inputs that are mapped** (`mapped-input-rots-and-its-node-dies.py`). Their pages go from the kernel's cache to the program with no step between. It takes rot, a shortage of memory that evicts that page, and
-the node's death before it next reads the file back. These ways to close that were weighed, and the first was built as a prototype.
+**Code, and inputs that are mapped, were [fixed later](mapped-input-rots.md).** Their pages went from the kernel's cache to the program with no step between. It took rot, a shortage of memory that evicts that page, and
+the node's death before it next read the file back. These ways to close that were weighed, and the first was built as a prototype.
 
 | design | why not |
 |---|---|

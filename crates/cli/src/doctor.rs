@@ -21,6 +21,12 @@ pub fn run() -> Result<()> {
              and in a container a profile that allows userfaultfd",
         ),
         (
+            features.file_cache,
+            "checks of programs and mapped inputs",
+            "damage to them on this disk will fail a job, or go unnoticed if the machine then dies; \
+             it takes a kernel and a container that allow userfaultfd, and no `ulimit -f`",
+        ),
+        (
             features.landlock,
             "Landlock",
             "seccomp alone will keep workers from this machine's files; it takes Linux 5.13, \

@@ -4,9 +4,9 @@
 //! serve it.
 //!
 //! Invariant: a job begins to use a file only after a check that began after the job asked for it.
-//! Its pages may be read from disk again, so the job's workers get checksums for what they read. For the
-//! sake of what they map, it is also checked from time to time while it is in use, and
-//! [once more](crate::file_use) when the job has left.
+//! Its pages may be read from disk again, so the job's workers get checksums of its blocks. It is also
+//! checked from time to time while it is in use, and [once more](crate::file_use) when the job has left
+//! if its workers could not check what they map.
 
 use crate::Node;
 use crate::controllers::RETRY;

@@ -46,6 +46,11 @@ impl Links {
         self.open.len() + self.closing.len()
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        let with_memory = self.open.values().filter(|open| open.memory.is_some()).count();
+        (with_memory + self.closing.len()) as u64 * LinkMemory::BYTES
+    }
+
     /// Closes the others.
     fn retain(&mut self, mut is_kept: impl FnMut(NodeId, &mut Open) -> bool) {
         let closed = self.open.extract_if(.., |node, open| !is_kept(*node, open));

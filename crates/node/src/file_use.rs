@@ -1,5 +1,7 @@
 //! Which jobs have run on this node's copies of their files since those were last read back.
 //!
+//! Only a node whose workers can have no [cache of checked blocks](crate::file_caches) lists any.
+//!
 //! Invariant: a job stays on the list from before it runs here until a check that began after it left,
 //! and damage that is found meanwhile is held against it. Each sync tells the leader the list, and
 //! the leader lets no job succeed while it is on a live node's.

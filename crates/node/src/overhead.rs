@@ -47,6 +47,8 @@ pub struct State {
     pub dropping_bytes: u64,
     /// What each worker that was killed held, by its serial, until the kernel has taken it back.
     pub dying: BTreeMap<u64, u64>,
+    /// The free memory that [caches of files](crate::file_caches) may use meanwhile.
+    pub lent_to_caches_bytes: u64,
     /// For checkpoints' pages, which wait in this process.
     page_buffers: Leases,
     /// For the mail of threads that are arriving, until it has been counted as their worker's.

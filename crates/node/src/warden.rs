@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
 use tidewater_model::{JobId, ThreadKey};
 use tidewater_protocol::wire::worker::PART_BYTES;
+use tidewater_worker::host::LEAST_CACHE_ROOM_BYTES;
 
 const ROUND: Duration = Duration::from_millis(200);
 /// Touching memory takes CPU, so a worker that has used less than this need not be weighed again.
@@ -59,6 +60,8 @@ pub struct Scales {
     /// All that the process held, and how much of that was beyond its charges.
     pub footprint_bytes: u64,
     pub uncharged_bytes: u64,
+    /// What its [cache of files](crate::file_caches) held besides.
+    pub cached_bytes: u64,
     /// At least the output and log that the node keeps for its threads.
     pub backlog_bytes: u64,
 }
@@ -139,7 +142,7 @@ impl Session {
     /// Needs no timer of its own, since the governor steps often while there is a worker.
     pub fn watch_workers(&mut self, now: Instant) {
         if now < self.warden.next_round {
-            return;
+            return self.recall_from_file_caches();
         }
         self.warden.next_round = now + ROUND;
         // Patrols are counted, not timed, so a pause of the whole node makes nobody late.
@@ -158,6 +161,7 @@ impl Session {
             self.cpu.stopped_for.clear();
         }
         self.count_overhead();
+        self.lend_to_file_caches();
         if self.culprit().is_some() {
             Vec::from_iter(self.jobs.keys().copied())
                 .into_iter()
@@ -228,9 +232,11 @@ impl Session {
         // Page tables and stacks' rounding grow with the threads.
         let threads_bytes = due_bytes + due_bytes / 16 + threads * THREAD_BYTES;
         let buffer_bytes = (threads * BUFFER_BYTES).min(MOST_BUFFER_BYTES) + ROUGH_BACKLOG_BYTES;
-        let footprint_bytes = worker.process.footprint_bytes();
+        let footprint_bytes = worker.process.footprint_bytes() + worker.links.memory_bytes();
         scales.footprint_bytes = footprint_bytes;
-        scales.uncharged_bytes = footprint_bytes.saturating_sub(due_bytes);
+        scales.cached_bytes = worker.process.file_cache_bytes();
+        scales.uncharged_bytes = footprint_bytes.saturating_sub(due_bytes)
+            + scales.cached_bytes.min(LEAST_CACHE_ROOM_BYTES);
         let held_bytes = footprint_bytes + scales.backlog_bytes;
         scales.excess_bytes = held_bytes.saturating_sub(threads_bytes + WORKER_BYTES);
         scales.surplus_bytes =

@@ -66,7 +66,9 @@ impl Session {
         let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
-        hosted.stay.get_or_insert_with(|| Stay::begin(node, hosted.job.clone(), files.clone()));
+        if !tidewater_worker::probe().file_cache {
+            hosted.stay.get_or_insert_with(|| Stay::begin(node, hosted.job.clone(), files.clone()));
+        }
         let (process, sender, receiver) = Worker::spawn(Setup {
             exe: "/proc/self/exe".into(),
             job: &hosted.job,

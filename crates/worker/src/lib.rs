@@ -9,6 +9,7 @@
 //! | `thread` | one thread's record, and the answers to its calls and faults |
 //! | `record` | how that record is cut into parts |
 //! | `space` | its addresses, and the mappings behind them |
+//! | `job_files` | the program and inputs; `mapped_files` checks their blocks, and `file_cache` keeps those |
 //! | `cpu` | its registers, and the switch into and out of it |
 //! | `kernel` | wrappers over system calls |
 
@@ -17,10 +18,12 @@
 mod checksums;
 mod chute;
 mod cpu;
+mod file_cache;
 mod frame;
 pub mod host;
 mod job_files;
 mod kernel;
+mod mapped_files;
 mod probe;
 pub mod program;
 mod record;

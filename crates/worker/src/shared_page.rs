@@ -58,6 +58,7 @@ pub struct Fields {
     pub received_mail_bytes: AtomicU64,
     /// How many threads wait, and still expect an answer from a particular thread.
     pub expectant_threads: AtomicU64,
+    file_cache_room_bytes: AtomicU64,
     pub chute: Chute,
 }
 
@@ -85,6 +86,14 @@ impl Fields {
 
     pub fn mail_room(&self) -> u64 {
         self.mail_room_bytes.load(Relaxed)
+    }
+
+    pub fn set_file_cache_room(&self, bytes: u64) {
+        self.file_cache_room_bytes.store(bytes, Relaxed);
+    }
+
+    pub fn file_cache_room(&self) -> u64 {
+        self.file_cache_room_bytes.load(Relaxed)
     }
 
     pub fn lease(&self) -> Duration {

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A node's cached copy of an input is damaged between two jobs, and later deleted, once while a job is using it. Each job must give the right answer.
-So must one that reads it after it is damaged. But a running job that has mapped it must fail and say why, since it may have computed from the damage."""
+So must one that reads or maps it after it is damaged. But on a node with no cache of checked blocks, a running job that has mapped it must fail
+and say why, since it may have computed from the damage."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -39,12 +40,16 @@ with Cluster(nodes=2) as cluster:
     if status != 0:
         verdict(False, f"a job whose worker needed the deleted copy ended with {status}: {err.strip()}")
 
-    job = start(build(Path(__file__).with_name("late-sum.c")))
-    damage()
-    status, out = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
-    if (status, out) != (0, "started\n2000006\n"):
-        verdict(False, f"a job that read the damaged copy ended with {status}, and printed {out!r}")
+    for flags in [], ["-DMAPPED"]:
+        job = start(build(Path(__file__).with_name("late-sum.c"), *flags))
+        damage()
+        status, out = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
+        if (status, out) != (0, "started\n2000006\n"):
+            verdict(False, f"a job that {'mapped' if flags else 'read'} the damaged copy ended with {status}, and printed {out!r}")
 
+    cluster.kill("node0")
+    cluster.wrappers["node0"] = WITHOUT_FILE_CACHE
+    cluster.start("node0")
     job = start(build(Path(__file__).with_name("late-sum.c"), "-DMAPPED"), "--", 10_000)
     damage()
     status, out, err = cluster.call("wait", job, limit=150)

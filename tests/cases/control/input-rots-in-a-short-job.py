@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
 """A node's copy of an input is damaged after a job has started, and the job uses its mapping of it long before the node would next read the copy back.
 The job must give the right sum, or fail and say why. So must one that then moves to a sound node, one whose leader restarts as it ends,
-and one that made its mapping on another node."""
+and one that made its mapping on another node. The nodes have no cache of checked blocks, since only such nodes let a job see the damage."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("late-sum.c"), "-DMAPPED")
 data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
-with Cluster(nodes=2) as cluster:
+cluster = Cluster(nodes=2)
+cluster.wrappers = dict.fromkeys(cluster.nodes, WITHOUT_FILE_CACHE)
+with cluster:
     def start_on_damage(*words, comes=False):
         job = cluster.detach("--input", data, program, "--", *words)
         until(lambda: cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A job computes from its mapping of a damaged input, and the node dies before it has read its copy back. The job should give the right sum, or fail.
-It goes on elsewhere, and succeeds with a wrong one."""
+"""A node's copy of a mapped input is damaged under a job, and the node dies before it would next read that copy back. The job must succeed with the right sum."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("late-sum.c"), "-DMAPPED")
@@ -19,4 +17,4 @@ with Cluster(nodes=3) as cluster:
     time.sleep(6)
     cluster.kill(node)
     status, out = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
-    verdict(status not in (0, None) or out.endswith("2000006\n"), f"status {status}, and the sum of 2000006 came out as {out.split()[-1]}")
+    verdict((status, out) == (0, "started\n2000006\n"), f"status {status}, and the sum of 2000006 came out as {out.split()[-1]}")

@@ -86,7 +86,7 @@ pub fn idle_threads(bench: &Bench, results: &mut Results) -> Result<()> {
     let (cluster, node) = (&rig.testbed.cluster, rig.testbed.node_name(0));
     let memory_bytes = || -> u64 {
         let pids = cluster.pid(node).into_iter().chain(cluster.workers(node));
-        pids.filter_map(|pid| process::status_bytes(pid, &["RssAnon", "RssShmem", "VmPTE"])).sum()
+        pids.filter_map(|pid| process::status_bytes(pid, &["RssAnon", "VmPTE"])).sum()
     };
     let before = memory_bytes();
     let launch = bench.launch(IDLE_THREADS, "probe hold --seed 0 --kib 0")?;

@@ -57,9 +57,10 @@ pub fn queued_time(pid: u32) -> Duration {
     Duration::from_nanos(stats.filter_map(|it| it.split(' ').nth(1)?.parse::<u64>().ok()).sum())
 }
 
-/// Private and shared memory, resident or swapped. Mapped files are not counted.
+/// Private memory, resident or swapped. The kernel counts shared memory once for each mapping, and a worker
+/// maps its checked copy of the program once for each thread, so the node's [`anonymous_file_bytes`] count that.
 pub fn memory_bytes(pid: u32) -> Option<u64> {
-    status_bytes(pid, &["RssAnon", "RssShmem", "VmSwap"])
+    status_bytes(pid, &["RssAnon", "VmSwap"])
 }
 
 /// The sum of these lines of `/proc/PID/status`.

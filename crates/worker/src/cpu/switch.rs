@@ -27,6 +27,7 @@ use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 use std::arch::{asm, global_asm};
 use std::cell::Cell;
 use std::mem::{self, offset_of};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{io, ptr};
 use tidewater_abi::GATE_ADDRESS;
@@ -38,7 +39,8 @@ pub const INTERRUPT_SIGNAL: i32 = libc::SIGALRM;
 const WORKER_CODE_FROM: u64 = EXTENT_SPACE.end;
 /// Where a call at the gate resumes. No flag is live there, so it can be reached by a plain jump.
 const GATE_RETURN: u64 = GATE_ADDRESS as u64 + 8;
-const SIGNAL_STACK_BYTES: usize = 128 << 10;
+/// Leaves room to check a block of a file, and for an interrupt meanwhile.
+const SIGNAL_STACK_BYTES: usize = 192 << 10;
 
 /// Why a thread gave its runner back.
 #[derive(Clone, Copy, Debug)]
@@ -97,15 +99,12 @@ impl Station {
             came_by_gate: Cell::new(false),
             trap: Cell::new(None),
         }));
-        let stack = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
-        let stack =
-            libc::stack_t { ss_sp: stack.as_mut_ptr().cast(), ss_flags: 0, ss_size: stack.len() };
+        make_signal_stack()?;
         let exempt_bytes = (1 << 47) - WORKER_CODE_FROM;
-        // SAFETY: the station and the stack are leaked, nothing else in the process uses GS, and
+        // SAFETY: the station is leaked, nothing else in the process uses GS, and
         // dispatch spares every system call that the worker's own code makes.
         unsafe {
             asm!("wrgsbase {}", in(reg) station, options(nostack));
-            check(libc::sigaltstack(&stack, ptr::null_mut()))?;
             let dispatch = PR_SET_SYSCALL_USER_DISPATCH;
             check(libc::prctl(dispatch, 1u64, WORKER_CODE_FROM, exempt_bytes, 0u64))?;
             if fault_on_cpuid {
@@ -172,8 +171,22 @@ impl Station {
     }
 }
 
-/// Prepares the process. Call it once, before any runner starts.
-pub fn install_gate_and_handlers() -> io::Result<()> {
+/// Gives the calling kernel thread one, for good.
+fn make_signal_stack() -> io::Result<()> {
+    let stack = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
+    let stack =
+        libc::stack_t { ss_sp: stack.as_mut_ptr().cast(), ss_flags: 0, ss_size: stack.len() };
+    // SAFETY: the stack is leaked.
+    check(unsafe { libc::sigaltstack(&stack, ptr::null_mut()) }).map(drop)
+}
+
+/// Is given an address at which the worker's own code has found no page, and says whether it may try again.
+static ON_ABSENT_PAGE: OnceLock<fn(u64) -> bool> = OnceLock::new();
+
+/// Prepares the process. Call it once, on the control thread, before any runner starts.
+pub fn install_gate_and_handlers(on_absent_page: fn(u64) -> bool) -> io::Result<()> {
+    ON_ABSENT_PAGE.get_or_init(|| on_absent_page);
+    make_signal_stack()?;
     // `jmp qword ptr gs:[0]`, which holds no address of this process, and at `GATE_RETURN` a `ret`.
     const GATE_CODE: [u8; 9] = [0x65, 0xff, 0x24, 0x25, 0, 0, 0, 0, 0xc3];
     const _: () = assert!(offset_of!(Station, gate_entry) == 0);
@@ -205,6 +218,26 @@ pub fn install_gate_and_handlers() -> io::Result<()> {
     Ok(())
 }
 
+/// Handles a signal that is not a thread's doing. Unless it only tells of an absent page, nothing in this
+/// process can be trusted any more.
+extern "C" fn on_own_signal(signal: i32, info: &libc::siginfo_t, frame: &libc::ucontext_t) {
+    // SAFETY: the kernel sets the address for a SIGBUS that it raises, and `errno` is this kernel thread's.
+    unsafe {
+        let errno = *libc::__errno_location();
+        if signal == libc::SIGBUS
+            && info.si_code == libc::BUS_ADRERR
+            && ON_ABSENT_PAGE.get().is_some_and(|supply| supply(info.si_addr() as u64))
+        {
+            *libc::__errno_location() = errno;
+            return;
+        }
+    }
+    let at = frame.uc_mcontext.gregs[Reg::Rip as usize];
+    eprintln!("signal {signal} at {at:#x}, outside any thread");
+    // SAFETY: ends the process.
+    unsafe { libc::_exit(128 + signal) }
+}
+
 /// Returns true to abandon the interrupted code and go back to the runner.
 ///
 /// # Safety
@@ -230,10 +263,8 @@ unsafe extern "C" fn on_signal(
         }
         Trap::Interrupt
     } else if registers.is_null() || info.si_code <= 0 {
-        // Not a thread's doing, so nothing in this process can be trusted any more.
-        eprintln!("signal {signal} at {at:#x}, outside any thread");
-        // SAFETY: ends the process.
-        unsafe { libc::_exit(128 + signal) }
+        on_own_signal(signal, info, frame);
+        return false;
     } else if signal == libc::SIGSYS {
         Trap::Syscall
     } else {
@@ -336,6 +367,7 @@ global_asm!(
     "pop rcx; wrfsbase rcx",
     "ret",
     ".Lnot_a_runner:",
+    "cmp edi, {sigbus}; je {on_own_signal}",
     "add edi, 128; mov eax, {exit_group}; syscall; ret",
     gate_return = const offset_of!(Station, gate_return),
     runner_stack = const offset_of!(Station, runner_stack),
@@ -354,5 +386,7 @@ global_asm!(
     mxcsr = const MXCSR.start,
     plain_flags = const PLAIN_FLAGS,
     exit_group = const libc::SYS_exit_group,
+    sigbus = const libc::SIGBUS,
     on_signal = sym on_signal,
+    on_own_signal = sym on_own_signal,
 );

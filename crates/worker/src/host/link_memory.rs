@@ -21,6 +21,8 @@ pub struct LinkMemory {
 }
 
 impl LinkMemory {
+    pub const BYTES: u64 = SHARED_BYTES as u64;
+
     /// `tag` should be random. It tells this file from whatever else a name may lead to.
     pub fn create(tag: u64) -> io::Result<Self> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;

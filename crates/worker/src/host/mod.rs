@@ -5,10 +5,12 @@
 //! any of a tenant's code.
 
 mod channel;
+mod file_cache;
 mod link_memory;
 mod memory;
 
 pub use crate::checksums::{Checksums, ChecksumsBuilder};
+pub use crate::file_cache::LEAST_ROOM_BYTES as LEAST_CACHE_ROOM_BYTES;
 pub use crate::job_files::JobFile;
 pub use channel::{Backlogs, Receiver, Sender};
 pub use link_memory::LinkMemory;
@@ -18,6 +20,7 @@ use crate::frame::Greeting;
 use crate::kernel::slice::{Slice, set_favoured, set_idle_class, set_slice};
 use crate::kernel::{self, descriptors, lease_clock};
 use crate::shared_page::SharedPage;
+use file_cache::CacheMemory;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal};
 use std::os::fd::{AsFd, OwnedFd};
@@ -83,6 +86,7 @@ pub struct Worker {
     pid: Pid,
     page: Arc<SharedPage>,
     memory: Memory,
+    file_cache: Option<CacheMemory>,
     link_hatch: UnixDatagram,
     /// The last load, and the wrapping integrals that it was worked out from.
     seen: Mutex<(Load, [u64; 2])>,
@@ -113,7 +117,10 @@ impl Worker {
         let (hatch, their_hatch) = UnixDatagram::pair()?;
         let (link_hatch, their_link_hatch) = UnixDatagram::pair()?;
         link_hatch.shutdown(std::net::Shutdown::Read)?;
-        descriptors::send(&hatch, &[page_file.as_fd(), their_link_hatch.as_fd()])?;
+        let file_cache = crate::probe().file_cache.then(CacheMemory::create).transpose()?;
+        let mut sent = vec![page_file.as_fd(), their_link_hatch.as_fd()];
+        sent.extend(file_cache.as_ref().map(AsFd::as_fd));
+        descriptors::send(&hatch, &sent)?;
         let mut child = Command::new(&setup.exe)
             .args(["worker", &setup.job.id.to_string()])
             .env_clear()
@@ -138,7 +145,15 @@ impl Worker {
         let (sender, receiver) = channel::open(channel, &greeting, page.clone(), setup.backlogs)?;
         let memory = Memory::new(pid, hatch);
         Ok((
-            Self { _child: child, pid, page, memory, link_hatch, seen: Mutex::default() },
+            Self {
+                _child: child,
+                pid,
+                page,
+                memory,
+                file_cache,
+                link_hatch,
+                seen: Mutex::default(),
+            },
             sender,
             receiver,
         ))
@@ -190,6 +205,17 @@ impl Worker {
     /// Has the worker keep its threads' mail to about this much. At first there is no limit.
     pub fn set_mail_room(&self, bytes: u64) {
         self.page.set_mail_room(bytes);
+    }
+
+    /// Keeps its cache of the job's files to this much, whether or not the worker does so itself.
+    pub fn set_file_cache_room(&self, bytes: u64) {
+        self.page.set_file_cache_room(bytes);
+        self.file_cache.iter().for_each(|cache| cache.trim(bytes));
+    }
+
+    /// What that cache holds, by the kernel's count.
+    pub fn file_cache_bytes(&self) -> u64 {
+        self.file_cache.as_ref().map_or(0, CacheMemory::held_bytes)
     }
 
     /// Has its threads' sends leave so much of that room empty.
@@ -265,7 +291,8 @@ impl Worker {
         resident.saturating_sub(shared) * PAGE_BYTES
     }
 
-    /// All the memory that the process costs the machine: swapped and page tables included.
+    /// All the process's private memory: swapped and page tables included. The kernel counts shared memory
+    /// once for each mapping of it, so the links and the cache of files are left to the caller.
     pub fn footprint_bytes(&self) -> u64 {
         footprint_bytes(self.pid)
     }
@@ -315,7 +342,7 @@ fn footprint_bytes(pid: Pid) -> u64 {
     let status = std::fs::read(format!("/proc/{}/status", pid.as_raw_pid())).unwrap_or_default();
     let kib = |line: &str| {
         let (field, value) = line.split_once(':')?;
-        let counts = ["RssAnon", "RssShmem", "VmSwap", "VmPTE"].contains(&field);
+        let counts = ["RssAnon", "VmSwap", "VmPTE"].contains(&field);
         value.split_whitespace().next()?.parse::<u64>().ok().filter(|_| counts)
     };
     String::from_utf8_lossy(&status).lines().filter_map(kib).sum::<u64>() << 10

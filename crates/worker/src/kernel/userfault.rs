@@ -1,4 +1,4 @@
-//! A userfaultfd in asynchronous write-protect mode.
+//! A userfaultfd in asynchronous write-protect mode, or one that only makes absent pages raise SIGBUS.
 //!
 //! No fault is ever delivered to it: the kernel lifts the protection itself, and remembers that it
 //! did, which is what [`super::pagemap`] reads. The descriptor acts on the process that made it,
@@ -19,7 +19,7 @@ const MOVE: u64 = 0xc028_aa05;
 const WRITE_PROTECT: u64 = 0xc018_aa06;
 
 /// The requests that a worker makes of its own descriptor.
-pub const WORKER_REQUESTS: [u64; 5] = [REGISTER, UNREGISTER, ZERO_PAGE, MOVE, WRITE_PROTECT];
+pub const WORKER_REQUESTS: [u64; 6] = [COPY, REGISTER, UNREGISTER, ZERO_PAGE, MOVE, WRITE_PROTECT];
 
 #[derive(Debug)]
 pub struct Userfault(pub OwnedFd);
@@ -27,16 +27,26 @@ pub struct Userfault(pub OwnedFd);
 impl Userfault {
     /// Needs Linux 6.7, but no privilege.
     pub fn new() -> io::Result<Self> {
-        const USER_MODE_ONLY: i32 = 1;
-        const SIGBUS: u64 = 1 << 7;
         const WP_UNPOPULATED: u64 = 1 << 13;
         const WP_ASYNC: u64 = 1 << 15;
+        Self::open(WP_ASYNC | WP_UNPOPULATED)
+    }
+
+    /// For files in memory. It tracks no writes, so scans pass over its ranges, and Linux 5.11 has it.
+    pub fn for_absent_pages() -> io::Result<Self> {
+        const MISSING_SHMEM: u64 = 1 << 5;
+        Self::open(MISSING_SHMEM)
+    }
+
+    fn open(features: u64) -> io::Result<Self> {
+        const USER_MODE_ONLY: i32 = 1;
+        const SIGBUS: u64 = 1 << 7;
         let flags = libc::O_CLOEXEC | libc::O_NONBLOCK | USER_MODE_ONLY;
         // SAFETY: takes no pointer.
         let descriptor = check(unsafe { libc::syscall(libc::SYS_userfaultfd, flags) })?;
         // SAFETY: the descriptor is new, so nothing else owns it.
         let this = Self(unsafe { OwnedFd::from_raw_fd(descriptor as i32) });
-        this.request(API, &mut [0xaa, WP_ASYNC | WP_UNPOPULATED | SIGBUS, 0])?;
+        this.request(API, &mut [0xaa, features | SIGBUS, 0])?;
         Ok(this)
     }
 
@@ -45,6 +55,27 @@ impl Userfault {
         const MODE_WRITE_PROTECT: u64 = 2;
         let mode = MODE_WRITE_PROTECT | u64::from(fault_on_absent);
         self.request(REGISTER, &mut [range.start, range.end - range.start, mode, 0])
+    }
+
+    /// The same with no tracking.
+    pub fn fault_on_absent(&self, range: Range<u64>) -> io::Result<()> {
+        const MODE_MISSING: u64 = 1;
+        self.request(REGISTER, &mut [range.start, range.end - range.start, MODE_MISSING, 0])
+    }
+
+    /// Puts `bytes` at `to`, which lies in one mapping, wherever that has no page. Each page appears all at once.
+    pub fn create_absent_pages(&self, mut to: u64, mut bytes: &[u8]) -> io::Result<()> {
+        const DONT_WAKE: u64 = 1;
+        while !bytes.is_empty() {
+            let mut copy = [to, bytes.as_ptr() as u64, bytes.len() as u64, DONT_WAKE, 0];
+            let done = match self.request(COPY, &mut copy) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => PAGE_BYTES,
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ => (copy[4] as i64).max(0) as u64,
+            };
+            (to, bytes) = (to + done, &bytes[done as usize..]);
+        }
+        Ok(())
     }
 
     pub fn untrack(&self, range: Range<u64>) -> io::Result<()> {
@@ -107,7 +138,7 @@ impl Userfault {
     fn request<const N: usize>(&self, request: u64, fields: &mut [u64; N]) -> io::Result<()> {
         assert_eq!(request >> 16 & 0x3fff, size_of_val(fields) as u64);
         // SAFETY: `fields` has the size that the request encodes. Beyond it these requests change
-        // only registered ranges, which are threads' extents and hold no Rust object.
+        // only registered ranges, which hold no Rust object: threads' extents, and absent pages of their files.
         check(unsafe { libc::ioctl(self.0.as_raw_fd(), request, fields.as_mut_ptr()) }).map(drop)
     }
 }

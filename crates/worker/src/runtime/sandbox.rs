@@ -6,6 +6,7 @@
 //! SIGCONT. Anything else fails with EPERM.
 
 use crate::cpu::INTERRUPT_SIGNAL;
+use crate::file_cache::PUNCH_HOLE;
 use crate::kernel::{pagemap::PAGEMAP_SCAN, userfault::WORKER_REQUESTS};
 use crate::probe::ARCH_SET_CPUID;
 use landlock::{ABI, Access, AccessFs, AccessNet, Ruleset, RulesetAttr, Scope};
@@ -67,7 +68,8 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
         values.iter().map(|&value| SeccompRule::new(vec![masked(arg, mask, value)?])).collect()
     };
     // Shared and huge-page memory would not show as the worker's own. A file may be mapped shared,
-    // since the only writable ones that a worker gets are its links', which cannot grow.
+    // since the only writable ones that a worker gets are its links', which cannot grow, and its
+    // cache of the job's files, which the node measures.
     let hiding = libc::MAP_SHARED | libc::MAP_HUGETLB | libc::MAP_LOCKED;
     let mut mappings = one_of(3, hiding, &[0])?;
     mappings.extend(one_of(3, -1, &[libc::MAP_SHARED])?);
@@ -89,6 +91,7 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
         ),
         (libc::SYS_mmap, mappings),
         (libc::SYS_madvise, one_of(2, -1, &[libc::MADV_DONTNEED, libc::MADV_FREE])?),
+        (libc::SYS_fallocate, one_of(1, -1, &[PUNCH_HOLE.bits() as i32])?),
         (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),
         (libc::SYS_ioctl, one_of(1, -1, &requests)?),
         (libc::SYS_fcntl, one_of(1, -1, &[libc::F_GETFD])?),

@@ -1,13 +1,14 @@
 //! Takes a fresh process to a sandboxed worker.
 //!
 //! Its standard input is the socket to the node, and its standard output a second socket, over
-//! which the shared page comes in and the handles on its memory go out.
+//! which the shared page and the cache of files come in and the handles on its memory go out.
 
 use super::control::{Control, node_is_gone};
 use super::direct::Links;
 use super::{World, pacer::Pacer, run_queue::RunQueue, runner::Runner, sandbox, uplink::Uplink};
+use crate::file_cache::FileCache;
 use crate::frame::{self, Greeting, HEADER_BYTES};
-use crate::job_files::JobFiles;
+use crate::job_files::{self, JobFiles};
 use crate::kernel::{descriptors, tracker::Tracker};
 use crate::shared_page::SharedPage;
 use crate::thread::Program;
@@ -42,8 +43,8 @@ fn start() -> Result<Infallible> {
         return Err(format!("this machine lacks {missing}").into());
     }
     let (mut socket, hatch) = take_descriptors();
-    let [page, link_hatch] =
-        descriptors::receive(&hatch)?.try_into().map_err(|_| "it was sent no page")?;
+    let mut sent = descriptors::receive(&hatch)?.into_iter();
+    let (page, link_hatch) = sent.next().zip(sent.next()).ok_or("it was sent no page")?;
     let page = &*Box::leak(Box::new(SharedPage::map(page)?));
     let greeting = read_greeting(&mut socket)?;
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -57,7 +58,9 @@ fn start() -> Result<Infallible> {
     }
     let tracker = Tracker::new().filter(|_| greeting.dirty_tracking);
     send_handles(hatch, tracker.as_ref())?;
-    let files = JobFiles::open(&greeting.program, &greeting.job.spec, &greeting.inputs)?;
+    cpu::install_gate_and_handlers(job_files::on_absent_page)?;
+    let cache = sent.next().map(|memory| FileCache::new(memory.into(), page)).transpose()?;
+    let files = JobFiles::open(&greeting.program, &greeting.job.spec, &greeting.inputs, cache)?;
     let world = &*Box::leak(Box::new(World {
         program: Program { job: greeting.job, files, page },
         tracker,
@@ -75,7 +78,6 @@ fn start() -> Result<Infallible> {
         uplink: Uplink::new(socket)?,
         links: Links::new(link_hatch)?,
     }));
-    cpu::install_gate_and_handlers()?;
     sandbox::close_file_system()?;
     start_runners(world, greeting.runners)
         .inspect_err(|_| page.lacks_runners.store(true, Relaxed))?;

@@ -126,7 +126,10 @@ impl Space {
             self.backing.protect(stack, Access::PLAIN.protection | libc::PROT_EXEC)?;
         }
         self.files.code_windows.iter().try_for_each(|(at, offset)| {
-            self.backing.map_code(base + at.start..base + at.end, &self.files.program, *offset)
+            let window = base + at.start..base + at.end;
+            self.files.map_code(window.clone(), *offset, |file, offset| {
+                self.backing.map_code(window, file, offset)
+            })
         })
     }
 

@@ -1,4 +1,4 @@
-//! What a fault means: a stack to grow, a CPUID to answer, or the thread's end.
+//! What a fault means: a stack to grow, a block of a file to load, a CPUID to answer, or the thread's end.
 
 use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
@@ -27,6 +27,9 @@ impl Thread {
             libc::SIGSEGV if self.stack_may_reach(address) => return Next::GrowStack(address),
             libc::SIGSEGV if self.has_overflowed(address) => self.overflow(),
             libc::SIGSEGV => format!("segmentation fault at address {address:#x}"),
+            libc::SIGBUS if code == libc::BUS_ADRERR && self.load_file_at(address) => {
+                return Next::Resume;
+            }
             libc::SIGBUS if self.require(address, 1).is_err() => return Next::AwaitPage(address),
             libc::SIGBUS if self.space.excuse_stray(address) => return Next::Resume,
             libc::SIGBUS => format!("bus error at address {address:#x}"),
@@ -35,6 +38,10 @@ impl Thread {
             _ => "breakpoint or trap".into(),
         };
         Next::Exit(killed(signal, format!("{what}, {}", self.whereabouts())))
+    }
+
+    fn load_file_at(&self, address: u64) -> bool {
+        self.program.files.load(self.space.image_base(), address)
     }
 
     /// A frame that was built without probes can land in a neighbour, where nothing faults.

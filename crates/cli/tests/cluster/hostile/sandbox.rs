@@ -46,6 +46,7 @@ fn a_worker_reaches_no_other_process_no_file_and_no_network() {
         let target = fs::read_link(descriptor.unwrap().path()).unwrap();
         let harmless = !target.is_absolute()
             || target.starts_with(format!("/proc/{worker}"))
+            || target == Path::new("/memfd:tidewater-files (deleted)")
             || fs::read(&target).unwrap() == fs::read(super::hostile(&[]).program).unwrap();
         assert!(harmless, "it holds {}", target.display());
     }

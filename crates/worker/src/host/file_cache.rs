@@ -1,0 +1,81 @@
+//! A worker's [cache of its job's files](crate::file_cache), as its node holds it.
+//!
+//! Invariant: the node measures it and frees it with no help from the worker, and never maps it.
+
+use crate::file_cache::{LEAST_ROOM_BYTES, PUNCH_HOLE, create_memory};
+use parking_lot::Mutex;
+use rustix::fs::{SeekFrom, fallocate, seek};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
+use std::{fs::File, io, sync::Arc};
+use tokio::task::JoinHandle;
+
+/// A worker puts a block in before it frees one, so an honest one is a little past its room at times.
+const SLACK_BYTES: u64 = 1 << 20;
+
+#[derive(Debug)]
+pub struct CacheMemory {
+    /// It is taken only when this is dropped.
+    file: Option<Arc<File>>,
+    trimming: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl CacheMemory {
+    pub fn create() -> io::Result<Self> {
+        Ok(Self { file: Some(Arc::new(create_memory()?)), trimming: Mutex::default() })
+    }
+
+    fn file(&self) -> &Arc<File> {
+        self.file.as_ref().expect("it has not been dropped")
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        held_bytes(self.file())
+    }
+
+    /// Starts to free what it holds beyond `room_bytes`, unless that is under way.
+    pub fn trim(&self, room_bytes: u64) {
+        let mut trimming = self.trimming.lock();
+        if self.held_bytes() > room_bytes + SLACK_BYTES
+            && trimming.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let file = self.file().clone();
+            *trimming = Some(tokio::task::spawn_blocking(move || _ = trim(&file, room_bytes)));
+        }
+    }
+}
+
+impl AsFd for CacheMemory {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file().as_fd()
+    }
+}
+
+impl Drop for CacheMemory {
+    /// Whoever closes it last waits while it is freed, which must not be the node's session.
+    fn drop(&mut self) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && self.held_bytes() > LEAST_ROOM_BYTES
+        {
+            let file = self.file.take();
+            runtime.spawn_blocking(move || drop(file));
+        }
+    }
+}
+
+fn held_bytes(file: &File) -> u64 {
+    file.metadata().map_or(0, |it| it.blocks() * 512)
+}
+
+/// Makes one pass. It fails at the end of the file, if the worker has filled it again meanwhile.
+fn trim(file: &File, room_bytes: u64) -> io::Result<()> {
+    let mut offset = 0;
+    while let surplus_bytes @ 1.. = held_bytes(file).saturating_sub(room_bytes) {
+        // Whole pages, since a part of one would be left as zeros.
+        let len = surplus_bytes.next_multiple_of(SLACK_BYTES);
+        offset = seek(file, SeekFrom::Data(offset))? / SLACK_BYTES * SLACK_BYTES;
+        fallocate(file, PUNCH_HOLE, offset, len)?;
+        offset += len;
+    }
+    Ok(())
+}

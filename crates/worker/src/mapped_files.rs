@@ -1,0 +1,161 @@
+//! Gives each of a job's files its addresses, and checks each block on its way from the disk.
+//!
+//! Invariant: an input's address follows from the job's list of inputs alone, so it is the same in
+//! every worker, and a pointer into it stays good wherever its thread goes.
+
+use crate::checksums::{BLOCK_BYTES, Checksums};
+use crate::file_cache::{self, FileCache};
+use crate::job_files::JobFile;
+use rustix::mm::{self, MapFlags, ProtFlags};
+use std::cell::RefCell;
+use std::io::Write;
+use std::path::Path;
+use std::{fs::File, io, ops::Range, slice};
+use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES};
+
+#[derive(Debug, thiserror::Error)]
+#[error("the disk has damaged its copy of one of the job's files")]
+pub struct Damaged;
+
+thread_local! {
+    /// The address of the block that was last checked, and the copy that was. It serves small reads.
+    static CHECKED: RefCell<(usize, Vec<u8>)> = RefCell::default();
+}
+
+pub struct Mapped {
+    /// The job's inputs and then its program, which is also the order of their addresses.
+    pub files: Vec<MappedFile>,
+    pub cache: Option<FileCache>,
+}
+
+pub struct MappedFile {
+    /// The whole pages of `contents`.
+    pub range: Range<u64>,
+    /// What threads see: the cache, or without one the same as `on_disk`.
+    pub contents: &'static [u8],
+    on_disk: &'static [u8],
+    checksums: Checksums,
+}
+
+impl Mapped {
+    pub fn new(
+        specs: &[Input],
+        inputs: &[JobFile],
+        program: &JobFile,
+        cache: Option<FileCache>,
+    ) -> io::Result<Self> {
+        // Lets the kernel use large pages of the page cache.
+        const ALIGN_BYTES: u64 = 2 << 20;
+        if specs.len() != inputs.len() {
+            return Err(io::Error::other("the node did not give a path for each input"));
+        }
+        let (mut files, mut address) = (Vec::new(), INPUT_SPACE.start);
+        let specs = specs.iter().map(Some).chain([None]);
+        for (spec, JobFile { path, checksums }) in specs.zip(inputs.iter().chain([program])) {
+            let (file, len) = open(path)?;
+            if spec.is_some_and(|spec| spec.bytes != len) || address + len > INPUT_SPACE.end {
+                let reason = format!("{} has {len} bytes, which it should not", path.display());
+                return Err(io::Error::other(reason));
+            }
+            let range = address..address + len.next_multiple_of(PAGE_BYTES);
+            let on_disk = map(&file, 0, len, cache.is_none().then_some(address))?;
+            let mut contents = on_disk;
+            if len > 0 && spec.is_some() {
+                // SAFETY: it is only advice, for when the file must be read in again.
+                let _ = unsafe {
+                    mm::madvise(on_disk.as_ptr() as _, on_disk.len(), mm::Advice::LinuxHugepage)
+                };
+            }
+            if let Some(cache) = cache.as_ref().filter(|_| len > 0) {
+                contents = map(&cache.memory, file_cache::offset_of(address), len, Some(address))?;
+                cache.register(range.clone())?;
+            }
+            files.push(MappedFile { range, contents, on_disk, checksums: checksums.clone() });
+            address = (address + len + PAGE_BYTES).next_multiple_of(ALIGN_BYTES);
+        }
+        Ok(Self { files, cache })
+    }
+
+    /// The last file that begins at or before `address`.
+    pub fn file_from(&self, address: u64) -> Option<&MappedFile> {
+        self.files[..self.files.partition_point(|file| file.range.start <= address)].last()
+    }
+
+    /// Copies a part of some file's `contents`, from the disk.
+    pub fn copy_checked(&self, part: &[u8], mut target: &mut [u8]) -> Result<(), Damaged> {
+        if part.is_empty() {
+            return Ok(());
+        }
+        let address = part.as_ptr() as u64;
+        let file = self.file_from(address).expect("it is a part of one");
+        let mut offset = (address - file.range.start) as usize;
+        CHECKED.with_borrow_mut(|(checked_at, copy)| {
+            copy.resize(BLOCK_BYTES, 0);
+            while !target.is_empty() {
+                let nth = offset / BLOCK_BYTES;
+                let block = file.block(nth)?;
+                if *checked_at != block.as_ptr().addr() {
+                    *checked_at = 0;
+                    file.copy_block(nth, copy)?;
+                    *checked_at = block.as_ptr().addr();
+                }
+                let rest = &copy[offset % BLOCK_BYTES..block.len()];
+                offset += target.write(rest).expect("it is in memory");
+            }
+            Ok(())
+        })
+    }
+
+    /// Puts the block at `address` into the cache, and says whether there is one.
+    ///
+    /// If it is damaged the worker dies. Its node then fetches the file again, and the threads are restored.
+    #[cold]
+    #[inline(never)]
+    pub fn load(&self, address: u64) -> bool {
+        let file = self.file_from(address).filter(|file| file.range.contains(&address));
+        let Some((file, cache)) = file.zip(self.cache.as_ref()) else { return false };
+        let nth = (address - file.range.start) as usize / BLOCK_BYTES;
+        let mut copy = [0; BLOCK_BYTES];
+        let len = file.copy_block(nth, &mut copy).unwrap_or_else(|damaged| panic!("{damaged}"));
+        let pages = &copy[..len.next_multiple_of(PAGE_BYTES as usize)];
+        let inserted = cache.insert(file.range.start + (nth * BLOCK_BYTES) as u64, pages);
+        inserted.expect("the worker is out of memory for its job's files");
+        true
+    }
+}
+
+impl MappedFile {
+    fn block(&self, nth: usize) -> Result<&[u8], Damaged> {
+        self.on_disk.chunks(BLOCK_BYTES).nth(nth).ok_or(Damaged)
+    }
+
+    /// Copies a block to the start of `target`, checks that copy, and returns its length.
+    fn copy_block(&self, nth: usize, target: &mut [u8]) -> Result<usize, Damaged> {
+        let block = self.block(nth)?;
+        let copy = &mut target[..block.len()];
+        copy.copy_from_slice(block);
+        self.checksums.admit(nth, copy).then_some(block.len()).ok_or(Damaged)
+    }
+}
+
+pub fn open(path: &Path) -> io::Result<(File, u64)> {
+    let named = |error: io::Error| io::Error::other(format!("{}: {error}", path.display()));
+    let file = File::open(path).map_err(named)?;
+    let len = file.metadata().map_err(named)?.len();
+    Ok((file, len))
+}
+
+/// With no `address`, the kernel chooses one.
+fn map(file: &File, offset: u64, len: u64, address: Option<u64>) -> io::Result<&'static [u8]> {
+    if len == 0 {
+        return Ok(&[]);
+    }
+    let fixed = MapFlags::SHARED | MapFlags::FIXED_NOREPLACE;
+    let (address, flags) = address.map_or((0, MapFlags::PRIVATE), |address| (address, fixed));
+    // SAFETY: the mapping replaces nothing and is never undone. The node never changes a file that it has
+    // stored under its hash, and a page of the cache has the same bytes whenever it can be read.
+    unsafe {
+        let start = mm::mmap(address as _, len as usize, ProtFlags::READ, flags, file, offset)?;
+        Ok(slice::from_raw_parts(start.cast(), len as usize))
+    }
+}
