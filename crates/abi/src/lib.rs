@@ -86,7 +86,7 @@ pub mod note {
     pub const SPAWN: [u8; 24] = *b"\x0a\0\0\0\0\0\0\0\x02\0\0\0Tidewater\0\0\0";
 }
 
-/// The first byte of a message to [`port::JOIN`].
+/// The first byte of a message to [`port::JOIN`]. Workers keep 255 for a message that no program sees.
 pub mod join {
     /// Always the last, sent by the worker: then the exit status, then any reason in UTF-8.
     pub const EXITED: u8 = 0;

@@ -186,7 +186,8 @@ impl<T: DeserializeOwned> Receiver<T> {
         self.next(None).map_err(|_| RecvError)
     }
 
-    /// Like [`Receiver::recv`], but does not wait.
+    /// Like [`Receiver::recv`], but waits only for values that a child which this thread has joined had sent.
+    /// Those of any other thread may still be on their way, even if that thread has ended.
     pub fn try_recv(&self) -> Result<T, TryRecvError> {
         self.next(Some(Duration::ZERO)).map_err(|error| match error {
             RecvTimeoutError::Timeout => TryRecvError::Empty,
@@ -204,7 +205,7 @@ impl<T: DeserializeOwned> Receiver<T> {
         Iter(self)
     }
 
-    /// The values that have arrived.
+    /// The values that [`Receiver::try_recv`] finds.
     pub fn try_iter(&self) -> impl Iterator<Item = T> {
         std::iter::from_fn(|| self.try_recv().ok())
     }

@@ -112,10 +112,18 @@ impl ThreadIo {
             self.life = Life::Ended(exit.clone(), Told::Nothing);
             if let Some(peer) = self.parent {
                 let key = Key { peer, port: port::JOIN };
-                let digest = XxHash3_64::oneshot(&status);
-                match self.outbox.push(key, &status, digest, false, &mut fx.post(self.identity)) {
-                    Ok(upto) => self.exit_message = Some(upto),
-                    Err(_) => return self.diverged(self.me(), "sent other messages", fx),
+                for message in self.manifest(peer).into_iter().chain([status]) {
+                    let digest = XxHash3_64::oneshot(&message);
+                    match self.outbox.push(
+                        key,
+                        &message,
+                        digest,
+                        false,
+                        &mut fx.post(self.identity),
+                    ) {
+                        Ok(upto) => self.exit_message = Some(upto),
+                        Err(_) => return self.diverged(self.me(), "sent other messages", fx),
+                    }
                 }
             }
         }

@@ -36,6 +36,8 @@ pub struct Inbox {
     last_fed: ThreadId,
     /// For each port on which the thread waited for anyone, whose message may pass the bound.
     claims: BTreeMap<u64, Option<ThreadId>>,
+    /// Where each stream ends, by port, that has yet to bring what a `manifest` has promised.
+    promised: BTreeMap<(u64, ThreadId), u64>,
     /// The streams that may be owed an ack by `ack_at`.
     owed: Vec<Key>,
     #[serde(skip)]
@@ -92,6 +94,23 @@ impl Inbox {
 
     pub fn next_len(&self, key: Key) -> Option<usize> {
         self.streams.get(&key)?.next().map(|(_, len)| len)
+    }
+
+    pub fn next_begins_with(&self, key: Key, prefix: &[u8]) -> bool {
+        self.streams.get(&key).is_some_and(|stream| stream.next_begins_with(prefix))
+    }
+
+    /// The stream's sender has ended, and sent `end` fragments on it.
+    pub fn expect(&mut self, key: Key, end: u64) {
+        if self.streams.get(&key).map_or_else(|| !self.is_spent(key), |it| it.is_short_of(end)) {
+            self.promised.insert((key.port, key.peer), end);
+        }
+    }
+
+    /// Whether a message is sure to come on this port, from this sender or from anyone.
+    pub fn is_promised(&self, from: Option<ThreadId>, port: u64) -> bool {
+        let (first, last) = (from.unwrap_or(ThreadId(0)), from.unwrap_or(ThreadId(u64::MAX)));
+        self.promised.range((port, first)..=(port, last)).next().is_some()
     }
 
     pub fn has_ended(&self, key: Key) -> bool {
@@ -251,6 +270,7 @@ impl Inbox {
     pub fn close(&mut self, post: &mut Post) {
         self.closed = true;
         self.claims.clear();
+        self.promised.clear();
         for key in self.keys() {
             if key.peer != post.from.me && !key.is_join() {
                 self.unlogged.insert(key);
@@ -387,6 +407,9 @@ impl Inbox {
             self.starved.insert((port, peer));
         } else if !self.starved.is_empty() {
             self.starved.remove(&(port, peer));
+        }
+        if self.promised.get(&(port, peer)).is_some_and(|&end| !stream.is_short_of(end)) {
+            self.promised.remove(&(port, peer));
         }
         if !self.unlogged.is_empty() && (!stream.is_unlogged() || stream.is_spent()) {
             self.unlogged.remove(&key);

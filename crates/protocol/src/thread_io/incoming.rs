@@ -90,6 +90,15 @@ impl Incoming {
         Some((first.arrival, first.bytes.len() + first.rest as usize))
     }
 
+    pub fn next_begins_with(&self, prefix: &[u8]) -> bool {
+        self.unread.front().is_some_and(|first| first.bytes.starts_with(prefix))
+    }
+
+    /// Whether fewer than `count` fragments have been admitted, and more can be.
+    pub fn is_short_of(&self, count: u64) -> bool {
+        self.received < count.min(self.end.unwrap_or(count))
+    }
+
     /// Consumes the next whole message.
     pub fn take(&mut self, mut into: &mut [u8]) {
         assert_eq!(self.next().map(|(_, len)| len), Some(into.len()), "no such message to take");

@@ -25,6 +25,7 @@ mod incoming;
 mod limits;
 mod log;
 mod luggage;
+mod manifest;
 mod outbox;
 mod outgoing;
 mod output;

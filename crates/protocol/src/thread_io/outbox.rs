@@ -228,6 +228,11 @@ impl Outbox {
         self.streams.get(&key).map(Outgoing::logged_and_end)
     }
 
+    /// Each stream to `peer`, and how many fragments it has.
+    pub fn ends_to(&self, peer: ThreadId) -> impl Iterator<Item = (Key, u64)> {
+        self.streams.range(Key::all_with(peer)).map(|(key, it)| (*key, it.logged_and_end().1))
+    }
+
     pub fn set_logged(&mut self, key: Key, upto: u64) {
         self.streams.get_mut(&key).into_iter().for_each(|stream| stream.set_logged(upto));
     }

@@ -13,7 +13,7 @@ use crate::wire::worker::Need;
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
 use std::time::Duration;
-use tidewater_abi::Receive;
+use tidewater_abi::{Receive, port};
 use tidewater_model::ThreadId;
 
 /// Describes a message that is ready to be taken.
@@ -114,6 +114,9 @@ impl ThreadIo {
         if from.is_none() {
             self.inbox.index();
         }
+        if port == port::JOIN {
+            self.take_manifests(from, fx);
+        }
         if let Some(outcome) = self.outcome(from, port) {
             return Poll::Ready(outcome);
         }
@@ -122,6 +125,7 @@ impl ThreadIo {
             Some(peer) => self.inbox.await_stream(Key { peer, port }, &mut post),
             None => self.inbox.await_port(port, &mut post),
         }
+        let timeout = timeout.filter(|_| !self.inbox.is_promised(from, port));
         let ends_at_stall = timeout == Some(Duration::from_nanos(Receive::UNTIL_STALLED));
         let timeout =
             if ends_at_stall { Some(Duration::from_nanos(Receive::PATIENCE_NS)) } else { timeout };

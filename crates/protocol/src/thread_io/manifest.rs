@@ -1,0 +1,42 @@
+//! Lets a parent that has joined a child find all the child's mail without waiting for it.
+//!
+//! Ports are independent, so the news of an exit can pass mail that the child sent before it. The child's
+//! worker therefore sends a *manifest* just before that news, on the same stream. It says where each of the
+//! child's other streams to the parent ends. The parent's worker takes it, and the program never sees it.
+//!
+//! Invariant: no receive times out while a manifest has promised it a message.
+
+use super::post::Key;
+use super::{Effects, ThreadIo};
+use tidewater_abi::port;
+use tidewater_model::ThreadId;
+
+/// No message of a program's begins like this: see `tidewater_abi::join`. Ports and ends follow in turn.
+const MARK: &[u8] = b"\xffstreams";
+
+impl ThreadIo {
+    /// `None` if this thread has sent `parent` nothing but its result. A replay makes the same one.
+    pub(super) fn manifest(&self, parent: ThreadId) -> Option<Vec<u8>> {
+        let streams = self.outbox.ends_to(parent).filter(|(key, end)| !key.is_join() && *end > 0);
+        let words = streams.flat_map(|(key, end)| [key.port, end]);
+        let list = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        (!list.is_empty()).then(|| [MARK, &list].concat())
+    }
+
+    /// Takes the manifests that a receive from `from` on the join port would find.
+    pub(super) fn take_manifests(&mut self, from: Option<ThreadId>, fx: &mut Effects) {
+        while let Some(peer) = from.or_else(|| self.inbox.first_ready(port::JOIN))
+            && let key = (Key { peer, port: port::JOIN })
+            && let Some(len) = self.inbox.next_len(key)
+            && self.inbox.next_begins_with(key, MARK)
+        {
+            let mut manifest = vec![0; len];
+            self.inbox.take(key, &mut manifest, &mut fx.post(self.identity));
+            let (words, _) = manifest[MARK.len()..].as_chunks();
+            for stream in words.as_chunks().0 {
+                let [port, end] = stream.map(u64::from_le_bytes);
+                self.inbox.expect(Key { peer, port }, end);
+            }
+        }
+    }
+}
