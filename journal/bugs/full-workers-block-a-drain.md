@@ -8,7 +8,7 @@
 
 **Fix.** The leader tells a draining node of each job that is *shut out*: other nodes have the memory for its threads, but none of those has a worker that would take one (`state::shut_out`). After five seconds of that
 the node *suspends* those threads (`node::suspension`). Each takes a checkpoint and is then given up, as if its worker had died, and is restored as soon as some node can take it. A job that recovers as a whole can put off its cut,
-so after a minute with no checkpoint under way its ranks are given up without one.
+so after a minute with no checkpoint under way its ranks were given up without one. [That lost work, and is gone](drain-loses-a-slow-cut.md).
 
 A worker could also say that it had room, and then fail each thread that came. One that has done so within a minute and a half counts as taking none. One that does not answer is killed, as before.
 

@@ -33,8 +33,8 @@ pub struct Hosted {
     pub most_bytes: u64,
     /// A controller has said what that is.
     pub is_advised: bool,
-    /// Since when its threads have been unable to leave this draining node: see [`crate::suspension`].
-    pub shut_out_since: Option<std::time::Instant>,
+    /// Set while its threads are unable to leave this draining node.
+    pub shut_out: Option<crate::suspension::ShutOut>,
     /// Its tenant has a quota, or may have for all that is known.
     pub has_quota: bool,
     /// Where its threads would go if the tenant had to shrink, and what part to each node.
@@ -99,7 +99,7 @@ impl Session {
                 charged_bytes: 0,
                 most_bytes: u64::MAX,
                 is_advised: false,
-                shut_out_since: None,
+                shut_out: None,
                 has_quota: true,
                 retreat: Vec::new(),
                 billets: Billets::default(),

@@ -4,10 +4,9 @@
 //! Each takes a checkpoint and is then given up, as if its worker had died. It is restored as soon as some
 //! node can take it, which may be this one once it is undrained.
 //!
-//! Invariant: no thread is given up while its checkpoint is on its way, or waits for a holder. So a
-//! suspension costs an honest job no work.
+//! Invariant: no thread is given up without a new checkpoint, however long that takes. In a drain, every rank
+//! that its loss would roll back has one too. So the job keeps all the work that it had done when the drain began.
 
-use crate::resident::Resident;
 use crate::session::Session;
 use crate::workers::Running;
 use std::time::{Duration, Instant};
@@ -16,10 +15,16 @@ use tidewater_protocol::custody::Phase;
 
 /// A worker may be full only until some of its threads have moved or ended.
 const GRACE: Duration = Duration::from_secs(5);
-/// A job that recovers as a whole can put off its next cut for ever.
-const CUT_PATIENCE: Duration = Duration::from_secs(60);
 /// Longer than a worker can put off its answer to the next offer.
 const REFUSAL_LIFE: Duration = Duration::from_secs(90);
+
+/// A job whose threads cannot leave this node.
+#[derive(Clone, Copy)]
+pub struct ShutOut {
+    since: Instant,
+    /// The newest cut that had been announced when the grace ended.
+    stale_cut: Option<u64>,
+}
 
 impl Running {
     pub fn has_refused(&self) -> bool {
@@ -39,18 +44,24 @@ impl Session {
 
     /// Called with each piece of advice on the job.
     pub fn suspend_if_shut_out(&mut self, job: JobId, is_shut_out: bool) {
-        let since = &mut self.hosted(job).shut_out_since;
-        *since = is_shut_out.then(|| since.unwrap_or_else(Instant::now));
-        let Some(waited) = since.and_then(|since| since.elapsed().checked_sub(GRACE)) else {
-            return;
-        };
-        let keys = self.keys_of(job);
-        let is_saving = |thread: &Resident| thread.copy.saving.is_under_way();
-        let is_hopeless =
-            waited > CUT_PATIENCE && !keys.iter().any(|key| is_saving(&self.threads[key]));
-        for key in keys {
-            self.suspend(key, waited, is_hopeless, "its job's other workers will not take it");
+        let known = self.hosted(job).shut_out.take().filter(|_| is_shut_out);
+        let first = || ShutOut { since: Instant::now(), stale_cut: None };
+        let Some(mut shut_out) = known.or_else(|| is_shut_out.then(first)) else { return };
+        if let Some(waited) = shut_out.since.elapsed().checked_sub(GRACE) {
+            let keys = self.keys_of(job);
+            let members =
+                keys.iter().filter_map(|key| self.threads[key].entry.as_ref()?.member.as_ref());
+            shut_out.stale_cut.get_or_insert(members.map(|it| it.job.cut).max().unwrap_or(0));
+            for key in keys {
+                self.suspend(
+                    key,
+                    waited,
+                    shut_out.stale_cut,
+                    "its job's other workers will not take it",
+                );
+            }
         }
+        self.jobs.get_mut(&job).into_iter().for_each(|hosted| hosted.shut_out = Some(shut_out));
     }
 
     /// Called with each piece of advice that names the thread. It has done nothing since it asked for memory.
@@ -60,14 +71,15 @@ impl Session {
             self.suspend(
                 key,
                 since.elapsed(),
-                false,
+                None,
                 "no move can reach a node that is large enough",
             );
         }
     }
 
     /// Gives the thread up if it has a checkpoint that is no older than `most_age`, and otherwise asks for one.
-    fn suspend(&mut self, key: ThreadKey, most_age: Duration, is_hopeless: bool, why: &str) {
+    /// If its job recovers as a whole, only a cut after `stale_cut` is sure to be as new for the other ranks.
+    fn suspend(&mut self, key: ThreadKey, most_age: Duration, stale_cut: Option<u64>, why: &str) {
         let Some(thread) = self.threads.get_mut(&key) else { return };
         // It may be offered again and again, and so never be settled.
         let is_here = matches!(thread.custody.phase(), Phase::Settled | Phase::Leaving { .. });
@@ -75,10 +87,15 @@ impl Session {
             return;
         }
         let is_fresh = thread.copy.saving.age().is_some_and(|age| age <= most_age);
-        if is_hopeless || (is_fresh && thread.is_checkpoint_committed()) {
+        let job = thread.entry().member.as_ref().map(|it| it.job).filter(|it| it.mode.rolls_back());
+        let (is_saved, is_asked_for) = match job.zip(stale_cut) {
+            Some((job, stale)) => (job.committed_cut > stale, job.cut > stale && job.is_urgent),
+            None => (is_fresh && thread.is_checkpoint_committed(), is_fresh),
+        };
+        if is_saved {
             tracing::warn!("thread {key} is suspended: {why}");
             self.lose(key);
-        } else if !is_fresh && !thread.copy.saving.is_captured() {
+        } else if !is_asked_for && !thread.copy.saving.is_captured() {
             thread.copy.saving.want(true);
             self.stir(key);
         }

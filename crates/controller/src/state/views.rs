@@ -136,8 +136,16 @@ impl State {
         let unreached = node.report.unreached.first().map(|&other| {
             format!("{} cannot reach {}", node.member.spec.name, self.name_of(other))
         });
+        let shut_out = || {
+            let job = self.shut_out_jobs(node.member.id, &node.report.jobs).pop_first()?;
+            Some(format!(
+                "no other node can map the threads of job {job}, so they will be suspended once it has \
+                 a new checkpoint; to end that wait, add a node or cancel the job"
+            ))
+        };
         unreached
             .or_else(|| node.report.jobs.iter().find(is_held_up).and_then(of_job))
+            .or_else(shut_out)
             .or_else(|| unfit.find(|(job, _)| is_here(job)).map(|(_, why)| why.clone()))
     }
 
