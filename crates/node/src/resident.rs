@@ -70,6 +70,8 @@ pub struct LocalCopy {
     pub is_parking: bool,
     /// The move that brought it, until it has all its pages in memory.
     pub arrival: Option<crate::moves::Landing>,
+    /// Set if a move brought it.
+    pub respite: Option<crate::moves::Respite>,
     /// While some of its pages are only on this node's disk.
     pub demand: Option<Box<crate::lazy::Demand>>,
     /// What restoring it has been found to need, and since when there has been no room for that.
@@ -104,10 +106,16 @@ impl LocalCopy {
             lending: false,
             is_parking: false,
             arrival: None,
+            respite: None,
             demand: None,
             unhoused: None,
             not_before: None,
         }
+    }
+
+    /// When it may be moved again, if not yet.
+    pub fn stays_until(&self, now: Instant) -> Option<Instant> {
+        self.respite?.end(now)
     }
 
     /// Whether the worker takes no mail and no answers for it, or is about to forget what it asked.
@@ -287,7 +295,7 @@ impl Session {
             if self.serve_job_recovery(key) {
                 self.serve_wishes(key, now);
                 self.schedule_writes(key, now);
-                self.offer_to_batch(key);
+                self.offer_to_batch(key, now);
                 self.give_way_if_deadlocked(key, now);
             }
         }

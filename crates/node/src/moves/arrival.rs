@@ -1,7 +1,7 @@
 //! One thread's arrival, as the session sees it: from the offer until it has all its pages in memory.
 
-use super::ARRIVALS_KEPT;
 use super::receive::Receipts;
+use super::{ARRIVALS_KEPT, Respite};
 use crate::errand::{Errand, Kind, Waiting};
 use crate::session::Session;
 use crate::spending::Work;
@@ -221,7 +221,11 @@ impl Session {
         // the worse.
         let by_own_clocks = landing.arrival.pause + landing.released_at.elapsed();
         landing.arrival.pause = by_own_clocks.max(now.saturating_sub(landing.frozen_at));
-        if landing.postcopy.is_none() {
+        let (respite, has_postcopy) =
+            (Respite::after(landing.arrival.pause), landing.postcopy.is_some());
+        self.thread(key).copy.respite = Some(respite);
+        self.extend_respite(key, Duration::ZERO);
+        if !has_postcopy {
             self.on_transferred(key);
             if self.thread(key).copy.demand.is_none() {
                 self.on_whole(key, Duration::ZERO);
@@ -240,6 +244,13 @@ impl Session {
         (landing.is_in_transit, landing.postcopy, landing.arrival.at) = (false, None, now);
         self.counters.threads_moved += 1;
         self.end_errand(key);
+    }
+
+    /// The thread has waited so long for pages since it arrived.
+    pub fn extend_respite(&mut self, key: ThreadKey, stalled: Duration) {
+        let Some(respite) = &mut self.thread(key).copy.respite else { return };
+        respite.stalled = stalled;
+        respite.end(Instant::now()).into_iter().for_each(|end| self.stir_at(key, end));
     }
 
     pub fn on_whole(&mut self, key: ThreadKey, stalled: Duration) {

@@ -7,7 +7,7 @@ use crate::streams::Opening;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::deal::{Candidate, deal, is_notable};
@@ -158,8 +158,11 @@ impl Session {
     }
 
     /// The thread may have become free to go.
-    pub fn offer_to_batch(&mut self, key: ThreadKey) {
-        self.dispatcher().wake(key);
+    pub fn offer_to_batch(&mut self, key: ThreadKey, now: Instant) {
+        match self.threads.get(&key).and_then(|thread| thread.copy.stays_until(now)) {
+            Some(end) => self.stir_at(key, end),
+            None => self.dispatcher().wake(key),
+        }
     }
 
     pub fn leave_batch(&mut self, key: ThreadKey) {
@@ -203,6 +206,7 @@ impl Session {
             let is_busy = !resident.custody.is_settled()
                 || !copy.started
                 || copy.is_packed()
+                || copy.stays_until(Instant::now()).is_some()
                 || copy.is_owed_a_write()
                 || copy.wishes.extents.in_flux();
             match (resident.is_movable(), is_busy) {

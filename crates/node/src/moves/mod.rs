@@ -4,7 +4,7 @@
 //! 2. [`departure`] records the intent, and [`send`] offers each thread down a *lane*, or stream.
 //! 3. At the other end [`mod@receive`] has [`arrival`] reserve room, and says which pages
 //!    the disk there holds. Those are not sent, and are loaded [lazily](crate::lazy).
-//! 4. [`ship`] copies the rest and releases the thread, and [`arrival`] lands it.
+//! 4. [`ship`] copies the rest and releases the thread, and [`arrival`] lands it. It then has a [`respite`].
 //!
 //! The decisions are state machines in `tidewater_protocol`: `dispatch` says which thread goes down which
 //! lane, `migration` which pages go when, and `custody` who may run the thread at each step.
@@ -16,6 +16,7 @@ mod method;
 mod open_lanes;
 mod parking;
 mod receive;
+mod respite;
 mod send;
 mod ship;
 mod turns;
@@ -24,6 +25,7 @@ pub use arrival::Landing;
 pub use method::Method;
 pub use open_lanes::OpenLanes;
 pub use receive::receive;
+pub use respite::Respite;
 pub use turns::Turns;
 
 use std::collections::VecDeque;
