@@ -53,7 +53,8 @@ enum Letter<T> {
 
 /// Makes a channel like [`std::sync::mpsc::channel`], whose senders can be sent to other threads.
 ///
-/// It differs in three ways. A sender blocks when it is megabytes ahead. A sender in another thread
+/// It differs in four ways. Values of different threads keep an order only if the receiver's own spawns and
+/// joins have made it. A sender blocks when it is megabytes ahead. A sender in another thread
 /// is not told that the receiver was dropped: its values are thrown away when the receiver's thread next
 /// uses a channel or spawns, and it may block until then. And a thread that crashes or exits without
 /// dropping its senders leaves the channel connected; one that panics or returns drops them.

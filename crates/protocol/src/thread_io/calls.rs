@@ -83,6 +83,7 @@ impl ThreadIo {
             match ready!(io.ask_node(Need::Child, fx)) {
                 Entry::Child(Ok(child)) => {
                     io.children.add(child, io.log.need());
+                    io.inbox.on_spawn(child);
                     io.gather_until.get_or_insert(fx.now + super::limits::GATHER_CHILDREN);
                     Poll::Ready(Some(child))
                 }

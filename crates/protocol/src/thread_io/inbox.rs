@@ -8,6 +8,7 @@ use super::incoming::{Answer, Incoming};
 use super::limits::{ACK_DELAY, Backoff, INBOX_BYTES};
 use super::luggage::Body;
 use super::post::{Diverged, Key, Post};
+use super::promises::{Promise, Promises};
 use crate::wire::mail::{Ack, Haste, Offer};
 use crate::wire::worker::Packet;
 use bytes::Bytes;
@@ -36,8 +37,7 @@ pub struct Inbox {
     last_fed: ThreadId,
     /// For each port on which the thread waited for anyone, whose message may pass the bound.
     claims: BTreeMap<u64, Option<ThreadId>>,
-    /// Where each stream ends, by port, that has yet to bring what a `manifest` has promised.
-    promised: BTreeMap<(u64, ThreadId), u64>,
+    promised: Promises,
     /// The streams that may be owed an ack by `ack_at`.
     owed: Vec<Key>,
     #[serde(skip)]
@@ -76,11 +76,13 @@ impl Inbox {
         streams.fold(false, |any, (_, stream)| any | std::mem::take(&mut stream.is_read))
     }
 
-    /// The sender whose whole message has been on this port the longest. The inbox must have been
-    /// indexed.
+    /// The sender whose whole message has been on this port the longest, unless an older one is promised.
+    /// The inbox must have been indexed.
     pub fn first_ready(&self, port: u64) -> Option<ThreadId> {
-        let &(found, _, peer) = self.ready.as_ref()?.range((port, 0, ThreadId(0))..).next()?;
-        (found == port).then_some(peer)
+        let &(found, arrival, peer) =
+            self.ready.as_ref()?.range((port, 0, ThreadId(0))..).next()?;
+        let is_next = self.promised.first(port).is_none_or(|(promised, _)| arrival <= promised);
+        (found == port && is_next).then_some(peer)
     }
 
     pub fn index(&mut self) {
@@ -100,17 +102,28 @@ impl Inbox {
         self.streams.get(&key).is_some_and(|stream| stream.next_begins_with(prefix))
     }
 
-    /// The stream's sender has ended, and sent `end` fragments on it.
+    /// The stream's sender has ended, and sent `end` fragments on it. They count as having arrived by now.
     pub fn expect(&mut self, key: Key, end: u64) {
         if self.streams.get(&key).map_or_else(|| !self.is_spent(key), |it| it.is_short_of(end)) {
-            self.promised.insert((key.port, key.peer), end);
+            let arrival = self.next_serial();
+            self.promised.insert(key, Promise { end, arrival });
         }
     }
 
     /// Whether a message is sure to come on this port, from this sender or from anyone.
     pub fn is_promised(&self, from: Option<ThreadId>, port: u64) -> bool {
-        let (first, last) = (from.unwrap_or(ThreadId(0)), from.unwrap_or(ThreadId(u64::MAX)));
-        self.promised.range((port, first)..=(port, last)).next().is_some()
+        match from {
+            Some(peer) => self.promised.get(Key { peer, port }).is_some(),
+            None => self.promised.first(port).is_some(),
+        }
+    }
+
+    /// The thread has spawned `child`. In a replay its mail may be here already, and counts as arriving now.
+    pub fn on_spawn(&mut self, child: ThreadId) {
+        for key in Vec::from_iter(self.streams.range(Key::all_with(child)).map(|(key, _)| *key)) {
+            let arrival = self.next_serial();
+            self.change(key, |stream| stream.set_arrivals(arrival));
+        }
     }
 
     pub fn has_ended(&self, key: Key) -> bool {
@@ -157,7 +170,9 @@ impl Inbox {
 
     /// Makes sure that some message on this port is admitted.
     pub fn await_port(&mut self, port: u64, post: &mut Post) {
-        if !self.claim_stands(port) {
+        if let Some((_, peer)) = self.promised.first(port) {
+            self.await_stream(Key { peer, port }, post);
+        } else if !self.claim_stands(port) {
             let starved = self.next_starved(port);
             self.claims.insert(port, starved);
             if let Some(peer) = starved {
@@ -206,12 +221,13 @@ impl Inbox {
             (*claim, stream.awaited) = (Some(key.peer), true);
         }
         let (free_bytes, closed) = (self.free_bytes(), self.closed);
+        let arrival = self.promised.get(key).map_or(serial, |promise| promise.arrival);
         let admit = |stream: &mut Incoming| {
             if closed {
                 stream.close();
             }
             stream.sender_departed |= packet.head.departed;
-            let answer = stream.admit(&offer, packet.body, free_bytes, serial);
+            let answer = stream.admit(&offer, packet.body, free_bytes, arrival);
             if closed {
                 stream.discard();
             }
@@ -270,7 +286,7 @@ impl Inbox {
     pub fn close(&mut self, post: &mut Post) {
         self.closed = true;
         self.claims.clear();
-        self.promised.clear();
+        self.promised = Promises::default();
         for key in self.keys() {
             if key.peer != post.from.me && !key.is_join() {
                 self.unlogged.insert(key);
@@ -408,8 +424,8 @@ impl Inbox {
         } else if !self.starved.is_empty() {
             self.starved.remove(&(port, peer));
         }
-        if self.promised.get(&(port, peer)).is_some_and(|&end| !stream.is_short_of(end)) {
-            self.promised.remove(&(port, peer));
+        if self.promised.get(key).is_some_and(|promise| !stream.is_short_of(promise.end)) {
+            self.promised.remove(key);
         }
         if !self.unlogged.is_empty() && (!stream.is_unlogged() || stream.is_spent()) {
             self.unlogged.remove(&key);

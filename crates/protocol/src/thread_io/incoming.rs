@@ -90,6 +90,10 @@ impl Incoming {
         Some((first.arrival, first.bytes.len() + first.rest as usize))
     }
 
+    pub fn set_arrivals(&mut self, arrival: u64) {
+        self.unread.iter_mut().for_each(|piece| piece.arrival = arrival);
+    }
+
     pub fn next_begins_with(&self, prefix: &[u8]) -> bool {
         self.unread.front().is_some_and(|first| first.bytes.starts_with(prefix))
     }

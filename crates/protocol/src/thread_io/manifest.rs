@@ -4,7 +4,8 @@
 //! worker therefore sends a *manifest* just before that news, on the same stream. It says where each of the
 //! child's other streams to the parent ends. The parent's worker takes it, and the program never sees it.
 //!
-//! Invariant: no receive times out while a manifest has promised it a message.
+//! Invariants: no receive times out while a manifest has promised it a message. A child's mail counts as
+//! having arrived between its spawn and its manifest, so a receive from anyone keeps the order that joins have made.
 
 use super::post::Key;
 use super::{Effects, ThreadIo};

@@ -31,6 +31,7 @@ mod outgoing;
 mod output;
 mod post;
 mod preemption;
+mod promises;
 mod receive;
 mod results;
 mod saves;
