@@ -125,6 +125,18 @@ fn threads_that_were_last_seen_waiting_keep_their_weight() {
 }
 
 #[test]
+fn ranks_that_end_do_not_keep_the_others_from_moving() {
+    let mut world = World::uniform(2, 1.0, &[1.0]);
+    let job = world.submit(0, 8, MB, Habit::Busy);
+    world.run(5.0);
+    for thread in world.nodes[0].workers.remove(&job).expect("it is on both nodes").threads {
+        world.planner.end(ThreadKey { job, thread: thread.id });
+    }
+    world.run(4.0);
+    assert_eq!(world.nodes_of(job).len(), 2, "\n{}", world.picture());
+}
+
+#[test]
 fn a_brief_job_that_was_last_seen_idle_says_nothing_of_its_tenants_next() {
     let mut scene = Scene::new(&[1]);
     scene.report(1, &[Activity::default()]);
