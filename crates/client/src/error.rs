@@ -12,7 +12,7 @@ pub enum Error {
         "no controller answered for {} ({attempts}); is the cluster running?",
         Elapsed(*waited)
     )]
-    Unreachable { waited: Duration, attempts: String },
+    Unreachable { waited: Duration, attempts: String, timed_out: bool },
     #[error("{0}")]
     Config(String),
     /// The request could not be put together.

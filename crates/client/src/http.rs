@@ -51,6 +51,8 @@ pub(crate) struct Controller {
 pub(crate) enum Failure {
     /// Another controller, or a later attempt, may do better.
     Passing(String),
+    /// The same, but the controller may only be slow.
+    Timeout(String),
     Final(Error),
 }
 
@@ -63,6 +65,7 @@ impl From<Error> for Failure {
 impl From<ureq::Error> for Failure {
     fn from(error: ureq::Error) -> Self {
         match error {
+            error @ ureq::Error::Timeout(_) => Self::Timeout(error.to_string()),
             ureq::Error::Io(error) => Self::Passing(error.to_string()),
             error => Self::Passing(error.to_string()),
         }
@@ -106,13 +109,15 @@ impl Client {
         let mut backoff = FIRST_BACKOFF;
         loop {
             let first = self.leader.load(Ordering::Relaxed);
-            let mut attempts = Vec::new();
+            let (mut attempts, mut timed_out) = (Vec::new(), false);
             for index in (0..self.controllers.len()).map(|n| (first + n) % self.controllers.len()) {
                 let controller = &self.controllers[index];
-                let outcome = match attempt(controller) {
+                let outcome = attempt(controller);
+                timed_out |= matches!(outcome, Err(Failure::Timeout(_)));
+                let outcome = match outcome {
                     Ok(value) => Ok(value),
                     Err(Failure::Final(error)) => Err(error),
-                    Err(Failure::Passing(why)) => {
+                    Err(Failure::Passing(why) | Failure::Timeout(why)) => {
                         attempts.push(format!("{}: {why}", controller.url));
                         continue;
                     }
@@ -122,10 +127,23 @@ impl Client {
             }
             if failing_since.get_or_insert_with(Instant::now).elapsed() >= self.patience {
                 let attempts = attempts.join("; ");
-                return Err(Error::Unreachable { waited: began.elapsed(), attempts });
+                return Err(Error::Unreachable { waited: began.elapsed(), attempts, timed_out });
             }
             thread::sleep(backoff);
             backoff = LAST_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    /// Repeats a request that can outlast any timeout, for as long as the leader answers others.
+    pub(crate) fn however_long<T>(
+        &self,
+        mut request: impl FnMut() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        loop {
+            match request() {
+                Err(Error::Unreachable { timed_out: true, .. }) if self.cluster().is_ok() => {}
+                outcome => return outcome,
+            }
         }
     }
 

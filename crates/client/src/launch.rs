@@ -166,20 +166,24 @@ impl Client {
         let (digest, total_bytes) = (Digest(hasher.finalize().into()), hasher.count());
 
         let route = format!("blobs/{digest}");
-        match self.bytes(Method::HEAD, &route) {
-            Ok(_) => return Ok(digest),
-            Err(error) if error.is_not_found() => {}
-            // A reply to HEAD has no body to give the reason in.
-            Err(error @ Error::Refused { .. }) => {
-                return Err(self.cluster().err().unwrap_or(error));
+        // The leader answers only once it has read the whole file back, and it is on a majority of disks.
+        self.however_long(|| {
+            match self.bytes(Method::HEAD, &route) {
+                Ok(_) => return Ok(()),
+                Err(error) if error.is_not_found() => {}
+                // A reply to HEAD has no body to give the reason in.
+                Err(error @ Error::Refused { .. }) => {
+                    return Err(self.cluster().err().unwrap_or(error));
+                }
+                Err(error) => return Err(error),
             }
-            Err(error) => return Err(error),
-        }
-        self.retry(|controller| {
-            let upload = Upload { path, sent_bytes: 0, total_bytes };
-            let mut file = Watched { file: open()?.take(total_bytes), upload, show };
-            let request = Request::put("/").header(header::CONTENT_LENGTH, total_bytes);
-            controller.run(request, &route, SendBody::from_reader(&mut file), LONG_SILENCE)
+            self.retry(|controller| {
+                let upload = Upload { path, sent_bytes: 0, total_bytes };
+                let mut file = Watched { file: open()?.take(total_bytes), upload, show };
+                let request = Request::put("/").header(header::CONTENT_LENGTH, total_bytes);
+                controller.run(request, &route, SendBody::from_reader(&mut file), LONG_SILENCE)
+            })
+            .map(drop)
         })?;
         Ok(digest)
     }

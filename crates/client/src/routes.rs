@@ -33,7 +33,7 @@ pub struct Output {
 impl Client {
     /// Submits a job whose files are uploaded. See [`Client::start`] for the whole procedure.
     pub fn submit(&self, submit: &Submit) -> Result<JobInfo, Error> {
-        self.json(Method::POST, "jobs", submit)
+        self.however_long(|| self.json(Method::POST, "jobs", submit))
     }
 
     pub fn jobs(&self) -> Result<Vec<JobInfo>, Error> {

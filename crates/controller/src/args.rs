@@ -4,7 +4,7 @@ use crate::state::TokenHash;
 use anyhow::{Context, ensure};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -34,7 +34,7 @@ pub struct Args {
     /// Keep the catalog in this etcd cluster, as several controllers must
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     pub etcd: Vec<String>,
-    /// Every controller's advertised address, which --etcd needs. This one's own may be left out
+    /// Every controller's address, which --etcd needs. This one's own may be left out
     #[arg(long, value_name = "A,B", value_delimiter = ',', requires = "etcd")]
     pub peers: Vec<String>,
     /// A file that holds the administrator's token, the same on every controller
@@ -98,11 +98,27 @@ impl Args {
         Ok(())
     }
 
-    /// The other controllers, each once.
+    /// The other controllers, each once. This one may be among `--peers` under any name that leads to it.
     pub(crate) fn others(&self, own_address: &str) -> Vec<String> {
-        let others = self.peers.iter().filter(|peer| *peer != own_address);
+        let is_own = |peer: &str| {
+            let mut addresses = peer.to_socket_addrs().into_iter().flatten();
+            peer == own_address || addresses.any(|it| is_heard_by(it, self.listen))
+        };
+        let others = self.peers.iter().filter(|peer| !is_own(peer));
         BTreeSet::from_iter(others).into_iter().cloned().collect()
     }
+}
+
+fn is_heard_by(address: SocketAddr, listen: SocketAddr) -> bool {
+    let is_any = listen.ip().is_unspecified();
+    address.port() == listen.port() && (address.ip() == listen.ip() || is_any && is_local(address))
+}
+
+/// The route to one of this machine's own addresses starts from that address. Nothing is sent.
+fn is_local(address: SocketAddr) -> bool {
+    let any: IpAddr = if address.is_ipv4() { [0; 4].into() } else { [0_u8; 16].into() };
+    let source = UdpSocket::bind((any, 0)).and_then(|it| it.connect(address).and(it.local_addr()));
+    address.ip().is_loopback() || source.is_ok_and(|source| source.ip() == address.ip())
 }
 
 fn parse_lease(text: &str) -> anyhow::Result<Duration> {

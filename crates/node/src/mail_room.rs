@@ -71,6 +71,8 @@ pub struct Room {
     /// When it was first and last pressed. A gap of less than `IDLE` does not count, since the
     /// controller stops pressing some time before it refuses.
     pressed: Option<(Instant, Instant)>,
+    /// The mail that it then had which nobody was sure to receive.
+    unreceived_bytes: u64,
 }
 
 /// How much more a room could use.
@@ -149,12 +151,27 @@ impl Room {
     /// What it would give back if it were pressed for long enough. A room that itself waits to hold one
     /// message gives nothing, or it would wait for itself.
     fn transient_bytes(&self, unreceived_bytes: u64) -> u64 {
-        let is_late = self.pressed.is_some_and(|(first, last)| last > first + UNRECEIVED_PATIENCE);
+        let is_late = self.pressed.is_some_and(|(first, last)| last > first + UNRECEIVED_PATIENCE)
+            && !self.has_newly_unreceived(unreceived_bytes);
         if is_late || self.message_bytes() > self.bytes() {
             self.bytes().saturating_sub(self.least_bytes(unreceived_bytes))
         } else {
             self.charged_bytes
         }
+    }
+
+    /// Mail that was counted on until now, and no longer is, gets its own time to be received.
+    fn note_press(&mut self, unreceived_bytes: u64, now: Instant) {
+        let is_new = self.has_newly_unreceived(unreceived_bytes);
+        let first = self.pressed.filter(|_| !is_new).map_or(now, |(first, _)| first);
+        if first == now {
+            self.unreceived_bytes = unreceived_bytes;
+        }
+        self.pressed = Some((first, now));
+    }
+
+    fn has_newly_unreceived(&self, unreceived_bytes: u64) -> bool {
+        unreceived_bytes > self.unreceived_bytes.saturating_add(self.bytes() / 16)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -355,14 +372,15 @@ impl Session {
         for job in Vec::from_iter(self.jobs.keys().copied()) {
             let Some(worker) = &mut self.hosted(job).worker else { continue };
             let room = &mut worker.mail_room;
-            let used_bytes = worker.process.load().mail_bytes;
+            let load = worker.process.load();
+            let used_bytes = load.mail_bytes;
             room.want.take_if(|(_, at)| now > *at + IDLE);
             if room.lacking_bytes() == 0 {
                 room.hopeless_since = None;
             }
             room.pressed.take_if(|(_, last)| !room.is_pressed && now > *last + IDLE);
             if room.is_pressed {
-                room.pressed.get_or_insert((now, now)).1 = now;
+                room.note_press(used_bytes.saturating_sub(load.received_mail_bytes), now);
                 self.press_mail_room(job);
                 self.trim_quota(self.jobs[&job].job.tenant);
             } else if room.want.is_some() || used_bytes > room.bytes() / 3 {

@@ -6,15 +6,21 @@
 use super::State;
 use crate::error::{Error, Result};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::{JobId, NodeId};
+use tidewater_model::{JobId, NodeId, ThreadKey};
 use tidewater_protocol::entry::{Entry, Holder};
 
 /// A job's status names no more nodes than this.
 const MOST_NAMED: usize = 3;
 
+/// A thread that has exited stays for its mail. It is restored like any other, but never marked so.
+fn may_be_lost(entry: &Entry) -> bool {
+    entry.restoring || entry.exited
+}
+
 impl State {
     /// Says which nodes that are down the job's threads cannot be restored without.
     pub(super) fn awaited_nodes(&self, job: JobId) -> Option<String> {
+        self.nodes.values().find(|node| node.member.session.is_none())?;
         let (mut threads, mut nodes) = (0, BTreeMap::new());
         for (_, entry) in self.directory.entries(job).filter(|(_, it)| self.is_waiting(it)) {
             let holders =
@@ -36,13 +42,33 @@ impl State {
         ))
     }
 
+    /// Tells the ledger whose lost threads all wait, for room or for a holder.
+    pub(super) fn check_stranded(&mut self) {
+        // A thread that has found no room is offered to one node after another.
+        let lacks_room = |key, entry: &Entry| {
+            entry.owner.is_none() || self.directory.unhoused_bytes(key).is_some()
+        };
+        let mut tenants = BTreeMap::new();
+        for (&id, job) in &self.jobs {
+            if self.directory.tally(id).is_some_and(|tally| tally.restoring > 0) {
+                let mut lost = self.directory.entries(id).filter(|(_, entry)| entry.restoring);
+                *tenants.entry(job.submission.job.tenant).or_insert(true) &=
+                    lost.all(|(thread, entry)| {
+                        lacks_room(ThreadKey { job: id, thread }, entry) || self.is_waiting(entry)
+                    });
+            }
+        }
+        let stranded = tenants.into_iter().filter_map(|(tenant, all)| all.then_some(tenant));
+        self.ledger.set_stranded(&stranded.collect(), self.now);
+    }
+
     /// One holder is enough to restore from only if it has not restarted.
     fn is_waiting(&self, entry: &Entry) -> bool {
         let is_unbroken = |holder: &Holder| {
             let member = self.nodes.get(&holder.node).map(|node| &node.member);
             member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
         };
-        entry.restoring && !entry.restored_from().iter().any(is_unbroken)
+        may_be_lost(entry) && !entry.restored_from().iter().any(is_unbroken)
     }
 
     pub fn forget_node(&mut self, name: &str, force: bool) -> Result<()> {
@@ -77,7 +103,7 @@ impl State {
             self.nodes.get(&holder.node).is_some_and(|it| it.member.spec.disk == holder.disk)
         };
         let needs = |entry: &Entry| {
-            entry.restoring
+            may_be_lost(entry)
                 && entry.restored_from().iter().filter(may_have_it).map(|it| it.node).eq([node])
         };
         let running = self.jobs.keys().copied().filter(|job| self.is_running(*job));

@@ -153,6 +153,7 @@ impl State {
         self.check_stalls();
         if self.now >= self.next_capacity_check {
             self.check_capacity();
+            self.check_stranded();
         }
         if self.now >= self.next_reachability_check {
             self.next_reachability_check = self.now + CHECK_REACHABILITY_EVERY;

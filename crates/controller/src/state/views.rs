@@ -214,7 +214,9 @@ impl State {
             moves: history.moves,
             waiting: tally
                 .and_then(|tally| {
-                    let awaited = (tally.restoring > 0).then(|| self.awaited_nodes(id)).flatten();
+                    let awaited = (tally.restoring + tally.exited > 0)
+                        .then(|| self.awaited_nodes(id))
+                        .flatten();
                     self.lost_upload(job)
                         .or(awaited)
                         .or_else(|| self.unreached_host(id))

@@ -32,6 +32,8 @@ const HEADROOM_DIVISOR: u64 = 16;
 const TICKET_LIFE: Duration = Duration::from_secs(5);
 /// A tenant is pressed for this long after somebody last had to wait for its memory.
 const PRESS_LIFE: Duration = Duration::from_millis(500);
+/// Time enough for moves to make room for a lost thread, if they can.
+const STRANDED_AFTER: Duration = Duration::from_secs(10);
 const ANYTHING: Amount = Amount { threads: u64::MAX, bytes: u64::MAX };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -82,6 +84,10 @@ struct Account {
     remains_bytes: u64,
     /// What ended sessions had leased. The cluster keeps this free until restoring is over.
     lost_bytes: u64,
+    /// Since when all its lost threads have waited for room or for a node.
+    stranded_since: Option<Duration>,
+    /// That has lasted so long that the cluster keeps nothing free for them. Its quota still does.
+    is_stranded: bool,
     /// Until when somebody is taken to be waiting for its transient bytes.
     pressed_until: Duration,
     /// The same for its rooms for mail.
@@ -148,10 +154,21 @@ impl Ledger {
             account.restoring = account.restoring - was_restoring + restoring;
             if account.restoring == 0 {
                 (account.lost_bytes, account.owed) = (0, Amount::ZERO);
+                (account.stranded_since, account.is_stranded) = (None, false);
             } else if known.is_none() && restoring > 0 {
                 // They were lost under an earlier leader, which alone knew what they had.
                 account.owed = ANYTHING;
             }
+        }
+    }
+
+    /// Notes the tenants none of whose lost threads can be restored just now. They may be waiting for
+    /// running jobs to end, so those must not wait for them.
+    pub fn set_stranded(&mut self, tenants: &BTreeSet<TenantId>, now: Duration) {
+        for (tenant, account) in &mut self.accounts {
+            let since = tenants.contains(tenant).then(|| account.stranded_since.unwrap_or(now));
+            account.is_stranded = since.is_some_and(|since| now >= since + STRANDED_AFTER);
+            account.stranded_since = since;
         }
     }
 
@@ -353,6 +370,10 @@ impl Ledger {
         }
         let mut at_worst = want.need + account.owed;
         at_worst.threads *= want.need.threads.min(1);
+        if account.is_stranded {
+            at_worst.threads *= u64::from(account.quota.threads != ANYTHING.threads);
+            at_worst.bytes *= u64::from(account.quota.bytes != ANYTHING.bytes);
+        }
         let in_doubt = account.restoring > 0
             && (!at_worst.fits_in(account.left()) || at_worst.bytes == u64::MAX);
         if !self.unreported.is_empty() || in_doubt {
@@ -375,7 +396,7 @@ impl Ledger {
             Shortfall::Cluster(_) => {
                 let only = (!waits_for_others).then_some(want.tenant);
                 let is_awaited = |(tenant, account): (&TenantId, &Account)| {
-                    account.lost_bytes > 0 && only.is_none_or(|it| it == *tenant)
+                    account.kept_free_bytes() > 0 && only.is_none_or(|it| it == *tenant)
                 };
                 let coming_bytes = absent_bytes + self.transient_bytes(only) + mail_bytes;
                 self.accounts.iter().any(is_awaited)
@@ -481,7 +502,7 @@ impl Ledger {
 
     fn free_bytes(&self, cluster_bytes: u64) -> u64 {
         let held = |account: &Account| account.born.bytes + account.leased.bytes;
-        let taken: u64 = self.accounts.values().map(|one| held(one) + one.lost_bytes).sum();
+        let taken: u64 = self.accounts.values().map(|one| held(one) + one.kept_free_bytes()).sum();
         (cluster_bytes - cluster_bytes / HEADROOM_DIVISOR).saturating_sub(taken)
     }
 
@@ -501,6 +522,10 @@ impl Ledger {
 }
 
 impl Account {
+    fn kept_free_bytes(&self) -> u64 {
+        if self.is_stranded { 0 } else { self.lost_bytes }
+    }
+
     fn note_fall(&mut self, amount: Amount) {
         if self.restoring > 0 {
             self.owed += amount;

@@ -44,6 +44,8 @@ pub struct Inbox {
     ack_at: Option<Duration>,
     /// Counts arrivals and acks.
     serial: u64,
+    /// The thread has been rolled back at some time. Nobody can tell when it has caught up.
+    pub was_restored: bool,
     /// The thread has exited, so mail is admitted and thrown away.
     closed: bool,
     /// Once it has, the streams whose senders have yet to log what it received: see `sends`.
@@ -399,7 +401,8 @@ impl Inbox {
 
     fn ack(&mut self, key: Key) -> Option<Ack> {
         let (serial, free_bytes) = (self.next_serial(), self.free_bytes());
-        self.change(key, |stream| stream.ack(key.port, serial, free_bytes))
+        let ack = self.change(key, |stream| stream.ack(key.port, serial, free_bytes))?;
+        Some(Ack { was_restored: self.was_restored, ..ack })
     }
 
     /// Changes a stream, if it exists, and keeps the sum and the indexes true.
@@ -470,5 +473,6 @@ fn all_saved(offer: &Offer, serial: u64) -> Ack {
         waiting: false,
         wants_logged: 0,
         is_held_up: false,
+        was_restored: false,
     }
 }

@@ -238,6 +238,7 @@ impl Incoming {
             waiting: false,
             wants_logged: 0,
             is_held_up: false,
+            was_restored: false,
         }
     }
 

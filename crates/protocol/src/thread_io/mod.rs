@@ -242,6 +242,8 @@ impl ThreadIo {
             resend_at: None,
             cramped: None,
         };
+        // A thread that is lost before it has saved anything is born again, in a later epoch.
+        io.inbox.was_restored = epoch > Epoch::default().settled();
         if replay.is_some() {
             io.land(epoch, replay, fx);
         }
@@ -277,8 +279,10 @@ impl ThreadIo {
     }
 
     /// The part of that which has been received, and is kept only until its receivers' checkpoints.
-    pub fn received_mail_bytes(&self) -> u64 {
-        self.outbox.replay_bytes()
+    /// Mail that only a fault may have kept from being received counts too.
+    pub fn received_mail_bytes(&self, now: Duration) -> u64 {
+        let is_late = self.inbox.was_restored && !self.is_held_up(now);
+        self.outbox.replay_bytes() + if is_late { self.inbox.bytes() } else { 0 }
     }
 
     /// The memory that its waiting output and log take, which nobody is charged for.
@@ -323,6 +327,7 @@ impl ThreadIo {
         }
         if let Some(replay) = replay {
             self.log.restore(&replay);
+            self.inbox.was_restored = true;
             self.coupling.iter_mut().for_each(Coupling::restore);
             // The log may hold this answer already, or the node that gave it may be gone.
             self.answer = None;

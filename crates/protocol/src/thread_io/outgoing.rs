@@ -90,10 +90,14 @@ impl Outgoing {
 
     /// The cost of what is kept only for the receiver's replay. After a rollback that includes what it
     /// must have read before, since it will read that again. But it may take another path once its log has ended,
-    /// so that part is not counted on while it waits for something else.
+    /// so that part is not counted on while it waits for something else. A receiver that is silent, or has been
+    /// restored, might have read everything but for the fault, so all is counted on in the same way.
     pub fn replay_bytes(&self) -> u64 {
-        if self.heard.is_some_and(|(_, ack)| ack.is_held_up && ack.room == 0) {
+        let is_silent = self.unanswered > 1;
+        if !is_silent && self.heard.is_some_and(|(_, ack)| ack.is_held_up && ack.room == 0) {
             return self.unsaved_bytes();
+        } else if is_silent || self.heard.is_some_and(|(_, ack)| ack.was_restored) {
+            return self.unsaved_bytes() + self.backlog_bytes();
         }
         let once_admitted_bytes = self.position(self.most_acked) - self.position(0);
         self.unsaved_bytes().max(once_admitted_bytes.saturating_sub(INBOX_STREAM_BYTES))

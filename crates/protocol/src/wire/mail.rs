@@ -122,4 +122,6 @@ pub struct Ack {
     pub wants_logged: u64,
     /// The thread waits for something else, so time alone may not make it read on.
     pub is_held_up: bool,
+    /// The thread has been restored, so it may be reading later than it would have.
+    pub was_restored: bool,
 }

@@ -252,7 +252,7 @@ impl Courier {
         let (mail_bytes, received_bytes, buffered_bytes, progress) = match &mut seat.occupant {
             Occupant::Thread(thread) => (
                 thread.io.mail_bytes(),
-                thread.io.received_mail_bytes(),
+                thread.io.received_mail_bytes(self.fx.now),
                 thread.io.buffered_bytes(),
                 mem::take(&mut thread.progress),
             ),

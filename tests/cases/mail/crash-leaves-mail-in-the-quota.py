@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""A job that fits its quota must not be refused memory because a receiver has crashed, and is still replaying while mail waits for it."""
+import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
+
+program = build(Path(__file__).with_suffix(".c"))
+with Cluster(nodes=4) as cluster:
+    jobs = {}
+    for tenant, node in (("spared", "node2"), ("struck", "node1")):
+        cluster.call("tenant", "add", tenant, "--max-memory", "100MiB")
+        jobs[tenant] = cluster.detach("--tenant", tenant, "-n", 2, "--recovery", "thread", program)
+        for rank, to in enumerate(("node0", node)):
+            if cluster.call("move", jobs[tenant], "--rank", rank, "--to", to)[0] != 0:
+                cannot_tell("a move failed")
+    if not until(lambda: "ready" in cluster.call("logs", jobs["struck"])[1], 30):
+        cannot_tell("the receiver did not get ready")
+    cluster.kill("node1")
+    cluster.start("node1")
+
+    if cluster.call("wait", jobs["spared"], limit=60)[0] != 0:
+        cannot_tell("the job does not succeed with no crash")
+    status = cluster.call("wait", jobs["struck"], limit=90)[0]
+    _, out, err = cluster.call("logs", jobs["struck"])
+    if status != 0 or "done" not in out:
+        verdict(False, f"its receiver's crash ended the job with status {status} (None is a hang): {' '.join(err.split())}")
+    verdict(True, "the allocation waited until the restored receiver had taken its mail")
