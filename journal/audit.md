@@ -1,6 +1,6 @@
 # The independent audit
 
-Ten audits are recorded here; [the tenth](#a-tenth-independent-audit) is the latest. Its recorded loads had no violation. Aimed faults and unusual programs found seven bugs, which are fixed.
+Twelve audits are recorded here; [the twelfth](#a-twelfth-independent-audit) is the latest. Its recorded loads gave no wrong answer. Aimed faults found seven bugs, which hang or end right programs.
 Older entries call a finding open as of their own time. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -621,3 +621,41 @@ and at pthreads whose turns are cut short. It tried rows 1 to 4, 6 to 11, 15, 20
     Side by side, four runs took 34 to 49 s, and four of 2d000f2 took 33 to 56 s. It is not fixed, and the case is as it was.
 
 **Not checked:** a holder that is cut off from the leader alone, the rows on security beyond `tokens`, the cases of known bugs, and any commit after 82d7f2c. The rings are not in the repository.
+
+## A twelfth independent audit
+
+A twelfth auditor, who had written none of Tidewater, checked 7e3524f for an hour, with new seeds on 16 crowded cores. It read the code of moves, checkpoints, recovery, mail, quota and the catalog, and aimed faults at what it found there.
+
+### The record
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| `audit.py` with three heads, and eleven storms | 163 | 128 | no violation in 232,574 messages |
+| `audit.py` with one head, and `endings.py` | | | no violation |
+| six runs of a new load with a checker of its own, on five nodes, with one head, three heads or stewards | 149 | 295 | no wrong answer in 443,932 messages; but see below |
+| two runs of faults on controllers and etcd, at most 2.5 s apart, while clients added tenants and read from every controller | 164 | 2 | none of 1,878 confirmed writes was missing from any of 1,317 reads, and 14,307 lines that follow a checkpoint were right. `health` was back within 11 s |
+| twelve edges, nine disasters, and one short script for the rows on running jobs, the API and tokens | | | all passed |
+| 36 cases of fixed bugs, among them full, hung and rotten disks, old catalogs, wrong clocks and lost replies | | | all passed |
+| the ten cases that were expected to fail | | | each showed its bug |
+
+The new load maps, remaps, protects and drops pages, and checks every page that it reads. It also writes files, and spawns children that send to one another and end early. It met kills, SIGTERM, pauses of nodes or workers alone,
+drains, and old and empty disks. Its cuts were between two nodes, one-way, through the middle of the cluster, or between a holder and the controllers alone. The faults on etcd included images that were taken while it was mending itself. Neither load is in the repository.
+
+The checker of the new load complained twice. One job was still running 100 s after the last fault, and then succeeded; its record was not checked. Jobs were that late only while the load received from children that had ended, which finding 52 makes slow, so the last three runs left that out.
+Another job lacked a line that an unjoined child printed after its last message. `wait` warned of that, and nothing promises such a line.
+
+### Findings
+
+Each repeated, and did not show with its trigger left out. All have since been fixed: see [`bugs`](bugs).
+
+52. **A receive with a timeout may never hear that its sender has ended** (`mail/timed-receive-misses-the-end.py`). The question is asked once, and is lost if the sender is newborn or crashes. A receive with no timeout asks again after 10 s.
+53. **An allocation fails if a node that it needs is down for over a minute** (`promises/absent-node-fails-an-allocation.py`). `malloc` tries three times, and so fails after three minutes.
+54. **It fails at once if that node is drained** (`promises/rolling-restart-fails-an-allocation.py`), so a rolling restart can end a job that a kill would not.
+55. **A receiver's crash makes its sender's allocation fail** (`mail/crash-leaves-mail-in-the-quota.py`). Unreceived mail is waited for for five seconds, even while its receiver replays.
+56. **One dead node can deadlock a tenant** (`promises/lost-thread-holds-up-its-tenant.py`). Its healthy jobs get no memory until the lost thread is restored, and that has no room until one of them ends.
+57. **A new leader grants a tenant nothing while one of its threads waits to be restored** (`promises/new-leader-grants-no-memory.py`), even with no quota and empty nodes.
+58. **`forget` takes the last copy of an exited thread's mail without `--force`** (`control/forget-takes-the-last-mail.py`), and the job does not say that it waits for that node.
+
+**Not checked:** rows 16, 17, 47 to 50, 60, 66, 68, 69, 72, 73, 75, 86 and 89. Row 4 was not judged: one run of `share.py` was 31% out, but the machine's load was about 90 on 32 cores, and every tenant got too little.
+Rows 13, 18, 41, 52, 85, 87 and 90 were tried only by existing cases. Of row 26 only the column was read, of 45 only collectives and cases were run, of 71 only the drain and restart of one node, of 78 not `--trust-disk`, of 82 only the folder,
+of 88 only that no port answers without TLS, and of 91 only the tokens. No power was cut under a file system (`power.py`).
