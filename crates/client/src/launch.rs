@@ -70,9 +70,17 @@ impl Launch {
 
     /// Each input file or empty folder, by the name that the job will know it by.
     fn input_files(&self) -> Result<BTreeMap<String, PathBuf>, Error> {
-        let mut files = BTreeMap::new();
+        let (mut files, mut named) = (BTreeMap::new(), BTreeMap::new());
         for input in &self.inputs {
-            gather(input, base_name(input)?, &mut files)?;
+            let name = base_name(input)?;
+            if let Some(other) = named.insert(name.clone(), input).filter(|other| *other != input) {
+                return Err(Error::Invalid(format!(
+                    "the inputs {} and {} would both be `{name}` to the job; rename one",
+                    other.display(),
+                    input.display()
+                )));
+            }
+            gather(input, name, &mut files)?;
         }
         Ok(files)
     }
@@ -218,14 +226,8 @@ fn base_name(path: &Path) -> Result<String, Error> {
 
 fn gather(path: &Path, name: String, files: &mut BTreeMap<String, PathBuf>) -> Result<(), Error> {
     if !fs::metadata(path).map_err(Error::file(path))?.is_dir() {
-        return match files.insert(name.clone(), path.into()) {
-            Some(other) if other != path => Err(Error::Invalid(format!(
-                "the inputs {} and {} would both be `{name}` to the job; rename one",
-                other.display(),
-                path.display()
-            ))),
-            _ => Ok(()),
-        };
+        files.insert(name, path.into());
+        return Ok(());
     }
     if name.matches('/').count() >= DEEPEST_FOLDER {
         let shown = path.display();
@@ -261,5 +263,17 @@ mod tests {
         assert_eq!(names(root.path(), &["a", "data"]).unwrap(), ["a", "data/a", "data/deep/b"]);
         let clash = names(root.path(), &["a", "data/a"]).unwrap_err();
         assert!(clash.to_string().contains("would both be `a`"), "{clash}");
+    }
+
+    #[test]
+    fn two_folders_with_one_base_name_are_not_merged() {
+        let root = tempfile::tempdir().unwrap();
+        for folder in ["old", "new"] {
+            fs::create_dir_all(root.path().join(folder).join("data")).unwrap();
+            fs::write(root.path().join(folder).join("data").join(folder), folder).unwrap();
+        }
+        assert_eq!(names(root.path(), &["old/data", "old/data/"]).unwrap(), ["data/old"]);
+        let clash = names(root.path(), &["old/data", "new/data"]).unwrap_err();
+        assert!(clash.to_string().contains("would both be `data`"), "{clash}");
     }
 }
