@@ -23,8 +23,10 @@ pub struct PrivateCluster {
 
 impl PrivateCluster {
     pub fn start(dir: TempDir) -> Result<Self> {
+        // After a hangup or a kill it is too late to say where the job is.
         show::note(format_args!(
-            "{CONFIG_VARIABLE} is not set, so this job gets a cluster of its own"
+            "{CONFIG_VARIABLE} is not set, so this job gets a cluster of its own, in {}",
+            dir.path().display()
         ));
         let cluster = Cluster::start(Layout::new(env::current_exe()?, dir.path(), 1))?;
         let (client, (running, stopped)) = (cluster.client().clone(), mpsc::channel());
@@ -35,11 +37,16 @@ impl PrivateCluster {
     /// Its folder has the only copy of the job's results.
     pub fn keep_folder(&mut self) {
         self.dir.disable_cleanup(true);
-        show::note(format_args!(
+        show::note(self.how_to_reach());
+    }
+
+    /// What to tell a user who is left with the folder.
+    pub fn how_to_reach(&self) -> String {
+        format!(
             "the job is kept in its cluster's folder; to reach it, start `tidewater dev --nodes 1 --dir \
              {0}`, and set {CONFIG_VARIABLE}={0}/admin.toml",
             self.dir.path().display()
-        ));
+        )
     }
 }
 

@@ -156,7 +156,11 @@ impl Args {
         let attached = client.with_patience(follow::PATIENCE);
         let canceller = Canceller { client: attached.clone(), has_cancelled: Arc::default() };
         let (admitted, to_cancel) = mpsc::channel();
-        cancel_on(Signals::new([SIGINT, SIGTERM])?, canceller.clone(), to_cancel);
+        let parting = private.as_ref().map_or_else(
+            || "the job may still be running; see `tidewater jobs`".into(),
+            PrivateCluster::how_to_reach,
+        );
+        cancel_on(Signals::new([SIGINT, SIGTERM])?, canceller.clone(), to_cancel, parting);
         let job = submit(&client, &launch, prepared)?.id;
         drop(scratch);
         if self.detach {
@@ -244,8 +248,13 @@ impl Canceller {
     }
 }
 
-/// The first interrupt cancels the job, as soon as its id is known.
-fn cancel_on(mut interrupts: Signals, canceller: Canceller, admitted: Receiver<JobId>) {
+/// The first interrupt cancels the job, as soon as its id is known. The second says `parting`, and exits.
+fn cancel_on(
+    mut interrupts: Signals,
+    canceller: Canceller,
+    admitted: Receiver<JobId>,
+    parting: String,
+) {
     thread::spawn(move || {
         let mut interrupts = interrupts.forever();
         interrupts.next();
@@ -258,7 +267,7 @@ fn cancel_on(mut interrupts: Signals, canceller: Canceller, admitted: Receiver<J
             }
         });
         interrupts.next();
-        show::note("the job may still be running; see `tidewater jobs`");
+        show::note(parting);
         process::exit(STATUS_CANCELLED.into());
     });
 }
