@@ -2,8 +2,7 @@
 
 use super::published::Batch;
 use super::rounds::Route;
-use super::uploads::Uploads;
-use super::{HOUSEKEEPING_EVERY, Node, Settings, State};
+use super::{FIRST_UPTIME_SAVE, HOUSEKEEPING_EVERY, Node, Settings, State};
 use crate::records::{FORMAT, Key, LastIds, Membership};
 use anyhow::{Context, ensure};
 use postcard::from_bytes;
@@ -71,7 +70,10 @@ impl State {
                 self.leases = Leases::new(self.leases.lease(), self.last_ids.session, self.now);
             }
             Key::Format | Key::Cluster | Key::Term(_) => {}
-            Key::Uptime => self.uptime = from_bytes(value)?,
+            Key::Uptime => {
+                self.uptime = from_bytes(value)?;
+                self.uploads.resume_ageing(self.uptime);
+            }
             Key::Tenant(id) => self.install_tenant(id, from_bytes(value)?),
             Key::Node(id) => {
                 let Membership { member, lease, version } = from_bytes(value)?;
@@ -116,6 +118,8 @@ impl State {
             lineage: Arc::new(lineage),
             uptime: Duration::ZERO,
             ticked_at: now,
+            led_since: now,
+            next_uptime_save: now + FIRST_UPTIME_SAVE,
             keep_ended_jobs: settings.keep_ended_jobs,
             wall_clocks: Default::default(),
             next_clock_count: now,
@@ -133,7 +137,7 @@ impl State {
             sessions: Default::default(),
             shunned: Default::default(),
             jobs: Default::default(),
-            uploads: Uploads::new(now),
+            uploads: Default::default(),
             lost: Default::default(),
             stopping: Default::default(),
             held_successes: Default::default(),

@@ -57,6 +57,8 @@ use tidewater_protocol::time::Majority;
 use tidewater_scheduler::Planner;
 
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(600);
+/// A new leader saves the uptime this soon, and then ever less often, so that short terms add up too.
+const FIRST_UPTIME_SAVE: Duration = Duration::from_secs(10);
 /// A longer gap between two ticks means that this controller was paused, or its machine asleep.
 const LONGEST_GAP_AWAKE: Duration = Duration::from_secs(10);
 const CHECK_REACHABILITY_EVERY: Duration = Duration::from_millis(500);
@@ -79,6 +81,8 @@ pub struct State {
     /// leader had not saved is lost with it, so this can only fall short.
     uptime: Duration,
     ticked_at: Duration,
+    led_since: Duration,
+    next_uptime_save: Duration,
     keep_ended_jobs: Option<Duration>,
     wall_clocks: Majority,
     next_clock_count: Duration,
@@ -169,6 +173,9 @@ impl State {
         if self.now >= self.next_housekeeping {
             self.next_housekeeping = self.now + HOUSEKEEPING_EVERY;
             self.directory.forgive_losses();
+        }
+        if self.now >= self.next_uptime_save {
+            self.next_uptime_save = self.now + HOUSEKEEPING_EVERY.min(self.now - self.led_since);
             self.writes.put(Key::Uptime, &self.uptime);
             self.forget_old_jobs();
         }

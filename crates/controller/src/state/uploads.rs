@@ -41,6 +41,7 @@ struct Preparation {
     has_sent: bool,
 }
 
+#[derive(Default)]
 pub(super) struct Uploads {
     /// By tenant. The administrator's are under `None`.
     kept: BTreeMap<Option<TenantId>, BTreeMap<Digest, Upload>>,
@@ -48,13 +49,13 @@ pub(super) struct Uploads {
     /// Files that are on this controller's disk, and that no client has been told are stored.
     unconfirmed: BTreeMap<TenantId, BTreeMap<Digest, Upload>>,
     preparations: BTreeMap<Option<TenantId>, Preparation>,
-    next_ageing: Duration,
+    /// Uploads age whenever the uptime passes a multiple of [`AGE_EVERY`]. This counts those.
+    ageings: u64,
 }
 
 impl Uploads {
-    pub fn new(now: Duration) -> Self {
-        let (kept, arriving, unconfirmed, preparations) = Default::default();
-        Self { kept, arriving, unconfirmed, preparations, next_ageing: now + AGE_EVERY }
+    pub fn resume_ageing(&mut self, uptime: Duration) {
+        self.ageings = uptime.as_secs() / AGE_EVERY.as_secs();
     }
 
     pub fn insert(&mut self, owner: Option<TenantId>, digest: Digest, upload: Upload) {
@@ -213,10 +214,12 @@ impl State {
     }
 
     pub(super) fn age_uploads(&mut self) {
-        if self.now < self.uploads.next_ageing {
+        if self.uptime.as_secs() / AGE_EVERY.as_secs() == self.uploads.ageings {
             return;
         }
-        self.uploads.next_ageing = self.now + AGE_EVERY;
+        self.uploads.ageings += 1;
+        // Or the next leader would count the same time again.
+        self.writes.put(Key::Uptime, &self.uptime);
         let in_use = BTreeSet::from_iter(self.blobs_in_use());
         for (&owner, uploads) in &mut self.uploads.kept {
             let preparation = self.uploads.preparations.entry(owner).or_default();

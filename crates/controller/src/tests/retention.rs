@@ -29,14 +29,18 @@ fn lead(saved: &mut Contents, time: Duration, tick: Duration) -> usize {
     state.jobs(Scope::Admin).len()
 }
 
-#[test]
-fn an_ended_job_is_kept_for_two_weeks_of_leading_whatever_the_wall_clock_says() {
+fn catalog_with_an_ended_job() -> (JobId, Contents) {
     let (mut rig, _, job) = Rig::with_job(1);
     rig.client.cancel(job).unwrap();
     rig.controller = None;
     let catalog = eventually(|| Catalog::embedded(rig.args.dir.join("catalog")).ok());
     let load = async { catalog.campaign("test").await.unwrap().load().await.unwrap() };
-    let mut saved = rig.nodes.block_on(load);
+    (job, rig.nodes.block_on(load))
+}
+
+#[test]
+fn an_ended_job_is_kept_for_two_weeks_of_leading_whatever_the_wall_clock_says() {
+    let (job, mut saved) = catalog_with_an_ended_job();
 
     // This is how its end looks to a leader whose clock has jumped fifteen days ahead.
     let key = postcard::to_stdvec(&Key::History(job)).unwrap();
@@ -47,4 +51,22 @@ fn an_ended_job_is_kept_for_two_weeks_of_leading_whatever_the_wall_clock_says() 
 
     assert_eq!(lead(&mut saved, 15 * DAY, 15 * DAY), 1, "time asleep does not count");
     assert_eq!([1, 12, 2].map(|days| lead(&mut saved, days * DAY, TICK)), [1, 1, 0]);
+}
+
+#[test]
+fn jobs_and_uploads_expire_though_no_leader_lasts_five_minutes() {
+    let (_, mut saved) = catalog_with_an_ended_job();
+    let has_uploads = |saved: &Contents| {
+        saved.iter().any(|(key, _)| matches!(postcard::from_bytes(key), Ok(Key::Upload(..))))
+    };
+    let take_turns = |saved: &mut Contents, terms| {
+        (0..terms).map(|_| lead(saved, Duration::from_secs(240), TICK)).last().unwrap()
+    };
+    take_turns(&mut saved, 14);
+    assert!(has_uploads(&saved), "an hour has not passed");
+    take_turns(&mut saved, 16);
+    assert!(!has_uploads(&saved));
+
+    assert_eq!(lead(&mut saved, 14 * DAY - Duration::from_secs(3 * 3600), TICK), 1);
+    assert_eq!(take_turns(&mut saved, 60), 0);
 }
