@@ -95,6 +95,9 @@ impl Controller {
             let why = tokio::select! {
                 why = self.callers.outnumbered(&self.endpoint, &others) => why,
                 why = self.store.outage() => why,
+                () = leader.lacks_room.notified() => {
+                    "giving way, since this disk has no room for an upload and others have".into()
+                }
             };
             gave_way = true;
             why

@@ -32,6 +32,8 @@ pub struct Leader {
     pub outputs: Outputs,
     pub sources: Mutex<Sources>,
     pub effort: Mutex<Effort>,
+    /// Rung when this disk has no room for an upload, and a majority of the controllers' disks have.
+    pub lacks_room: Notify,
     /// Emptied when it is over, since the term lasts for as long as anyone holds it.
     term: Mutex<Option<Term>>,
     state: Mutex<State>,
@@ -51,13 +53,14 @@ impl Leader {
     pub fn new(term: Term, state: State, endpoint: Endpoint, store: Arc<Store>) -> Self {
         let lineage = state.lineage.clone();
         let (state, saved) = (Mutex::new(state), watch::Sender::new(Some(0)));
-        let (outputs, sources, effort, unsaved) = Default::default();
+        let (outputs, sources, effort, lacks_room, unsaved) = Default::default();
         Self {
             store,
             lineage,
             outputs,
             sources,
             effort,
+            lacks_room,
             term: Mutex::new(Some(term)),
             state,
             endpoint,

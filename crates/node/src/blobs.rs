@@ -206,7 +206,7 @@ impl Library {
     async fn copy_from_controllers(&self, node: &Node, digest: Digest) -> io::Result<Checksums> {
         let ask = |offset, is_doubted| async move {
             let request = Request::ReadBlob { digest, offset, len: PIECE_BYTES, is_doubted };
-            node.controllers.ask_patiently(&request).await
+            node.controllers.read_blob(&request).await
         };
         let piece = |offset| async move {
             loop {

@@ -145,6 +145,21 @@ impl Controllers {
         stranger
     }
 
+    /// The leader's reply to [`Request::ReadBlob`]. If it has no piece to give, every controller is asked.
+    pub async fn read_blob(&self, request: &Request) -> Option<Reply> {
+        if let Some(piece @ Reply::Blob { .. }) = self.ask_patiently(request).await {
+            return Some(piece);
+        }
+        let ask = |address| self.endpoint.call(address, request, PATIENCE);
+        let mut calls = FuturesUnordered::from_iter(self.addresses.iter().map(|it| ask(it)));
+        while let Some(reply) = calls.next().await {
+            if let Ok(piece @ Reply::Blob { .. }) = reply {
+                return Some(piece);
+            }
+        }
+        None
+    }
+
     fn warn_of_stranger(&self, address: &str) {
         let mut warned_at = self.warned_at.lock();
         if warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {

@@ -3,7 +3,7 @@
 use super::Caller;
 use crate::error::{Error, Result};
 use crate::state::State;
-use crate::store::{Item, PIECE_BYTES};
+use crate::store::{Item, PIECE_BYTES, Store};
 use axum::body::{Body, HttpBody};
 use axum::extract::Path;
 use axum::http::StatusCode;
@@ -53,7 +53,11 @@ async fn keep(caller: &Caller, owner: Option<TenantId>, digests: &[Digest]) -> R
     caller.decide(|state| state.check_uploads(caller.scope, &here)).await??;
     let mut files = Vec::new();
     for &digest in digests {
-        store.secure(Item::Blob(digest)).await.map_err(store_error)?;
+        store.secure(Item::Blob(digest)).await.map_err(|error| match store_error(error) {
+            // An upload has the leader give way if the others have room.
+            Error::Refused(why) => Error::NotFound(format!("{why}, or upload the file again")),
+            error => error,
+        })?;
         files.push((digest, size(digest).map_err(store_error)?));
     }
     let kept = caller.decide(|state| {
@@ -70,8 +74,9 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
     let (store, declared) = (&caller.leader.store, body.size_hint().exact());
     // Looking for a file keeps it from being collected, so only its owner may. One that is here
     // already is only checked, since a second copy would need room of its own.
-    let is_here = caller.decide(|state| state.claim_upload(caller.scope, digest)).await?
-        && block_in_place(|| store.has_sound_blob(digest)).map_err(store_error)?;
+    let is_theirs = caller.decide(|state| state.claim_upload(caller.scope, digest)).await?;
+    let is_here =
+        is_theirs && block_in_place(|| store.has_sound_blob(digest)).map_err(store_error)?;
     let reserve = |state: &mut State| state.reserve_upload(caller.scope, digest, declared);
     let room = if is_here { Ok(None) } else { caller.decide(reserve).await?.map(Some) };
     let room = match room {
@@ -92,12 +97,15 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
             let text = format!("the bytes hash to {found}, not {digest}; send the file again");
             return Err(Error::Invalid(text));
         }
-    } else {
-        let writer = match block_in_place(|| store.blob_writer(digest)) {
-            Ok(writer) => receive(body, writer).await?,
-            Err(error) => return receive(body, io::sink()).await.and(Err(store_error(error))),
-        };
-        block_in_place(|| writer.finish()).map_err(store_error)?;
+    } else if let Err(error) = write(store, digest, body).await {
+        // Only a full disk refuses here.
+        if let (Error::Refused(_), Some(bytes)) = (&error, declared)
+            && store.others_have_room(bytes, is_theirs.then_some(digest)).await
+        {
+            caller.leader.lacks_room.notify_one();
+            return Err(Error::NotLeader);
+        }
+        return Err(error);
     }
     // The file is on the disk now, so a client that hangs up must not escape its charge.
     let confirm = tokio::spawn(async move {
@@ -109,6 +117,15 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
         kept
     });
     confirm.await.map_err(|_| Error::NotLeader)?.map(|_| StatusCode::NO_CONTENT)
+}
+
+/// Puts the body on this controller's disk.
+async fn write(store: &Store, digest: Digest, body: Body) -> Result<()> {
+    let writer = match block_in_place(|| store.blob_writer(digest)) {
+        Ok(writer) => receive(body, writer).await?,
+        Err(error) => return receive(body, io::sink()).await.and(Err(store_error(error))),
+    };
+    block_in_place(|| writer.finish()).map_err(store_error)
 }
 
 /// Waits for the caller's other uploads of this file, of which one has the room for it.

@@ -179,7 +179,7 @@ impl Disk {
     }
 
     /// Fails if so many more bytes would eat into the reserve.
-    fn check_room(&self, bytes: u64) -> io::Result<()> {
+    pub fn check_room(&self, bytes: u64) -> io::Result<()> {
         self.check_room_leaving(bytes, |reserve| reserve)
     }
 
@@ -189,7 +189,7 @@ impl Disk {
             [disk.f_blocks, disk.f_bavail].map(|it| it.saturating_mul(disk.f_frsize));
         let reserve = part(RESERVE_BYTES.min(size / 8));
         // Some file systems give no size.
-        if size == 0 || free >= reserve + bytes {
+        if size == 0 || free >= reserve.saturating_add(bytes) {
             return Ok(());
         }
         let text =

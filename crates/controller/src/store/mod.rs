@@ -10,6 +10,7 @@
 mod disk;
 pub mod frames;
 mod outage;
+mod room;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -91,6 +92,8 @@ pub enum Request {
     Survey { items: Vec<Item> },
     /// Answer if your disk takes writes.
     TryWriting,
+    /// Answer if your disk takes writes, and holds this blob or has room for so many bytes.
+    CheckRoom { bytes: u64, digest: Option<Digest> },
 }
 
 pub type Reply = Result<Bytes, Refusal>;
@@ -267,6 +270,9 @@ impl Store {
             }
             Request::Read { item, from } => block_in_place(|| self.piece(item, from)),
             Request::TryWriting => self.try_writing().await.map(|()| Bytes::new()),
+            Request::CheckRoom { bytes, digest } => {
+                self.check_room(bytes, digest).await.map(|()| Bytes::new())
+            }
             Request::Survey { items } => {
                 let inventory = block_in_place(|| self.inventory(&items));
                 postcard::to_stdvec(&inventory).map(Bytes::from).map_err(io::Error::other)
