@@ -136,6 +136,10 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
         Request::ReadBlob { digest, offset, len } => drop(tokio::spawn(async move {
             responder.reply(&Reply::Blob(holder.library.lend(digest, offset, len).await))
         })),
+        Request::Verify(keys) => drop(spawn_blocking(move || {
+            let corrupt = keys.into_iter().find(|&key| holder.chains.verify(key).is_err());
+            responder.reply(&Reply::Verified { corrupt })
+        })),
         Request::Ping => responder.reply(&Reply::Pong),
         Request::Seal(keys, seen) => drop(spawn_blocking(move || {
             responder.reply(&holder::seal(&holder, Some(&sender), keys, seen))

@@ -185,6 +185,12 @@ impl Chains {
         self.store().ledger.lock().table.keys().collect()
     }
 
+    /// Reads all of the thread's newest checkpoint back, if it has one.
+    pub fn verify(&self, key: ThreadKey) -> Result<(), Refusal> {
+        let (checkpoint, mut budget_bytes) = (self.open_checkpoint(key)?, u64::MAX);
+        checkpoint.map_or(Ok(()), |found| found.verify(0, &mut budget_bytes).map(drop))
+    }
+
     /// Checks about `budget_bytes` of checkpoints, going on from where the last call stopped and
     /// stopping after the last. Returns every thread that is known to be corrupt.
     pub fn scrub(&self, mut budget_bytes: u64) -> Vec<ThreadKey> {

@@ -4,6 +4,7 @@ use super::{Admin, Caller};
 use crate::clock;
 use crate::controller::Controller;
 use crate::error::{Error, Result};
+use crate::leader::Leader;
 use crate::state::Scope;
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -17,6 +18,8 @@ use tidewater_model::api::{
 use tidewater_protocol::wire::peer::{Arrival, Reply, Request};
 
 const ARRIVALS_PATIENCE: Duration = Duration::from_secs(5);
+/// Less than a client waits for a reply.
+const VERIFY_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize)]
 pub struct Since {
@@ -75,8 +78,31 @@ pub async fn forget(
     Path(name): Path<String>,
     Query(Forget { force }): Query<Forget>,
 ) -> Result<StatusCode> {
+    if !force {
+        check_remaining_copies(&leader, &name).await?;
+    }
     leader.decide(|state| state.forget_node(&name, force)).await??;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Fails unless the other holders that are up find their copies sound.
+async fn check_remaining_copies(leader: &Leader, name: &str) -> Result<()> {
+    let copies = leader.decide(|state| state.remaining_copies(name)).await??;
+    let checks = copies.into_iter().map(|((holder, contact), keys)| async move {
+        match leader.ask_node(&contact, &Request::Verify(keys), VERIFY_PATIENCE).await {
+            Ok(Reply::Verified { corrupt: None }) => Ok(()),
+            Ok(Reply::Verified { corrupt: Some(key) }) => Err(Error::Refused(format!(
+                "node {name} has the last copy of a checkpoint of job {}, which would fail, since \
+                 the copy on {holder} is corrupt; bring it back, or add --force",
+                key.job
+            ))),
+            _ => Err(Error::Refused(format!(
+                "node {name} may have the last copy of a checkpoint, since {holder} could not \
+                 check its own in time; try again, or add --force"
+            ))),
+        }
+    });
+    futures::future::try_join_all(checks).await.map(drop)
 }
 
 pub async fn shares(caller: Caller) -> Result<Json<Vec<ShareInfo>>> {

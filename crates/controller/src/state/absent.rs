@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::{JobId, NodeId, ThreadKey};
 use tidewater_protocol::entry::{Entry, Holder};
 
+type Copies = BTreeMap<(String, String), Vec<ThreadKey>>;
+
 /// A job's status names no more nodes than this.
 const MOST_NAMED: usize = 3;
 
@@ -69,6 +71,31 @@ impl State {
             member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
         };
         may_be_lost(entry) && !entry.restored_from().iter().any(is_unbroken)
+    }
+
+    /// The copies that lost threads would have left without this node, by the name and the contact
+    /// of each holder that is up. Only that holder can tell whether they are sound.
+    pub fn remaining_copies(&self, name: &str) -> Result<Copies> {
+        let (gone, mut copies) = (&self.node_named(name)?.member, Copies::new());
+        if gone.session.is_some() {
+            return Ok(copies);
+        }
+        for &job in self.jobs.keys().filter(|&&job| self.is_running(job)) {
+            for (thread, entry) in self.directory.entries(job) {
+                let holders = entry.restored_from();
+                let is_its_copy = |it: &Holder| (it.node, it.disk) == (gone.id, gone.spec.disk);
+                if !(entry.restoring || entry.exited) || !holders.iter().any(is_its_copy) {
+                    continue;
+                }
+                for other in holders.iter().filter(|it| it.node != gone.id) {
+                    if let Some(contact) = self.contact_of(other.node) {
+                        let keys = copies.entry((self.name_of(other.node), contact)).or_default();
+                        keys.push(ThreadKey { job, thread });
+                    }
+                }
+            }
+        }
+        Ok(copies)
     }
 
     pub fn forget_node(&mut self, name: &str, force: bool) -> Result<()> {

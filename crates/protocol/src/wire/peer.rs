@@ -44,6 +44,8 @@ pub enum Request {
     ReadBlob { digest: Digest, offset: u64, len: u32 },
     /// Answer, to show that you can be reached.
     Ping,
+    /// From a controller: read these threads' checkpoints back.
+    Verify(Vec<ThreadKey>),
 }
 
 impl Notice {
@@ -54,7 +56,10 @@ impl Notice {
 
 impl Request {
     pub fn is_a_controllers(&self) -> bool {
-        matches!(self, Self::Move { .. } | Self::Inspect(_) | Self::Arrivals { .. })
+        matches!(
+            self,
+            Self::Move { .. } | Self::Inspect(_) | Self::Arrivals { .. } | Self::Verify(_)
+        )
     }
 }
 
@@ -70,6 +75,10 @@ pub enum Reply {
     /// The bytes asked for and the size of the whole, if the node has it.
     Blob(Option<(bytes::Bytes, u64)>),
     Pong,
+    /// The first of them that is corrupt.
+    Verified {
+        corrupt: Option<ThreadKey>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
