@@ -13,7 +13,11 @@ impl Session {
         if !thread.custody.is_settled() {
             return true;
         }
+        let must_stop = thread.entry().must_stop;
         let copy = &mut thread.copy;
+        if must_stop {
+            copy.wishes.agent.on_stop();
+        }
         let duties = copy.wishes.agent.duties(member, &copy.keeper, copy.saving.wanted());
         if duties.discard {
             let petition = thread.custody.roll_back();

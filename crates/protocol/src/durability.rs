@@ -102,6 +102,10 @@ impl History {
         held.filter(|_| !self.broken).find(|(_, of)| *of == cut).map(|(stamp, _)| stamp)
     }
 
+    pub fn safe_log_end(&self) -> u64 {
+        self.safe_log_end
+    }
+
     /// Whether the thread's job has announced a cut that this copy has yet to save.
     pub fn owes_cut(&self, member: &Member) -> bool {
         self.incarnation == member.job.incarnation && self.cut < member.job.cut

@@ -19,6 +19,9 @@ impl Directory {
     }
 
     pub(super) fn hear(&mut self, from: ThreadKey, report: &Report) {
+        if self.entry(from).is_some_and(|entry| entry.must_stop) {
+            return self.hear_alone(from, report);
+        }
         if matches!(report, Report::Vote { .. }) {
             // A rollback could take back neither a birth nor a recorded exit.
             let may_join = |(thread, entry): (ThreadId, &Entry)| {
@@ -38,6 +41,14 @@ impl Directory {
         });
     }
 
+    /// A rank that has been told to stop exchanges no more mail, so it is a job of one.
+    fn hear_alone(&mut self, from: ThreadKey, report: &Report) {
+        let entry = self.entry(from).expect("it has been told to stop");
+        let Some(mut member) = entry.member_in_cuts().cloned() else { return };
+        coordinator::hear(std::slice::from_mut(&mut member), 0, report);
+        self.set_member(from, member);
+    }
+
     /// Does nothing unless the job is joining.
     pub(super) fn call_off_joining(&mut self, job: JobId) {
         self.change_members(job, |_, members| coordinator::call_off(members));
@@ -48,22 +59,25 @@ impl Directory {
         self.change_members(job, |_, members| coordinator::roll_back(members));
     }
 
-    /// A job that has been told to stop stays as it is, since none of its ranks will run again.
+    /// Does nothing to a job that has been told to stop, since none of its ranks will run again.
     fn change_members(&mut self, job: JobId, change: impl FnOnce(&[ThreadId], &mut [Member])) {
-        let Some(running) = self.jobs.get(&job).filter(|it| !it.are_told_to_stop) else { return };
-        let member = |(thread, entry): (&ThreadId, &Entry)| Some((*thread, *entry.member.clone()?));
-        let (threads, mut members): (Vec<_>, Vec<_>) =
-            running.entries.iter().map_while(member).unzip();
+        let member = |(thread, entry): (ThreadId, &Entry)| {
+            Some((thread, *entry.member.clone().filter(|_| !entry.must_stop)?))
+        };
+        let (threads, mut members): (Vec<_>, Vec<_>) = self.entries(job).map_while(member).unzip();
         if members.is_empty() {
             return;
         }
         change(&threads, &mut members);
         for (thread, member) in threads.into_iter().zip(members) {
-            let key = ThreadKey { job, thread };
-            let entry = self.entry(key).expect("it was just listed");
-            if entry.member.as_deref() != Some(&member) {
-                self.put(key, Some(Entry { member: Some(Box::new(member)), ..entry.clone() }));
-            }
+            self.set_member(ThreadKey { job, thread }, member);
+        }
+    }
+
+    fn set_member(&mut self, key: ThreadKey, member: Member) {
+        let entry = self.entry(key).expect("a member has an entry");
+        if entry.member.as_deref() != Some(&member) {
+            self.put(key, Some(Entry { member: Some(Box::new(member)), ..entry.clone() }));
         }
     }
 }

@@ -6,6 +6,7 @@
 
 use super::{Directory, Outcome, Threads};
 use crate::entry::{CatchUp, Entry, Files};
+use crate::job_recovery::coordinator;
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, JobId, ThreadId, ThreadKey};
 
@@ -51,7 +52,8 @@ impl Directory {
         self.call_off_joining(job);
         let threads = self.threads(job);
         threads.are_told_to_stop = true;
-        for (thread, entry) in Vec::from_iter(threads.told_to_stop()) {
+        for (thread, mut entry) in Vec::from_iter(threads.told_to_stop()) {
+            entry.member.iter_mut().for_each(|member| coordinator::stand_alone(member));
             self.put(ThreadKey { job, thread }, Some(entry));
         }
     }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::entry::Holder;
+use crate::job_recovery::{Point, Report};
 use tidewater_model::{MIN_EXTENT_BYTES, NodeId, SessionId};
 
 const JOB: JobId = JobId(7);
@@ -231,6 +232,27 @@ fn files_that_were_never_saved_are_not_whole_after_a_crash() {
         say(&mut directory, KEY, Op::Stopped { is_behind: false });
         assert_eq!(directory.entry(KEY).unwrap().files == Files::Delivered, is_safe);
     }
+}
+
+#[test]
+fn a_stopped_rank_of_a_coupled_job_commits_without_the_others() {
+    let mut directory = with_files_on_b();
+    directory.couple_job(JOB);
+    let report = |directory: &mut Directory, report| say(directory, KEY, Op::Report(report));
+    let point = |log_end| Point { log_end, ..Point::default() };
+    let committed = |directory: &Directory| directory.entry(KEY).unwrap().committed().cloned();
+    report(&mut directory, Report::WantRound { after: 0 });
+    report(&mut directory, Report::Reached { round: 1, point: point(5) });
+    assert_eq!(committed(&directory), Some(point(0)));
+    directory.stop_job(JOB, Outcome::Broken("it is over".into()));
+    assert_eq!(committed(&directory), Some(point(5)));
+
+    // Nor does the loss of the other rank take it back.
+    report(&mut directory, Report::WantCut { after: 0, is_urgent: false, is_broken: true });
+    report(&mut directory, Report::Saved { cut: 1 });
+    directory.end_session(A);
+    report(&mut directory, Report::Reached { round: 2, point: point(9) });
+    assert_eq!(committed(&directory), Some(point(9)));
 }
 
 #[test]

@@ -11,6 +11,7 @@ pub struct Agent {
     /// What the rank last said: the round that its log is safe for, with the log's length then.
     reached: Option<(u64, u64)>,
     wants_round_after: Option<u64>,
+    is_stopped: bool,
     votes: bool,
     veto: Option<Veto>,
     told: Option<Progress>,
@@ -34,6 +35,11 @@ impl Agent {
 
     pub fn on_want_round(&mut self, after: u64) {
         self.wants_round_after = Some(after);
+    }
+
+    /// The rank's job is ending. The rank answers no more rounds, so the agent answers for it.
+    pub fn on_stop(&mut self) {
+        self.is_stopped = true;
     }
 
     /// Call it only if the job's kind of recovery is the runtime's to choose.
@@ -98,7 +104,11 @@ impl Agent {
         if self.wants_round_after == Some(job.round) {
             reports.push(Report::WantRound { after: job.round });
         }
-        if let Some((round, log_end)) = self.reached.filter(|(round, _)| *round == job.round)
+        let reached = match self.is_stopped {
+            true => Some((job.round, history.safe_log_end())),
+            false => self.reached.filter(|(round, _)| *round == job.round),
+        };
+        if let Some((round, log_end)) = reached
             && let Some(stamp) = job.round_cut.and_then(|cut| history.checkpoint_of(cut))
         {
             let point = Point { stamp, log_end, holders: keeper.holders().to_vec() };

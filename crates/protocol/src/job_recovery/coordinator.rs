@@ -65,6 +65,12 @@ pub fn roll_back(members: &mut [Member]) {
     }
 }
 
+/// The job has been told to stop, so the rank waits for no other to save a cut or to reach a round.
+pub fn stand_alone(member: &mut Member) {
+    let job = member.job;
+    advance(std::slice::from_mut(member), job);
+}
+
 fn advance(members: &mut [Member], mut job: Progress) {
     if let Some(cut) = job.round_cut
         && members.iter().all(|member| member.reached.is_some())

@@ -14,7 +14,9 @@
 //! - A rollback starts a new *incarnation*. Every rank returns to its committed checkpoint and
 //!   replays its log up to its stable point. Packets of any other incarnation are dropped.
 //!
-//! Invariant: every [`Member::committed`] of a job belongs to one cut and one stable round.
+//! Invariant: every [`Member::committed`] of a job belongs to one cut and one stable round, until the
+//! job is told to stop. From then on no rank runs, so each takes cuts and is restored by itself. That
+//! replaces lost copies for as long as the job's files take to deliver.
 //!
 //! A job may change between this kind of recovery and the other while it runs: see [`Mode`].
 //!
@@ -35,7 +37,7 @@ use serde::{Deserialize, Serialize};
 /// The directory looks at every rank for each report, so larger jobs recover thread by thread.
 pub const MOST_RANKS: u64 = 256;
 
-/// How far the whole job has got. Each of its entries has the same value.
+/// How far the whole job has got. Each of its entries has the same value, until it is told to stop.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Progress {
     pub mode: Mode,
