@@ -68,11 +68,11 @@ impl Datatype {
         }
         let (low, high) = bounds.unwrap_or_default();
         (whole.lower, whole.extent) = (low, high - low);
-        whole
+        whole.padded()
     }
 
-    /// Rounds the extent up as a C compiler pads a struct.
-    pub fn padded(mut self) -> Self {
+    /// Rounds the extent up as a C compiler pads a struct. The standard asks that of every type.
+    fn padded(mut self) -> Self {
         if !self.resized {
             self.extent = (self.extent as usize).next_multiple_of(self.alignment) as isize;
         }

@@ -84,7 +84,7 @@ calls! {
         newtype: *mut MPI_Datatype,
     ) {
         let field = |at| (*displs.add(at), length(*lens.add(at)), Datatype::get(*types.add(at)));
-        put(newtype, Datatype::of((0..length(count)).map(field)).padded().register());
+        put(newtype, Datatype::of((0..length(count)).map(field)).register());
     }
 
     fn MPI_Type_create_subarray as mpi_type_create_subarray_(
