@@ -9,7 +9,7 @@
 use crate::error::or_panic;
 use crate::leftovers::{self, Leftover};
 use crate::port::{FIRST_CHANNEL, Port};
-use crate::{Error, ThreadId};
+use crate::{Error, ThreadId, owners};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::RefCell;
@@ -58,6 +58,9 @@ enum Letter<T> {
 /// is not told that the receiver was dropped: its values are thrown away when the receiver's thread next
 /// uses a channel or spawns, and it may block until then. And a thread that crashes or exits without
 /// dropping its senders leaves the channel connected; one that panics or returns drops them.
+///
+/// A value that reaches a thread which has ended is never dropped, so a sender inside it leaves its own
+/// channel connected too. [`Sender::send`] prevents that only for a child that this thread has joined.
 ///
 /// ```no_run
 /// fn square((results, n): (tidewater::Sender<u64>, u64)) {
@@ -117,7 +120,8 @@ pub struct Sender<T> {
 type Parts = (ThreadId, u64, u64);
 
 impl<T: Serialize> Sender<T> {
-    /// Sends a value. Fails if the receiver was in this thread and has been dropped.
+    /// Sends a value. Fails if the receiver was in this thread and has been dropped, or was in a child
+    /// that this thread joined while it had the sender.
     ///
     /// # Panics
     /// If the value cannot be serialised, or takes more than a GiB.
@@ -133,6 +137,7 @@ impl<T: Serialize> Sender<T> {
 
 impl<T> Sender<T> {
     fn from_parts((owner, port, halvings): Parts) -> Self {
+        owners::add_sender(owner);
         Self { owner, port: Port(port), halvings: halvings.into(), values: PhantomData }
     }
 
@@ -141,7 +146,10 @@ impl<T> Sender<T> {
     }
 
     fn is_closed(&self) -> bool {
-        self.owner == crate::me() && PORTS.lock().unwrap().closed.contains_key(&self.port.0)
+        match self.owner == crate::me() {
+            true => PORTS.lock().unwrap().closed.contains_key(&self.port.0),
+            false => owners::is_joined(self.owner),
+        }
     }
 
     fn post(&self, letter: &Letter<impl Serialize>) -> Result<(), Error> {
@@ -157,6 +165,7 @@ impl<T> Clone for Sender<T> {
 
 impl<T> Drop for Sender<T> {
     fn drop(&mut self) {
+        owners::remove_sender(self.owner);
         or_panic(self.post(&Letter::<()>::Dropped(self.halvings.load(Relaxed))));
     }
 }

@@ -33,6 +33,10 @@ pub fn clear_some() {
     clear(LOOKS_IN_A_CALL);
 }
 
+pub fn clear_all() {
+    clear(usize::MAX);
+}
+
 /// Receives a message that may come only once a leftover has been cleared.
 pub fn recv(
     port: Port,

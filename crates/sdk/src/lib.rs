@@ -30,6 +30,7 @@ mod error;
 mod gate;
 mod leftovers;
 mod mail;
+mod owners;
 pub mod port;
 mod spawn;
 mod thread;

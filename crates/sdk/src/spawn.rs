@@ -16,7 +16,7 @@ use crate::gate::{Plain, worker};
 use crate::leftovers::{self, Leftover};
 use crate::port::Port;
 use crate::thread::INHERITED_RANK;
-use crate::{Error, ThreadId};
+use crate::{Error, ThreadId, owners};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
@@ -130,8 +130,14 @@ impl<R: DeserializeOwned> JoinHandle<R> {
     /// # })
     /// ```
     pub fn join(self) -> Result<R, Error> {
-        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
         let id = mem::ManuallyDrop::new(self).id;
+        let result = Self::wait_for(id);
+        owners::note_joined(id);
+        result
+    }
+
+    fn wait_for(id: ThreadId) -> Result<R, Error> {
+        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
         let next = || leftovers::recv(Port(port::JOIN), Some(id), None).map(|(_, message)| message);
         let first = next()?;
         let result = match &first[..] {
@@ -190,9 +196,11 @@ fn serve(parent: ThreadId) -> i32 {
             run(address_at(start.function), message, at)
         });
     });
-    let Err(payload) = outcome else { return 0 };
-    report(&[&[join::PANICKED], panic_message(&*payload).as_bytes()].concat());
-    101
+    if let Err(payload) = &outcome {
+        report(&[&[join::PANICKED], panic_message(&**payload).as_bytes()].concat());
+    }
+    leftovers::clear_all();
+    if outcome.is_ok() { 0 } else { 101 }
 }
 
 /// Calls a function on the argument at `message[at..]`, and returns the message for the parent.
