@@ -38,6 +38,8 @@ pub struct State {
     cramped: BTreeMap<ThreadKey, u64>,
     /// When a node or the controller was last away, so that room could not be made.
     away_at: Option<Instant>,
+    /// As the leader last advised.
+    pub is_any_cut_off: bool,
     pub charged_bytes: u64,
     children: u64,
     /// Threads whose parents have heard of exits that the directory does not have yet.
@@ -221,9 +223,9 @@ impl Session {
         self.sync.request();
     }
 
-    /// Time in which a node or the controller is away does not count towards a refusal.
+    /// Time in which a node or the controller is away or cut off does not count towards a refusal.
     pub fn note_absence(&mut self, now: Instant) {
-        if self.cpu.fenced || self.roster.is_any_away() {
+        if self.cpu.fenced || self.roster.is_any_away() || self.quota.is_any_cut_off {
             self.quota.away_at = Some(now);
         }
     }

@@ -154,6 +154,7 @@ impl Session {
             self.sync.request();
         }
         self.on_time_advice(advice.agreed_time, advice.clock_is_in_doubt);
+        self.quota.is_any_cut_off = advice.is_any_cut_off;
         self.members_version = advice.members_version;
         if !advice.members.is_empty() {
             self.roster.update(advice.members);

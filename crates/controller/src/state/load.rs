@@ -136,6 +136,7 @@ impl State {
             node_names: Default::default(),
             sessions: Default::default(),
             shunned: Default::default(),
+            is_any_cut_off: false,
             jobs: Default::default(),
             uploads: Default::default(),
             lost: Default::default(),

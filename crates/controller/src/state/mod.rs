@@ -101,6 +101,8 @@ pub struct State {
     sessions: BTreeMap<SessionId, NodeId>,
     /// The nodes that cannot be reached.
     shunned: BTreeMap<NodeId, unreachable::Shunned>,
+    /// Whether any node fails to reach another, even if none can be blamed for it.
+    is_any_cut_off: bool,
     jobs: BTreeMap<JobId, JobState>,
     /// Each of `jobs`, by the key that its client gave it.
     job_keys: BTreeMap<(TenantId, String), JobId>,

@@ -115,9 +115,12 @@ impl State {
         })
     }
 
-    /// Says so if a request for memory may be waiting for a node that is down or draining.
+    /// Says so if a request for memory may be waiting for a node that is cut off, down or draining.
     pub(super) fn awaited_memory(&self, tenant: TenantId, is_cramped: bool) -> Option<String> {
         let waits = is_cramped || self.ledger.awaits_nodes(tenant, self.now);
+        if is_cramped && let Some((_, cut)) = self.unreached_nodes().pop_first() {
+            return Some(format!("a request for memory finds no room while {cut}"));
+        }
         let away = &self.nodes.values().find(|node| waits && node.member.is_away())?.member;
         let (name, state) = (&away.spec.name, if away.draining { "drained" } else { "down" });
         Some(format!(

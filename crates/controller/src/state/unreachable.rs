@@ -42,6 +42,7 @@ impl State {
         {
             shunned.clear();
         }
+        self.is_any_cut_off = !shunned.is_empty() || reports().any(|it| !it.unreached.is_empty());
         let before = std::mem::replace(&mut self.shunned, shunned);
         let ids = |map: &BTreeMap<NodeId, _>| BTreeSet::from_iter(map.keys().copied());
         for id in &ids(&before) ^ &ids(&self.shunned) {
