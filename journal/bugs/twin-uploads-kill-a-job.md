@@ -6,7 +6,7 @@
 
 **Cause.** Each upload reserved the file's whole size, for as long as that fitted.
 
-**Fix.** A tenant with a limit has one reservation for each file. The other uploads of it are only checked, and wait for the first. If that does not succeed in time, they are told to try again.
+**Fix.** A tenant with a limit has one reservation for each file. The other uploads of it are only checked, and wait for the first. If that fails, they are told to try again.
 
 **Test.** `tests/cases/control/twin-uploads-kill-a-job.py`.
 

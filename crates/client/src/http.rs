@@ -105,11 +105,11 @@ impl Client {
         mut attempt: impl FnMut(&Controller) -> Result<T, Failure>,
     ) -> Result<T, Error> {
         let began = Instant::now();
-        let mut failing_since = None;
+        let (mut failing_since, mut timed_out) = (None, false);
         let mut backoff = FIRST_BACKOFF;
         loop {
             let first = self.leader.load(Ordering::Relaxed);
-            let (mut attempts, mut timed_out) = (Vec::new(), false);
+            let mut attempts = Vec::new();
             for index in (0..self.controllers.len()).map(|n| (first + n) % self.controllers.len()) {
                 let controller = &self.controllers[index];
                 let outcome = attempt(controller);

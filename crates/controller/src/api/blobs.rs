@@ -12,13 +12,11 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::time::Duration;
 use tidewater_model::{Digest, INPUT_SPACE, TenantId};
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const SILENCE: Duration = Duration::from_secs(120);
 /// No larger file could be mapped by a job.
 const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
-/// Less than a client waits for a reply.
-const WAIT_FOR_TWIN: Duration = Duration::from_secs(100);
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn has(caller: Caller, Path(digest): Path<String>) -> Result<()> {
@@ -129,14 +127,14 @@ async fn write(store: &Store, digest: Digest, body: Body) -> Result<()> {
 }
 
 /// Waits for the caller's other uploads of this file, of which one has the room for it.
-/// Returns whether the caller has the file now.
+/// Returns whether the caller has the file now. A client that tires of the wait hangs up, and asks again.
 async fn wait_for_twin(caller: &Caller, digest: Digest) -> Result<bool> {
-    let (scope, deadline) = (caller.scope, Instant::now() + WAIT_FOR_TWIN);
+    let scope = caller.scope;
     loop {
         let ask =
             |state: &mut State| (state.may_name(scope, digest), state.is_arriving(scope, digest));
         match caller.decide(ask).await? {
-            (false, true) if Instant::now() < deadline => sleep(ASK_EVERY).await,
+            (false, true) => sleep(ASK_EVERY).await,
             (has_it, _) => return Ok(has_it),
         }
     }
