@@ -8,6 +8,9 @@
 
 **Fix.** Mail for a receiver that is silent, or has been restored, is waited for unless that receiver is itself held up. If it is, the five seconds start then.
 
+**What is left.** The crash of a third thread, for which the receiver waits, still has the allocation refused (`tests/cases/mail/third-rank-leaves-mail-in-the-quota.py`).
+No fix was tried. Waiting until the whole job stands still would hang every job whose receiver polls, as [this fix once did](old-crash-hangs-an-allocation.md). A sound fix needs to know how much time the job has lost.
+
 **Test.** `tests/cases/mail/crash-leaves-mail-in-the-quota.py`.
 
 **Cost.** An allocation that does not fit beside a restored thread's mail waits for as long as that thread computes or sleeps, where it was refused. An ack and a thread's record have one more byte.

@@ -1,7 +1,8 @@
 //! All the streams that one thread receives on, and the room that they share.
 //!
 //! Invariant: beyond its bound the inbox holds only messages that the thread has waited for: one
-//! for each stream that it named, and one for each port on which it would take anyone's.
+//! for each stream that it named, and one for each port on which it would take anyone's. If it waited there
+//! for promised mail, that is one stream's worth.
 
 use super::id_set::IdSet;
 use super::incoming::{Answer, Incoming};
@@ -46,6 +47,9 @@ pub struct Inbox {
     serial: u64,
     /// The thread has been rolled back at some time. Nobody can tell when it has caught up.
     pub was_restored: bool,
+    /// It has polled in vain for other mail, and the inbox has not been empty since.
+    #[serde(skip)]
+    is_passed_over: bool,
     /// The thread has exited, so mail is admitted and thrown away.
     closed: bool,
     /// Once it has, the streams whose senders have yet to log what it received: see `sends`.
@@ -62,6 +66,16 @@ impl Inbox {
 
     pub fn bytes_on(&self, key: Key) -> u64 {
         self.streams.get(&key).map_or(0, |stream| stream.bytes)
+    }
+
+    /// Whether only a rollback may have kept the thread from reading what is here.
+    pub fn may_be_late(&self) -> bool {
+        self.was_restored && !self.is_passed_over
+    }
+
+    /// A receive has timed out, so the thread wants other mail before what is here.
+    pub fn pass_over(&mut self) {
+        self.is_passed_over = self.bytes > 0;
     }
 
     pub fn stream_count(&self) -> usize {
@@ -173,7 +187,11 @@ impl Inbox {
     /// Makes sure that some message on this port is admitted.
     pub fn await_port(&mut self, port: u64, post: &mut Post) {
         if let Some((_, peer)) = self.promised.first(port) {
-            self.await_stream(Key { peer, port }, post);
+            let key = Key { peer, port };
+            if !self.is_spent(key) {
+                self.streams.entry(key).or_default().is_due = true;
+            }
+            self.await_stream(key, post);
         } else if !self.claim_stands(port) {
             let starved = self.next_starved(port);
             self.claims.insert(port, starved);
@@ -402,7 +420,7 @@ impl Inbox {
     fn ack(&mut self, key: Key) -> Option<Ack> {
         let (serial, free_bytes) = (self.next_serial(), self.free_bytes());
         let ack = self.change(key, |stream| stream.ack(key.port, serial, free_bytes))?;
-        Some(Ack { was_restored: self.was_restored, ..ack })
+        Some(Ack { was_restored: self.may_be_late(), ..ack })
     }
 
     /// Changes a stream, if it exists, and keeps the sum and the indexes true.
@@ -413,6 +431,7 @@ impl Inbox {
         let result = change(stream);
 
         self.bytes = self.bytes - bytes + stream.bytes;
+        self.is_passed_over &= self.bytes > 0;
         self.changes += u64::from(bytes != stream.bytes);
         if let Some(ready) = &mut self.ready
             && next != stream.next()

@@ -41,6 +41,9 @@ pub struct Incoming {
     round: u64,
     /// The thread has waited for the next message, so that one is admitted whatever its size.
     pub awaited: bool,
+    /// The port's other mail cannot be taken before this stream's, so that mail does not use up its room.
+    #[serde(skip)]
+    pub is_due: bool,
     /// The room that the sender was last told of, and how much of it has been used.
     told_room: Option<u64>,
     used_room: u64,
@@ -206,7 +209,7 @@ impl Incoming {
             }
             return Ok(Answer::Now);
         }
-        if !self.awaited && (free_bytes == 0 || self.bytes >= INBOX_STREAM_BYTES) {
+        if !self.awaited && self.free_bytes(free_bytes) == 0 {
             return Ok(if self.told_room == Some(0) { Answer::Not } else { Answer::Resend });
         }
         if head.hash_before != self.hash {
@@ -243,12 +246,18 @@ impl Incoming {
     }
 
     pub fn room(&self, free_bytes: u64) -> u64 {
-        let free = free_bytes.min(INBOX_STREAM_BYTES.saturating_sub(self.bytes));
+        let free = self.free_bytes(free_bytes);
         // Small windows would cost an ack for every few bytes.
         let free = if free < FIRST_WINDOW_BYTES { 0 } else { free };
         let rest = self.unread.back().map_or(0, |piece| u64::from(piece.rest));
         let awaited = rest + rest / FRAGMENT_BYTES * FRAGMENT_OVERHEAD_BYTES + 1;
         free.max(if self.awaited { awaited } else { 0 }).min(WINDOW_BYTES)
+    }
+
+    /// What the stream has left, if the whole inbox has this much.
+    fn free_bytes(&self, shared_bytes: u64) -> u64 {
+        let own_bytes = INBOX_STREAM_BYTES.saturating_sub(self.bytes);
+        if self.is_due { own_bytes } else { own_bytes.min(shared_bytes) }
     }
 
     /// Whether the sender is known to have more.

@@ -27,7 +27,8 @@ pub const WINDOW_BYTES: u64 = 2 * MIB;
 pub const ACK_EVERY_BYTES: u64 = 256 * KIB;
 pub const ACK_DELAY: Duration = Duration::from_millis(10);
 
-/// Past either, a receiver admits only a message that its thread has waited for.
+/// Past either, a receiver admits only a message that its thread has waited for. Promised mail
+/// that it has waited for may pass the second.
 pub const INBOX_STREAM_BYTES: u64 = 4 * MIB;
 pub const INBOX_BYTES: u64 = 16 * MIB;
 

@@ -281,7 +281,7 @@ impl ThreadIo {
     /// The part of that which has been received, and is kept only until its receivers' checkpoints.
     /// Mail that only a fault may have kept from being received counts too.
     pub fn received_mail_bytes(&self, now: Duration) -> u64 {
-        let is_late = self.inbox.was_restored && !self.is_held_up(now);
+        let is_late = self.inbox.may_be_late() && !self.is_held_up(now);
         self.outbox.replay_bytes() + if is_late { self.inbox.bytes() } else { 0 }
     }
 

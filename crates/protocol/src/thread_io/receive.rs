@@ -143,6 +143,7 @@ impl ThreadIo {
         });
         if wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
             self.polled_at = Some(fx.now);
+            self.inbox.pass_over();
             if let Some(peer) = from {
                 self.inbox.note_timeout(Key { peer, port }, &mut fx.post(self.identity));
             }

@@ -4,6 +4,7 @@ mod program;
 mod world;
 
 use super::limits::*;
+use super::post::Key;
 use super::{Effects, MailError, ThreadIo, Waiting};
 use crate::wire::worker::{Command, Event};
 use program::{Call, Program, receive, send};
@@ -448,4 +449,42 @@ fn a_receive_that_times_out_only_at_a_stall_still_needs_room_for_its_message() {
         assert!(io.try_receive(None, 0, Some(timeout), &mut fx).is_pending());
         assert_eq!(io.waits_for(ThreadId(1), 0), needs_room);
     }
+}
+
+#[test]
+fn promised_mail_does_not_take_a_round_trip_for_each_message_though_the_inbox_is_full() {
+    const SENDERS: u64 = 128;
+    const EACH: u64 = 150;
+    let reads = repeat_n(ANYONE, (SENDERS * EACH) as usize);
+    let mut programs = vec![Program::of([pause(1, 5)].into_iter().chain(reads))];
+    programs.push(Program::of([ANYONE]));
+    programs.extend((0..SENDERS).map(|_| Program::of(repeat_n(send(0, 0), EACH as usize))));
+    let mut world = World::new(0, CALM, programs);
+    world.run_for(Duration::from_secs(1));
+    let inbox = &mut world.threads.get_mut(&ThreadId(0)).unwrap().io.as_mut().unwrap().inbox;
+    (2..2 + SENDERS).for_each(|rank| inbox.expect(Key { peer: ThreadId(rank), port: 0 }, EACH));
+    // A round trip takes 400 microseconds, and this is time for half as many as there are messages.
+    let reading = Duration::from_micros(400 * SENDERS * EACH / 2);
+    world.run_for(Duration::from_secs(5) + reading - world.now);
+    assert_eq!(world.threads[&ThreadId(0)].program.calls.len(), 0);
+    let largest_inbox_bytes = world.counts.largest_inbox_bytes;
+    assert!(largest_inbox_bytes < INBOX_BYTES + INBOX_STREAM_BYTES + 200, "{largest_inbox_bytes}");
+}
+
+#[test]
+fn mail_for_a_restored_thread_is_counted_on_only_until_it_polls_in_vain_for_other_mail() {
+    let poll = || pause(2, 20);
+    let programs = [
+        Program::of([pause(2, 30)].into_iter().chain(repeat_n(send(1, 900), 25)).chain([ANYONE])),
+        Program::of([poll(), poll(), poll()]),
+        Program::of([ANYONE]),
+    ];
+    let mut world = World::new(0, CALM, programs);
+    world.crash(ThreadId(1));
+    let mut is_late_after = |seconds| {
+        world.run_for(Duration::from_secs(seconds));
+        world.threads[&ThreadId(1)].io.as_ref().unwrap().inbox.may_be_late()
+    };
+    assert!(is_late_after(35), "its first poll was before the mail came");
+    assert!(!is_late_after(20));
 }
