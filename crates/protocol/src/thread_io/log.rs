@@ -38,6 +38,8 @@ pub enum Entry {
     },
     /// The thread has come this far with no preemption since its checkpoint: see `preemption`.
     Unpreempted,
+    /// The thread was preempted at the moment of its checkpoint.
+    Preempted,
 }
 
 impl Entry {

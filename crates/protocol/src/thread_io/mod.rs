@@ -118,6 +118,9 @@ pub struct ThreadIo {
     logged_output_hash: u32,
     /// Since it was last given an answer, the thread has run code that could be preempted.
     is_preemptible: bool,
+    /// When the preemption that waits for its checkpoint is to be called off.
+    #[serde(skip)]
+    call_off_at: Option<Duration>,
     captured_at: Duration,
     /// How often it has been packed, and whether any of its mail has a ticket.
     packings: u64,
@@ -236,6 +239,7 @@ impl ThreadIo {
             clock_ns: 0,
             logged_output_hash: 0,
             is_preemptible: false,
+            call_off_at: None,
             captured_at: fx.now,
             packings: 0,
             packed: false,
@@ -510,6 +514,7 @@ impl ThreadIo {
             .into_iter()
             .flatten()
             .chain(self.gather_until)
+            .chain(self.call_off_at)
             .chain(self.results.timer())
             .min()
             .filter(|_| !self.life.is_silent())
@@ -523,6 +528,7 @@ impl ThreadIo {
             io.output.tick(fx.now);
             io.saves.tick(fx.now, &mut fx.events);
             io.tick_wait(fx);
+            fx.wake |= io.call_off_at.take_if(|at| *at <= fx.now).is_some();
             fx.wake |= io.resend_at.take_if(|at| *at <= fx.now).is_some();
         });
     }

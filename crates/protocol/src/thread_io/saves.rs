@@ -77,6 +77,11 @@ impl Saves {
         self.call == Call::None
     }
 
+    /// The thread no longer waits for its checkpoint, which may be taken all the same.
+    pub fn abandon_call(&mut self) {
+        self.call = Call::None;
+    }
+
     pub fn capture(&mut self, captured: Captured) {
         (self.asked, self.ask_at, self.unconfirmed) = (None, None, Some(captured));
         self.captures += 1;

@@ -49,6 +49,8 @@ pub struct Fibres {
     /// How many it may make beyond [`CALLS_PER_TURN`].
     extra_calls: u32,
     pub(super) slice: TimeSlice,
+    /// Some fibre has been preempted, now or earlier.
+    pub(super) has_preempted: bool,
     /// Why the running fibre is giving up its turn, until it has.
     pub leaving: Option<Leaving>,
 }
@@ -77,7 +79,7 @@ pub(super) struct Fibre {
     woken_on: Option<(u64, u32)>,
     /// The lock that was last taken back by the fibre that had woken it.
     starved_of: Option<u64>,
-    /// Its last turn ended only because it had made many calls.
+    /// Its last turn ended only because it had made many calls, or in a wait for one whose turn had.
     is_cut_short: bool,
     /// Set if its last turn ended only because it had lasted too long.
     pub preempted: Option<Watched>,
@@ -129,13 +131,20 @@ impl Fibres {
         self.others.iter().any(|(fibre, _)| fibre.wait.is_none_or(is_over))
     }
 
-    pub(super) fn is_one_cut_short(&self) -> bool {
-        self.others.iter().any(|(fibre, _)| fibre.is_cut_short || fibre.preempted.is_some())
+    /// Whether another fibre is ready, and might have run by now if no turn had been ended early. A
+    /// preemption can delay any fibre, through the locks that it leaves held.
+    pub(super) fn is_one_delayed(&self) -> bool {
+        let is_delayed = |it: &Fibre| it.wait.is_none() && (it.is_cut_short || self.has_preempted);
+        self.others.iter().any(|(fibre, _)| is_delayed(fibre))
+    }
+
+    pub(super) fn is_one_preempted(&self) -> bool {
+        self.others.iter().any(|(fibre, _)| fibre.preempted.is_some())
     }
 
     /// The running fibre has had to be preempted, perhaps because another was cut short under a lock.
     pub(super) fn allow_more_calls(&mut self) {
-        if self.others.iter().any(|(fibre, _)| fibre.is_cut_short) {
+        if self.others.iter().any(|(fibre, _)| fibre.is_cut_short && fibre.wait.is_none()) {
             self.extra_calls = self.most_calls().saturating_mul(MORE_CALLS_FACTOR) - CALLS_PER_TURN;
         }
     }
@@ -187,6 +196,8 @@ impl Fibres {
     }
 
     fn wait(&mut self, wait: Wait) {
+        self.running.is_cut_short =
+            wait.on != Awaited::Time && self.others.iter().any(|(fibre, _)| fibre.is_cut_short);
         (self.running.wait, self.leaving) = (Some(wait), Some(Leaving::ForNow));
     }
 

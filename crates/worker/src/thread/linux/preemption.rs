@@ -2,7 +2,8 @@
 //!
 //! Invariant: no replay could find that moment again, so the thread does nothing more until a
 //! checkpoint of it is safe. No replay then starts from before it. `thread_io::preemption` sees to it
-//! that a replay is not preempted where the first run was not.
+//! that a replay is not preempted where the first run was not. If the checkpoint is overdue, the fibre
+//! keeps its turn after all, since it may never have needed to give it up.
 //!
 //! That is dear, and a fibre that only computes gains nothing by it. So turns get longer for as long
 //! as the fibres that are preempted do not seem to be waiting for others. Nothing that is measured
@@ -22,6 +23,8 @@ const LONGEST_RUN: Duration = Duration::from_millis(3);
 const SLICE_PER_MIB: Duration = Duration::from_millis(1);
 /// A slice is at least this many times as long as the last preemption took.
 const SLICE_PER_WAIT: u32 = 10;
+/// A preemption waits for its checkpoint for this long, or for twice as long as the last one did.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How long a turn may last while another fibre could use it.
 #[derive(Default, Serialize, Deserialize)]
@@ -41,7 +44,11 @@ pub(super) type Watched = Vec<(u64, [u64; 1])>;
 impl TimeSlice {
     fn length(&self, thread_bytes: u64) -> Duration {
         let least = SHORTEST_SLICE + SLICE_PER_MIB * (thread_bytes >> 20) as u32;
-        least.max(self.grown).max(self.wait * SLICE_PER_WAIT).min(LONGEST_SLICE)
+        least.max(self.grown).min(LONGEST_SLICE).max(self.wait * SLICE_PER_WAIT)
+    }
+
+    fn patience(&self) -> Duration {
+        LEAST_PATIENCE.max(self.wait * 2)
     }
 }
 
@@ -77,21 +84,30 @@ impl Thread {
     pub(in crate::thread) fn preempt(&mut self, fx: &mut Effects) -> Outcome<()> {
         let fibres = &mut self.state.process.fibres;
         let since = *fibres.slice.waiting_since.get_or_insert(fx.now);
-        ready(self.io.try_checkpoint(fx))?;
-        (fibres.slice.wait, fibres.slice.waiting_since) = (fx.now.saturating_sub(since), None);
-        fibres.allow_more_calls();
-        (fibres.leaving, self.state.next) = (Some(Leaving::ForNow), Next::Switch);
+        let goes_ahead = ready(self.io.try_preempt(since + fibres.slice.patience(), fx))?;
+        let wait = fx.now.saturating_sub(since).min(fibres.slice.patience());
+        (fibres.slice.wait, fibres.slice.waiting_since) = (wait, None);
+        if goes_ahead {
+            fibres.allow_more_calls();
+            fibres.has_preempted = true;
+            (fibres.leaving, self.state.next) = (Some(Leaving::ForNow), Next::Switch);
+        } else {
+            (fibres.running.preempted, fibres.slice.used) = (None, Duration::ZERO);
+            self.state.next = Next::Resume;
+        }
         Ok(())
     }
 
     /// A fibre has been given the turn. If it was preempted, and others have since changed what it
-    /// was using, it may well have been waiting for that.
+    /// was using, it may well have been waiting for that. And if no other had to be preempted, the
+    /// others need many turns and not long ones.
     pub(super) fn begin_time_slice(&mut self) {
         let fibres = &mut self.state.process.fibres;
         fibres.slice.used = Duration::ZERO;
         let Some(watched) = fibres.running.preempted.take() else { return };
         let has_changed = |(word, was)| self.space.words(word).is_ok_and(|now| now != was);
-        fibres.slice.grown = match watched.into_iter().any(has_changed) {
+        let has_helped = !fibres.is_one_preempted() || watched.into_iter().any(has_changed);
+        fibres.slice.grown = match has_helped {
             true => Duration::ZERO,
             false => fibres.slice.length(self.space.used_bytes()) * 5 / 4,
         };

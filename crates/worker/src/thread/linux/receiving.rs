@@ -1,6 +1,7 @@
 //! Receives for a thread whose fibres take turns.
 //!
-//! Invariant: no receive waits while another fibre's turn has been cut short. A wait holds up all
+//! Invariant: no receive waits while another fibre's turn has been cut short, or while another is
+//! ready in a thread that has ever been preempted. A wait holds up all
 //! fibres, and that one may have been about to send what the sender needs. So the receive only looks,
 //! which is logged. If nothing has come it gives way, and is made again in its fibre's next turn.
 
@@ -30,7 +31,7 @@ impl Thread {
         timeout_ns: u64,
         fx: &mut Effects,
     ) -> Outcome<Result<Envelope, MailError>> {
-        let only_looks = self.state.process.fibres.is_one_cut_short();
+        let only_looks = self.state.process.fibres.is_one_delayed();
         let is_timed = (1..Receive::UNTIL_STALLED).contains(&timeout_ns);
         let takes_turns = only_looks || self.state.process.fibres.running.deadline.is_some();
         let left_ns =
