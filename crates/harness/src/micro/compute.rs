@@ -86,7 +86,8 @@ pub fn idle_threads(bench: &Bench, results: &mut Results) -> Result<()> {
     let (cluster, node) = (&rig.testbed.cluster, rig.testbed.node_name(0));
     let memory_bytes = || -> u64 {
         let pids = cluster.pid(node).into_iter().chain(cluster.workers(node));
-        pids.filter_map(|pid| process::status_bytes(pid, &["RssAnon", "VmPTE"])).sum()
+        let private = pids.filter_map(|pid| process::status_bytes(pid, &["RssAnon", "VmPTE"]));
+        private.sum::<u64>() + cluster.pid(node).map_or(0, process::anonymous_file_bytes)
     };
     let before = memory_bytes();
     let launch = bench.launch(IDLE_THREADS, "probe hold --seed 0 --kib 0")?;
