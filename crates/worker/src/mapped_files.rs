@@ -8,10 +8,17 @@ use crate::file_cache::{self, FileCache};
 use crate::job_files::JobFile;
 use rustix::mm::{self, MapFlags, ProtFlags};
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::Path;
+use std::sync::Mutex;
 use std::{fs::File, io, ops::Range, slice};
 use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES};
+
+/// One page table maps a *span* of this size.
+const SPAN_BYTES: u64 = 2 << 20;
+/// A span takes a table in each of a file's two mappings, so these take 32 MiB.
+const MOST_SPANS: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the disk has damaged its copy of one of the job's files")]
@@ -26,6 +33,8 @@ pub struct Mapped {
     /// The job's inputs and then its program, which is also the order of their addresses.
     pub files: Vec<MappedFile>,
     pub cache: Option<FileCache>,
+    /// Where blocks have been read since the page tables were last freed.
+    spans: Mutex<BTreeSet<u64>>,
 }
 
 pub struct MappedFile {
@@ -44,8 +53,6 @@ impl Mapped {
         program: &JobFile,
         cache: Option<FileCache>,
     ) -> io::Result<Self> {
-        // Lets the kernel use large pages of the page cache.
-        const ALIGN_BYTES: u64 = 2 << 20;
         if specs.len() != inputs.len() {
             return Err(io::Error::other("the node did not give a path for each input"));
         }
@@ -71,9 +78,10 @@ impl Mapped {
                 cache.register(range.clone())?;
             }
             files.push(MappedFile { range, contents, on_disk, checksums: checksums.clone() });
-            address = (address + len + PAGE_BYTES).next_multiple_of(ALIGN_BYTES);
+            // Lets the kernel use large pages of the page cache.
+            address = (address + len + PAGE_BYTES).next_multiple_of(SPAN_BYTES);
         }
-        Ok(Self { files, cache })
+        Ok(Self { files, cache, spans: Mutex::default() })
     }
 
     /// The last file that begins at or before `address`.
@@ -96,6 +104,7 @@ impl Mapped {
                 let block = file.block(nth)?;
                 if *checked_at != block.as_ptr().addr() {
                     *checked_at = 0;
+                    self.note_read(file.range.start + offset as u64);
                     file.copy_block(nth, copy)?;
                     *checked_at = block.as_ptr().addr();
                 }
@@ -115,12 +124,29 @@ impl Mapped {
         let file = self.file_from(address).filter(|file| file.range.contains(&address));
         let Some((file, cache)) = file.zip(self.cache.as_ref()) else { return false };
         let nth = (address - file.range.start) as usize / BLOCK_BYTES;
+        self.note_read(address);
         let mut copy = [0; BLOCK_BYTES];
         let len = file.copy_block(nth, &mut copy).unwrap_or_else(|damaged| panic!("{damaged}"));
         let pages = &copy[..len.next_multiple_of(PAGE_BYTES as usize)];
         let inserted = cache.insert(file.range.start + (nth * BLOCK_BYTES) as u64, pages);
         inserted.expect("the worker is out of memory for its job's files");
         true
+    }
+
+    /// Frees the files' page tables if they have become many, since nobody is charged for them.
+    fn note_read(&self, address: u64) {
+        let mut spans = self.spans.lock().expect("a panic ends the process");
+        if !spans.insert(address / SPAN_BYTES) || spans.len() <= MOST_SPANS {
+            return;
+        }
+        spans.clear();
+        drop(spans);
+        for mapping in self.files.iter().flat_map(|file| [file.on_disk, file.contents]) {
+            // SAFETY: it is a read-only mapping of a file, so each page comes back with the same bytes.
+            let _ = unsafe {
+                mm::madvise(mapping.as_ptr() as _, mapping.len(), mm::Advice::LinuxDontNeed)
+            };
+        }
     }
 }
 
