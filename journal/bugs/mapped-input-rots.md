@@ -11,8 +11,8 @@ with a wrong sum. The same happened with constants in the program's own file.
 The worker then copies that block of 64 KiB from the disk, checks the copy, and puts it in. If the block is damaged the worker dies, the node fetches the file again, and the threads are restored. So damage costs the job only time.
 
 An earlier prototype used private memory, which the node could neither count nor take back. It can do both with a file in memory: one `fstat` gives its size, and the node may punch a hole in it at any moment, since the worker just
-loads those blocks again. So a cache has 16 MiB, which counts as its worker's overhead, and the node lends it memory that is free (`node::file_caches`). What is lent still counts as free, and goes back when a thread
-is given it. No quota pays for it, and an input may still be larger than its node.
+loads those blocks again. So a cache has 16 MiB, which counts as its worker's overhead, and the node lends it memory that is free (`node::file_caches`). What is lent still counts as free, and [goes back before a thread
+is given it](cache-and-heaps-pass-the-node.md). No quota pays for it, and an input may still be larger than its node.
 
 A whole sealed copy would not fit for such an input, and would keep threads from their memory. fs-verity needs a disk that was formatted for it. Neither was built.
 

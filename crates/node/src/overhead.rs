@@ -47,8 +47,6 @@ pub struct State {
     pub dropping_bytes: u64,
     /// What each worker that was killed held, by its serial, until the kernel has taken it back.
     pub dying: BTreeMap<u64, u64>,
-    /// The free memory that [caches of files](crate::file_caches) may use meanwhile.
-    pub lent_to_caches_bytes: u64,
     /// For checkpoints' pages, which wait in this process.
     page_buffers: Leases,
     /// For the mail of threads that are arriving, until it has been counted as their worker's.
@@ -110,7 +108,7 @@ impl Session {
     pub fn lease_page_buffer(&self, held_bytes: u64, wanted_bytes: u64) -> Lease {
         let most_bytes = (self.node.spec.memory_bytes / 4).max(LEAST_PAGE_BUFFER_BYTES);
         let more_bytes = wanted_bytes.min(most_bytes).saturating_sub(held_bytes);
-        self.overhead.page_buffers.take(more_bytes.min(self.free_bytes()))
+        self.overhead.page_buffers.take(more_bytes.min(self.vacant_bytes()))
     }
 
     /// The caller has found that much free.

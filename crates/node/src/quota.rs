@@ -122,7 +122,7 @@ impl Session {
     /// Whether the node has `bytes` more for the thread. If not, it asks for room to be made and
     /// stirs the thread again soon.
     pub fn has_room(&mut self, key: ThreadKey, bytes: u64) -> bool {
-        if bytes <= self.free_bytes() {
+        if bytes <= self.free_bytes() && self.vacate_for(key, bytes) {
             self.stop_waiting_for_room(key);
             return true;
         }
@@ -301,7 +301,8 @@ impl Session {
             let charge_bytes = self.thread(key).copy.charge_bytes + more_bytes;
             self.set_charge(key, charge_bytes);
             Command::Memory(Ok(()))
-        } else if self.quota.waited_in_vain(since, now) > PATIENCE {
+        } else if more_bytes > self.free_bytes() && self.quota.waited_in_vain(since, now) > PATIENCE
+        {
             let (name, free) = (&self.node.spec.name, Size(self.free_bytes()));
             let why = format!(
                 "{name} has {free} free of the {} wanted, and no room could be made",

@@ -59,6 +59,7 @@ pub struct Session {
     pub unfit: crate::unfit::Unfit,
     pub warden: warden::State,
     pub overhead: crate::overhead::State,
+    pub file_caches: crate::file_caches::State,
 }
 
 /// Runs tasks on a session, from any kernel thread. Once the session is over they are dropped.
@@ -145,6 +146,7 @@ impl Session {
             sync: Default::default(),
             warden: Default::default(),
             overhead: Default::default(),
+            file_caches: Default::default(),
         };
         (session, tasks)
     }

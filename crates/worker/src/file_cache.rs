@@ -19,6 +19,9 @@ use tidewater_model::INPUT_SPACE;
 /// A cache has this much room even on a full node.
 pub const LEAST_ROOM_BYTES: u64 = 16 << 20;
 pub const PUNCH_HOLE: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
+/// A fault should stay short, and the node frees the rest if the room has shrunk. But the oldest blocks may
+/// be those that the node has freed, so the cache can grow back by one block for every so many of them.
+const MOST_FREED_AT_ONCE: usize = 128;
 
 pub struct FileCache {
     pub memory: File,
@@ -59,14 +62,13 @@ impl FileCache {
     pub fn insert(&self, address: u64, pages: &[u8]) -> io::Result<()> {
         self.faults.create_absent_pages(address, pages)?;
         let most_blocks = self.page.file_cache_room().max(LEAST_ROOM_BYTES) as usize / BLOCK_BYTES;
-        let mut blocks = self.blocks.lock().expect("a panic ends the process");
-        blocks.push_back(offset_of(address));
-        // The node frees the rest if the room has shrunk, and a fault should stay short.
-        let surplus = blocks.len().saturating_sub(most_blocks).min(2);
-        let oldest: [_; 2] =
-            std::array::from_fn(|nth| (nth < surplus).then(|| blocks.pop_front())?);
-        drop(blocks);
+        let blocks = || self.blocks.lock().expect("a panic ends the process");
+        blocks().push_back(offset_of(address));
+        let take_surplus = || {
+            let mut blocks = blocks();
+            (blocks.len() > most_blocks).then(|| blocks.pop_front())?
+        };
         let free = |offset| Ok(fallocate(&self.memory, PUNCH_HOLE, offset, BLOCK_BYTES as u64)?);
-        oldest.into_iter().flatten().try_for_each(free)
+        std::iter::from_fn(take_surplus).take(MOST_FREED_AT_ONCE).try_for_each(free)
     }
 }

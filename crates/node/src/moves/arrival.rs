@@ -119,6 +119,9 @@ impl Session {
         if to != self.seat || contested || is_early || self.has_ended(job.id) {
             return Err(None);
         }
+        if !self.vacate_for(key, needed_bytes) {
+            return Err(None);
+        }
         self.admit(key, job);
         let ask = self.thread(key).custody.arrive(offer.id.epoch).ok_or(None)?;
         self.petition(key, ask);

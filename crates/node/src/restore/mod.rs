@@ -268,7 +268,7 @@ impl Session {
             && self.free_bytes() == self.soon_free_bytes()
             && self.overhead.beyond_reserve_bytes <= capacity / 8
             && charged + bytes <= capacity;
-        self.has_room(key, if fits_alone { 0 } else { bytes })
+        self.has_room(key, if fits_alone { bytes.min(self.free_bytes()) } else { bytes })
     }
 
     fn hand_back_if_hopeless(&mut self, key: ThreadKey) {

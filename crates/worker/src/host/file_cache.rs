@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rustix::fs::{SeekFrom, fallocate, seek};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fs::File, io, sync::Arc};
 use tokio::task::JoinHandle;
 
@@ -17,12 +18,14 @@ const SLACK_BYTES: u64 = 1 << 20;
 pub struct CacheMemory {
     /// It is taken only when this is dropped.
     file: Option<Arc<File>>,
+    room_bytes: Arc<AtomicU64>,
     trimming: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl CacheMemory {
     pub fn create() -> io::Result<Self> {
-        Ok(Self { file: Some(Arc::new(create_memory()?)), trimming: Mutex::default() })
+        let file = Some(Arc::new(create_memory()?));
+        Ok(Self { file, room_bytes: Arc::default(), trimming: Mutex::default() })
     }
 
     fn file(&self) -> &Arc<File> {
@@ -33,14 +36,19 @@ impl CacheMemory {
         held_bytes(self.file())
     }
 
-    /// Starts to free what it holds beyond `room_bytes`, unless that is under way.
+    pub fn borrowed_bytes(&self) -> u64 {
+        self.held_bytes().saturating_sub(LEAST_ROOM_BYTES + SLACK_BYTES)
+    }
+
+    /// Starts to free what it holds beyond `room_bytes`. If that is under way, it goes on to the new room.
     pub fn trim(&self, room_bytes: u64) {
+        self.room_bytes.store(room_bytes, Relaxed);
         let mut trimming = self.trimming.lock();
         if self.held_bytes() > room_bytes + SLACK_BYTES
             && trimming.as_ref().is_none_or(JoinHandle::is_finished)
         {
-            let file = self.file().clone();
-            *trimming = Some(tokio::task::spawn_blocking(move || _ = trim(&file, room_bytes)));
+            let (file, room_bytes) = (self.file().clone(), self.room_bytes.clone());
+            *trimming = Some(tokio::task::spawn_blocking(move || _ = trim(&file, &room_bytes)));
         }
     }
 }
@@ -68,9 +76,9 @@ fn held_bytes(file: &File) -> u64 {
 }
 
 /// Makes one pass. It fails at the end of the file, if the worker has filled it again meanwhile.
-fn trim(file: &File, room_bytes: u64) -> io::Result<()> {
+fn trim(file: &File, room_bytes: &AtomicU64) -> io::Result<()> {
     let mut offset = 0;
-    while let surplus_bytes @ 1.. = held_bytes(file).saturating_sub(room_bytes) {
+    while let surplus_bytes @ 1.. = held_bytes(file).saturating_sub(room_bytes.load(Relaxed)) {
         // Whole pages, since a part of one would be left as zeros.
         let len = surplus_bytes.next_multiple_of(SLACK_BYTES);
         offset = seek(file, SeekFrom::Data(offset))? / SLACK_BYTES * SLACK_BYTES;

@@ -218,6 +218,11 @@ impl Worker {
         self.file_cache.as_ref().map_or(0, CacheMemory::held_bytes)
     }
 
+    /// How much of that would be freed if it had only the least room.
+    pub fn file_cache_borrowed_bytes(&self) -> u64 {
+        self.file_cache.as_ref().map_or(0, CacheMemory::borrowed_bytes)
+    }
+
     /// Has its threads' sends leave so much of that room empty.
     pub fn set_mail_debt(&self, bytes: u64) {
         self.page.mail_debt_bytes.store(bytes, Relaxed);
