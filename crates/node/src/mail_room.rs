@@ -43,6 +43,8 @@ const NODE_PATIENCE: Duration = Duration::from_secs(60);
 const UNRECEIVED_PATIENCE: Duration = Duration::from_secs(5);
 /// A wish gets the room no more than this part of what would be free without it.
 const WISH_DIVISOR: u64 = 8;
+/// So small a part of a room does not start the wait for unreceived mail.
+const SLIGHT_DIVISOR: u64 = 16;
 
 /// One worker's.
 #[derive(Default)]
@@ -162,7 +164,8 @@ impl Room {
 
     /// Mail that was counted on until now, and no longer is, gets its own time to be received.
     fn note_press(&mut self, unreceived_bytes: u64, now: Instant) {
-        let is_new = self.has_newly_unreceived(unreceived_bytes);
+        let is_new = unreceived_bytes <= self.bytes() / SLIGHT_DIVISOR
+            || self.has_newly_unreceived(unreceived_bytes);
         let first = self.pressed.filter(|_| !is_new).map_or(now, |(first, _)| first);
         if first == now {
             self.unreceived_bytes = unreceived_bytes;
@@ -171,7 +174,7 @@ impl Room {
     }
 
     fn has_newly_unreceived(&self, unreceived_bytes: u64) -> bool {
-        unreceived_bytes > self.unreceived_bytes.saturating_add(self.bytes() / 16)
+        unreceived_bytes > self.unreceived_bytes.saturating_add(self.bytes() / SLIGHT_DIVISOR)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -439,5 +442,23 @@ impl Session {
         self.quota.charged_bytes -= freed;
         let tenant = self.hosted(job).job.tenant;
         self.tenant_purse(tenant).refund(Amount::bytes(freed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mail_that_was_counted_on_for_a_while_gets_its_time_to_be_received_afresh() {
+        let (mut room, began) =
+            (Room { charged_bytes: 40 << 20, ..Room::default() }, Instant::now());
+        let mut press = |unreceived_bytes: u64, second| {
+            room.note_press(unreceived_bytes, began + Duration::from_secs(second));
+            room.transient_bytes(unreceived_bytes) == room.charged_bytes
+        };
+        assert!(press(40 << 20, 0) && press(0, 1) && press(0, 20));
+        assert!(press(40 << 20, 21) && press(40 << 20, 24));
+        assert!(!press(40 << 20, 27));
     }
 }
