@@ -95,10 +95,12 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 One file for each: how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
 [The known issues](../README.md#known-issues) list those that are still open.
 
+- [A `Sender` inside a request to a child that had ended was never dropped](bugs/request-to-a-joined-child-hangs.md)
 - [A blackout just after rot in one etcd member lost confirmed writes](bugs/blackout-just-after-rot.md)
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
 - [A borrower grew back by copying every thread in full](bugs/spike-regrows-cold.md)
 - [A borrower was left on the nodes that it had shrunk to](bugs/borrower-is-stranded.md)
+- [A cache of checked blocks took its node past `--memory`](bugs/cache-and-heaps-pass-the-node.md)
 - [A cancelled `MPI_Issend` could never be waited for](bugs/cancelled-issend-hangs.md)
 - [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
 - [A catalog that went back in the same power cut as its nodes was not noticed](bugs/old-catalog-in-a-power-cut.md)
@@ -108,10 +110,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A child's last line was lost if it had no newline](bugs/unfinished-line-is-lost.md)
 - [A cluster of one machine never checkpointed again once it had known a second](bugs/single-machine-never-again.md)
 - [A controller that slept for two weeks deleted every ended job as it woke](bugs/sleeping-controller-forgets-jobs.md)
+- [A controller took itself for one more controller](bugs/controller-is-its-own-peer.md)
+- [A coupled job that was ending never replaced a lost copy](bugs/ending-job-keeps-one-copy.md)
 - [A crash made a pthread repeat all its short sleeps](bugs/pthread-repeats-its-sleeps.md)
+- [A crash shuffled the values of a channel that joins had put in order](bugs/crash-reorders-a-channel.md)
 - [A crash while files were delivered made them pass the limit on storage](bugs/redelivery-takes-the-storage.md)
 - [A deep path got an honest worker killed](bugs/deep-path-kills-the-worker.md)
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
+- [A drain threw away a job's work if its cut was slow](bugs/drain-loses-a-slow-cut.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
@@ -119,6 +125,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A holder passed its declared memory with other threads' logs](bugs/logs-pass-the-holder.md)
 - [A holder whose disk hung stopped checkpoints for ever](bugs/hung-disk-stops-checkpoints.md)
 - [A huge stack frame overwrote another rank's heap](bugs/huge-stack-frame.md)
+- [A job computed from damaged code or a damaged mapping, and its node died before anybody noticed](bugs/mapped-input-rots.md)
 - [A job read a damaged input, and its node died before anybody noticed](bugs/rotten-input-and-a-dead-node.md)
 - [A job succeeded without its unjoined children's files and output](bugs/unjoined-children-lose-their-results.md)
 - [A job that ended just after a crash delivered old files in silence](bugs/cancel-after-a-crash-loses-files.md)
@@ -127,19 +134,23 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A job that was ending gave up its files when the other nodes were silent](bugs/cancel-in-a-power-cut.md)
 - [A job whose inputs took hours to upload never started](bugs/long-upload-never-starts.md)
 - [A job whose rank had failed lost files in a crash](bugs/failed-job-loses-files-in-a-crash.md)
+- [A job whose ranks ended one by one could not be moved](bugs/ending-ranks-pin-their-job.md)
 - [A job whose workers were full blocked a drain for good](bugs/full-workers-block-a-drain.md)
 - [A job within its quota was killed for printing](bugs/printing-is-killed.md)
 - [A job's success waited for a second machine that it did not need](bugs/success-waits-for-a-second-machine.md)
 - [A key that was used again got the old job's id](bugs/reused-key-gets-old-job-id.md)
 - [A large tenant's lag stopped at what small ones could owe](bugs/large-tenants-lag-stops.md)
+- [A leader whose disk failed its syncs led for ever](bugs/leader-cannot-sync.md)
 - [A leader whose disk hung led for ever](bugs/controller-disk-hangs.md)
 - [A leader whose disk was full led for ever](bugs/leader-with-a-full-disk-leads-for-ever.md)
+- [A leader with no room for one input held up its job for ever, and refused uploads](bugs/leader-has-no-room-for-an-input.md)
 - [A light tenant got half its share after a recovery](bugs/light-tenant-short-after-a-recovery.md)
 - [A link's memory was freed under a worker that was stopped](bugs/link-is-freed-under-a-worker.md)
 - [A long log killed its worker](bugs/long-log-kills-the-worker.md)
 - [A loop that started many short pthreads was refused](bugs/many-short-pthreads.md)
 - [A lost reply turned `tenant remove` and `forget` into errors](bugs/lost-reply-becomes-an-error.md)
 - [A lost thread never got room that two small moves would have made](bugs/lost-thread-never-gets-room.md)
+- [A lost thread that had no room held up its tenant's other jobs](bugs/lost-thread-holds-up-its-tenant.md)
 - [A lowered quota never bound a running job](bugs/lowered-quota.md)
 - [A message that fitted on no node had its receiver moved for ever](bugs/message-fits-nowhere.md)
 - [A message was dropped if its receiver's worker died during a move](bugs/message-lost-in-a-move.md)
@@ -150,18 +161,28 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A node forgot its quota, and a lone thread was owed more than any node had](bugs/quota-is-forgotten.md)
 - [A node kept 72 MiB for each worker that did not read](bugs/unread-messages-fill-a-node.md)
 - [A node that could not start a kernel thread went deaf, or wedged a move](bugs/no-kernel-thread.md)
+- [A node that the others could not reach made an allocation fail](bugs/cut-off-node-fails-an-allocation.md)
 - [A node with a full disk held threads for ever](bugs/full-disk-holds-threads.md)
 - [A node's certificate passed as a controller's](bugs/node-key-answers-as-controller.md)
+- [A node's reboot or drain made an allocation fail](bugs/absent-node-fails-an-allocation.md)
 - [A page that could not be read was saved as zeros](bugs/unreadable-page-becomes-zeros.md)
+- [A parent missed the values of a child that it had joined](bugs/joined-childs-values-are-missed.md)
 - [A path could go through what was no folder](bugs/paths-through-what-is-no-folder.md)
 - [A pool of workers was thought to want a fifth of its share](bugs/pool-is-starved.md)
+- [A preemption left a sender behind a receive](bugs/preemption-strands-a-sender.md)
+- [A private cluster's folder was left behind, and nobody was told where](bugs/private-cluster-is-left-unnamed.md)
 - [A private mapping went stale without the promised warning](bugs/private-mapping-goes-stale.md)
 - [A pthread could be starved of a mutex for ever](bugs/starved-of-a-mutex.md)
+- [A pthread that computed until told to stop starved the others](bugs/busy-pthread-starves-the-rest.md)
+- [A pthread that counted while it waited hung its job](bugs/spin-that-counts.md)
 - [A pthread that polled for a file never gave up its turn](bugs/polling-pthread-keeps-its-turn.md)
 - [A pthread that slept with `select` or `poll` hung its rank](bugs/sleep-by-select-hangs.md)
 - [A pthread that waited by spinning hung its job](bugs/spinning-pthread-keeps-its-turn.md)
 - [A pthread that waited for a spin lock hung its job](bugs/spin-lock-hangs.md)
 - [A pthread that worked until another set a flag never ended](bugs/timer-pthread-never-runs.md)
+- [A rank that was seen waiting lost its weight](bugs/waiting-rank-loses-its-weight.md)
+- [A receive with a short timeout never heard that its sender had ended](bugs/timed-receive-misses-the-end.md)
+- [A receiver's crash made its sender's allocation fail](bugs/crash-leaves-mail-in-the-quota.md)
 - [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
 - [A replay that strayed went unnoticed once its receiver had ended](bugs/stray-replay-unnoticed.md)
 - [A replay's overdraft let a cheat hold more than before](bugs/overdraft-helps-a-cheat.md)
@@ -179,7 +200,11 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A tenant could use files that it had not uploaded](bugs/uploads-are-shared.md)
 - [A tenant that moved its threads could hold any amount of mail](bugs/moved-mail-escapes-quota.md)
 - [A tenant's neighbour paid for its checkpoints](bugs/neighbour-pays-for-checkpoints.md)
+- [A thread kept moving among equally crowded nodes](bugs/thread-tours-crowded-nodes.md)
+- [A thread landed on a node after `drain` had returned](bugs/thread-lands-on-a-drained-node.md)
 - [A thread of 16 MiB wrote a checkpoint of 600 MiB](bugs/checkpoint-past-memory.md)
+- [A thread that outgrew every node that could be dialled waited](bugs/thread-outgrows-the-dialled-nodes.md)
+- [A thread that was moved without a pause hardly ran](bugs/thread-is-moved-without-a-pause.md)
 - [A thread that was stolen back landed without its pages](bugs/stolen-back-without-pages.md)
 - [A thread whose offer was never answered took no more checkpoints](bugs/offer-is-never-answered.md)
 - [A variable that was given twice had its earlier value](bugs/variable-given-twice.md)
@@ -188,6 +213,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A worker that claimed to have a thread to run, and ran none, starved other tenants](bugs/idle-claim-starves-others.md)
 - [A worker that could not start was held against its job](bugs/worker-that-cannot-start.md)
 - [A worker that was slow to answer held up other tenants' restores and moves](bugs/stalled-worker-holds-up-others.md)
+- [A worker was killed for the page tables of its mapped inputs](bugs/vast-inputs-kill-their-worker.md)
 - [Adding a node made a small tenant's spawns fail](bugs/added-node-refuses-spawns.md)
 - [After a change of leader, a node whose clock was in doubt held up every job's success](bugs/doubted-clock-holds-up-success.md)
 - [After a crash in a job's end, its files were older than its last lines](bugs/files-older-than-the-last-line.md)
@@ -199,33 +225,42 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [An honest worker was killed for time that its own node had taken from it](bugs/throttled-worker-is-killed.md)
 - [An input came back after the file that replaced it was removed](bugs/replaced-input-comes-back.md)
 - [An input's empty folder did not exist for the job](bugs/empty-input-folder.md)
+- [An old crash of a receiver that polls slowly made an allocation hang](bugs/old-crash-hangs-an-allocation.md)
+- [An upload that was tried again was charged for each try, and that failed its tenant's other job](bugs/retried-upload-kills-a-job.md)
 - [Another tenant's replay could keep a request for memory waiting for ever](bugs/replay-holds-up-other-tenants.md)
 - [Children that had exited kept their places](bugs/exited-children-keep-their-places.md)
 - [Children that were never granted passed the allowance for exited threads](bugs/ungranted-children-pass-the-allowance.md)
 - [Ctrl-C on `run | tee log` lost the job's files](bugs/closed-pipe-loses-files.md)
+- [Ended jobs and unused uploads were kept for ever if the leader changed often](bugs/short-terms-never-expire-anything.md)
 - [Ending turns after many calls broke programs whose pthreads receive mail](bugs/cut-turns-and-mail.md)
 - [Every port on which a thread had sent to itself stayed in its mailbox](bugs/own-ports-leak.md)
+- [Five calls gave other answers than on Linux, and said nothing](bugs/silently-other-answers.md)
 - [Jobs computed from a damaged copy of an input](bugs/cached-input-rots.md)
 - [Jobs that wrote at once passed their tenant's limit on storage](bugs/output-passes-storage.md)
+- [Lines that ranks printed were torn](bugs/printed-lines-are-torn.md)
 - [Locking a robust mutex whose owner had ended hung](bugs/robust-mutex-hangs.md)
 - [MPI programs that count on buffering hung beside a poll, or stood still for minutes](bugs/mpi-sends-that-need-buffering.md)
 - [Mail that had been received made an allocation fail](bugs/received-mail-takes-the-quota.md)
 - [Mail that passed the quota hung its job in silence](bugs/mail-past-quota.md)
+- [On a full disk the reserve can be too small for an etcd member to join again](bugs/reserve-is-too-small-for-etcd.md)
 - [Once etcd had reached its quota, the cluster was down for good](bugs/etcd-quota.md)
 - [One awkward name kept all later files from being fetched](bugs/one-name-blocks-fetch.md)
 - [One false want of room for mail made every node look full](bugs/false-want-fills-the-cluster.md)
+- [One file that the leader's disk could not read hung `logs` and jobs](bugs/leader-has-a-bad-sector.md)
 - [One flipped bit in one etcd member lost confirmed writes, or the whole catalog](bugs/rot-in-one-etcd-member.md)
 - [One job's output filled the disk, and the whole cluster froze](bugs/output-fills-the-catalogs-disk.md)
 - [One large write to standard output was cut short](bugs/large-write-cut-short.md)
 - [One node that nobody could dial hung every job, and `health` was content](bugs/node-that-nobody-can-dial.md)
 - [One node's key could read or destroy any checkpoint](bugs/node-key-destroys-checkpoints.md)
 - [One node's key could speak as any node](bugs/node-key-poses-as-another.md)
+- [OpenMP waited for ever for a checkpoint that it did not need](bugs/openmp-outgrows-the-disks.md)
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)
 - [Packing, or a crash, drove a healthy job past `vm.max_map_count`](bugs/packing-passes-the-limit-of-mappings.md)
 - [Replays that had each taken half of a node never ended](bugs/replays-give-way-for-ever.md)
 - [Right MPI programs hung or ran out of memory, because every send was eager](bugs/mpi-sends-are-all-eager.md)
 - [Saved files were given up on a timer](bugs/files-given-up-on-a-timer.md)
 - [Seven calls reported success and did something else](bugs/calls-that-did-something-else.md)
+- [Several uploads of one file at once failed their tenant's running job](bugs/twin-uploads-kill-a-job.md)
 - [Some MPI calls gave numbers that the standard rules out](bugs/mpi-wrong-counts.md)
 - [Some calls were refused without the promised notice](bugs/refused-without-a-notice.md)
 - [Some checks were skipped, or could not fail](bugs/checks-that-could-not-fail.md)
@@ -234,20 +269,26 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Tenants together could keep the leader busy, and strangers could displace other people's handshakes](bugs/floods-on-the-ports.md)
 - [Tenants' data was readable by every user of the machine](bugs/files-readable-by-all.md)
 - [The CPU time of `times` went back after a restore](bugs/cpu-time-goes-back.md)
+- [The MPI library raised a floating-point exception](bugs/mpi-raises-a-floating-point-exception.md)
 - [The SDK never freed a channel, or what was left in it](bugs/channels-are-never-freed.md)
+- [The extent of an MPI datatype with misaligned displacements was not padded](bugs/misaligned-types-are-not-padded.md)
 - [The last thread of a job waited for ever, with no word](bugs/last-thread-waits-for-anyone.md)
 - [The leader committed nothing while it read a stored file back](bugs/reading-back-stalls-the-leader.md)
 - [The leader went on serving a rotten upload](bugs/leader-serves-a-rotten-upload.md)
 - [The leader's memory crept, because its spare kernel threads never ended](bugs/leader-keeps-spare-threads.md)
 - [The logs of a coupled job's ranks took a holder past its memory](bugs/coupled-logs-pass-the-holder.md)
+- [The mail of joined children came one message for each round trip](bugs/joined-childrens-mail-crawls.md)
 - [The owner fell short whenever a small job came or went](bugs/weights-wait-for-a-heartbeat.md)
 - [The owner kept falling short all through the spike](bugs/owner-keeps-falling-short.md)
+- [The steps to restore a backup never ended](bugs/restore-waits-for-the-nodes.md)
 - [Thousands of orders at once cost healthy nodes their leases](bugs/thousands-of-orders-at-once.md)
 - [Threads that each sent a lot before they received waited for ever](bugs/senders-wait-for-one-another.md)
 - [Threads that had exited filled the cluster](bugs/exited-threads-fill-the-cluster.md)
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
 - [Threads' records can take far more of a disk than their tenant's quota](bugs/records-fill-the-disk.md)
+- [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
+- [What was piped into a job was one more file in its folder](bugs/piped-input-is-a-file.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)
 - [Workers that their own node had stopped were killed for it](bugs/honest-workers-are-killed.md)
 - [Workers' own memory was outside every quota](bugs/workers-outside-the-quota.md)
@@ -259,13 +300,18 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`fetch` followed links out of its folder, and printed a job's names raw](bugs/fetch-follows-links.md)
 - [`fetch` of lost output hung if the files had been listed before](bugs/fetch-waits-for-lost-output.md)
 - [`flock` excluded nothing](bugs/flock-excluded-nothing.md)
+- [`forget` took the last copy of an exited thread's mail](bugs/forget-takes-the-last-mail.md)
+- [`forget` took the last sound copy of a checkpoint when the other was corrupt](bugs/forget-takes-the-last-sound-copy.md)
 - [`logs` never got past a job's large files](bugs/logs-never-pass-big-files.md)
 - [`pthread_cancel` ended the job](bugs/cancelled-pthread-ends-the-job.md)
 - [`run` deleted its private cluster with the only copy of the results](bugs/private-cluster-drops-results.md)
+- [`run` failed if another client of its tenant was slowly sending the same input](bugs/slow-twin-fails-a-run.md)
+- [`run` gave up while the leader read a large input back](bugs/run-gives-up-while-an-input-is-checked.md)
 - [`run` reported failure while its job ran](bugs/run-fails-but-job-starts.md)
 - [`run` waited for ever if a member of its private cluster died](bugs/private-cluster-loses-a-member.md)
 - [`setrlimit` reported success and did nothing](bugs/raised-stack-limit-is-ignored.md)
 - [`sigwait` returned at once](bugs/sigwait-does-not-wait.md)
+- [`tidewater build` dropped a project's flags, and so built another program](bugs/build-drops-the-projects-flags.md)
 
 ## Designs that were built and retired
 

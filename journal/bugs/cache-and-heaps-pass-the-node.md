@@ -2,7 +2,7 @@
 
 **How it showed.** Eight ranks read a mapped input that nearly filled their node, and then filled their heaps. For some tenths of a second a node of 512 MiB held over 700.
 
-**Found by** An independent tester.
+**Found by.** An independent tester.
 
 **Cause.** The [cache](mapped-input-rots.md) borrows free memory. A thread was given that memory at once, and the cache was trimmed afterwards, in a race with all the runners. A trim that was under way also ignored a room that had shrunk again.
 And a worker that went on reading grew its cache back, since the two blocks that it freed for each new one were often those that the node had freed already.

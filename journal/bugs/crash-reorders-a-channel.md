@@ -2,7 +2,7 @@
 
 **How it showed.** A parent spawned twelve children in turn, and joined each before the next. Each sent its number on one channel. The parent's node crashed before it had read them, and it then got them in a random order. The job succeeded.
 
-**Found by** An independent tester.
+**Found by.** An independent tester.
 
 **Cause.** A receive from anyone takes the message that arrived first. After a restore all the children that have exited send their mail again at once, even before the replay has spawned them.
 

@@ -3,7 +3,7 @@
 **How it showed.** A job that recovers as a whole had a small rank on a draining node, and no other worker had the mappings for it. Another rank's checkpoint took over a minute. The small rank was given up before
 that was done, so both went back to their births.
 
-**Found by** A developer, by reading.
+**Found by.** A developer, by reading.
 
 **Cause.** A node [suspended](full-workers-block-a-drain.md) such ranks after a minute in which none of its *own* checkpoints was under way, so that a hostile job could not hold up a drain. It could not tell that from a slow rank elsewhere.
 It also took a cut for fresh if its own rank's checkpoint was, though the others' might be far older.

@@ -2,7 +2,7 @@
 
 **How it showed.** A parent joined six children, each of which had sent it 20 MB on a channel, and then collected the values with `try_iter`. It got none, and the job succeeded. With the standard library's channels it gets all.
 
-**Found by** An independent tester.
+**Found by.** An independent tester.
 
 **Cause.** The news of an exit has a port of its own, and ports do not wait for one another. A message past the inbox's bounds is admitted only once the thread waits for it, which a receive with no patience never does.
 Small values merely won the race.

@@ -3,7 +3,7 @@
 **How it showed.** A node's copy of an input was damaged under a job that had mapped it. The job added it up and took a checkpoint, and the node died. The job went on elsewhere, and succeeded
 with a wrong sum. The same happened with constants in the program's own file.
 
-**Found by** An independent audit.
+**Found by.** An independent audit.
 
 **Cause.** [Reads were checked](rotten-input-and-a-dead-node.md), but code and mappings were the kernel's cache of the file, which it may read from the disk again at any time. The node read the files back afterwards, and a dead node does not.
 

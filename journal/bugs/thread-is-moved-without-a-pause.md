@@ -2,7 +2,7 @@
 
 **How it showed.** A client moved a large thread again as soon as each move had returned. On a crowded machine the audit's `hot_heap` once missed its limit of 90 s for that. In the case below, the thread ran for 2% of the time.
 
-**Found by** An independent audit.
+**Found by.** An independent audit.
 
 **Cause.** A thread could leave as soon as its pages had arrived. If copying ahead did not pay, it was stopped again at once, having done nothing but wait.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A job with a quota of 16 MiB read a little of every part of 48 GiB of mapped inputs. Its worker was killed 25 times for taking memory unasked, and the job failed.
 
-**Found by** An independent tester.
+**Found by.** An independent tester.
 
 **Cause.** With the [cache of checked blocks](mapped-input-rots.md), a worker maps each input twice. That takes 4 MiB of page tables for each GiB that is read. They were never freed, and passed the worker's allowance of 128 MiB.
 

@@ -197,7 +197,7 @@ mod tests {
         assert!(errors[10] <= 0.25, "seeds from {first} had these errors: {errors:.3?}");
     }
 
-    /// Seeds 1, 5, 6, 9, 12, 17, 18 and 20 miss. `cargo xtask random SEED --explain` shows one.
+    /// Seeds 1, 5, 7, 9, 10, 12, 17, 18 and 20 miss. `cargo xtask random SEED --explain` shows one.
     #[test]
     #[ignore = "expected to fail"]
     fn known_issue_every_random_load_is_shared_fairly() {
