@@ -8,8 +8,8 @@
 
 **The fix that was tried.** The estimate creeps up only while busy workers get all that they are due, or if the machine's idle time cannot be read. An idle node's estimate still rises as soon as its machine shows idle time.
 
-**Undone.** A fault campaign (seed 1124729098) then missed P4 by 19.2%. With that seed on a crowded machine, eight runs side by side with each build were 4 to 22% out with this fix and [its sibling](waiting-rank-loses-its-weight.md), 13.5% on average,
-and 6 to 13% without, 10.0% on average. That is weak evidence, and it does not say which of the two was to blame. But both bugs had been seen only on the model, so both fixes were taken out again, and **this bug is open.**
+**Undone.** A fault campaign (seed 1124729098) then missed P4 by 19.2%. With that seed on a crowded machine, ten runs side by side with each build were 4 to 22% out with this fix and [its sibling](waiting-rank-loses-its-weight.md), 11.7% on average,
+and 4 to 13% without, 9.2% on average. Five and four of them missed. That is weak evidence, and it does not say which of the two was to blame. But both bugs had been seen only on the model, so both fixes were taken out again, and **this bug is open.**
 
 **Test.** `known_issue_a_thread_stays_put_among_nodes_that_are_equally_crowded`.
 

@@ -9,8 +9,8 @@ When its turn came it crawled, so the other was seen waiting, and lost its weigh
 
 **The fix that was tried.** Threads keep that weight whenever they want less than their even part. Until they wake it takes nothing from anybody.
 
-**Undone.** A fault campaign (seed 1124729098) then missed P4 by 19.2%. With that seed on a crowded machine, eight runs side by side with each build were 4 to 22% out with this fix and [its sibling](thread-tours-crowded-nodes.md), 13.5% on average,
-and 6 to 13% without, 10.0% on average. That is weak evidence, and it does not say which of the two was to blame. But both bugs had been seen only on the model, so both fixes were taken out again, and **this bug is open.**
+**Undone.** A fault campaign (seed 1124729098) then missed P4 by 19.2%. With that seed on a crowded machine, ten runs side by side with each build were 4 to 22% out with this fix and [its sibling](thread-tours-crowded-nodes.md), 11.7% on average,
+and 4 to 13% without, 9.2% on average. Five and four of them missed. That is weak evidence, and it does not say which of the two was to blame. But both bugs had been seen only on the model, so both fixes were taken out again, and **this bug is open.**
 
 **Test.** `known_issue_threads_that_were_last_seen_waiting_keep_their_weight`. With the fix, load 10 was 7.5% out.
 
