@@ -219,6 +219,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [After a crash in a job's end, its files were older than its last lines](bugs/files-older-than-the-last-line.md)
 - [After a crash, joined children counted against the quota](bugs/joined-child-takes-quota.md)
 - [After a power loss, one wrong clock cut sleeps short and stayed in the threads](bugs/wrong-clock-after-a-power-loss.md)
+- [After a preemption, two receiving pthreads hold their sender back](bugs/two-receivers-hold-a-sender-back.md)
 - [After one crash, replays reserved their peaks all at once](bugs/replays-reserve-their-peaks.md)
 - [After two old disks a job succeeded with a wrong sum](bugs/two-old-disks-give-a-wrong-sum.md)
 - [An MPI wait for ranks that had ended hung, unless it named one](bugs/mpi-waits-for-ended-ranks.md)
@@ -287,6 +288,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
 - [Threads' records can take far more of a disk than their tenant's quota](bugs/records-fill-the-disk.md)
 - [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
+- [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
 - [What was piped into a job was one more file in its folder](bugs/piped-input-is-a-file.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)

@@ -69,7 +69,7 @@ async fn keep(caller: &Caller, owner: Option<TenantId>, digests: &[Digest]) -> R
 pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> Result<StatusCode> {
     let digest = parse(&digest)?;
     let _sending = caller.leader.decide_at_once(|state| state.begin_sending(caller.scope));
-    let (store, declared) = (&caller.leader.store, body.size_hint().exact());
+    let (store, declared) = (&caller.leader.store.clone(), body.size_hint().exact());
     // Looking for a file keeps it from being collected, so only its owner may. One that is here
     // already is only checked, since a second copy would need room of its own.
     let is_theirs = caller.decide(|state| state.claim_upload(caller.scope, digest)).await?;
@@ -89,6 +89,7 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
                 .map(|_| StatusCode::NO_CONTENT);
         }
     };
+    let arrival = block_in_place(|| store.expect(declared.filter(|_| !is_here).unwrap_or(0)));
     if is_here {
         let found = Digest(receive(body, blake3::Hasher::new()).await?.finalize().into());
         if found != digest {
@@ -97,7 +98,7 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
         }
     } else if let Err(error) = write(store, digest, body).await {
         // Only a full disk refuses here.
-        if let (Error::Refused(_), Some(bytes)) = (&error, declared)
+        if let (Error::Refused(_), Some(bytes)) = (&error, declared.and(arrival.lacked_bytes))
             && store.others_have_room(bytes, is_theirs.then_some(digest)).await
         {
             caller.leader.lacks_room.notify_one();

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::Digest;
 use tidewater_protocol::lineage::ClusterId;
@@ -57,6 +57,8 @@ pub struct Store {
     is_hung: AtomicBool,
     /// The last probe of the disk failed.
     is_failing: AtomicBool,
+    /// The declared lengths of the uploads that are arriving here, or being copied from here.
+    arriving_bytes: AtomicU64,
 }
 
 /// The first `len` bytes of one file of output.
@@ -145,6 +147,7 @@ impl Store {
             caught_up,
             is_hung,
             is_failing,
+            arriving_bytes: AtomicU64::new(0),
         })
     }
 

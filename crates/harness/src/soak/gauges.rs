@@ -54,7 +54,7 @@ pub fn read(cluster: &Cluster, reach_bytes: u64) -> Vec<(Gauge, f64)> {
 }
 
 fn memory_mib(pid: u32) -> f64 {
-    process::memory_bytes(pid).unwrap_or(0) as f64 / MIB
+    (process::memory_bytes(pid).unwrap_or(0) + process::anonymous_file_bytes(pid)) as f64 / MIB
 }
 
 fn descriptors(pid: u32) -> f64 {
