@@ -10,9 +10,7 @@
 Until then the job's other workers, even new ones, count the debt against their free room. That holds back only their sends, so the mail can still be received. Debts travel in the syncs
 that each move needs anyway, so a tenant cannot outrun them by moving faster. A job that is held back says so, and goes on once its quota is raised.
 
-**What is left.** The bug still shows now and then. The case failed in one full run of the checks at `2b51757`, and then in 6 of 24 runs side by side. At `7e3524f` it failed in 2 of 16.
-By reading, other workers count a debt only up to their free 8 MiB (`elsewhere_bytes`). So if the source's room has already grown with quota, each move empties room that can be filled again. That has not been confirmed.
-The fix to try is to count the whole debt.
+That fix [missed room that had grown with quota](moved-mail-leaves-paid-room.md).
 
 **Test.** `tests/cases/mail/moved-mail-escapes-quota.py`.
 
