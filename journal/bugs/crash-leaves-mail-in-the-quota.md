@@ -9,8 +9,7 @@
 **Fix.** Mail for a receiver that is silent, or has been restored, is waited for unless that receiver is itself held up. If it is, the five seconds start then.
 At first they did not if they had begun before the receiver was found silent, and the case failed once for that. `mail_that_was_counted_on_for_a_while_gets_its_time_to_be_received_afresh` shows it every time.
 
-**What is left.** The crash of a third thread, for which the receiver waits, still has the allocation refused (`tests/cases/mail/third-rank-leaves-mail-in-the-quota.py`).
-No fix was tried. Waiting until the whole job stands still would hang every job whose receiver polls, as [this fix once did](old-crash-hangs-an-allocation.md). A sound fix needs to know how much time the job has lost.
+The crash of [a third thread](third-rank-leaves-mail-in-the-quota.md) needed a fix of its own.
 
 **Test.** `tests/cases/mail/crash-leaves-mail-in-the-quota.py`.
 

@@ -37,6 +37,8 @@ pub struct Hosted {
     pub shut_out: Option<crate::suspension::ShutOut>,
     /// Its tenant has a quota, or may have for all that is known.
     pub has_quota: bool,
+    /// A fault may have made any of its threads late.
+    pub is_set_back: bool,
     /// Where its threads would go if the tenant had to shrink, and what part to each node.
     pub retreat: Vec<(NodeId, f64)>,
     pub billets: Billets,
@@ -101,6 +103,7 @@ impl Session {
                 is_advised: false,
                 shut_out: None,
                 has_quota: true,
+                is_set_back: false,
                 retreat: Vec::new(),
                 billets: Billets::default(),
                 files: None,

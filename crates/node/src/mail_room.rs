@@ -14,6 +14,7 @@
 //! While a request of its tenant waits for that memory, a room is *pressed*: it shrinks as its mail is let go. So
 //! an allocation is refused only on account of mail that is unreceived, and has been given time to be received.
 
+use crate::jobs::Hosted;
 use crate::session::Session;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -211,6 +212,13 @@ impl Room {
     }
 }
 
+/// The job's mail here that nobody is sure to receive. Until the job has made up for a fault, all of it might
+/// have been received but for that.
+fn unreceived_bytes(hosted: &Hosted) -> u64 {
+    let load = hosted.worker.as_ref().filter(|_| !hosted.is_set_back).map(|it| it.process.load());
+    load.map_or(0, |it| it.mail_bytes.saturating_sub(it.received_mail_bytes))
+}
+
 impl Session {
     fn room(&mut self, job: JobId) -> Option<&mut Room> {
         Some(&mut self.jobs.get_mut(&job)?.worker.as_mut()?.mail_room)
@@ -373,17 +381,18 @@ impl Session {
     /// Takes back the room that workers have stopped using.
     pub fn trim_mail_rooms(&mut self, now: Instant) {
         for job in Vec::from_iter(self.jobs.keys().copied()) {
-            let Some(worker) = &mut self.hosted(job).worker else { continue };
+            let hosted = self.hosted(job);
+            let unreceived_bytes = unreceived_bytes(hosted);
+            let Some(worker) = &mut hosted.worker else { continue };
             let room = &mut worker.mail_room;
-            let load = worker.process.load();
-            let used_bytes = load.mail_bytes;
+            let used_bytes = worker.process.load().mail_bytes;
             room.want.take_if(|(_, at)| now > *at + IDLE);
             if room.lacking_bytes() == 0 {
                 room.hopeless_since = None;
             }
             room.pressed.take_if(|(_, last)| !room.is_pressed && now > *last + IDLE);
             if room.is_pressed {
-                room.note_press(used_bytes.saturating_sub(load.received_mail_bytes), now);
+                room.note_press(unreceived_bytes, now);
                 self.press_mail_room(job);
                 self.trim_quota(self.jobs[&job].job.tenant);
             } else if room.want.is_some() || used_bytes > room.bytes() / 3 {
@@ -418,10 +427,8 @@ impl Session {
         for hosted in self.jobs.values() {
             let (Some(worker), tenant) = (&hosted.worker, hosted.job.tenant) else { continue };
             if worker.mail_room.charged_bytes > 0 || worker.mail_room.want.is_some() {
-                let load = worker.process.load();
-                let unreceived_bytes = load.mail_bytes.saturating_sub(load.received_mail_bytes);
                 *tenants.entry(tenant).or_insert(self.quota.spare_bytes(tenant)) +=
-                    worker.mail_room.transient_bytes(unreceived_bytes);
+                    worker.mail_room.transient_bytes(unreceived_bytes(hosted));
             }
         }
         tenants.into_iter().filter(|(_, bytes)| *bytes > 0).collect()

@@ -180,13 +180,14 @@ impl Session {
             most_bytes,
             has_quota,
             is_stalled,
+            is_set_back,
             is_shut_out,
             outgrown,
             retreat,
         } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
-        hosted.has_quota = has_quota;
+        (hosted.has_quota, hosted.is_set_back) = (has_quota, is_set_back);
         if !std::mem::replace(&mut hosted.is_advised, true) {
             self.keys_of(job).into_iter().for_each(|key| self.stir(key));
         }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A job that fits its quota must not be refused memory because its mail waits at a receiver that is held up by a third rank, which has crashed."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

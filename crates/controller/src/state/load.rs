@@ -151,6 +151,7 @@ impl State {
             plans: 0,
             lags: Default::default(),
             stalls: Default::default(),
+            setbacks: Default::default(),
             next_capacity_check: now,
             next_reachability_check: now,
             next_housekeeping: now + HOUSEKEEPING_EVERY,

@@ -43,6 +43,8 @@ pub(super) struct Node {
     pub unchecked: Option<BTreeSet<JobId>>,
     pub report: Report,
     pub reported_at: f64,
+    /// The same, by this leader's steady clock.
+    pub heard_at: Duration,
     /// The Unix time at which this leader's steady clock read zero, by the node's wall clock.
     pub clock_origin: Option<Duration>,
     pub transit: Transit,
@@ -59,6 +61,7 @@ impl Node {
             unheard: false,
             route: Route::Direct,
             last_heartbeat: 0,
+            heard_at: now,
             reports: 0,
             reports_before_move: 0,
             last_sync: None,

@@ -22,6 +22,7 @@ mod placement;
 mod published;
 mod rounds;
 mod sessions;
+mod setbacks;
 mod shut_out;
 mod stalls;
 mod stopping;
@@ -111,6 +112,7 @@ pub struct State {
     lost: BTreeSet<Item>,
     stopping: stopping::Stops,
     stalls: stalls::Stalls,
+    setbacks: setbacks::Setbacks,
     /// Jobs that have succeeded, unless a node finds their files damaged.
     held_successes: BTreeSet<JobId>,
 
@@ -157,6 +159,7 @@ impl State {
         self.age_uploads();
         self.end_stalled_stops();
         self.check_stalls();
+        self.check_setbacks();
         if self.now >= self.next_capacity_check {
             self.check_capacity();
             self.check_stranded();
