@@ -22,7 +22,7 @@ pub const PATIENCE: Duration = Duration::from_secs(600);
 pub const GLANCE: Duration = Duration::from_secs(2);
 
 /// The most of an unfinished line that is held back to be labelled.
-const LONGEST_LINE_BYTES: usize = 1 << 16;
+const LONGEST_LINE_BYTES: usize = 1 << 20;
 
 /// Copies a job's output to this process's own streams.
 pub struct Printer {

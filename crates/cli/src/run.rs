@@ -118,7 +118,6 @@ impl Args {
             Stdin::File(file) => {
                 let name = file.file_name().expect("a file has a name");
                 self.env.push((STDIN_VARIABLE.into(), name.to_string_lossy().into()));
-                self.inputs.retain(|input| *input != file);
                 self.inputs.push(file);
             }
         }

@@ -32,7 +32,12 @@ pub fn prepare(chosen: Option<&Path>, detach: bool, scratch: &Path) -> Result<St
     let about = own.metadata()?;
     match chosen {
         Some(path) if path == "-" => copy(own, scratch),
-        Some(path) if path.is_file() => Ok(Stdin::File(path.into())),
+        Some(path) if path.is_file() => {
+            // The job's folder shows every input that has a name of the user's.
+            let link = scratch.join(STDIN_FILE_NAME);
+            std::os::unix::fs::symlink(std::path::absolute(path)?, &link)?;
+            Ok(Stdin::File(link))
+        }
         Some(path) => {
             let file = File::open(path).map_err(anyhow::Error::from);
             let copied = file.and_then(|file| copy(file, scratch));

@@ -2,14 +2,13 @@
 //! make a static-PIE program that has `mpi.h`, `mpif.h`, `tidewater.h` and the MPI library.
 
 mod kit;
+mod linkage;
 
 use anyhow::Result;
 use std::{env, ffi::OsString, process::Command};
 
 /// With one of these the compiler makes no executable.
 const NOT_LINKING: [&str; 8] = ["-c", "-S", "-E", "-M", "-MM", "-fsyntax-only", "-r", "-shared"];
-/// A Makefile's own choice of linkage, which would make a program that Tidewater cannot run.
-const OVERRULED: [&str; 5] = ["-static", "-no-pie", "-pie", "-fno-pie", "-fno-PIE"];
 
 /// libgfortran refers to these `pthread_` functions weakly, which pulls nothing from a static libc.
 /// Yet it calls them if anything else has pulled in threads, as OpenMP does, and jumps to address 0.
@@ -48,7 +47,7 @@ impl Language {
             command.arg("-fallow-argument-mismatch");
         }
         let among = |argument: &OsString, options: &[&str]| options.iter().any(|it| argument == it);
-        command.args(arguments.iter().filter(|argument| !among(argument, &OVERRULED)));
+        command.args(linkage::overrule(arguments)).env_remove("LD_RUN_PATH");
         let only_asks = arguments.len() <= 1 && arguments.iter().all(|it| among(it, &["-v"]));
         if !only_asks && !arguments.iter().any(|argument| among(argument, &NOT_LINKING)) {
             command.args(["-static-pie", "-Wl,--gc-sections", "-lmpi"]);

@@ -143,18 +143,26 @@ static inline int tw_send(tw_thread to, const void *bytes, size_t len) {
     return tw_port_send(TW_DEFAULT_PORT, to, bytes, len);
 }
 
+/* For the three receives below, a null buffer, such as an empty vector's, takes an empty message. */
+static inline int tw_take_(tw_thread from, uint64_t timeout_ns, void *buffer, size_t capacity,
+                           tw_envelope *envelope) {
+    char none;
+    return tw_port_recv(TW_DEFAULT_PORT, from, timeout_ns, buffer ? buffer : &none,
+                        buffer ? capacity : 0, envelope);
+}
+
 static inline int tw_recv(void *buffer, size_t capacity, tw_envelope *envelope) {
-    return tw_port_recv(TW_DEFAULT_PORT, TW_ANYONE, TW_FOREVER, buffer, capacity, envelope);
+    return tw_take_(TW_ANYONE, TW_FOREVER, buffer, capacity, envelope);
 }
 
 /* Cheaper than tw_recv, which has to log who came next. */
 static inline int tw_recv_from(tw_thread from, void *buffer, size_t capacity, tw_envelope *envelope) {
-    return tw_port_recv(TW_DEFAULT_PORT, from, TW_FOREVER, buffer, capacity, envelope);
+    return tw_take_(from, TW_FOREVER, buffer, capacity, envelope);
 }
 
 static inline int tw_recv_timeout(uint64_t timeout_ns, void *buffer, size_t capacity,
                                   tw_envelope *envelope) {
-    return tw_port_recv(TW_DEFAULT_PORT, TW_ANYONE, timeout_ns, buffer, capacity, envelope);
+    return tw_take_(TW_ANYONE, timeout_ns, buffer, capacity, envelope);
 }
 
 /* Functions are named to a child by their distance from the start of the executable. */

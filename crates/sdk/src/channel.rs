@@ -6,14 +6,16 @@
 //! The channel is disconnected exactly when the receiver has all of it. Nothing more can arrive then, so
 //! its port is used again once the receiver has been dropped: a worker keeps a stream for every port.
 
+use crate::encode::encode;
 use crate::error::or_panic;
 use crate::leftovers::{self, Leftover};
 use crate::port::{FIRST_CHANNEL, Port};
+use crate::weight::Weight;
 use crate::{Error, ThreadId, owners};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Mutex;
@@ -153,7 +155,7 @@ impl<T> Sender<T> {
     }
 
     fn post(&self, letter: &Letter<impl Serialize>) -> Result<(), Error> {
-        self.port.send(self.owner, &postcard::to_stdvec(letter)?)
+        self.port.send(self.owner, &encode(letter, Vec::new())?)
     }
 }
 
@@ -295,39 +297,5 @@ impl<T> fmt::Debug for Sender<T> {
 impl<T> fmt::Debug for Receiver<T> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Receiver").finish_non_exhaustive()
-    }
-}
-
-/// A binary fraction of any precision: `n` is in the set if the digit worth 2⁻ⁿ is 1.
-#[derive(Default)]
-struct Weight(BTreeSet<u64>);
-
-impl Weight {
-    fn add(&mut self, mut halvings: u64) {
-        while halvings > 0 && self.0.remove(&halvings) {
-            halvings -= 1;
-        }
-        self.0.insert(halvings);
-    }
-
-    fn is_whole(&self) -> bool {
-        self.0.contains(&0)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_channel_is_disconnected_only_when_the_last_of_its_clones_is_dropped() {
-        // One sender cloned 1,000 times, which is past the precision of any integer.
-        let mut senders = Vec::from_iter((1..=1000).chain([1000]));
-        let mut returned = Weight::default();
-        while !senders.is_empty() {
-            assert!(!returned.is_whole());
-            returned.add(senders.swap_remove(7919 % senders.len()));
-        }
-        assert!(returned.is_whole());
     }
 }

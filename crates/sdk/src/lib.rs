@@ -26,6 +26,7 @@
 #![warn(missing_docs)]
 
 mod channel;
+mod encode;
 mod error;
 mod gate;
 mod leftovers;
@@ -34,6 +35,7 @@ mod owners;
 pub mod port;
 mod spawn;
 mod thread;
+mod weight;
 
 pub use channel::{IntoIter, Iter, Receiver, Sender, channel};
 pub use error::Error;

@@ -11,6 +11,7 @@
 
 #![allow(unsafe_code)]
 
+use crate::encode::encode;
 use crate::error::or_panic;
 use crate::gate::{Plain, worker};
 use crate::leftovers::{self, Leftover};
@@ -65,6 +66,9 @@ pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
 /// The thread shares no memory with its parent, and its statics start afresh, so all that it needs
 /// goes in `argument`. It ends with the job, when the ranks have all exited, if not before.
 ///
+/// Values travel in the format [postcard](https://docs.rs/postcard), which has no names for fields. So a type
+/// must read back just the fields that it writes: serde's `skip_serializing_if`, `flatten` and `untagged` are errors.
+///
 /// ```no_run
 /// fn sum((from, to): (u64, u64)) -> u64 {
 ///     (from..to).sum()
@@ -94,7 +98,7 @@ where
         run: offset_of(run::<A, R> as Run as *const ()),
         function: offset_of(function as *const ()),
     };
-    let message = postcard::to_stdvec(&(start, argument))?;
+    let message = encode(&(start, argument), Vec::new())?;
     let child = if message.len() as u64 > MAX_MESSAGE_BYTES {
         Err(Error::TooLarge(message.len()))
     } else {
@@ -216,7 +220,7 @@ unsafe fn run<A: DeserializeOwned, R: Serialize>(
     let function = unsafe { mem::transmute::<*const (), fn(A) -> R>(function) };
     let argument = or_panic(postcard::from_bytes(&message[at..]).map_err(Error::from));
     drop(message);
-    or_panic(postcard::to_extend(&function(argument), vec![join::RETURNED]).map_err(Error::from))
+    or_panic(encode(&function(argument), vec![join::RETURNED]))
 }
 
 fn panic_message(payload: &(dyn Any + Send)) -> &str {
