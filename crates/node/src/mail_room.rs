@@ -381,16 +381,18 @@ impl Session {
     /// Takes back the room that workers have stopped using.
     pub fn trim_mail_rooms(&mut self, now: Instant) {
         for job in Vec::from_iter(self.jobs.keys().copied()) {
+            let is_fenced = self.cpu.fenced;
             let hosted = self.hosted(job);
             let unreceived_bytes = unreceived_bytes(hosted);
             let Some(worker) = &mut hosted.worker else { continue };
             let room = &mut worker.mail_room;
             let used_bytes = worker.process.load().mail_bytes;
             room.want.take_if(|(_, at)| now > *at + IDLE);
-            if room.lacking_bytes() == 0 {
+            // Nothing can be received or granted while the node is fenced or paused, so the waits begin afresh.
+            if is_fenced || room.lacking_bytes() == 0 {
                 room.hopeless_since = None;
             }
-            room.pressed.take_if(|(_, last)| !room.is_pressed && now > *last + IDLE);
+            room.pressed.take_if(|(_, last)| is_fenced || now > *last + IDLE);
             if room.is_pressed {
                 room.note_press(unreceived_bytes, now);
                 self.press_mail_room(job);

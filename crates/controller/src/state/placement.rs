@@ -83,8 +83,7 @@ impl State {
         if matches!(wait, Some(Wait::NoMemory { .. }))
             && self.planner.lacks_only_memory(self.now, job)
         {
-            // Its own threads may have the room, and free it only when they stop.
-            self.directory.give_up_on_catching_up(job);
+            self.note_no_room(job);
         }
         self.jobs.entry(job).and_modify(|job| job.unplaceable = wait.map(|it| it.to_string()));
     }

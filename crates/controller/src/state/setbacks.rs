@@ -12,7 +12,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// Lost work may take this many times as long to do again.
 const REDO_FACTOR: u32 = 3;
 /// Even an idle node reports more often than this many times in a lease.
-const REPORTS_PER_LEASE: u32 = 4;
+const REPORTS_PER_LEASE: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Setbacks {

@@ -10,6 +10,8 @@ use tidewater_protocol::directory::Outcome;
 
 /// A job may stop waiting for its threads' last output when none has come for this long.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
+/// It waits this long for room for its lost threads, so that they can be tried on other nodes, and room be made.
+const ROOM_PATIENCE: Duration = Duration::from_secs(20);
 /// A longer gap between ticks was the leader's own pause, in which no thread could have been heard.
 const LONGEST_TICK: Duration = Duration::from_millis(250);
 
@@ -18,6 +20,8 @@ const LONGEST_TICK: Duration = Duration::from_millis(250);
 pub(super) struct Stops {
     /// For how long the leader has been awake since each last stored anything.
     quiet_for: BTreeMap<JobId, Duration>,
+    /// The same since a lost thread first found no room, for those that still have lost threads.
+    cramped_for: BTreeMap<JobId, Duration>,
     ticked_at: Duration,
 }
 
@@ -34,7 +38,8 @@ impl Stops {
     fn tick(&mut self, now: Duration) -> Vec<JobId> {
         let awake = now.saturating_sub(self.ticked_at).min(LONGEST_TICK);
         self.ticked_at = now;
-        self.quiet_for.values_mut().for_each(|quiet_for| *quiet_for += awake);
+        let timers = self.quiet_for.values_mut().chain(self.cramped_for.values_mut());
+        timers.for_each(|timer| *timer += awake);
         let late = self.quiet_for.iter().filter(|(_, quiet_for)| **quiet_for > OUTPUT_TIMEOUT);
         late.map(|(job, _)| *job).collect()
     }
@@ -64,7 +69,20 @@ impl State {
         self.change_history(job, |history| history.stopping = Some(outcome));
     }
 
+    /// A lost thread of the job has found no room. If that lasts, the job's other threads may be what has the
+    /// room, and they free it only when they stop.
+    pub(super) fn note_no_room(&mut self, job: JobId) {
+        if self.stopping.quiet_for.contains_key(&job)
+            && *self.stopping.cramped_for.entry(job).or_default() > ROOM_PATIENCE
+        {
+            self.directory.give_up_on_catching_up(job);
+        }
+    }
+
     pub(super) fn end_stalled_stops(&mut self) {
+        let has_lost_threads =
+            |job| self.directory.tally(job).is_some_and(|it| it.restoring + it.unplaced > 0);
+        self.stopping.cramped_for.retain(|&job, _| has_lost_threads(job));
         for job in self.stopping.tick(self.now) {
             self.directory.give_up_on_output(job);
             self.absorb_directory();

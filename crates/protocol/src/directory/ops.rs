@@ -96,8 +96,6 @@ impl Directory {
             }
             Op::Unhoused { bytes } => {
                 self.sizes.insert(key, *bytes);
-                // The job's other threads may have the room, and free it only when they stop.
-                self.give_up_on_catching_up(key.job);
                 return self.give_up(key, asker);
             }
             Op::RaiseWatermarks(peers) => {
