@@ -238,7 +238,8 @@ impl Library {
         let rest: Vec<_> = offsets.map(piece).collect();
         let mut pieces =
             stream::iter([Ok(first)]).chain(stream::iter(rest).buffered(PIECES_IN_FLIGHT));
-        let mut writer = self.blobs.writer(digest)?;
+        let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
+        let mut writer = spawn_blocking(move || disk.time(|| blobs.writer(digest))).await??;
         let mut checksums = Box::<ChecksumsBuilder>::default();
         while let Some((bytes, _)) = pieces.next().await.transpose()? {
             checksums.update(&bytes);

@@ -3,6 +3,7 @@
 //! A thread is stopped only while its changed pages are copied into a buffer. If they are many,
 //! most are written first, while it runs.
 
+use super::abort::Streams;
 use super::buffer::Buffer;
 use crate::errand::{CHUNK_BYTES, CalledOff, Errand};
 use crate::holder::{self, Intake};
@@ -66,6 +67,7 @@ impl From<CalledOff> for Halt {
 struct Crew<'a> {
     sinks: Vec<(NodeId, Sink<'a>)>,
     hurry: Hurry,
+    streams: Streams,
     sent_bytes: u64,
     written_bytes: u64,
 }
@@ -74,10 +76,11 @@ pub fn write(
     node: &Arc<Node>,
     flow: Flow,
     hurry: Hurry,
+    streams: Streams,
     holders: &[(Holder, Option<String>)],
     batch: &[(Errand, Save)],
 ) -> Outcome {
-    let mut crew = Crew { sinks: Vec::new(), hurry, sent_bytes: 0, written_bytes: 0 };
+    let mut crew = Crew { sinks: Vec::new(), hurry, streams, sent_bytes: 0, written_bytes: 0 };
     let mut outcome = Outcome::failed(batch.len(), Vec::new());
     match crew.run(node, flow, holders, batch) {
         Ok(answers) => {
@@ -129,8 +132,9 @@ impl<'a> Crew<'a> {
             {
                 break;
             }
-            let (sink, stamps) = open(node, flow, *holder, address.as_deref(), &keys)
-                .map_err(|error| (holder.node, error))?;
+            let (sink, stamps) =
+                open(node, flow, *holder, address.as_deref(), &keys, &self.streams)
+                    .map_err(|error| (holder.node, error))?;
             for (save, held) in saves.iter_mut().zip(stamps) {
                 save.base.take_if(|base| {
                     !held.is_some_and(|held| held.serves_as(*base, save.stamp.lineage))
@@ -252,11 +256,13 @@ fn open<'a>(
     holder: Holder,
     address: Option<&str>,
     keys: &[ThreadKey],
+    streams: &Streams,
 ) -> io::Result<(Sink<'a>, Vec<Option<Stamp>>)> {
     let (sink, stamps) = match address {
         None => (Sink::Here(Intake::new(node)), holder::stamps(node, holder, keys)),
         Some(address) => {
             let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
+            streams.add(holder.node, writer.abort_handle());
             writer.send(&Opening::Save { holder, tenant: flow.tenant, keys: keys.to_vec() })?;
             writer.flush()?;
             let stamps = reader.recv()?;
