@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/programs/build-drops-the-projects-flags.py`.
 
-**Cost.** None is known. Flags for a target that are given only by `--config`, or in a file that another includes, now hide Tidewater's own. The program is then not static, and `run` refuses it.
+**Cost.** None is known. Flags for a target that are given only in a file that another includes now hide Tidewater's own. The program is then not static, and `run` refuses it.

@@ -23,10 +23,8 @@ struct Message {
 /// Runs `cargo build` in `dir` with these further options, and returns the executables' paths.
 /// The profile is `release` unless the options choose one. Cargo's remarks go to stderr.
 pub fn cargo(dir: &Path, options: &[impl AsRef<OsStr>]) -> Result<Vec<PathBuf>> {
-    let given = |flag: &str| {
-        let mut options = options.iter().filter_map(|option| option.as_ref().to_str());
-        options.any(|option| option.split('=').next() == Some(flag))
-    };
+    let words = Vec::from_iter(options.iter().filter_map(|option| option.as_ref().to_str()));
+    let given = |flag: &str| words.iter().any(|word| word.split('=').next() == Some(flag));
     ensure!(
         !given("--target"),
         "Tidewater's programs are always built for {TARGET}; drop --target"
@@ -38,6 +36,7 @@ pub fn cargo(dir: &Path, options: &[impl AsRef<OsStr>]) -> Result<Vec<PathBuf>> 
     if !["--release", "-r", "--profile"].into_iter().any(given) {
         cargo.arg("--release");
     }
+    cargo.args(options);
     // Cargo takes flags from the first of these places that has any. The last is its configuration.
     match (env::var("CARGO_ENCODED_RUSTFLAGS"), env::var("RUSTFLAGS")) {
         (Ok(flags), _) => {
@@ -45,10 +44,10 @@ pub fn cargo(dir: &Path, options: &[impl AsRef<OsStr>]) -> Result<Vec<PathBuf>> 
             cargo.env("CARGO_ENCODED_RUSTFLAGS", all.join("\x1f"))
         }
         (_, Ok(flags)) => cargo.env("RUSTFLAGS", format!("{flags} {}", FLAGS.join(" "))),
-        _ => cargo.args(rustflags::options_to_add(dir, TARGET, &FLAGS)?),
+        _ => cargo.args(rustflags::options_to_add(dir, &words, TARGET, &FLAGS)?),
     };
 
-    let output = cargo.args(options).output().context("cannot run cargo; is Rust installed?")?;
+    let output = cargo.output().context("cannot run cargo; is Rust installed?")?;
     ensure!(output.status.success(), "cargo could not build the program; its reasons are above");
     let mut executables: Vec<_> = (output.stdout.split(|&byte| byte == b'\n'))
         .filter_map(|line| serde_json::from_slice::<Message>(line).ok()?.executable)

@@ -4,52 +4,77 @@
 //! added to `build` and to each such table that has some already, and cargo makes its usual choice.
 
 use anyhow::Result;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 use toml::{Table, Value};
 
-/// The options with which cargo, run in `dir`, passes `flags` as well as the project's own.
-pub fn options_to_add(dir: &Path, target: &str, flags: &[&str]) -> Result<Vec<String>> {
-    let home = env::var_os("CARGO_HOME").map(PathBuf::from);
-    let home = home.or_else(|| Some(env::home_dir()?.join(".cargo")));
-    let dir = fs::canonicalize(dir)?;
-    let folders = dir.ancestors().map(|it| it.join(".cargo")).chain(home);
-    // Cargo itself says what is wrong with a file.
-    let read = |folder: PathBuf| {
-        let mut names = ["config", "config.toml"].into_iter();
-        names.find_map(|name| fs::read_to_string(folder.join(name)).ok())?.parse().ok()
-    };
-    let mut tables = tables_with_flags(&Vec::from_iter(folders.filter_map(read)));
+/// What to put after `options`, so that cargo, run in `dir`, passes `flags` as well as the project's own.
+pub fn options_to_add(
+    dir: &Path,
+    options: &[&str],
+    target: &str,
+    flags: &[&str],
+) -> Result<Vec<String>> {
+    let given = flags_by_table(&configuration(dir, options)?);
+    let with_flags = given.iter().filter(|(_, own)| has_flags(own));
+    let mut tables = BTreeSet::from_iter(with_flags.map(|(table, _)| table.clone()));
     let variable = format!("CARGO_TARGET_{}_RUSTFLAGS", target.to_uppercase().replace('-', "_"));
-    if env::var_os(variable).is_some_and(|it| !it.is_empty()) {
-        tables.entry(format!("target.{target:?}")).or_default();
+    if env::var(variable).is_ok_and(|own| has_flags(&own.into())) {
+        tables.insert(format!("target.{target:?}"));
     }
-    tables.entry("build".into()).or_default();
-    let option = |(table, text): (String, Option<String>)| {
+    tables.insert("build".into());
+    let option = |table: String| {
         // Cargo joins lists, but a string replaces a string.
-        let value = match text {
-            Some(text) => Value::from(format!("{text} {}", flags.join(" "))),
-            None => Value::from(flags.to_vec()),
+        let value = match given.get(&table) {
+            Some(Value::String(text)) => Value::from(format!("{text} {}", flags.join(" "))),
+            _ => Value::from(flags.to_vec()),
         };
         format!("--config={table}.rustflags={value}")
     };
     Ok(tables.into_iter().map(option).collect())
 }
 
-/// The name of each table that has flags, with those flags if they are one string. The nearest file is first.
-fn tables_with_flags(files: &[Table]) -> BTreeMap<String, Option<String>> {
-    let mut tables = BTreeMap::new();
-    for file in files {
+/// Each `--config` among `options`, and each file that cargo reads, with the one that prevails first.
+/// What cannot be read is left out, since cargo itself says what is wrong with it.
+fn configuration(dir: &Path, options: &[&str]) -> Result<Vec<Table>> {
+    let dir = fs::canonicalize(dir)?;
+    let settings = (0..options.len()).rev().filter_map(|at| match options[at] {
+        "--config" => options.get(at + 1).copied(),
+        option => option.strip_prefix("--config="),
+    });
+    let settings = settings.map(|it| fs::read_to_string(dir.join(it)).unwrap_or(it.into()));
+
+    let home = env::var_os("CARGO_HOME").map(PathBuf::from);
+    let home = home.or_else(|| Some(env::home_dir()?.join(".cargo")));
+    let files = dir.ancestors().map(|it| it.join(".cargo")).chain(home).filter_map(|folder| {
+        let mut names = ["config", "config.toml"].into_iter();
+        names.find_map(|name| fs::read_to_string(folder.join(name)).ok())
+    });
+    Ok(settings.chain(files).filter_map(|text| text.parse().ok()).collect())
+}
+
+/// The `rustflags` of each table that sets them, merged as cargo does it.
+fn flags_by_table(configuration: &[Table]) -> BTreeMap<String, Value> {
+    let mut merged = BTreeMap::new();
+    for file in configuration.iter().rev() {
         let targets = file.get("target").and_then(Value::as_table).into_iter().flatten();
         let targets = targets.map(|(name, table)| (format!("target.{name:?}"), table));
         for (name, table) in targets.chain(file.get("build").map(|it| ("build".into(), it))) {
-            match table.get("rustflags") {
-                Some(Value::String(text)) => _ = tables.entry(name).or_insert(Some(text.clone())),
-                Some(Value::Array(list)) if !list.is_empty() => _ = tables.entry(name).or_default(),
-                _ => {}
+            match (merged.get_mut(&name), table.get("rustflags").cloned()) {
+                (Some(Value::Array(list)), Some(Value::Array(more))) => list.extend(more),
+                (_, Some(flags)) => _ = merged.insert(name, flags),
+                (_, None) => {}
             }
         }
     }
-    tables
+    merged
+}
+
+fn has_flags(rustflags: &Value) -> bool {
+    match rustflags {
+        Value::String(text) => !text.trim().is_empty(),
+        Value::Array(list) => !list.is_empty(),
+        _ => false,
+    }
 }
