@@ -8,8 +8,7 @@
 
 **Fix.** The client merges threads' output a whole line at a time (`client/src/lines.rs`). A job of one rank is still shown at once, until another of its threads writes.
 
-**What is left.** That rank may have shown half a line when its children begin. Their lines wait for its end, but past 1 MiB they tear it (`tests/cases/programs/children-tear-a-lone-ranks-line.py`).
-Holding a lone rank's lines back too would change the order of its standard output and error. A fix to try is to hold them back only in a program that can spawn, which the client does not yet know.
+Its children could still tear a line that was shown in part, until [a later fix](children-tear-a-lone-ranks-line.md).
 
 **Test.** `tests/cases/mpi/printed-lines-are-torn.py`, and the tests in `lines.rs`.
 

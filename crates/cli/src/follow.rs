@@ -48,9 +48,10 @@ impl Printer {
         self.status.retire();
         let mut labelled_rests = self.unfinished.unwrap_or_default().into_iter();
         let mut rests = self.merged.into_iter();
+        let screen = |stream| Screen { status: &self.status, stream };
         let written = labelled_rests
             .try_for_each(|((thread, stream), rest)| write(stream, &labelled(thread, &rest)))
-            .and_then(|()| rests.try_for_each(|(stream, lines)| write(stream, &lines.finish())));
+            .and_then(|()| rests.try_for_each(|(stream, lines)| lines.finish(&mut screen(stream))));
         read?;
         Ok(written?)
     }
@@ -60,11 +61,11 @@ impl Printer {
             return Ok(());
         }
         let Some(unfinished) = &mut self.unfinished else {
-            let lines = self.merged.get_mut(&record.stream);
-            let merged = lines.map(|lines| lines.push(record.thread, &record.bytes));
-            let bytes = merged.as_deref().unwrap_or(&record.bytes);
-            bytes.last().inspect(|&&last| self.status.make_way(last == b'\n'));
-            return write(record.stream, bytes);
+            let mut screen = Screen { status: &self.status, stream: record.stream };
+            return match self.merged.get_mut(&record.stream) {
+                Some(lines) => lines.push(record.thread, &record.bytes, &mut screen),
+                None => screen.write_all(&record.bytes),
+            };
         };
         self.status.make_way(true);
         let held = unfinished.entry((record.thread, record.stream)).or_default();
@@ -75,6 +76,23 @@ impl Printer {
             None => 0,
         };
         write(record.stream, &labelled(record.thread, held.drain(..ready).as_slice()))
+    }
+}
+
+/// One of this process's streams, for which the status line makes way.
+struct Screen<'a> {
+    status: &'a StatusLine,
+    stream: LogStream,
+}
+
+impl Write for Screen<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        bytes.last().inspect(|&&last| self.status.make_way(last == b'\n'));
+        write(self.stream, bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

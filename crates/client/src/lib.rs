@@ -19,6 +19,7 @@ mod launch;
 mod lines;
 mod pack;
 mod routes;
+mod spool;
 
 pub use config::{CONFIG_VARIABLE, Config};
 pub use error::Error;

@@ -4,9 +4,12 @@
 //! line may come hours later.
 //!
 //! Invariant: each thread's bytes come out once and in order. No other thread's come in the middle
-//! of a line, unless it is longer than [`LONGEST_LINE_BYTES`] or that much has waited for its end.
+//! of a line, unless it is longer than [`LONGEST_LINE_BYTES`].
 
+use crate::spool::Spool;
 use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::mem;
 
 /// The most of an unfinished line that is held back.
 pub const LONGEST_LINE_BYTES: usize = 1 << 20;
@@ -15,10 +18,10 @@ pub const LONGEST_LINE_BYTES: usize = 1 << 20;
 pub struct Lines {
     /// The job has one rank, and no other thread has written, so nothing need be held back.
     is_alone: bool,
-    /// That rank's line has been shown in part.
-    is_open: bool,
+    /// If that rank's line has been shown in part, the last byte of that part.
+    open_at: Option<u8>,
     /// Whole lines that wait for the end of that one.
-    waiting: Vec<u8>,
+    waiting: Spool,
     unfinished: BTreeMap<u64, Vec<u8>>,
 }
 
@@ -27,44 +30,58 @@ impl Lines {
         Self { is_alone: ranks == 1, ..Self::default() }
     }
 
-    /// Takes what the thread wrote, and returns what can be shown now.
-    pub fn push(&mut self, thread: u64, mut bytes: &[u8]) -> Vec<u8> {
+    /// Takes what the thread wrote, and writes what can be shown now.
+    pub fn push(&mut self, thread: u64, mut bytes: &[u8], out: &mut impl Write) -> io::Result<()> {
         self.is_alone &= thread == 0;
         if self.is_alone {
-            self.is_open = bytes.last().map_or(self.is_open, |&byte| byte != b'\n');
-            return bytes.to_vec();
+            self.open_at = bytes.last().copied().or(self.open_at).filter(|&last| last != b'\n');
+            return out.write_all(bytes);
         }
-        let mut shown = Vec::new();
-        if self.is_open && thread == 0 {
-            let end = bytes.iter().position(|&byte| byte == b'\n');
-            let (rest_of_line, others) = bytes.split_at(end.map_or(bytes.len(), |at| at + 1));
-            (shown, bytes, self.is_open) = (rest_of_line.to_vec(), others, end.is_none());
+        if let Some(last) = self.open_at.filter(|_| thread == 0) {
+            let Some(len) = rest_of_line(last, bytes) else {
+                self.open_at = bytes.last().copied().or(self.open_at);
+                return out.write_all(bytes);
+            };
+            out.write_all(&bytes[..len])?;
+            mem::take(&mut self.waiting).write_to(out)?;
+            (bytes, self.open_at) = (&bytes[len..], None);
         }
         let held = self.unfinished.entry(thread).or_default();
         held.extend(bytes);
-        self.waiting.extend(held.drain(..ready_bytes(held, bytes.len())));
+        let ready = Vec::from_iter(held.drain(..ready_bytes(held, bytes.len())));
         if held.is_empty() {
             self.unfinished.remove(&thread);
         }
-        if !self.is_open || self.waiting.len() > LONGEST_LINE_BYTES {
-            shown.append(&mut self.waiting);
+        match self.open_at {
+            Some(_) => self.waiting.push(&ready),
+            None => out.write_all(&ready)?,
         }
-        shown
+        Ok(())
     }
 
-    /// Returns all that was still held back.
-    pub fn finish(self) -> Vec<u8> {
-        self.waiting.into_iter().chain(self.unfinished.into_values().flatten()).collect()
+    /// Writes all that was still held back.
+    pub fn finish(self, out: &mut impl Write) -> io::Result<()> {
+        self.waiting.write_to(out)?;
+        self.unfinished.values().try_for_each(|rest| out.write_all(rest))
     }
 }
 
-/// How much of `held` can go, now that its last `new_bytes` have come. A carriage return that no
-/// newline follows ends a line too, so that a progress bar moves.
+/// How many of `bytes` belong to a line that has got as far as `last`, if it ends there.
+fn rest_of_line(last: u8, bytes: &[u8]) -> Option<usize> {
+    (0..=bytes.len()).find(|&len| ends_line(*bytes[..len].last().unwrap_or(&last), bytes.get(len)))
+}
+
+/// How much of `held` can go, now that its last `new_bytes` have come.
 fn ready_bytes(held: &[u8], new_bytes: usize) -> usize {
-    let ends_line = |&at: &usize| held[at] == b'\n' || (held[at] == b'\r' && at + 1 < held.len());
-    let end = (held.len().saturating_sub(new_bytes + 1)..held.len()).rev().find(ends_line);
+    let mut places = held.len().saturating_sub(new_bytes + 1)..held.len();
+    let end = places.rfind(|&at| ends_line(held[at], held.get(at + 1)));
     let whole_bytes = end.map_or(0, |at| at + 1);
     if held.len() - whole_bytes > LONGEST_LINE_BYTES { held.len() } else { whole_bytes }
+}
+
+/// A carriage return that no newline follows ends a line too, so that a progress bar moves.
+fn ends_line(byte: u8, next: Option<&u8>) -> bool {
+    byte == b'\n' || (byte == b'\r' && next.is_some_and(|&next| next != b'\n'))
 }
 
 #[cfg(test)]
@@ -74,8 +91,11 @@ mod tests {
     /// What is shown after each write, and then at the end.
     fn shown(ranks: u64, writes: &[(u64, &str)]) -> Vec<String> {
         let mut lines = Lines::new(ranks);
-        let mut shown = Vec::from_iter(writes.iter().map(|it| lines.push(it.0, it.1.as_bytes())));
-        shown.push(lines.finish());
+        let mut shown = vec![Vec::new(); writes.len() + 1];
+        for (&(thread, text), out) in writes.iter().zip(&mut shown) {
+            lines.push(thread, text.as_bytes(), out).unwrap();
+        }
+        lines.finish(&mut shown[writes.len()]).unwrap();
         shown.into_iter().map(|bytes| String::from_utf8(bytes).unwrap()).collect()
     }
 
@@ -92,6 +112,21 @@ mod tests {
     }
 
     #[test]
+    fn they_wait_however_much_they_print() {
+        let many = "child\n".repeat(LONGEST_LINE_BYTES);
+        let writes = [(0, "a"), (9, &many), (9, "last\n"), (0, "a\n")];
+        assert!(shown(1, &writes) == ["a", "", "", &format!("a\n{many}last\n"), ""]);
+    }
+
+    #[test]
+    fn they_do_not_wait_for_the_end_of_a_progress_bar() {
+        let writes = [(0, "1%\r"), (9, "child\n"), (0, "2%\r")];
+        assert_eq!(shown(1, &writes), ["1%\r", "", "child\n", "2%\r"]);
+        let writes = [(0, "a\r"), (9, "child\n"), (0, "\n")];
+        assert_eq!(shown(1, &writes), ["a\r", "", "\nchild\n", ""]);
+    }
+
+    #[test]
     fn a_progress_bar_moves_but_a_line_that_ends_in_two_bytes_stays_whole() {
         let writes = [(0, "1%\r"), (0, "2%\r"), (1, "a\r"), (1, "\n")];
         assert_eq!(shown(2, &writes), ["", "1%\r", "", "a\r\n", "2%\r"]);
@@ -99,7 +134,7 @@ mod tests {
 
     #[test]
     fn what_is_held_back_is_bounded() {
-        let long = vec![b'x'; LONGEST_LINE_BYTES + 1];
-        assert_eq!(Lines::new(2).push(0, &long).len(), long.len());
+        let long = "x".repeat(LONGEST_LINE_BYTES + 1);
+        assert_eq!(shown(2, &[(0, &long)])[0].len(), long.len());
     }
 }

@@ -99,15 +99,11 @@ impl Client {
     pub fn output(&self, job: impl Display) -> Result<Output, Error> {
         let (mut output, mut stdout, mut stderr): (Output, Lines, Lines) = Default::default();
         self.read_log(job, false, |record| match record.stream {
-            LogStream::Stdout => {
-                output.stdout.write_all(&stdout.push(record.thread, &record.bytes))
-            }
-            LogStream::Stderr => {
-                output.stderr.write_all(&stderr.push(record.thread, &record.bytes))
-            }
+            LogStream::Stdout => stdout.push(record.thread, &record.bytes, &mut output.stdout),
+            LogStream::Stderr => stderr.push(record.thread, &record.bytes, &mut output.stderr),
         })?;
-        output.stdout.extend(stdout.finish());
-        output.stderr.extend(stderr.finish());
+        stdout.finish(&mut output.stdout).map_err(Error::Output)?;
+        stderr.finish(&mut output.stderr).map_err(Error::Output)?;
         Ok(output)
     }
 

@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A job's only rank prints a little over 4 KiB with printf, and then joins a child that prints 2 MB. Every line must be whole.
-Instead the child's lines come in the middle of one of the rank's."""
+"""A job's only rank prints a little over 4 KiB with printf, and then joins a child that prints 2 MB. Every line must be whole."""
 import re, sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 source = SCRATCH / "tearing.c"
