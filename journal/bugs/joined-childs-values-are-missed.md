@@ -14,5 +14,4 @@ stream. A receive does not time out on a port to which a manifest has promised a
 
 **Cost.** One more small message for each child that has written to its parent. A receive with a timeout may outlast it, until such a child's mail has come. The record changed. None of this was measured.
 
-**Still open: a grandchild's values** (`grandchilds-values-are-missed.py`). A manifest could list a child's streams to everyone, and each parent could pass on those that are not its own. But a thread forgets its streams to a receiver
-that has ended, at a moment that a replay does not repeat, so the replay's manifest would differ and fail the job. A thread that spawns for hours would also have to remember a line for each child. That was not built.
+A grandchild's values were still missed, until [a later fix](grandchilds-values-are-missed.md).

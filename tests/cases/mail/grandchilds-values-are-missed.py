@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A parent joins its children, each of which has joined a child of its own. It then counts what those sent it with `try_iter`, and should get every value."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 

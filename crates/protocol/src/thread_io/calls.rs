@@ -84,6 +84,7 @@ impl ThreadIo {
                 Entry::Child(Ok(child)) => {
                     io.children.add(child, io.log.need());
                     io.inbox.on_spawn(child);
+                    io.family_mail.on_spawn(child);
                     io.gather_until.get_or_insert(fx.now + super::limits::GATHER_CHILDREN);
                     Poll::Ready(Some(child))
                 }

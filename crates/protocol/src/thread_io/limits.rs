@@ -96,6 +96,9 @@ pub const ROUND_GAP: Duration = Duration::from_millis(200);
 pub const DEPENDENCE_WINDOW: Duration = Duration::from_secs(2);
 pub const DEPENDENCE_RECEIVES: u64 = 8;
 
+/// A manifest lists this many streams of joined descendants, and as many of the thread's own to others than its parent.
+pub const MOST_LISTED_STREAMS: usize = 4096;
+
 /// A spawn blocks while the directory lacks this many of the thread's children.
 pub const UNRECORDED_CHILDREN: usize = 1024;
 /// The longest that a child waits for its parent to spawn others, unless the parent blocks first.

@@ -19,6 +19,7 @@ mod coupling;
 mod deadlock;
 mod dependence;
 mod exit;
+mod family_mail;
 mod id_set;
 mod inbox;
 mod incoming;
@@ -56,6 +57,7 @@ use children::Children;
 use coupling::Coupling;
 use dependence::Dependence;
 use exit::Life;
+use family_mail::FamilyMail;
 use inbox::Inbox;
 use log::{Entry, Log};
 use outbox::Outbox;
@@ -94,6 +96,7 @@ pub struct ThreadIo {
     output: Output,
     results: Results,
     children: Children,
+    family_mail: FamilyMail,
     /// Until when its log waits for more children, so that one write and one commit cover them all.
     #[serde(skip)]
     gather_until: Option<Duration>,
@@ -226,6 +229,7 @@ impl ThreadIo {
             output: Output::default(),
             results: Results::default(),
             children: Children::default(),
+            family_mail: FamilyMail::new(parent),
             gather_until: None,
             saves: Saves::default(),
             coupling: None,
@@ -626,6 +630,7 @@ impl ThreadIo {
     /// Keeps a message, to leave once all that it may depend on is safe.
     fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
         let digest = self.sends.add(key, message);
+        self.family_mail.on_send(key, message.len() as u64);
         // Its hash may as well go in a write that it waits for anyway.
         let is_logged =
             self.mode() == Mode::Thread && self.log.has_unsent() && !self.log.is_replaying();

@@ -99,7 +99,12 @@ impl ThreadIo {
     /// Consumes the message that [`Self::try_receive`] described. `into` must have its length.
     pub fn take(&mut self, from: ThreadId, port: u64, into: &mut [u8], fx: &mut Effects) {
         let key = Key { peer: from, port };
-        self.step(fx, |io, fx| io.inbox.take(key, into, &mut fx.post(io.identity)));
+        self.step(fx, |io, fx| {
+            io.inbox.take(key, into, &mut fx.post(io.identity));
+            if key.is_join() {
+                io.family_mail.on_join(from);
+            }
+        });
     }
 
     /// The outcome of a receive, if it has one yet. Otherwise the thread is left waiting.

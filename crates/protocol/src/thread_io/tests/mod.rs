@@ -374,6 +374,13 @@ fn an_exited_thread_that_is_restored_does_not_wait_for_a_sender_that_has_forgott
     }
 }
 
+/// Rank 1 ends at once, so its senders forget it at moments that their replays do not repeat.
+#[test]
+fn a_parent_finds_all_that_was_sent_by_the_descendants_of_a_child_that_it_has_joined() {
+    let calls = repeat_n(Call::Raise(4), 3).chain(repeat_n(Call::Find, 3 * 4));
+    in_all_weathers(&[Program::of(calls), Program::default()], |_| ());
+}
+
 #[test]
 fn a_parent_that_is_lost_with_its_children_replays_its_joins() {
     let parent = Program::of(times(3, &[Call::Spawn, Call::Print("joined\n".into())]));

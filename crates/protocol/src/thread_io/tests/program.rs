@@ -39,7 +39,13 @@ pub enum Call {
         retired: u64,
     },
     Spawn,
+    /// Spawns and joins a child that has this many generations below it. All but the last send to ranks 0 and 1.
+    Raise(u64),
+    /// Does as the parent's first message says.
+    Start(ThreadId),
     Join(ThreadId),
+    /// Receives a message that must be there.
+    Find,
     Clock,
     Memory,
     Checkpoint,
@@ -73,7 +79,7 @@ impl Program {
 
     pub fn child_of(parent: ThreadId) -> Self {
         Self::of([
-            Call::Receive { from: Some(parent), port: port::START },
+            Call::Start(parent),
             Call::Clock,
             Call::Print("child\n".into()),
             Call::Send { to: parent, port: port::JOIN, len: 700, hops: 0 },
@@ -125,6 +131,22 @@ impl Program {
                     let result = Call::Receive { from: Some(child), port: port::JOIN };
                     return Poll::Ready(vec![start, result, Call::Join(child)]);
                 }
+            }
+            Call::Raise(generations) => {
+                let Some(child) = ready!(io.try_spawn(fx)) else { return Poll::Ready(vec![call]) };
+                let start = Call::Send { to: child, port: port::START, len: 9, hops: generations };
+                let result = Call::Receive { from: Some(child), port: port::JOIN };
+                return Poll::Ready(vec![start, result, Call::Join(child)]);
+            }
+            Call::Start(parent) => {
+                let hops = ready!(self.receive(Some(parent), port::START, None, io, fx)).unwrap();
+                return Poll::Ready(match hops {
+                    0 => Vec::new(),
+                    _ => vec![send(1, 8), Call::Raise(hops - 1), send(0, 20_000)],
+                });
+            }
+            Call::Find => {
+                ready!(self.receive(None, port::DEFAULT, Some(Duration::ZERO), io, fx)).unwrap();
             }
             Call::Join(child) => {
                 let mut status = [9; 2];
