@@ -244,7 +244,9 @@ impl Thread {
     fn fibre_cpu_ns(&mut self, id: u64, fx: &mut Effects) -> Outcome {
         let number = id.wrapping_sub(self.pid());
         let Process { clocks, fibres, .. } = &mut self.state.process;
-        let Some(fibre) = fibres.among_several(number) else { return self.cpu_ns(fx) };
+        let Some(fibre) = fibres.among_several(number) else {
+            return if number == 0 { self.cpu_ns(fx) } else { fail(libc::EINVAL) };
+        };
         fibre.cpu_ns = ready(self.io.try_observe(fibre.cpu_ns, fx))?;
         // A replay may be given more time than it has had.
         clocks.cpu_ns = clocks.cpu_ns.max(fibre.cpu_ns);

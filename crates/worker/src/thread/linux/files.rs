@@ -4,16 +4,19 @@ use super::tree::{self, Node};
 use super::{USER_ID, fail};
 use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::STDIN_PIPE_NAME;
 use tidewater_protocol::thread_io::Effects;
 
 pub const MOST_DESCRIPTORS: u32 = 4096;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Descriptors {
     /// Each leads to a key of `open`. Duplicates lead to the same one, and so share its position.
     numbers: BTreeMap<u32, u64>,
     open: BTreeMap<u64, OpenFile>,
+    /// The numbers that have `FD_CLOEXEC`. Nothing is ever executed, but a program can ask.
+    close_on_exec: BTreeSet<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -27,7 +30,7 @@ pub struct OpenFile {
 
 impl Descriptors {
     pub fn standard(stdin: Node) -> Self {
-        let mut this = Self { numbers: BTreeMap::new(), open: BTreeMap::new() };
+        let mut this = Self::default();
         let streams = [
             (stdin, libc::O_RDONLY),
             (Node::Stdout, libc::O_WRONLY),
@@ -49,6 +52,13 @@ impl Descriptors {
         let key = self.open.last_key_value().map_or(0, |(last, _)| last + 1);
         self.open.insert(key, OpenFile { node, position: 0, flags, lock: None });
         self.numbers.insert(number, key);
+    }
+
+    pub fn set_close_on_exec(&mut self, number: u32, is_set: bool) {
+        match is_set {
+            true => self.close_on_exec.insert(number),
+            false => self.close_on_exec.remove(&number),
+        };
     }
 
     pub fn follow_rename(&mut self, from: &str, to: &str) {
@@ -77,6 +87,7 @@ impl Thread {
         let descriptors = &mut self.state.process.descriptors;
         let key = descriptors.key(descriptor)?;
         descriptors.numbers.remove(&(descriptor as u32));
+        descriptors.set_close_on_exec(descriptor as u32, false);
         if !descriptors.numbers.values().any(|&other| other == key)
             && let Some(file) = descriptors.open.remove(&key)
         {
@@ -111,6 +122,15 @@ impl Thread {
         }
         self.state.process.descriptors.numbers.insert(number, key);
         Ok(number.into())
+    }
+
+    pub(super) fn dup3(&mut self, old: u64, new: u64, flags: i32, fx: &mut Effects) -> Outcome {
+        if old as u32 == new as u32 || flags & !libc::O_CLOEXEC != 0 {
+            return fail(libc::EINVAL);
+        }
+        let number = self.dup2(old, new, fx)?;
+        self.state.process.descriptors.set_close_on_exec(number as u32, flags != 0);
+        Ok(number)
     }
 
     /// The lock belongs to the open file, so it keeps the thread's own fibres apart.
@@ -149,13 +169,22 @@ impl Thread {
                 *flags =
                     *flags & libc::O_ACCMODE | value as i32 & (libc::O_APPEND | libc::O_NONBLOCK)
             }
-            // Nothing is ever executed, and nobody else can hold a lock.
-            libc::F_GETFD | libc::F_SETFD | libc::F_SETLK | libc::F_SETLKW => {}
+            libc::F_GETFD => {
+                let close_on_exec = &self.state.process.descriptors.close_on_exec;
+                return Ok(close_on_exec.contains(&(descriptor as u32)).into());
+            }
+            libc::F_SETFD => {
+                let is_set = value as i32 & libc::FD_CLOEXEC != 0;
+                self.state.process.descriptors.set_close_on_exec(descriptor as u32, is_set);
+            }
+            // Nobody else can hold a lock.
+            libc::F_SETLK | libc::F_SETLKW => {}
             libc::F_GETLK => self.space.put(value, &(libc::F_UNLCK as i16).to_le_bytes())?,
             libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => {
                 let descriptors = &mut self.state.process.descriptors;
                 let number = descriptors.lowest_free(value as u32)?;
                 descriptors.numbers.insert(number, descriptors.key(descriptor)?);
+                descriptors.set_close_on_exec(number, command == libc::F_DUPFD_CLOEXEC);
                 return Ok(number.into());
             }
             _ => return self.unsupported(&format!("`fcntl` command {command}"), libc::EINVAL),
@@ -165,7 +194,7 @@ impl Thread {
 
     pub(super) fn lseek(&mut self, descriptor: u64, offset: i64, whence: i32) -> Outcome {
         let node = self.open_file(descriptor)?.node.clone();
-        if matches!(node, Node::Stdin | Node::UnsentStdin | Node::Stdout | Node::Stderr) {
+        if self.is_pipe(&node) {
             return fail(libc::ESPIPE);
         }
         let len = self.node_len(&node);
@@ -191,6 +220,7 @@ impl Thread {
     /// Writes a `stat`.
     pub(super) fn describe(&mut self, node: &Node, into: u64) -> Outcome {
         const BLOCK_BYTES: u64 = 4096;
+        let node = if self.is_piped_input(node) { &Node::Stdin } else { node };
         let ((inode, mode), len) = (identify(node), self.node_len(node));
         let mut stat = [0; size_of::<libc::stat>() / 8];
         let (device, links, mode_and_user) = (1, 1, u64::from(mode) | USER_ID << 32);
@@ -199,6 +229,17 @@ impl Thread {
         stat[..known.len()].copy_from_slice(&known);
         self.space.put_words(into, &stat)?;
         Ok(0)
+    }
+
+    pub(super) fn is_pipe(&self, node: &Node) -> bool {
+        matches!(node, Node::Stdin | Node::UnsentStdin | Node::Stdout | Node::Stderr)
+            || self.is_piped_input(node)
+    }
+
+    /// Whether it is the copy of what was piped into the job.
+    pub(super) fn is_piped_input(&self, node: &Node) -> bool {
+        let Node::Input(nth) = *node else { return false };
+        self.program.job.spec.inputs.get(nth).is_some_and(|it| it.name == STDIN_PIPE_NAME)
     }
 
     pub(super) fn node_len(&self, node: &Node) -> u64 {

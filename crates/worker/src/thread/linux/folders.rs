@@ -3,7 +3,6 @@
 use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER};
 use super::{fail, files::identify};
 use crate::thread::{Outcome, Stop, Thread, ready};
-use tidewater_model::STDIN_PIPE_NAME;
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -29,13 +28,14 @@ impl Thread {
         }
         let (path, writes) = (self.resolve(path)?, flags & libc::O_ACCMODE != libc::O_RDONLY);
         let number = self.state.process.descriptors.lowest_free(0)?;
+        let has = |flag| flags & flag == flag;
         if let Some(descriptor) = self.linked_descriptor(&path).filter(|_| !writes)
-            && self.is_piped_input(descriptor)
+            && self.follow(&path).is_ok_and(|node| self.is_piped_input(&node))
         {
             // What has been read from a pipe is gone, however the pipe is reached.
-            return self.fcntl(descriptor, libc::F_DUPFD, 0);
+            let command = if has(libc::O_CLOEXEC) { libc::F_DUPFD_CLOEXEC } else { libc::F_DUPFD };
+            return self.fcntl(descriptor, command, 0);
         }
-        let has = |flag| flags & flag == flag;
         let node = match self.follow(&path) {
             Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => return fail(libc::EEXIST),
             Ok(Node::Folder(_)) if writes => return fail(libc::EISDIR),
@@ -91,6 +91,7 @@ impl Thread {
             node,
             flags & (libc::O_ACCMODE | libc::O_APPEND),
         );
+        self.state.process.descriptors.set_close_on_exec(number, has(libc::O_CLOEXEC));
         Ok(number.into())
     }
 
@@ -335,13 +336,6 @@ impl Thread {
                 number.parse::<u32>().ok().map(u64::from)
             }
         }
-    }
-
-    fn is_piped_input(&mut self, descriptor: u64) -> bool {
-        let inputs = &self.program.job.spec.inputs;
-        let is_pipe = |nth: usize| inputs.get(nth).is_some_and(|it| it.name == STDIN_PIPE_NAME);
-        self.open_file(descriptor)
-            .is_ok_and(|it| matches!(it.node, Node::Input(nth) if is_pipe(nth)))
     }
 
     fn find(&self, path: &str) -> Outcome<Node> {

@@ -75,6 +75,7 @@ impl Thread {
         };
         match source {
             Node::Zero => {}
+            _ if self.is_pipe(&source) => return fail(libc::ENODEV),
             Node::Input(_) | Node::Written(_) if access.charged && is_shared => {
                 return self.unsupported(SHARED_AND_WRITABLE, libc::ENODEV);
             }

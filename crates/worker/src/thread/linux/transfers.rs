@@ -35,6 +35,9 @@ impl Thread {
             return fail(libc::EBADF);
         }
         let (node, start) = (file.node.clone(), at.unwrap_or(file.position));
+        if at.is_some() && self.is_pipe(&node) {
+            return fail(libc::ESPIPE);
+        }
         let mut done = 0;
         for [address, len] in limit(buffers, LARGEST_TRANSFER_BYTES) {
             done += self.read_node(&node, start.saturating_add(done), address, len)?;
@@ -104,6 +107,7 @@ impl Thread {
         let (flags, position) = (open.flags, open.position);
         match open.node {
             _ if flags & libc::O_ACCMODE == libc::O_RDONLY => fail(libc::EBADF),
+            Node::Stdout | Node::Stderr if at.is_some() => fail(libc::ESPIPE),
             Node::Stdout => self.write_stream(&Stream::Stdout, buffers, fx),
             Node::Stderr => self.write_stream(&Stream::Stderr, buffers, fx),
             Node::Written(file) => {
