@@ -11,4 +11,4 @@ Turns that are cut short by many calls had the same gap. There, a fibre that beg
 
 **Test.** `tests/cases/programs/preemption-strands-a-sender.py` and `cut-turn-strands-a-sender.py`.
 
-**Cost.** The record changed. In a thread that has been preempted, two pthreads that both receive now poll in turn, which uses the core and the log. That was not measured.
+**Cost.** The record changed. In a thread that has been preempted, two pthreads that both receive now poll in turn, which uses the core and the log. That was not measured, and was [mended later](two-receivers-hold-a-sender-back.md).

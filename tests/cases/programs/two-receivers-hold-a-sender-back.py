@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""Two pthreads each wait in a receive, for a message that comes after 40 MiB of other mail. The job fits its quota, and must finish.
-It does if its thread has never been preempted. After one preemption those receives only poll, so the sender is held back for ever."""
+"""Two pthreads each wait in a receive, for a message that comes after 40 MiB of other mail. The job fits its quota, and must finish,
+whether or not its thread has been preempted."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 source = SCRATCH / "receivers.c"

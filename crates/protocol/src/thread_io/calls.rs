@@ -65,6 +65,7 @@ impl ThreadIo {
             if to == io.me() {
                 // It rolls back with its receiver, so it needs no numbering, keeping or log.
                 io.inbox.push_own(key, bytes);
+                io.note_news(fx);
                 return Poll::Ready(Ok(()));
             }
             ready!(io.mark_before_send(fx));

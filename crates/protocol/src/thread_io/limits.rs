@@ -45,6 +45,9 @@ pub const LISTENING_PATIENCE: Duration = Duration::from_secs(4);
 /// A poll that finds nothing counts as listening for this long, which is more than lies between two chases.
 pub const POLL_LIFE: Duration = Duration::from_secs(2);
 
+/// A receive that waits for news gives up after this long, so its thread still counts as one that polls.
+pub const NEWS_PATIENCE: Duration = Duration::from_secs(1);
+
 /// A sender that keeps this much received mail asks for checkpoints. Each costs about a thread's
 /// size, so asking sooner costs more of them; asking later makes the sender heavier to move.
 pub fn kept_bytes(thread_bytes: u64) -> u64 {

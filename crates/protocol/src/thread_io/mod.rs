@@ -45,7 +45,7 @@ mod tests;
 
 pub(crate) use log::final_charge;
 pub use luggage::{LostLuggage, Luggage};
-pub use receive::Envelope;
+pub use receive::{Envelope, UNTIL_NEWS};
 pub use stall::Waiting;
 
 use crate::job_recovery::Mode;
@@ -110,6 +110,9 @@ pub struct ThreadIo {
     /// When a receive last timed out.
     #[serde(skip)]
     polled_at: Option<Duration>,
+    /// Something has happened on a stream since a receive last waited [`UNTIL_NEWS`].
+    #[serde(skip)]
+    has_news: bool,
     /// The thread is blocked in a send.
     sending: bool,
     /// What the node has been asked, and its answer until the thread collects it.
@@ -236,6 +239,7 @@ impl ThreadIo {
             dependence: Dependence::default(),
             wait: None,
             polled_at: None,
+            has_news: false,
             sending: false,
             need: None,
             answer: None,
@@ -353,6 +357,7 @@ impl ThreadIo {
         self.life.repeat();
         self.coupling.iter_mut().for_each(Coupling::repeat);
         self.inbox.abandon_capture();
+        self.note_news(fx);
         fx.wake = true;
         self.step(fx, |io, fx| {
             if io.log.is_restored() {
@@ -473,6 +478,7 @@ impl ThreadIo {
                     Ok(Some(haste)) => io.saves.ask(haste == Haste::Now, &mut fx.events),
                     Err(_) => return io.diverged(from, "sent other messages", fx),
                 }
+                io.note_news(fx);
             }
             fx.wake |= io.sending || io.wait_is_over();
         });
@@ -489,6 +495,7 @@ impl ThreadIo {
                 io.outbox.forget(peer);
                 io.watermarks.remove(&peer);
                 io.inbox.sender_retired(peer);
+                io.note_news(fx);
                 fx.wake |= io.sending || io.wait_is_over();
             });
         }

@@ -4,17 +4,23 @@
 //! next message or its end, and logs nothing. Any other logs its outcome, and on replay waits for
 //! the sender that the log names.
 
-use super::limits::{Backoff, POLL_LIFE};
+use super::limits::{Backoff, NEWS_PATIENCE, POLL_LIFE};
 use super::log::Entry;
 use super::post::Key;
 use super::{Effects, MailError, ThreadIo};
 use crate::wire::worker::Event;
 use crate::wire::worker::Need;
 use serde::{Deserialize, Serialize};
+use std::mem;
 use std::task::{Poll, ready};
 use std::time::Duration;
 use tidewater_abi::{Receive, port};
 use tidewater_model::ThreadId;
+
+const UNTIL_STALLED: Duration = Duration::from_nanos(Receive::UNTIL_STALLED);
+/// The timeout of a receive whose thread has other receives in hand, and nothing else to do. It is over
+/// once any of them may have an outcome that it lacked when the last such timeout was, or if the job stands still.
+pub const UNTIL_NEWS: Duration = Duration::MAX;
 
 /// Describes a message that is ready to be taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +36,8 @@ pub struct Wait {
     deadline: Option<Duration>,
     /// The deadline comes early if the whole job stands still.
     ends_at_stall: bool,
+    /// Or if any other receive may have an outcome.
+    ends_at_news: bool,
     /// The deadline has passed, and the thread has been woken for it.
     expired: bool,
     /// When to ask a named sender whether it has ended.
@@ -131,9 +139,11 @@ impl ThreadIo {
             None => self.inbox.await_port(port, &mut post),
         }
         let timeout = timeout.filter(|_| !self.inbox.is_promised(from, port));
-        let ends_at_stall = timeout == Some(Duration::from_nanos(Receive::UNTIL_STALLED));
-        let timeout =
-            if ends_at_stall { Some(Duration::from_nanos(Receive::PATIENCE_NS)) } else { timeout };
+        let (timeout, ends_at_stall, ends_at_news) = match timeout {
+            Some(UNTIL_NEWS) => (Some(NEWS_PATIENCE), true, true),
+            Some(UNTIL_STALLED) => (Some(Duration::from_nanos(Receive::PATIENCE_NS)), true, false),
+            other => (other, false, false),
+        };
         let same = |wait: &Wait| {
             (wait.from, wait.port, wait.deadline.is_some()) == (from, port, timeout.is_some())
         };
@@ -142,11 +152,13 @@ impl ThreadIo {
             port,
             deadline: timeout.map(|timeout| fx.now.saturating_add(timeout)),
             ends_at_stall,
+            ends_at_news,
             expired: false,
             poll_at: from.map(|_| fx.now + Backoff::WAITING.after(0)),
             polls: 0,
         });
-        if wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
+        let has_news = ends_at_news && mem::take(&mut self.has_news);
+        if has_news || wait.deadline.is_some_and(|deadline| deadline <= fx.now) {
             self.polled_at = Some(fx.now);
             self.inbox.pass_over();
             if let Some(peer) = from {
@@ -214,6 +226,12 @@ impl ThreadIo {
         if let Some(wait) = self.wait.as_mut().filter(|wait| wait.ends_at_stall) {
             (wait.deadline, wait.expired, fx.wake) = (Some(fx.now), true, true);
         }
+    }
+
+    /// Some stream may have a new message, or have ended.
+    pub(super) fn note_news(&mut self, fx: &mut Effects) {
+        self.has_news = true;
+        fx.wake |= self.wait.as_ref().is_some_and(|wait| wait.ends_at_news);
     }
 
     /// The stream of a receive that waits for ever, if it names its sender.

@@ -5,7 +5,7 @@ mod world;
 
 use super::limits::*;
 use super::post::Key;
-use super::{Effects, MailError, ThreadIo, Waiting};
+use super::{Effects, MailError, ThreadIo, UNTIL_NEWS, Waiting};
 use crate::wire::worker::{Command, Event};
 use program::{Call, Program, receive, send};
 use std::iter::{repeat_n, repeat_with};
@@ -456,6 +456,22 @@ fn a_receive_that_times_out_only_at_a_stall_still_needs_room_for_its_message() {
         assert!(io.try_receive(None, 0, Some(timeout), &mut fx).is_pending());
         assert_eq!(io.waits_for(ThreadId(1), 0), needs_room);
     }
+}
+
+#[test]
+fn a_wait_for_news_counts_as_blocked_and_ends_with_mail_on_any_port() {
+    let mut fx = Effects::default();
+    let [mut io, mut sender] =
+        [0, 1].map(|rank| ThreadIo::new(ThreadId(rank), 2, None, Epoch(2), None, &mut fx));
+    let wait = |io: &mut ThreadIo, fx: &mut Effects| io.try_receive(None, 0, Some(UNTIL_NEWS), fx);
+    assert!(wait(&mut io, &mut fx).is_pending());
+    assert_eq!(io.waiting(), Some(Waiting::ForStall));
+
+    assert!(sender.try_send(ThreadId(0), 17, b"news", &mut fx).is_ready());
+    fx.wake = false;
+    io.packet(fx.packets.remove(0), &mut fx);
+    assert!(fx.wake && wait(&mut io, &mut fx) == Err(MailError::TimedOut).into());
+    assert!(wait(&mut io, &mut fx).is_pending());
 }
 
 #[test]

@@ -85,6 +85,8 @@ pub(super) struct Fibre {
     pub preempted: Option<Watched>,
     /// That of the receive in hand.
     pub deadline: Option<Deadline>,
+    /// Its last turn ended in a receive that has no timeout, and no fibre has waited for news since.
+    pub has_looked_in_vain: bool,
     /// It has given up its turn in the call in hand, to make room for another fibre.
     has_made_way: bool,
 }
@@ -136,6 +138,14 @@ impl Fibres {
     pub(super) fn is_one_delayed(&self) -> bool {
         let is_delayed = |it: &Fibre| it.wait.is_none() && (it.is_cut_short || self.has_preempted);
         self.others.iter().any(|(fibre, _)| is_delayed(fibre))
+    }
+
+    /// Whether nothing but mail, or the running fibre, can give another anything to do.
+    pub(super) fn others_need_mail(&self) -> bool {
+        self.others.iter().all(|(fibre, _)| match fibre.wait {
+            Some(wait) => wait.until_ns.is_none(),
+            None => fibre.has_looked_in_vain && !fibre.signals.is_cancelled(),
+        })
     }
 
     pub(super) fn is_one_preempted(&self) -> bool {
@@ -291,7 +301,7 @@ impl Thread {
             let left = (mem::replace(&mut fibres.running, fibre), mem::replace(registers, theirs));
             fibres.others.extend(Some(left).filter(|_| fibres.leaving == Some(Leaving::ForNow)));
         }
-        fibres.running.is_cut_short = false;
+        (fibres.running.is_cut_short, fibres.running.has_looked_in_vain) = (false, false);
         let next = if fibres.running.signals.is_cancelled() { Next::Cancel } else { Next::Resume };
         (fibres.leaving, fibres.calls, self.state.next) = (None, 0, next);
         self.begin_time_slice();

@@ -4,6 +4,9 @@
 //! ready in a thread that has ever been preempted. A wait holds up all
 //! fibres, and that one may have been about to send what the sender needs. So the receive only looks,
 //! which is logged. If nothing has come it gives way, and is made again in its fibre's next turn.
+//!
+//! Once every ready fibre has looked in vain, the last waits for news on any stream, and then they all
+//! look again. So their thread counts as blocked, and a sender that must get ahead of it can.
 
 use super::fibres::Leaving;
 use crate::cpu::Reg;
@@ -12,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_abi::{GATE_ADDRESS, Receive};
 use tidewater_model::ThreadId;
-use tidewater_protocol::thread_io::{Effects, Envelope, MailError};
+use tidewater_protocol::thread_io::{Effects, Envelope, MailError, UNTIL_NEWS};
 
 /// When a receive that may take several turns times out.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,14 +39,22 @@ impl Thread {
         let takes_turns = only_looks || self.state.process.fibres.running.deadline.is_some();
         let left_ns =
             if is_timed && takes_turns { self.time_left_ns(timeout_ns, fx)? } else { timeout_ns };
-        let wait_ns = if only_looks { 0 } else { left_ns };
-        let timeout = (wait_ns != Receive::FOREVER).then(|| Duration::from_nanos(wait_ns));
+        let is_endless = timeout_ns >= Receive::UNTIL_STALLED;
+        let timeout = match only_looks {
+            true if is_endless && self.state.process.fibres.others_need_mail() => Some(UNTIL_NEWS),
+            true => Some(Duration::ZERO),
+            false => (left_ns != Receive::FOREVER).then(|| Duration::from_nanos(left_ns)),
+        };
         let found = ready(self.io.try_receive(from, port, timeout, fx))?;
 
         let fibres = &mut self.state.process.fibres;
         let deadline = fibres.running.deadline.take();
+        if timeout == Some(UNTIL_NEWS) {
+            fibres.others.iter_mut().for_each(|(fibre, _)| fibre.has_looked_in_vain = false);
+        }
         if only_looks && matches!(found, Err(MailError::TimedOut)) {
-            fibres.leaving = Some(Leaving::ForNow);
+            (fibres.leaving, fibres.running.has_looked_in_vain) =
+                (Some(Leaving::ForNow), is_endless);
             if left_ns > 0 {
                 fibres.running.deadline = deadline.map(|it| Deadline { left_ns: None, ..it });
                 self.state.registers[Reg::Rip] = GATE_ADDRESS as u64;
