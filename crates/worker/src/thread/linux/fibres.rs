@@ -83,6 +83,8 @@ pub(super) struct Fibre {
     is_cut_short: bool,
     /// Set if its last turn ended only because it had lasted too long.
     pub preempted: Option<Watched>,
+    /// Its last turn ended in a wait that has timed out since.
+    has_timed_out: bool,
     /// That of the receive in hand.
     pub deadline: Option<Deadline>,
     /// Its last turn ended in a receive that has no timeout, and no fibre has waited for news since.
@@ -131,6 +133,14 @@ impl Fibres {
     pub(super) fn has_rival_by(&self, at_ns: u64) -> bool {
         let is_over = |wait: Wait| wait.until_ns.is_some_and(|ns| ns <= at_ns);
         self.others.iter().any(|(fibre, _)| fibre.wait.is_none_or(is_over))
+    }
+
+    /// Whether another fibre gave up its turn to wait for some time that has come, or to look for mail again.
+    pub(super) fn is_one_overdue(&self, now_ns: u64) -> bool {
+        self.others.iter().any(|(fibre, _)| match fibre.wait {
+            Some(wait) => wait.until_ns.is_some_and(|ns| ns <= now_ns),
+            None => fibre.has_timed_out || fibre.has_looked_in_vain || fibre.deadline.is_some(),
+        })
     }
 
     /// Whether another fibre is ready, and might have run by now if no turn had been ended early. A
@@ -224,6 +234,7 @@ impl Fibre {
 
     fn time_out(&mut self, registers: &mut Registers, now_ns: u64) {
         let due = self.wait.take_if(|wait| wait.until_ns.is_some_and(|ns| ns <= now_ns));
+        self.has_timed_out |= due.is_some();
         match due.map(|wait| wait.on) {
             None | Some(Awaited::Time) => {}
             Some(Awaited::Signal) => registers[Reg::Rax] = -libc::EAGAIN as u64,
@@ -301,7 +312,9 @@ impl Thread {
             let left = (mem::replace(&mut fibres.running, fibre), mem::replace(registers, theirs));
             fibres.others.extend(Some(left).filter(|_| fibres.leaving == Some(Leaving::ForNow)));
         }
-        (fibres.running.is_cut_short, fibres.running.has_looked_in_vain) = (false, false);
+        let running = &mut fibres.running;
+        (running.is_cut_short, running.has_looked_in_vain, running.has_timed_out) =
+            Default::default();
         let next = if fibres.running.signals.is_cancelled() { Next::Cancel } else { Next::Resume };
         (fibres.leaving, fibres.calls, self.state.next) = (None, 0, next);
         self.begin_time_slice();

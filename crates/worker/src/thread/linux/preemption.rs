@@ -6,8 +6,9 @@
 //! keeps its turn after all, since it may never have needed to give it up.
 //!
 //! That is dear, and a fibre that only computes gains nothing by it. So turns get longer for as long
-//! as the fibres that are preempted do not seem to be waiting for others. Nothing that is measured
-//! here reaches the program, except through the moment of a preemption.
+//! as the fibres that are preempted do not seem to be waiting for others. But a fibre that sleeps or receives
+//! does not wait for those longer turns. Nothing that is measured here reaches the program,
+//! except through the moment of a preemption.
 
 use super::fibres::Leaving;
 use crate::thread::{Next, Outcome, Thread, ready};
@@ -43,8 +44,12 @@ pub(super) type Watched = Vec<(u64, [u64; 1])>;
 
 impl TimeSlice {
     fn length(&self, thread_bytes: u64) -> Duration {
-        let least = SHORTEST_SLICE + SLICE_PER_MIB * (thread_bytes >> 20) as u32;
-        least.max(self.grown).min(LONGEST_SLICE).max(self.wait * SLICE_PER_WAIT)
+        self.least_length(thread_bytes).max(self.grown.min(LONGEST_SLICE))
+    }
+
+    fn least_length(&self, thread_bytes: u64) -> Duration {
+        let for_size = SHORTEST_SLICE + SLICE_PER_MIB * (thread_bytes >> 20) as u32;
+        for_size.min(LONGEST_SLICE).max(self.wait * SLICE_PER_WAIT)
     }
 
     fn patience(&self) -> Duration {
@@ -68,10 +73,13 @@ impl Thread {
     }
 
     pub(in crate::thread) fn on_interrupt(&mut self) -> Next {
-        let fibres = &self.state.process.fibres;
+        let (fibres, thread_bytes) = (&self.state.process.fibres, self.space.used_bytes());
         let is_due = self.io.may_be_preempted()
-            && fibres.slice.used >= fibres.slice.length(self.space.used_bytes())
-            && fibres.has_rival_by(self.peek_ns());
+            && fibres.slice.used >= fibres.slice.least_length(thread_bytes)
+            && match fibres.slice.used >= fibres.slice.length(thread_bytes) {
+                true => fibres.has_rival_by(self.peek_ns()),
+                false => fibres.is_one_overdue(self.peek_ns()),
+            };
         if !is_due {
             return Next::Resume;
         }
