@@ -10,9 +10,7 @@ that has ended. A child also exited without looking at what had reached the rece
 **Fix.** It is partial. `send` fails, and hands the value back, if this thread joined the receiver's thread while it had a sender for it. A child drops all that has
 reached its closed channels before it exits.
 
-**What stays open.** A value that reaches an ended thread in any other way is still lost with its weight (`tests/cases/mpi/request-to-an-ended-thread-hangs.py`).
-The sending thread could take that weight back only if it knew that the value was never decoded. That needs an acknowledgement of every value which holds a sender,
-and somebody to keep the account if the sending thread ends first. This has not been tried.
+A value that reached an ended thread in any other way was still lost with its weight, until [a later fix](request-to-an-ended-thread-hangs.md).
 
 **Test.** `tests/cases/mpi/request-to-a-joined-child-hangs.py`.
 

@@ -8,10 +8,10 @@
 
 use crate::encode::encode;
 use crate::error::or_panic;
-use crate::leftovers::{self, Leftover};
+use crate::loans::{Destination, Loans};
 use crate::port::{FIRST_CHANNEL, Port};
 use crate::weight::Weight;
-use crate::{Error, ThreadId, owners};
+use crate::{Error, ThreadId, leftovers, owners, watches};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::RefCell;
@@ -51,6 +51,12 @@ enum Letter<T> {
     Value(T),
     /// A sender was dropped whose weight had been halved this often.
     Dropped(u64),
+    /// Such a sender is on its way to this thread, inside a value.
+    Lent(ThreadId, u64),
+    /// The thread that writes has decoded it.
+    Claimed(u64),
+    /// This thread will claim no more.
+    Ended(ThreadId),
 }
 
 /// Makes a channel like [`std::sync::mpsc::channel`], whose senders can be sent to other threads.
@@ -61,8 +67,8 @@ enum Letter<T> {
 /// uses a channel or spawns, and it may block until then. And a thread that crashes or exits without
 /// dropping its senders leaves the channel connected; one that panics or returns drops them.
 ///
-/// A value that reaches a thread which has ended is never dropped, so a sender inside it leaves its own
-/// channel connected too. [`Sender::send`] prevents that only for a child that this thread has joined.
+/// A value that reaches a thread which has ended is never decoded. A sender inside it counts as dropped
+/// once its receiver has found that out, which takes seconds, or up to two minutes if other threads are busy.
 ///
 /// ```no_run
 /// fn square((results, n): (tidewater::Sender<u64>, u64)) {
@@ -84,7 +90,8 @@ pub fn channel<T: DeserializeOwned>() -> (Sender<T>, Receiver<T>) {
     leftovers::clear_some();
     let port = PORTS.lock().unwrap().take();
     let (returned, drain) = (RefCell::default(), drain::<T>);
-    let receiver = Receiver { port, returned, drain, values: PhantomData };
+    let receiver =
+        Receiver { port, returned, loans: RefCell::default(), drain, values: PhantomData };
     (Sender::from_parts((crate::me(), port.0, 0)), receiver)
 }
 
@@ -132,6 +139,7 @@ impl<T: Serialize> Sender<T> {
         if self.is_closed() {
             return Err(SendError(value));
         }
+        let _destination = Destination::set(self.owner);
         or_panic(self.post(&Letter::Value(&value)));
         Ok(())
     }
@@ -174,13 +182,23 @@ impl<T> Drop for Sender<T> {
 
 impl<T> Serialize for Sender<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.split().serialize(serializer)
+        let parts @ (.., halvings) = self.split();
+        let borrower = Destination::get().filter(|&it| it != self.owner && it != crate::me());
+        if let Some(borrower) = borrower {
+            or_panic(self.post(&Letter::<()>::Lent(borrower, halvings)));
+        }
+        (parts, borrower.is_some()).serialize(serializer)
     }
 }
 
 impl<'de, T> Deserialize<'de> for Sender<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Parts::deserialize(deserializer).map(Self::from_parts)
+        let (parts @ (.., halvings), is_lent) = <(Parts, bool)>::deserialize(deserializer)?;
+        let sender = Self::from_parts(parts);
+        if is_lent {
+            or_panic(sender.post(&Letter::<()>::Claimed(halvings)));
+        }
+        Ok(sender)
     }
 }
 
@@ -188,6 +206,7 @@ impl<'de, T> Deserialize<'de> for Sender<T> {
 pub struct Receiver<T> {
     port: Port,
     returned: RefCell<Weight>,
+    loans: RefCell<Loans>,
     drain: fn(u64) -> bool,
     values: PhantomData<fn() -> T>,
 }
@@ -225,24 +244,46 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     fn next(&self, timeout: Option<Duration>) -> Result<T, RecvTimeoutError> {
         while !self.returned.borrow().is_whole() {
-            let (_, letter) = match leftovers::recv(self.port, None, timeout) {
+            let (from, letter) = match leftovers::recv(self.port, None, timeout) {
                 Err(Error::TimedOut) => return Err(RecvTimeoutError::Timeout),
                 result => or_panic(result),
             };
             match or_panic(postcard::from_bytes(&letter).map_err(Error::from)) {
                 Letter::Value(value) => return Ok(value),
                 Letter::Dropped(halvings) => self.returned.borrow_mut().add(halvings),
+                Letter::Lent(borrower, halvings) => self.count_loan(borrower, halvings, 1),
+                Letter::Claimed(halvings) => self.count_loan(from, halvings, -1),
+                Letter::Ended(borrower) => {
+                    let unclaimed = self.loans.borrow_mut().recall(borrower).into_iter();
+                    unclaimed.for_each(|halvings| self.returned.borrow_mut().add(halvings));
+                }
             }
         }
         Err(RecvTimeoutError::Disconnected)
     }
+
+    fn count_loan(&self, borrower: ThreadId, halvings: u64, count: i64) {
+        self.loans.borrow_mut().add(borrower, halvings, count);
+        if self.loans.borrow().is_open(borrower) {
+            watches::begin(self.port, borrower, post_end);
+        } else {
+            watches::cancel(self.port, borrower);
+        }
+    }
+}
+
+fn post_end(port: Port, borrower: ThreadId) {
+    let letter = or_panic(encode(&Letter::<()>::Ended(borrower), Vec::new()));
+    or_panic(port.send(crate::me(), &letter));
 }
 
 impl<T> Drop for Receiver<T> {
     fn drop(&mut self) {
+        self.loans.take().borrowers().for_each(|borrower| watches::cancel(self.port, borrower));
         PORTS.lock().unwrap().closed.insert(self.port.0, self.returned.take());
-        if !(self.drain)(self.port.0) {
-            leftovers::add(Leftover { clear: self.drain, of: self.port.0 });
+        let (drain, port) = (self.drain, self.port.0);
+        if !drain(port) {
+            leftovers::add(move || drain(port));
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! It would fill the inbox, and a sender inside it would keep its own channel connected. So it is
 //! dropped a little at a time in later calls, and all of it while a channel or a child is waited for in vain.
+//! The [watches](crate::watches) on other threads are looked at in the same way.
 
 use crate::port::Port;
 use crate::{Error, ThreadId};
@@ -18,15 +19,11 @@ const LOOKS_AFTER_A_WAIT: usize = 16;
 
 static LEFTOVERS: Mutex<VecDeque<Leftover>> = Mutex::new(VecDeque::new());
 
-/// A port or a child from which more may come.
-pub struct Leftover {
-    /// Drops what has come. Returns whether that was the last.
-    pub clear: fn(of: u64) -> bool,
-    pub of: u64,
-}
+/// Drops what has come from a port or a thread. Returns whether that was the last.
+type Leftover = Box<dyn Fn() -> bool + Send>;
 
-pub fn add(leftover: Leftover) {
-    LEFTOVERS.lock().unwrap().push_back(leftover);
+pub fn add(leftover: impl Fn() -> bool + Send + 'static) {
+    LEFTOVERS.lock().unwrap().push_back(Box::new(leftover));
 }
 
 pub fn clear_some() {
@@ -65,8 +62,8 @@ fn count() -> usize {
 fn clear(most: usize) {
     for _ in 0..most.min(count()) {
         let Some(leftover) = LEFTOVERS.lock().unwrap().pop_front() else { return };
-        if !(leftover.clear)(leftover.of) {
-            add(leftover);
+        if !leftover() {
+            LEFTOVERS.lock().unwrap().push_back(leftover);
         }
     }
 }

@@ -30,11 +30,13 @@ mod encode;
 mod error;
 mod gate;
 mod leftovers;
+mod loans;
 mod mail;
 mod owners;
 pub mod port;
 mod spawn;
 mod thread;
+mod watches;
 mod weight;
 
 pub use channel::{IntoIter, Iter, Receiver, Sender, channel};

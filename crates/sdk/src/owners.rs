@@ -1,7 +1,7 @@
 //! The threads whose channels this thread has senders for, and which of them it has joined.
 //!
-//! Mail for a thread that has ended is thrown away undecoded, so a sender inside it would never be
-//! dropped. A thread is listed only while there are senders for it, or a long job's list would only grow.
+//! A send to a joined thread fails at once, as it does with the standard library's channels.
+//! A thread is listed only while there are senders for it, or a long job's list would only grow.
 
 use crate::ThreadId;
 use std::collections::BTreeMap;

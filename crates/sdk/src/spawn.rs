@@ -14,10 +14,9 @@
 use crate::encode::encode;
 use crate::error::or_panic;
 use crate::gate::{Plain, worker};
-use crate::leftovers::{self, Leftover};
 use crate::port::Port;
 use crate::thread::INHERITED_RANK;
-use crate::{Error, ThreadId, owners};
+use crate::{Error, ThreadId, leftovers, owners};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
@@ -161,7 +160,8 @@ impl<R: DeserializeOwned> JoinHandle<R> {
 
 impl<R> Drop for JoinHandle<R> {
     fn drop(&mut self) {
-        leftovers::add(Leftover { clear: self.reap, of: self.id.0 });
+        let (reap, child) = (self.reap, self.id.0);
+        leftovers::add(move || reap(child));
     }
 }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A request that holds a Sender for its answer goes to a thread that has returned, and is not joined. As with std's channels the Sender must be
 dropped, so that the wait for the answer ends with an error.
 """
