@@ -34,6 +34,8 @@ pub struct Load {
     /// The CPUs that they could keep busy now.
     pub appetite: f64,
     pub bytes: f64,
+    /// Those that wait for more memory than the node would have even if it were empty.
+    pub outgrown: f64,
     /// The tickets of those that are outside their tenants' homes, and the number of such tenants.
     pub stray: f64,
     pub stray_tenants: f64,
@@ -98,6 +100,7 @@ impl Load {
             stake: self.stake + times * other.stake,
             appetite: self.appetite + times * other.appetite,
             bytes: self.bytes + times * other.bytes,
+            outgrown: self.outgrown + times * other.outgrown,
             stray: self.stray + times * other.stray,
             stray_tenants: self.stray_tenants + times * other.stray_tenants,
             split: self.split + times * other.split,
@@ -124,6 +127,8 @@ impl Load {
         let fullness = self.bytes / site.memory_bytes;
         let tight = (fullness - USABLE_MEMORY).max(0.0);
         let lacking = if fullness > 1.0 + 1e-12 { fullness - 1.0 + TOLERANCE } else { 0.0 };
+        // Room can be made on a node that is large enough, so even all of one lacking is the lesser evil.
+        let hopeless = 2.0 * FORBIDDEN * climate.cpus * self.outgrown;
 
         // Weights make up for a little unevenness. Memory is spread evenly too, since a handover
         // lasts as long as its fullest node takes to empty.
@@ -148,7 +153,7 @@ impl Load {
         let link = |seconds: f64| seconds / 2.0 + seconds * seconds / MEMORY_S;
         Cost {
             drain: if site.draining { FORBIDDEN * self.threads } else { 0.0 },
-            memory: site.cpus * (tight * tight / TOLERANCE + FORBIDDEN * lacking),
+            memory: site.cpus * (tight * tight / TOLERANCE + FORBIDDEN * lacking) + hopeless,
             stray: self.stray + HOLD_PRICE * site.cpus * self.stray_tenants,
             uneven: site.cpus * uneven,
             less_even: 0.0,
