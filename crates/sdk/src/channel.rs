@@ -6,7 +6,7 @@
 //! The channel is disconnected exactly when the receiver has all of it. Nothing more can arrive then, so
 //! its port is used again once the receiver has been dropped: a worker keeps a stream for every port.
 
-use crate::encode::encode;
+use crate::encode::{decode, encode};
 use crate::error::or_panic;
 use crate::loans::{Destination, Loans};
 use crate::port::{FIRST_CHANNEL, Port};
@@ -128,6 +128,19 @@ pub struct Sender<T> {
 /// A sender's owner, port and halvings.
 type Parts = (ThreadId, u64, u64);
 
+thread_local! {
+    /// The clones that serialising has made, while [`drop_clones_on_error`] asks.
+    static SERIALISED: RefCell<Option<Vec<Parts>>> = const { RefCell::new(None) };
+}
+
+/// Senders that were serialised into a message which is never sent would keep their channels open.
+pub(crate) fn drop_clones_on_error<T>(send: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    let outer = SERIALISED.replace(Some(Vec::new()));
+    let outcome = send();
+    let clones = SERIALISED.replace(outer).into_iter().flatten();
+    outcome.inspect_err(|_| clones.for_each(|parts| drop(Sender::<()>::from_parts(parts))))
+}
+
 impl<T: Serialize> Sender<T> {
     /// Sends a value. Fails if the receiver was in this thread and has been dropped, or was in a child
     /// that this thread joined while it had the sender.
@@ -183,6 +196,7 @@ impl<T> Drop for Sender<T> {
 impl<T> Serialize for Sender<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let parts @ (.., halvings) = self.split();
+        SERIALISED.with_borrow_mut(|clones| clones.iter_mut().for_each(|it| it.push(parts)));
         let borrower = Destination::get().filter(|&it| it != self.owner && it != crate::me());
         if let Some(borrower) = borrower {
             or_panic(self.post(&Letter::<()>::Lent(borrower, halvings)));
@@ -248,7 +262,7 @@ impl<T: DeserializeOwned> Receiver<T> {
                 Err(Error::TimedOut) => return Err(RecvTimeoutError::Timeout),
                 result => or_panic(result),
             };
-            match or_panic(postcard::from_bytes(&letter).map_err(Error::from)) {
+            match or_panic(decode(&letter)) {
                 Letter::Value(value) => return Ok(value),
                 Letter::Dropped(halvings) => self.returned.borrow_mut().add(halvings),
                 Letter::Lent(borrower, halvings) => self.count_loan(borrower, halvings, 1),

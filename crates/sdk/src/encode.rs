@@ -1,9 +1,11 @@
-//! Turns values into bytes.
+//! Turns values into bytes, and back.
 //!
 //! The format is postcard, which knows a field only by its position. If a field were left out, the next would
-//! be read in its place. postcard does not object to that, so [`Strict`] watches for it.
+//! be read in its place. postcard does not object to that, so [`Strict`] watches for it. serde hides some
+//! such fields from a serialiser, so the reader also checks that it has used every byte.
 
 use crate::Error;
+use serde::de::DeserializeOwned;
 use serde::ser::{self, Serialize, Serializer};
 use std::cell::Cell;
 
@@ -16,6 +18,16 @@ pub fn encode(value: &impl Serialize, bytes: Vec<u8>) -> Result<Vec<u8>, Error> 
         Some(field) => Err(Error::Encoding(format!(
             "its field `{field}` was left out, but every field must be sent; \
              remove `skip_serializing_if` from it"
+        ))),
+    }
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(Error::Encoding(format!(
+            "`{}` does not read back the fields that it writes",
+            std::any::type_name::<T>()
         ))),
     }
 }

@@ -11,7 +11,8 @@
 
 #![allow(unsafe_code)]
 
-use crate::encode::encode;
+use crate::channel::drop_clones_on_error;
+use crate::encode::{decode, encode};
 use crate::error::or_panic;
 use crate::gate::{Plain, worker};
 use crate::port::Port;
@@ -66,7 +67,8 @@ pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
 /// goes in `argument`. It ends with the job, when the ranks have all exited, if not before.
 ///
 /// Values travel in the format [postcard](https://docs.rs/postcard), which has no names for fields. So a type
-/// must read back just the fields that it writes: serde's `skip_serializing_if`, `flatten` and `untagged` are errors.
+/// must read back just the fields that it writes: serde's `flatten` and `untagged` are errors, and so is skipping
+/// a field on one side only. Plain `skip` works.
 ///
 /// ```no_run
 /// fn sum((from, to): (u64, u64)) -> u64 {
@@ -97,14 +99,14 @@ where
         run: offset_of(run::<A, R> as Run as *const ()),
         function: offset_of(function as *const ()),
     };
-    let message = encode(&(start, argument), Vec::new())?;
-    let child = if message.len() as u64 > MAX_MESSAGE_BYTES {
-        Err(Error::TooLarge(message.len()))
-    } else {
-        u64::try_from(worker.plain(Plain::Spawn, 0)).map_err(|_| Error::Refused(worker.refusal()))
-    };
-    // Senders that were serialised into the message keep their channels open until they are dropped.
-    let id = ThreadId(child.inspect_err(|_| drop(postcard::from_bytes::<(Start, A)>(&message)))?);
+    let (id, message) = drop_clones_on_error(|| {
+        let message = encode(&(start, argument), Vec::new())?;
+        if message.len() as u64 > MAX_MESSAGE_BYTES {
+            return Err(Error::TooLarge(message.len()));
+        }
+        let id = u64::try_from(worker.plain(Plain::Spawn, 0));
+        Ok((ThreadId(id.map_err(|_| Error::Refused(worker.refusal()))?), message))
+    })?;
     Port(port::START).send(id, &message)?;
     Ok(JoinHandle { id, reap: reap::<R>, result: PhantomData })
 }
@@ -144,7 +146,7 @@ impl<R: DeserializeOwned> JoinHandle<R> {
         let next = || leftovers::recv(Port(port::JOIN), Some(id), None).map(|(_, message)| message);
         let first = next()?;
         let result = match &first[..] {
-            [join::RETURNED, value @ ..] => postcard::from_bytes(value).map_err(Error::from),
+            [join::RETURNED, value @ ..] => decode(value),
             [join::PANICKED, message @ ..] => Err(Error::Panicked(text(message))),
             [join::EXITED, status, reason @ ..] => {
                 let reason = (!reason.is_empty()).then(|| text(reason));
@@ -218,7 +220,7 @@ unsafe fn run<A: DeserializeOwned, R: Serialize>(
 ) -> Vec<u8> {
     // SAFETY: the caller promises the type.
     let function = unsafe { mem::transmute::<*const (), fn(A) -> R>(function) };
-    let argument = or_panic(postcard::from_bytes(&message[at..]).map_err(Error::from));
+    let argument = or_panic(decode(&message[at..]));
     drop(message);
     or_panic(encode(&function(argument), vec![join::RETURNED]))
 }
