@@ -111,7 +111,7 @@ impl State {
         if let Some(job) = doomed.first().filter(|_| !force) {
             return Err(Error::Refused(format!(
                 "node {name} has the last copy of a checkpoint of {} jobs, such as {job}, which \
-                 would fail; bring it back, or add --force",
+                 could then fail; bring it back, wait for `tidewater health --wait`, or add --force",
                 doomed.len()
             )));
         }
@@ -124,14 +124,14 @@ impl State {
         Ok(())
     }
 
-    /// The jobs with a lost thread whose other holders are known to have lost their copies.
+    /// The jobs with a thread whose other holders are known to have lost their copies. One that still runs
+    /// counts too, since any reboot would lose it.
     fn jobs_that_need(&self, node: NodeId) -> BTreeSet<JobId> {
         let may_have_it = |holder: &&Holder| {
             self.nodes.get(&holder.node).is_some_and(|it| it.member.spec.disk == holder.disk)
         };
         let needs = |entry: &Entry| {
-            may_be_lost(entry)
-                && entry.restored_from().iter().filter(may_have_it).map(|it| it.node).eq([node])
+            entry.restored_from().iter().filter(may_have_it).map(|it| it.node).eq([node])
         };
         let running = self.jobs.keys().copied().filter(|job| self.is_running(*job));
         running.filter(|job| self.directory.entries(*job).any(|(_, entry)| needs(entry))).collect()
