@@ -160,10 +160,20 @@ fn moves_do_not_keep_up_the_first_guess_at_a_jobs_demand() {
 
 #[test]
 fn a_light_tenant_has_its_part_of_what_a_stalled_job_leaves() {
+    assert_a_stalled_jobs_cpu_is_shared(12);
+}
+
+#[test]
+fn a_light_tenant_has_its_part_though_the_stalled_job_wants_more_than_its_share() {
+    assert_a_stalled_jobs_cpu_is_shared(24);
+}
+
+#[track_caller]
+fn assert_a_stalled_jobs_cpu_is_shared(ranks: u64) {
     let mut world = World::uniform(12, 0.25, &[1.0, 4.0, 25.0]);
     world.submit(0, 12, MB, Habit::Busy);
     world.submit(1, 24, MB, Habit::Busy);
-    let stalled = world.submit(2, 12, MB, Habit::Lockstep);
+    let stalled = world.submit(2, ranks, MB, Habit::Lockstep);
     world.run(20.0);
     // Its ranks wait for memory that no node has, and are taken to want as much CPU as before.
     let workers = world.nodes.iter_mut().filter_map(|node| node.workers.get_mut(&stalled));
