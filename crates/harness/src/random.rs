@@ -197,7 +197,7 @@ mod tests {
         assert!(errors[10] <= 0.25, "seeds from {first} had these errors: {errors:.3?}");
     }
 
-    /// Seeds 1, 5, 7, 9, 10, 12, 17, 18 and 20 miss. `cargo xtask random SEED --explain` shows one.
+    /// Seeds 1, 5, 9, 10, 12, 17, 18 and 20 miss. `cargo xtask random SEED --explain` shows one.
     #[test]
     #[ignore = "expected to fail"]
     fn known_issue_every_random_load_is_shared_fairly() {
@@ -207,5 +207,17 @@ mod tests {
         let is_missed = |&seed: &u64| !play(seed, &args, &hardware).unwrap().is_fair();
         let misses = Vec::from_iter((0..21).filter(is_missed));
         assert!(misses.is_empty(), "P4 was missed with the seeds {misses:?}");
+    }
+
+    /// It is 16% out on real processes too. Large threads are slow to reach a node that is back from a crash.
+    #[test]
+    #[ignore = "expected to fail"]
+    fn known_issue_shares_are_kept_while_nodes_with_slow_links_crash_and_return() {
+        let fit = Some("6,8".parse().unwrap());
+        let args = Args { seeds: None, toml: false, explain: false, fit, model: None };
+        let hardware =
+            model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
+        let played = play(61003, &args, &hardware).unwrap();
+        assert!(played.is_fair(), "{played}");
     }
 }
