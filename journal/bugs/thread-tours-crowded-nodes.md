@@ -10,6 +10,7 @@
 
 **Undone.** A fault campaign (seed 1124729098) then missed P4 by 19.2%. With that seed on a crowded machine, ten runs side by side with each build were 4 to 22% out with this fix and [its sibling](waiting-rank-loses-its-weight.md), 11.7% on average,
 and 4 to 13% without, 9.2% on average. Five and four of them missed. That is weak evidence, and it does not say which of the two was to blame. But both bugs had been seen only on the model, so both fixes were taken out again, and **this bug is open.**
+[A likely cause of that miss](ceilings-starve-light-tenants.md) has since been found elsewhere. This fix has not been tried again.
 
 **Test.** `known_issue_a_thread_stays_put_among_nodes_that_are_equally_crowded`.
 
