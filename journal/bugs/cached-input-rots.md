@@ -11,10 +11,10 @@
 At first that missed damage under a job that ended, or left the node, before the next reading. Now a node reads a job's files back once more when the job has left it (`node::file_use`), and each
 sync lists the jobs for which it has yet to do so. The leader holds a job's success for as long as a live node lists it (`controller::state::file_checks`). A new leader waits to hear from every node.
 
-[Workers now check what they read](rotten-input-and-a-dead-node.md), [and what they map](mapped-input-rots.md), so all this is needed only for code and mapped inputs on a node without userfaultfd. For those one gap is left: a node that dies, loses its lease or loses its disk between the damage and the reading. The job does not wait for it, since that machine may be gone for good. To close the gap,
-a node would have to read every input back before each checkpoint, message or line of output left it.
+[Workers now check what they read](rotten-input-and-a-dead-node.md), [and what they map](mapped-input-rots.md), [even without userfaultfd](input-rots-without-userfaultfd.md). So no job fails for damage any more, and no node reads files back when a job leaves.
+The leader still holds a success until each node has let go of the job (`controller::state::held_successes`).
 
-**Tests.** `cached-input-rots.py` and `input-rots-in-a-short-job.py` in `tests/cases/control`. `input-rots-on-a-node-without-a-cache.py` shows the gap.
+**Tests.** `cached-input-rots.py` and `input-rots-in-a-short-job.py` in `tests/cases/control`.
 
 **Cost.** A node hashes a job's program and inputs whenever the job comes to it or leaves it, which takes about half a second for each gigabyte that is in memory. A job succeeds later by that time, and by one more
 commit to the catalog. A sync has two new fields.

@@ -30,5 +30,4 @@ A whole sealed copy would not fit for such an input, and would keep threads from
 So a program that looks up a large table at random is very slow on a node whose memory is all given to threads, and the planner does not know that. Jobs that have the same input no longer share its pages.
 A node keeps one more descriptor for each worker. A job no longer waits at its end for its files to be read back. The kernel counts a cache once for each thread in a worker's `RssShmem`, so the node, the soak and the benchmark of idle threads leave that figure out, and count the files themselves. A scenario's figures for memory do not yet count them.
 
-**Still open: a node that can have no cache** (`input-rots-on-a-node-without-a-cache.py`). Some containers deny userfaultfd, and a `ulimit -f` forbids so large a file. Such a node maps the files themselves and [reads them back](cached-input-rots.md),
-as all did before. It says so when it starts, and so does `tidewater doctor`. Protecting absent blocks with `mprotect` would need no userfaultfd, but would take a mapping for each run of blocks in each thread, and the node could not free any by itself.
+A node without userfaultfd had no cache until [a later fix](input-rots-without-userfaultfd.md).

@@ -21,10 +21,10 @@ pub fn run() -> Result<()> {
              and in a container a profile that allows userfaultfd",
         ),
         (
-            features.file_cache,
-            "checks of programs and mapped inputs",
-            "damage to them on this disk will fail a job, or go unnoticed if the machine then dies; \
-             it takes a kernel and a container that allow userfaultfd, and no `ulimit -f`",
+            features.userfault,
+            "loading programs on demand",
+            "each worker will hold all of its program in memory, and load mapped inputs more slowly; \
+             it takes a kernel and a container that allow userfaultfd",
         ),
         (
             features.landlock,

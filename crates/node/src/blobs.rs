@@ -5,13 +5,11 @@
 //!
 //! Invariant: a job begins to use a file only after a check that began after the job asked for it.
 //! Its pages may be read from disk again, so the job's workers get checksums of its blocks. It is also
-//! checked from time to time while it is in use, and [once more](crate::file_use) when the job has left
-//! if its workers could not check what they map.
+//! checked from time to time while it is in use.
 
 use crate::Node;
 use crate::controllers::RETRY;
 use crate::disk_watch::DiskWatch;
-use crate::file_use::Uses;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -49,7 +47,6 @@ struct Checked {
 }
 
 pub struct Library {
-    pub uses: Arc<Uses>,
     blobs: Blobs,
     disk: Arc<DiskWatch>,
     /// Each blob, and when it was last seen in use.
@@ -77,7 +74,7 @@ impl Library {
             .unwrap_or_default()
             .into_iter()
             .map(|digest| (digest, (Loan::default(), Instant::now())));
-        Self { loans: Mutex::new(found.collect()), blobs, disk, uses: Arc::default() }
+        Self { loans: Mutex::new(found.collect()), blobs, disk }
     }
 
     /// Keeps trying until it has them all.
@@ -90,19 +87,6 @@ impl Library {
         let (_loans, mut inputs): (_, Vec<_>) =
             stream::iter(borrowing).buffered(FILES_AT_ONCE).unzip().await;
         Files { _loans, program: inputs.remove(0), inputs }
-    }
-
-    /// Reads back each of the job's files that has not been read back since `since`.
-    pub async fn check(&self, node: &Node, spec: &JobSpec, since: Instant) {
-        let digests = spec.inputs.iter().map(|input| input.digest).chain([spec.program]);
-        let check = |digest| async move {
-            let loan = self.loan(digest);
-            let mut checked = loan.lock().await;
-            if checked.at < Some(since) {
-                self.read_back(node, digest, &mut checked).await;
-            }
-        };
-        stream::iter(Vec::from_iter(digests)).for_each_concurrent(FILES_AT_ONCE, check).await;
     }
 
     fn loan(&self, digest: Digest) -> Loan {
@@ -121,7 +105,7 @@ impl Library {
         let loan = self.loan(digest);
         let mut checked = loan.lock().await;
         let began = Instant::now();
-        if checked.at < Some(since) && !self.read_back(node, digest, &mut checked).await {
+        if checked.at < Some(since) && !self.read_back(digest, &mut checked).await {
             let checksums = self.copy_from_anywhere(node, digest, least_bytes).await;
             *checked = Checked { at: Some(began), checksums };
         }
@@ -130,11 +114,9 @@ impl Library {
         (loan, file)
     }
 
-    /// Says whether the copy is whole. Removes one that has rotted, and fails the jobs that may have
-    /// computed from it.
-    async fn read_back(&self, node: &Node, digest: Digest, checked: &mut Checked) -> bool {
-        let (blobs, disk, uses) = (self.blobs.clone(), self.disk.clone(), self.uses.clone());
-        let (name, session) = (node.spec.name.clone(), node.session.lock().clone());
+    /// Says whether the copy is whole. Removes one that has rotted.
+    async fn read_back(&self, digest: Digest, checked: &mut Checked) -> bool {
+        let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
         let check = move |on_progress: &dyn Fn()| {
             let mut checksums = ChecksumsBuilder::default();
             let mut on_read = |bytes: &[u8]| {
@@ -143,8 +125,6 @@ impl Library {
             };
             let is_whole = blobs.verify_with(digest, &mut on_read, &|| {
                 tracing::warn!("the copy of {digest} on this disk is damaged");
-                uses.note_damage(digest, &name);
-                session.iter().for_each(|it| it.post(|session| session.sync.request()));
             });
             is_whole.ok()?.then(|| checksums.finish())
         };
@@ -268,7 +248,7 @@ impl Library {
     }
 
     /// Checks the blobs in use that are due. One that is damaged is removed.
-    pub async fn scrub(&self, node: &Node) {
+    pub async fn scrub(&self) {
         let in_use: Vec<_> = (self.loans.lock().iter())
             .filter(|(_, (loan, _))| Arc::strong_count(loan) > 1)
             .map(|(digest, (loan, _))| (*digest, loan.clone()))
@@ -279,7 +259,7 @@ impl Library {
         for (digest, loan) in in_use {
             let Ok(mut checked) = loan.try_lock() else { continue };
             if checked.at.is_some_and(|at| at.elapsed() >= period) {
-                self.read_back(node, digest, &mut checked).await;
+                self.read_back(digest, &mut checked).await;
             }
         }
     }

@@ -12,6 +12,7 @@ use crate::workers::Running;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::ThreadKey;
+use tidewater_protocol::wire::worker::ToWorker;
 use tidewater_scheduler::{Claim, MaxMin};
 use tidewater_worker::host::LEAST_CACHE_ROOM_BYTES;
 
@@ -53,6 +54,9 @@ impl Session {
         let lend = |worker: &Running| {
             let lent_bytes = shares.share(claim(worker)) as u64;
             worker.process.set_file_cache_room(LEAST_CACHE_ROOM_BYTES + lent_bytes);
+            if worker.process.must_shrink_file_cache() {
+                worker.sender.send(ToWorker::ShrinkFileCache);
+            }
             lent_bytes
         };
         self.file_caches.lent_bytes = workers().map(lend).sum();

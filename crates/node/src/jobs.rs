@@ -4,7 +4,6 @@
 use crate::Node;
 use crate::blobs::Files;
 use crate::claims::Claims;
-use crate::file_use::Stay;
 use crate::recoveries::Recoveries;
 use crate::saves::Billets;
 use crate::session::{Handle, Session};
@@ -46,7 +45,6 @@ pub struct Hosted {
     pub files: Option<Files>,
     fetch: AbortHandle,
     pub worker: Option<Running>,
-    pub stay: Option<Stay>,
     pub claims: Claims,
     /// How long a destination has to answer the offer of one of its threads.
     pub offer_timeout: Duration,
@@ -60,7 +58,6 @@ impl Hosted {
 
 impl Drop for Hosted {
     fn drop(&mut self) {
-        self.note_mapped_inputs();
         self.fetch.abort();
     }
 }
@@ -109,7 +106,6 @@ impl Session {
                 files: None,
                 fetch,
                 worker: None,
-                stay: None,
                 claims: Claims::default(),
             }
         })
@@ -136,7 +132,6 @@ impl Session {
         let (node, session) = (self.node.clone(), self.handle.clone());
         let hosted = self.hosted(job);
         if hosted.files.take().is_some() {
-            hosted.stay = None;
             hosted.fetch = fetch_files(node, session, hosted.job.clone());
         }
     }
@@ -151,10 +146,8 @@ impl Session {
         self.end_worker(job);
         if let Some(hosted) = self.jobs.remove(&job) {
             self.trim_quota(hosted.job.tenant);
-            // The job's success may be waiting to hear of this. After a stay, its check does that.
-            if hosted.stay.is_none() {
-                self.sync.request();
-            }
+            // The job's success may be waiting to hear of this.
+            self.sync.request();
         }
     }
 

@@ -12,7 +12,7 @@
 //! |---|---|
 //! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader, and [`affiliation`] remembers its catalog |
 //! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages; [`link`] measures the link; [`pings`] finds who cannot be reached |
-//! | a job | [`jobs`], [`blobs`], [`file_caches`], [`file_use`], [`workers`], [`claims`], [`unfit`]; [`events`] checks what its worker says |
+//! | a job | [`jobs`], [`blobs`], [`file_caches`], [`workers`], [`claims`], [`unfit`]; [`events`] checks what its worker says |
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
 //! | limits | [`cpu`], [`demand_check`], [`headroom`], [`quota`], [`shortage`], [`warden`], [`pool`] |
@@ -36,7 +36,6 @@ mod dispatch;
 mod errand;
 mod events;
 mod file_caches;
-mod file_use;
 mod headroom;
 mod holder;
 mod job_recovery;
@@ -177,11 +176,6 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     if !features.dirty_tracking {
         tracing::warn!(
             "this kernel cannot track written pages, so every move and checkpoint copies a whole thread"
-        );
-    }
-    if !features.file_cache {
-        tracing::warn!(
-            "this node cannot check programs and mapped inputs as threads use them; see `tidewater doctor`"
         );
     }
     let spec = args.spec(name, endpoint.local_addr(), features.cpu, chains.disk_id());

@@ -30,7 +30,7 @@ pub async fn tend(node: Arc<Node>) {
     loop {
         tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
         pause = LONGEST_PAUSE.min(2 * pause);
-        node.library.scrub(&node).await;
+        node.library.scrub().await;
         let store = node.clone();
         let found = spawn_blocking(move || {
             store.library.sweep();

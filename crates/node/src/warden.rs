@@ -62,6 +62,8 @@ pub struct Scales {
     pub uncharged_bytes: u64,
     /// What its [cache of files](crate::file_caches) held besides.
     pub cached_bytes: u64,
+    /// How long that has been past its room, if only the worker can free it.
+    overfull_for: Duration,
     /// At least the output and log that the node keeps for its threads.
     pub backlog_bytes: u64,
 }
@@ -236,7 +238,8 @@ impl Session {
         scales.footprint_bytes = footprint_bytes;
         scales.cached_bytes = worker.process.file_cache_bytes();
         scales.uncharged_bytes = footprint_bytes.saturating_sub(due_bytes)
-            + scales.cached_bytes.min(LEAST_CACHE_ROOM_BYTES);
+            + scales.cached_bytes.min(LEAST_CACHE_ROOM_BYTES)
+            + worker.process.whole_program_bytes();
         let held_bytes = footprint_bytes + scales.backlog_bytes;
         scales.excess_bytes = held_bytes.saturating_sub(threads_bytes + WORKER_BYTES);
         scales.surplus_bytes =
@@ -277,6 +280,11 @@ impl Session {
             *waited += time_to_answer(stopped_for, used);
             *waited > deadline + time_allowed_for(bytes)
         };
+        if !worker.process.must_shrink_file_cache() {
+            worker.scales.overfull_for = Duration::ZERO;
+        } else if is_late(&mut worker.scales.overfull_for, 0) {
+            return Some("did not free its cache of files in time".into());
+        }
         for (thread, dropping) in &mut worker.dropping {
             if is_late(&mut dropping.waited, 0) {
                 return Some(format!("did not drop thread {thread} in time"));

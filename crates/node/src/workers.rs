@@ -3,7 +3,6 @@
 //! A job has a worker for as long as it has threads in memory here. Each worker gets a serial, so
 //! that what an earlier one said is never taken for its successor's.
 
-use crate::file_use::Stay;
 use crate::mail_room;
 use crate::session::{Handle, Session};
 use crate::unread;
@@ -12,7 +11,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::worker::{Command, ToWorker};
-use tidewater_worker::host::{Receiver, Sender, Setup, Worker};
+use tidewater_worker::host::{LEAST_CACHE_ROOM_BYTES, Receiver, Sender, Setup, Worker};
 
 pub struct Running {
     pub process: Worker,
@@ -61,14 +60,11 @@ impl Session {
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
         self.fetch_files_if_missing(job);
         let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
-        let (node, tenant) = (self.node.clone(), self.hosted(job).job.tenant);
+        let (free_bytes, tenant) = (self.free_bytes(), self.hosted(job).job.tenant);
         let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
         let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
         let hosted = self.hosted(job);
         let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
-        if !tidewater_worker::probe().file_cache {
-            hosted.stay.get_or_insert_with(|| Stay::begin(node, hosted.job.clone(), files.clone()));
-        }
         let (process, sender, receiver) = Worker::spawn(Setup {
             exe: "/proc/self/exe".into(),
             job: &hosted.job,
@@ -78,6 +74,10 @@ impl Session {
             short_slices,
             backlogs: backlogs.unwrap_or_default(),
         })?;
+        if process.whole_program_bytes() > free_bytes + LEAST_CACHE_ROOM_BYTES {
+            let why = "without userfaultfd it needs free memory for all of the program; strip that";
+            return Err(std::io::Error::other(why));
+        }
         process.set_clock_origin(clock_origin);
         process.set_machine(&machine);
         process.set_lease(deadline);
@@ -140,7 +140,6 @@ impl Session {
     pub fn end_worker(&mut self, job: JobId) {
         self.shrink_mail_room(job, 0);
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
-        hosted.note_mapped_inputs();
         if let Some(worker) = hosted.worker.take() {
             self.cpu.on_worker_ended(hosted.job.tenant, &worker.process);
             let past = self.past_progress.entry(job).or_default();

@@ -19,6 +19,11 @@ impl Checksums {
         builder.finish()
     }
 
+    /// The size of the file, in whole blocks.
+    pub fn most_bytes(&self) -> u64 {
+        (self.0.len() / 4 * BLOCK_BYTES) as u64
+    }
+
     pub fn admit(&self, nth: usize, block: &[u8]) -> bool {
         self.0.as_chunks().0.get(nth) == Some(&shorten(xxh3_64(block)))
     }

@@ -6,13 +6,17 @@
 //! Invariant: every mapping of it is registered before it is touched, so the kernel never fills a gap
 //! with zeros. A page therefore holds checked bytes or is absent, and any page may be freed at any moment.
 //! The worker frees the oldest blocks to stay within its room, and its node frees others without asking.
+//!
+//! That takes a userfaultfd. Without one, absent blocks are [protected](crate::protected_blocks) instead.
 
 use crate::checksums::BLOCK_BYTES;
 use crate::kernel::userfault::Userfault;
+use crate::protected_blocks::ProtectedBlocks;
 use crate::shared_page::SharedPage;
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate};
 use std::collections::VecDeque;
-use std::sync::Mutex;
+use std::os::unix::fs::FileExt;
+use std::sync::{Mutex, MutexGuard};
 use std::{fs::File, io, ops::Range};
 use tidewater_model::INPUT_SPACE;
 
@@ -25,21 +29,28 @@ const MOST_FREED_AT_ONCE: usize = 128;
 
 pub struct FileCache {
     pub memory: File,
-    faults: Userfault,
     page: &'static SharedPage,
-    /// The offsets of the blocks that were put in, oldest first. The node may have freed some of them.
-    blocks: Mutex<VecDeque<u64>>,
+    guard: Guard,
 }
 
-/// Makes the memory of an empty cache.
-pub fn create_memory() -> io::Result<File> {
-    // A file past `ulimit -f` would kill this process.
-    if rustix::process::getrlimit(rustix::process::Resource::Fsize).current.is_some() {
-        return Err(io::ErrorKind::FileTooLarge.into());
+/// What keeps threads from absent blocks.
+enum Guard {
+    /// With the offsets of the blocks that were put in, oldest first. The node may have freed some of them.
+    Faults(Userfault, Mutex<VecDeque<u64>>),
+    Protection(Mutex<ProtectedBlocks>),
+}
+
+/// Makes the memory of an empty cache for files of these sizes.
+pub fn create_memory(sizes: impl Iterator<Item = u64>) -> io::Result<File> {
+    let len = offset_of(sizes.fold(INPUT_SPACE.start, crate::mapped_files::address_after));
+    // A file past the limit would kill this process.
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Fsize).current;
+    if limit.is_some_and(|most| len > most) {
+        return Err(io::Error::other("the job's files together pass its `ulimit -f`; raise that"));
     }
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let memory = File::from(rustix::fs::memfd_create("tidewater-files", flags)?);
-    memory.set_len(INPUT_SPACE.end - INPUT_SPACE.start)?;
+    memory.set_len(len)?;
     rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
     Ok(memory)
 }
@@ -49,26 +60,79 @@ pub fn offset_of(address: u64) -> u64 {
 }
 
 impl FileCache {
-    pub fn new(memory: File, page: &'static SharedPage) -> io::Result<Self> {
-        Ok(Self { memory, faults: Userfault::for_absent_pages()?, page, blocks: Mutex::default() })
+    pub fn new(memory: File, page: &'static SharedPage, has_userfault: bool) -> io::Result<Self> {
+        let guard = match has_userfault {
+            true => Guard::Faults(Userfault::for_absent_pages()?, Mutex::default()),
+            false => Guard::Protection(Mutex::default()),
+        };
+        Ok(Self { memory, page, guard })
     }
 
-    /// Must follow every mapping of [`Self::memory`].
-    pub fn register(&self, mapping: Range<u64>) -> io::Result<()> {
-        self.faults.fault_on_absent(mapping)
+    /// Must follow the mapping of each input.
+    pub fn register_input(&self, mapping: Range<u64>) -> io::Result<()> {
+        match &self.guard {
+            Guard::Faults(faults, _) => faults.fault_on_absent(mapping),
+            Guard::Protection(blocks) => lock(blocks).add_input(mapping),
+        }
+    }
+
+    /// Must follow every mapping of a part of the program.
+    pub fn register_program(&self, mapping: Range<u64>) -> io::Result<()> {
+        match &self.guard {
+            Guard::Faults(faults, _) => faults.fault_on_absent(mapping),
+            Guard::Protection(_) => Ok(()),
+        }
+    }
+
+    /// If so, each of the program's blocks must be [kept](Self::keep) before anything reads it.
+    pub fn needs_whole_program(&self) -> bool {
+        matches!(self.guard, Guard::Protection(_))
+    }
+
+    pub fn keep(&self, address: u64, block: &[u8]) -> io::Result<()> {
+        self.memory.write_all_at(block, offset_of(address))
+    }
+
+    /// The block from which on to put blocks in, up to the one at `address`.
+    pub fn first_to_load(&self, address: u64) -> u64 {
+        match &self.guard {
+            Guard::Faults(..) => address,
+            Guard::Protection(blocks) => lock(blocks).first_to_load(address),
+        }
     }
 
     /// Puts in the whole pages of the block that belongs at `address` in `INPUT_SPACE`.
     pub fn insert(&self, address: u64, pages: &[u8]) -> io::Result<()> {
-        self.faults.create_absent_pages(address, pages)?;
-        let most_blocks = self.page.file_cache_room().max(LEAST_ROOM_BYTES) as usize / BLOCK_BYTES;
-        let blocks = || self.blocks.lock().expect("a panic ends the process");
-        blocks().push_back(offset_of(address));
+        let (faults, blocks) = match &self.guard {
+            Guard::Faults(faults, blocks) => (faults, blocks),
+            Guard::Protection(blocks) => {
+                return lock(blocks).insert(&self.memory, address, pages, self.room_bytes());
+            }
+        };
+        faults.create_absent_pages(address, pages)?;
+        let most_blocks = self.room_bytes() as usize / BLOCK_BYTES;
+        lock(blocks).push_back(offset_of(address));
         let take_surplus = || {
-            let mut blocks = blocks();
+            let mut blocks = lock(blocks);
             (blocks.len() > most_blocks).then(|| blocks.pop_front())?
         };
         let free = |offset| Ok(fallocate(&self.memory, PUNCH_HOLE, offset, BLOCK_BYTES as u64)?);
         std::iter::from_fn(take_surplus).take(MOST_FREED_AT_ONCE).try_for_each(free)
     }
+
+    /// Frees the inputs' blocks, if the node cannot.
+    pub fn shrink(&self) -> io::Result<()> {
+        match &self.guard {
+            Guard::Faults(..) => Ok(()),
+            Guard::Protection(blocks) => lock(blocks).clear(&self.memory),
+        }
+    }
+
+    fn room_bytes(&self) -> u64 {
+        self.page.file_cache_room().max(LEAST_ROOM_BYTES)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
 }

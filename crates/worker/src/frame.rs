@@ -17,6 +17,8 @@ pub struct Greeting {
     pub runners: usize,
     pub short_slices: bool,
     pub dirty_tracking: bool,
+    /// The node may free any block of the cache of files, so that must be guarded by a userfaultfd.
+    pub has_userfault: bool,
 }
 
 pub fn append(buffer: &mut Vec<u8>, message: &impl Serialize) {

@@ -1,12 +1,11 @@
 //! The job's program and input files, opened and mapped once, before the sandbox closes.
 //!
 //! The kernel may read a page from the disk again at any time. So what a thread reads is first copied
-//! and checked, and its code and mappings come from a [cache](crate::file_cache) of checked blocks. A node that
-//! can have no such cache maps the files themselves, and reads them back.
+//! and checked, and its code and mappings come from a [cache](crate::file_cache) of checked blocks.
 
 use crate::checksums::Checksums;
 use crate::file_cache::{self, FileCache};
-use crate::mapped_files::{Damaged, Mapped, open};
+use crate::mapped_files::{Damaged, Mapped};
 use crate::program::Image;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
@@ -38,8 +37,6 @@ pub fn on_absent_page(address: u64) -> bool {
 }
 
 pub struct JobFiles {
-    /// For want of a cache.
-    program: File,
     program_bytes: &'static [u8],
     pub image: Image,
     /// The parts of the image that are shared with the file, each with its offset there.
@@ -52,7 +49,7 @@ impl JobFiles {
         program: &JobFile,
         spec: &JobSpec,
         inputs: &[JobFile],
-        cache: Option<FileCache>,
+        cache: FileCache,
     ) -> io::Result<Self> {
         let mapped = Mapped::new(&spec.inputs, inputs, program, cache)?;
         let mut inputs = Inputs::list(&spec.inputs, MAPPED.get_or_init(|| mapped))?;
@@ -61,8 +58,8 @@ impl JobFiles {
         }
         let program_bytes = inputs.contents(inputs.program());
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
-        let (code_windows, (program, _)) = (code_windows(&image), open(&program.path)?);
-        Ok(Self { program, program_bytes, image, code_windows, inputs })
+        let code_windows = code_windows(&image);
+        Ok(Self { program_bytes, image, code_windows, inputs })
     }
 
     /// Has `map` map the program from `offset` on at `window`, given a file and an offset in that.
@@ -72,9 +69,13 @@ impl JobFiles {
         offset: u64,
         map: impl FnOnce(&File, u64) -> io::Result<()>,
     ) -> io::Result<()> {
-        let Some(cache) = &self.inputs.mapped.cache else { return map(&self.program, offset) };
+        let cache = self.cache();
         map(&cache.memory, file_cache::offset_of(self.program_address() + offset))?;
-        cache.register(window)
+        cache.register_program(window)
+    }
+
+    pub fn cache(&self) -> &FileCache {
+        &self.inputs.mapped.cache
     }
 
     /// Puts the block at `address` into the cache, and says whether there is one. It may be in an input,
@@ -158,7 +159,6 @@ impl Inputs {
         self.mapped.files.len() - 1
     }
 
-    /// Unchecked, if there is no cache.
     pub fn contents(&self, nth: usize) -> &'static [u8] {
         self.contents[nth]
     }

@@ -9,7 +9,7 @@
 //! | `thread` | one thread's record, and the answers to its calls and faults |
 //! | `record` | how that record is cut into parts |
 //! | `space` | its addresses, and the mappings behind them |
-//! | `job_files` | the program and inputs; `mapped_files` checks their blocks, and `file_cache` keeps those |
+//! | `job_files` | the program and inputs; `mapped_files` checks their blocks, and `file_cache` keeps those, with `protected_blocks` if need be |
 //! | `cpu` | its registers, and the switch into and out of it |
 //! | `kernel` | wrappers over system calls |
 
@@ -26,6 +26,7 @@ mod kernel;
 mod mapped_files;
 mod probe;
 pub mod program;
+mod protected_blocks;
 mod record;
 mod runtime;
 mod shared_page;

@@ -32,7 +32,7 @@ thread_local! {
 pub struct Mapped {
     /// The job's inputs and then its program, which is also the order of their addresses.
     pub files: Vec<MappedFile>,
-    pub cache: Option<FileCache>,
+    pub cache: FileCache,
     /// Where blocks have been read since the page tables were last freed.
     spans: Mutex<BTreeSet<u64>>,
 }
@@ -40,7 +40,7 @@ pub struct Mapped {
 pub struct MappedFile {
     /// The whole pages of `contents`.
     pub range: Range<u64>,
-    /// What threads see: the cache, or without one the same as `on_disk`.
+    /// What threads see: the cache.
     pub contents: &'static [u8],
     on_disk: &'static [u8],
     checksums: Checksums,
@@ -51,7 +51,7 @@ impl Mapped {
         specs: &[Input],
         inputs: &[JobFile],
         program: &JobFile,
-        cache: Option<FileCache>,
+        cache: FileCache,
     ) -> io::Result<Self> {
         if specs.len() != inputs.len() {
             return Err(io::Error::other("the node did not give a path for each input"));
@@ -65,23 +65,35 @@ impl Mapped {
                 return Err(io::Error::other(reason));
             }
             let range = address..address + len.next_multiple_of(PAGE_BYTES);
-            let on_disk = map(&file, 0, len, cache.is_none().then_some(address))?;
-            let mut contents = on_disk;
+            let on_disk = map(&file, 0, len, None)?;
             if len > 0 && spec.is_some() {
                 // SAFETY: it is only advice, for when the file must be read in again.
                 let _ = unsafe {
                     mm::madvise(on_disk.as_ptr() as _, on_disk.len(), mm::Advice::LinuxHugepage)
                 };
             }
-            if let Some(cache) = cache.as_ref().filter(|_| len > 0) {
-                contents = map(&cache.memory, file_cache::offset_of(address), len, Some(address))?;
-                cache.register(range.clone())?;
+            let contents = map(&cache.memory, file_cache::offset_of(address), len, Some(address))?;
+            match spec {
+                _ if len == 0 => {}
+                Some(_) => cache.register_input(range.clone())?,
+                None => cache.register_program(range.clone())?,
             }
             files.push(MappedFile { range, contents, on_disk, checksums: checksums.clone() });
-            // Lets the kernel use large pages of the page cache.
-            address = (address + len + PAGE_BYTES).next_multiple_of(SPAN_BYTES);
+            address = address_after(address, len);
         }
-        Ok(Self { files, cache, spans: Mutex::default() })
+        let this = Self { files, cache, spans: Mutex::default() };
+        if this.cache.needs_whole_program() {
+            this.keep_program()?;
+        }
+        Ok(this)
+    }
+
+    fn keep_program(&self) -> io::Result<()> {
+        let (program, mut copy) = (self.files.last().expect("it is there"), vec![0; BLOCK_BYTES]);
+        program.range.clone().step_by(BLOCK_BYTES).enumerate().try_for_each(|(nth, address)| {
+            let len = program.copy_block(nth, &mut copy).map_err(io::Error::other)?;
+            self.cache.keep(address, &copy[..len])
+        })
     }
 
     /// The last file that begins at or before `address`.
@@ -122,14 +134,19 @@ impl Mapped {
     #[inline(never)]
     pub fn load(&self, address: u64) -> bool {
         let file = self.file_from(address).filter(|file| file.range.contains(&address));
-        let Some((file, cache)) = file.zip(self.cache.as_ref()) else { return false };
-        let nth = (address - file.range.start) as usize / BLOCK_BYTES;
-        self.note_read(address);
-        let mut copy = [0; BLOCK_BYTES];
-        let len = file.copy_block(nth, &mut copy).unwrap_or_else(|damaged| panic!("{damaged}"));
-        let pages = &copy[..len.next_multiple_of(PAGE_BYTES as usize)];
-        let inserted = cache.insert(file.range.start + (nth * BLOCK_BYTES) as u64, pages);
-        inserted.expect("the worker is out of memory for its job's files");
+        let Some(file) = file else { return false };
+        let wanted = address - address % BLOCK_BYTES as u64;
+        let first = self.cache.first_to_load(wanted).max(file.range.start);
+        for block in (first..=wanted).step_by(BLOCK_BYTES) {
+            self.note_read(block);
+            let (nth, mut copy) =
+                ((block - file.range.start) as usize / BLOCK_BYTES, [0; BLOCK_BYTES]);
+            let len = file.copy_block(nth, &mut copy).unwrap_or_else(|damaged| panic!("{damaged}"));
+            let pages = &copy[..len.next_multiple_of(PAGE_BYTES as usize)];
+            self.cache
+                .insert(block, pages)
+                .expect("the worker is out of memory for its job's files");
+        }
         true
     }
 
@@ -164,7 +181,12 @@ impl MappedFile {
     }
 }
 
-pub fn open(path: &Path) -> io::Result<(File, u64)> {
+/// Where the next file begins. The kernel can then use large pages of the page cache.
+pub fn address_after(address: u64, len: u64) -> u64 {
+    (address + len + PAGE_BYTES).next_multiple_of(SPAN_BYTES)
+}
+
+fn open(path: &Path) -> io::Result<(File, u64)> {
     let named = |error: io::Error| io::Error::other(format!("{}: {error}", path.display()));
     let file = File::open(path).map_err(named)?;
     let len = file.metadata().map_err(named)?.len();

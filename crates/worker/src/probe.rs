@@ -1,6 +1,5 @@
 //! Finds out what this processor and this kernel can do.
 
-use crate::file_cache;
 use crate::kernel::{tracker::Tracker, userfault::Userfault};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 use std::arch::x86_64::{__cpuid, __cpuid_count};
@@ -18,8 +17,8 @@ pub struct Features {
     pub dirty_tracking: bool,
     /// Whether a thread can land with pages still missing.
     pub post_copy: bool,
-    /// Without it, threads run and map their job's files straight from the disk.
-    pub file_cache: bool,
+    /// Without it, a worker holds all of its program in memory, and only it can free its cache of inputs.
+    pub userfault: bool,
     /// Without it, seccomp alone keeps a worker from the file system.
     pub landlock: bool,
     /// Set if no worker can run here at all, to what is lacking.
@@ -35,7 +34,7 @@ pub fn probe() -> Features {
             cpu: Cpu { kind: cpu_kind(), level: cpu_level(), can_mask: can_mask_cpuid() },
             dirty_tracking: tracks,
             post_copy: tracks,
-            file_cache: Userfault::for_absent_pages().is_ok() && file_cache::create_memory().is_ok(),
+            userfault: Userfault::for_absent_pages().is_ok(),
             landlock: has_landlock(),
             missing: missing().or_else(|| {
                 hides_protected_pages().then_some(

@@ -26,8 +26,6 @@ pub struct Fields {
     pub is_contended: AtomicBool,
     /// The worker is exiting because the kernel refused it a runner.
     pub lacks_runners: AtomicBool,
-    /// One of its threads has mapped an input, here or before it came.
-    pub maps_inputs: AtomicBool,
     /// Counts changes of the limits. Runners that are held back sleep on it.
     pub changes: AtomicU32,
     /// Odd while the next three fields are being changed.

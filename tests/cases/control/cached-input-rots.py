@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A node's cached copy of an input is damaged between two jobs, and later deleted, once while a job is using it. Each job must give the right answer.
-So must one that reads or maps it after it is damaged. But on a node with no cache of checked blocks, a running job that has mapped it must fail
-and say why, since it may have computed from the damage."""
+So must one that reads or maps it after it is damaged. That holds on a node without userfaultfd too."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("jobs.c"))
@@ -40,17 +39,17 @@ with Cluster(nodes=2) as cluster:
     if status != 0:
         verdict(False, f"a job whose worker needed the deleted copy ended with {status}: {err.strip()}")
 
-    for flags in [], ["-DMAPPED"]:
+    def check_late_sum(which, *flags):
         job = start(build(Path(__file__).with_name("late-sum.c"), *flags))
         damage()
         status, out = cluster.call("wait", job)[0], cluster.call("logs", job)[1]
         if (status, out) != (0, "started\n2000006\n"):
-            verdict(False, f"a job that {'mapped' if flags else 'read'} the damaged copy ended with {status}, and printed {out!r}")
+            verdict(False, f"a job that {which} ended with {status}, and printed {out!r}")
 
+    check_late_sum("read the damaged copy")
+    check_late_sum("mapped the damaged copy", "-DMAPPED")
     cluster.kill("node0")
-    cluster.wrappers["node0"] = WITHOUT_FILE_CACHE
+    cluster.wrappers["node0"] = WITHOUT_USERFAULTFD
     cluster.start("node0")
-    job = start(build(Path(__file__).with_name("late-sum.c"), "-DMAPPED"), "--", 10_000)
-    damage()
-    status, out, err = cluster.call("wait", job, limit=150)
-    verdict(status is not None and "damaged its copy of data.bin" in out + err, f"damage under a running job gave {status}: {err.strip()}")
+    check_late_sum("mapped the damaged copy without userfaultfd", "-DMAPPED")
+    verdict(True, "every job gave the right sum")

@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
 """A node's copy of an input is damaged after a job has started, and the job uses its mapping of it long before the node would next read the copy back.
-The job must give the right sum, or fail and say why. So must one that then moves to a sound node, one whose leader restarts as it ends,
-and one that made its mapping on another node. The nodes have no cache of checked blocks, since only such nodes let a job see the damage."""
+The job must give the right sum. So must one that then moves to a sound node, one whose leader restarts as it ends,
+and one that made its mapping on another node. The nodes are denied userfaultfd, since such nodes once let a job see the damage."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("late-sum.c"), "-DMAPPED")
 data = SCRATCH / "data.bin"
 data.write_bytes(bytes([2]) * 1_000_003)
 cluster = Cluster(nodes=2)
-cluster.wrappers = dict.fromkeys(cluster.nodes, WITHOUT_FILE_CACHE)
+cluster.wrappers = dict.fromkeys(cluster.nodes, WITHOUT_USERFAULTFD)
 with cluster:
     def start_on_damage(*words, comes=False):
         job = cluster.detach("--input", data, program, "--", *words)
@@ -25,8 +25,8 @@ with cluster:
         return job
 
     def judge(job, which):
-        (status, out, err), said = cluster.call("wait", job), cluster.call("logs", job)[1].split()[-1]
-        if (status, said) != (0, "2000006") and "damaged its copy of data.bin" not in out + err:
+        (status, _, err), said = cluster.call("wait", job), cluster.call("logs", job)[1].split()[-1]
+        if (status, said) != (0, "2000006"):
             verdict(False, f"a job that {which} ended with {status}, and the sum of 2000006 came out as {said}. {err.strip()}")
 
     cluster.call("drain", "node1")
@@ -47,4 +47,4 @@ with cluster:
     judge(job, "moved")
 
     judge(start_on_damage(10, comes=True), "came with its mapping")
-    verdict(True, "no job succeeded with a wrong sum")
+    verdict(True, "every job gave the right sum")

@@ -8,7 +8,9 @@ program = build(Path(__file__).with_name("large-table.c"))
 data = SCRATCH / "data.bin"
 with open(data, "wb") as file:
     file.writelines(nth.to_bytes(4096, "little") for nth in range(INPUT_MIB << 8))
-with Cluster(nodes=2, cpus=2, memory=f"{NODE_MIB}MiB") as cluster:
+cluster = Cluster(nodes=2, cpus=2, memory=f"{NODE_MIB}MiB")
+cluster.wrappers["node0"] = globals().get("WRAPPER", [])
+with cluster:
     def cached_mib(rounds):
         if not until(lambda: cluster.call("logs", job)[1].count("right") >= 2 * rounds, 120):
             verdict(False, f"round {rounds} did not end: {cluster.call('wait', job, limit=1)[2].strip()}")

@@ -82,7 +82,7 @@ impl State {
                     return Ok(());
                 }
                 let route = if self.cells.is_leaders(id) { Route::Direct } else { Route::Unknown };
-                let node = Node { route, unchecked: None, ..Node::new(member, lease, self.now) };
+                let node = Node { route, hosted: None, ..Node::new(member, lease, self.now) };
                 if let Some(seat) = node.seat() {
                     self.leases.inherit(seat, node.lease);
                     self.ledger.inherit(seat.session);

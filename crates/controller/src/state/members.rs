@@ -39,8 +39,8 @@ pub(super) struct Node {
     /// How many of those it had made when it last began to move a thread away.
     pub reports_before_move: u64,
     pub last_sync: Option<u64>,
-    /// The jobs that it may have run since it last read their files back. `None`: any.
-    pub unchecked: Option<BTreeSet<JobId>>,
+    /// The jobs that it may have workers for. `None`: any.
+    pub hosted: Option<BTreeSet<JobId>>,
     pub report: Report,
     pub reported_at: f64,
     /// The same, by this leader's steady clock.
@@ -65,7 +65,7 @@ impl Node {
             reports: 0,
             reports_before_move: 0,
             last_sync: None,
-            unchecked: Some(BTreeSet::new()),
+            hosted: Some(BTreeSet::new()),
             report: Report::default(),
             reported_at: 0.0,
             clock_origin: None,

@@ -10,9 +10,9 @@ mod absent;
 mod admission;
 mod backlog;
 mod clocks;
-mod file_checks;
 mod gauges;
 mod health;
+mod held_successes;
 mod jobs;
 mod lags;
 mod load;
@@ -191,7 +191,7 @@ impl State {
         self.absorb_directory();
         self.place_and_plan();
         self.absorb_directory();
-        self.release_checked_successes();
+        self.release_successes();
         self.poke_to_sync.extend(self.directory.take_news().iter().map(|seat| seat.node));
         for session in self.ledger.take_pokes() {
             let pokes = match self.ledger.awaits_report(session) {

@@ -231,7 +231,7 @@ impl State {
                             (is_past && tally.exited > 0).then(|| TOO_MANY_REMAINS.into())
                         })
                 })
-                .or_else(|| self.awaited_check(id)),
+                .or_else(|| self.why_success_is_held(id)),
             exit_status,
             reason,
             undelivered_threads: history.undelivered.files,

@@ -58,6 +58,8 @@ pub enum ToWorker {
     },
     /// Mail for this thread, which was last heard of at this epoch, may go straight over that link.
     Route(ThreadId, Epoch, LinkId),
+    /// The cache of the job's files is past its room, and the node cannot free it.
+    ShrinkFileCache,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -58,6 +58,24 @@ pub struct Fault {
     pub signal: i32,
     pub code: i32,
     pub address: u64,
+    /// It is of a kind that an absent block of a file causes, so the instruction may work once that is there.
+    pub may_lack_block: bool,
+}
+
+impl Fault {
+    fn new(signal: i32, info: &libc::siginfo_t, frame: &libc::ucontext_t) -> Self {
+        const SEGV_ACCERR: i32 = 2;
+        const WRITE_OR_FETCH: i64 = 1 << 1 | 1 << 4;
+        let is_read = frame.uc_mcontext.gregs[libc::REG_ERR as usize] & WRITE_OR_FETCH == 0;
+        let may_lack_block = match (signal, info.si_code) {
+            (libc::SIGBUS, libc::BUS_ADRERR) => true,
+            (libc::SIGSEGV, SEGV_ACCERR) => is_read,
+            _ => false,
+        };
+        // SAFETY: the kernel fills in all of `info`, and any bits are an address.
+        let address = unsafe { info.si_addr() } as u64;
+        Self { signal, code: info.si_code, address, may_lack_block }
+    }
 }
 
 /// What the switch keeps for one runner, at its GS base.
@@ -221,12 +239,11 @@ pub fn install_gate_and_handlers(on_absent_page: fn(u64) -> bool) -> io::Result<
 /// Handles a signal that is not a thread's doing. Unless it only tells of an absent page, nothing in this
 /// process can be trusted any more.
 extern "C" fn on_own_signal(signal: i32, info: &libc::siginfo_t, frame: &libc::ucontext_t) {
-    // SAFETY: the kernel sets the address for a SIGBUS that it raises, and `errno` is this kernel thread's.
+    let fault = Fault::new(signal, info, frame);
+    // SAFETY: `errno` is this kernel thread's.
     unsafe {
         let errno = *libc::__errno_location();
-        if signal == libc::SIGBUS
-            && info.si_code == libc::BUS_ADRERR
-            && ON_ABSENT_PAGE.get().is_some_and(|supply| supply(info.si_addr() as u64))
+        if fault.may_lack_block && ON_ABSENT_PAGE.get().is_some_and(|supply| supply(fault.address))
         {
             *libc::__errno_location() = errno;
             return;
@@ -268,8 +285,7 @@ unsafe extern "C" fn on_signal(
     } else if signal == libc::SIGSYS {
         Trap::Syscall
     } else {
-        // SAFETY: the kernel sets the address for all of these signals.
-        Trap::Fault(Fault { signal, code: info.si_code, address: unsafe { info.si_addr() } as u64 })
+        Trap::Fault(Fault::new(signal, info, frame))
     };
     station.trap.set(Some(trap));
     // SAFETY: `enter` lent these for as long as the thread runs. The frame holds a standard XSAVE
@@ -368,6 +384,7 @@ global_asm!(
     "ret",
     ".Lnot_a_runner:",
     "cmp edi, {sigbus}; je {on_own_signal}",
+    "cmp edi, {sigsegv}; je {on_own_signal}",
     "add edi, 128; mov eax, {exit_group}; syscall; ret",
     gate_return = const offset_of!(Station, gate_return),
     runner_stack = const offset_of!(Station, runner_stack),
@@ -387,6 +404,7 @@ global_asm!(
     plain_flags = const PLAIN_FLAGS,
     exit_group = const libc::SYS_exit_group,
     sigbus = const libc::SIGBUS,
+    sigsegv = const libc::SIGSEGV,
     on_signal = sym on_signal,
     on_own_signal = sym on_own_signal,
 );

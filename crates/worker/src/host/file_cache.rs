@@ -1,7 +1,9 @@
 //! A worker's [cache of its job's files](crate::file_cache), as its node holds it.
 //!
-//! Invariant: the node measures it and frees it with no help from the worker, and never maps it.
+//! Invariant: the node measures it with no help from the worker, and never maps it. It frees blocks only
+//! if a userfaultfd guards them, since threads would otherwise read zeros there.
 
+use super::Setup;
 use crate::file_cache::{LEAST_ROOM_BYTES, PUNCH_HOLE, create_memory};
 use parking_lot::Mutex;
 use rustix::fs::{SeekFrom, fallocate, seek};
@@ -18,14 +20,26 @@ const SLACK_BYTES: u64 = 1 << 20;
 pub struct CacheMemory {
     /// It is taken only when this is dropped.
     file: Option<Arc<File>>,
+    has_userfault: bool,
+    /// What it holds for good, beside its room.
+    pub whole_program_bytes: u64,
     room_bytes: Arc<AtomicU64>,
+    largest_room_bytes: AtomicU64,
     trimming: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl CacheMemory {
-    pub fn create() -> io::Result<Self> {
-        let file = Some(Arc::new(create_memory()?));
-        Ok(Self { file, room_bytes: Arc::default(), trimming: Mutex::default() })
+    pub fn create(setup: &Setup, has_userfault: bool) -> io::Result<Self> {
+        let program_bytes = setup.program.checksums.most_bytes();
+        let sizes = setup.job.spec.inputs.iter().map(|input| input.bytes).chain([program_bytes]);
+        Ok(Self {
+            file: Some(Arc::new(create_memory(sizes)?)),
+            has_userfault,
+            whole_program_bytes: if has_userfault { 0 } else { program_bytes },
+            room_bytes: Arc::new(LEAST_ROOM_BYTES.into()),
+            largest_room_bytes: LEAST_ROOM_BYTES.into(),
+            trimming: Mutex::default(),
+        })
     }
 
     fn file(&self) -> &Arc<File> {
@@ -33,18 +47,34 @@ impl CacheMemory {
     }
 
     pub fn held_bytes(&self) -> u64 {
-        held_bytes(self.file())
+        held_bytes(self.file()).saturating_sub(self.whole_program_bytes)
     }
 
     pub fn borrowed_bytes(&self) -> u64 {
         self.held_bytes().saturating_sub(LEAST_ROOM_BYTES + SLACK_BYTES)
     }
 
+    pub fn awaits_worker(&self) -> bool {
+        !self.has_userfault && self.is_past_room()
+    }
+
+    /// What the worker was never allowed to put in, and the node cannot free.
+    pub fn unasked_bytes(&self) -> u64 {
+        let allowed_bytes = self.largest_room_bytes.load(Relaxed) + SLACK_BYTES;
+        if self.has_userfault { 0 } else { self.held_bytes().saturating_sub(allowed_bytes) }
+    }
+
+    fn is_past_room(&self) -> bool {
+        self.held_bytes() > self.room_bytes.load(Relaxed) + SLACK_BYTES
+    }
+
     /// Starts to free what it holds beyond `room_bytes`. If that is under way, it goes on to the new room.
     pub fn trim(&self, room_bytes: u64) {
         self.room_bytes.store(room_bytes, Relaxed);
+        self.largest_room_bytes.fetch_max(room_bytes, Relaxed);
         let mut trimming = self.trimming.lock();
-        if self.held_bytes() > room_bytes + SLACK_BYTES
+        if self.has_userfault
+            && self.is_past_room()
             && trimming.as_ref().is_none_or(JoinHandle::is_finished)
         {
             let (file, room_bytes) = (self.file().clone(), self.room_bytes.clone());
@@ -63,7 +93,7 @@ impl Drop for CacheMemory {
     /// Whoever closes it last waits while it is freed, which must not be the node's session.
     fn drop(&mut self) {
         if let Ok(runtime) = tokio::runtime::Handle::try_current()
-            && self.held_bytes() > LEAST_ROOM_BYTES
+            && held_bytes(self.file()) > LEAST_ROOM_BYTES
         {
             let file = self.file.take();
             runtime.spawn_blocking(move || drop(file));

@@ -86,7 +86,7 @@ pub struct Worker {
     pid: Pid,
     page: Arc<SharedPage>,
     memory: Memory,
-    file_cache: Option<CacheMemory>,
+    file_cache: CacheMemory,
     link_hatch: UnixDatagram,
     /// The last load, and the wrapping integrals that it was worked out from.
     seen: Mutex<(Load, [u64; 2])>,
@@ -117,9 +117,9 @@ impl Worker {
         let (hatch, their_hatch) = UnixDatagram::pair()?;
         let (link_hatch, their_link_hatch) = UnixDatagram::pair()?;
         link_hatch.shutdown(std::net::Shutdown::Read)?;
-        let file_cache = crate::probe().file_cache.then(CacheMemory::create).transpose()?;
-        let mut sent = vec![page_file.as_fd(), their_link_hatch.as_fd()];
-        sent.extend(file_cache.as_ref().map(AsFd::as_fd));
+        let has_userfault = crate::probe().userfault;
+        let file_cache = CacheMemory::create(&setup, has_userfault)?;
+        let sent = [page_file.as_fd(), their_link_hatch.as_fd(), file_cache.as_fd()];
         descriptors::send(&hatch, &sent)?;
         let mut child = Command::new(&setup.exe)
             .args(["worker", &setup.job.id.to_string()])
@@ -141,6 +141,7 @@ impl Worker {
             runners: setup.runners.max(1),
             short_slices: setup.short_slices,
             dirty_tracking,
+            has_userfault,
         };
         let (sender, receiver) = channel::open(channel, &greeting, page.clone(), setup.backlogs)?;
         let memory = Memory::new(pid, hatch);
@@ -181,11 +182,6 @@ impl Worker {
         self.page.lacks_runners.load(Relaxed)
     }
 
-    /// Whether it says that a thread in it has mapped an input, and so may have read unchecked bytes.
-    pub fn maps_inputs(&self) -> bool {
-        self.page.maps_inputs.load(Relaxed)
-    }
-
     /// Says which machine this is, for threads that ask where they are.
     pub fn set_machine(&self, name: &str) {
         let hash = blake3::hash(name.as_bytes());
@@ -207,20 +203,30 @@ impl Worker {
         self.page.set_mail_room(bytes);
     }
 
-    /// Keeps its cache of the job's files to this much, whether or not the worker does so itself.
+    /// Keeps its cache of the job's files to this much, unless [only the worker can](Self::must_shrink_file_cache).
     pub fn set_file_cache_room(&self, bytes: u64) {
         self.page.set_file_cache_room(bytes);
-        self.file_cache.iter().for_each(|cache| cache.trim(bytes));
+        self.file_cache.trim(bytes);
+    }
+
+    /// That cache is past its room, and the worker must be told to free it.
+    pub fn must_shrink_file_cache(&self) -> bool {
+        self.file_cache.awaits_worker()
+    }
+
+    /// The size of the program, if the worker holds all of it. That is not a part of the cache's room.
+    pub fn whole_program_bytes(&self) -> u64 {
+        self.file_cache.whole_program_bytes
     }
 
     /// What that cache holds, by the kernel's count.
     pub fn file_cache_bytes(&self) -> u64 {
-        self.file_cache.as_ref().map_or(0, CacheMemory::held_bytes)
+        self.file_cache.held_bytes()
     }
 
     /// How much of that would be freed if it had only the least room.
     pub fn file_cache_borrowed_bytes(&self) -> u64 {
-        self.file_cache.as_ref().map_or(0, CacheMemory::borrowed_bytes)
+        self.file_cache.borrowed_bytes()
     }
 
     /// Has its threads' sends leave so much of that room empty.
@@ -299,7 +305,7 @@ impl Worker {
     /// All the process's private memory: swapped and page tables included. The kernel counts shared memory
     /// once for each mapping of it, so the links and the cache of files are left to the caller.
     pub fn footprint_bytes(&self) -> u64 {
-        footprint_bytes(self.pid)
+        footprint_bytes(self.pid) + self.file_cache.unasked_bytes()
     }
 
     pub fn load(&self) -> Load {

@@ -129,6 +129,9 @@ impl Control {
             }
             ToWorker::Route(thread, epoch, link) => self.world.links.set_route(thread, epoch, link),
             ToWorker::Cramped => self.broadcast(|| Input::Cramped),
+            ToWorker::ShrinkFileCache => {
+                self.world.program.files.cache().shrink().expect("the cache cannot be freed")
+            }
             ToWorker::Stalled => self.broadcast(|| Input::Stalled),
             ToWorker::Recoveries(count) => {
                 if self.world.recoveries.swap(count, SeqCst) != count {

@@ -17,6 +17,7 @@ use seccompiler::{
 };
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::os::fd::AsRawFd;
 
 /// No kernel thread may exit by itself. Once the first has, `/proc` shows no memory for the process.
 const ALWAYS_ALLOWED: [i64; 21] = [
@@ -55,7 +56,7 @@ pub fn close_file_system() -> Result<(), Box<dyn Error>> {
 }
 
 /// Filters the system calls of every kernel thread in the process.
-pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
+pub fn close_system_calls(file_cache: &impl AsRawFd) -> Result<(), Box<dyn Error>> {
     let masked = |arg, mask: i32, value: i32| {
         SeccompCondition::new(
             arg,
@@ -92,6 +93,7 @@ pub fn close_system_calls() -> Result<(), Box<dyn Error>> {
         (libc::SYS_mmap, mappings),
         (libc::SYS_madvise, one_of(2, -1, &[libc::MADV_DONTNEED, libc::MADV_FREE])?),
         (libc::SYS_fallocate, one_of(1, -1, &[PUNCH_HOLE.bits() as i32])?),
+        (libc::SYS_pwrite64, one_of(0, -1, &[file_cache.as_raw_fd()])?),
         (libc::SYS_futex, one_of(1, libc::FUTEX_CMD_MASK, &futexes)?),
         (libc::SYS_ioctl, one_of(1, -1, &requests)?),
         (libc::SYS_fcntl, one_of(1, -1, &[libc::F_GETFD])?),

@@ -59,7 +59,8 @@ fn start() -> Result<Infallible> {
     let tracker = Tracker::new().filter(|_| greeting.dirty_tracking);
     send_handles(hatch, tracker.as_ref())?;
     cpu::install_gate_and_handlers(job_files::on_absent_page)?;
-    let cache = sent.next().map(|memory| FileCache::new(memory.into(), page)).transpose()?;
+    let cache = sent.next().ok_or("it was sent no cache")?;
+    let cache = FileCache::new(cache.into(), page, greeting.has_userfault)?;
     let files = JobFiles::open(&greeting.program, &greeting.job.spec, &greeting.inputs, cache)?;
     let world = &*Box::leak(Box::new(World {
         program: Program { job: greeting.job, files, page },
@@ -84,7 +85,7 @@ fn start() -> Result<Infallible> {
     // Or it could hoard the sockets of links that have been closed.
     let descriptors = Some(4 * MOST_LINKS as u64);
     setrlimit(Resource::Nofile, Rlimit { current: descriptors, maximum: descriptors })?;
-    sandbox::close_system_calls()?;
+    sandbox::close_system_calls(&world.program.files.cache().memory)?;
     Control::new(world).run()
 }
 

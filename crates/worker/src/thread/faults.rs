@@ -17,7 +17,10 @@ pub(super) fn killed(signal: i32, reason: String) -> Exit {
 
 impl Thread {
     pub(super) fn on_fault(&mut self, fault: Fault) -> Next {
-        let Fault { signal, code, address } = fault;
+        let Fault { signal, code, address, may_lack_block } = fault;
+        if may_lack_block && self.program.files.load(self.space.image_base(), address) {
+            return Next::Resume;
+        }
         let what = match signal {
             libc::SIGSEGV if code == libc::SI_KERNEL && self.answer_cpuid() => return Next::Resume,
             libc::SIGSEGV if code == libc::SI_KERNEL => {
@@ -27,9 +30,6 @@ impl Thread {
             libc::SIGSEGV if self.stack_may_reach(address) => return Next::GrowStack(address),
             libc::SIGSEGV if self.has_overflowed(address) => self.overflow(),
             libc::SIGSEGV => format!("segmentation fault at address {address:#x}"),
-            libc::SIGBUS if code == libc::BUS_ADRERR && self.load_file_at(address) => {
-                return Next::Resume;
-            }
             libc::SIGBUS if self.require(address, 1).is_err() => return Next::AwaitPage(address),
             libc::SIGBUS if self.space.excuse_stray(address) => return Next::Resume,
             libc::SIGBUS => format!("bus error at address {address:#x}"),
@@ -38,10 +38,6 @@ impl Thread {
             _ => "breakpoint or trap".into(),
         };
         Next::Exit(killed(signal, format!("{what}, {}", self.whereabouts())))
-    }
-
-    fn load_file_at(&self, address: u64) -> bool {
-        self.program.files.load(self.space.image_base(), address)
     }
 
     /// A frame that was built without probes can land in a neighbour, where nothing faults.

@@ -25,7 +25,6 @@ use budget::Budget;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::Ordering::SeqCst;
 use std::task::Poll;
 use std::time::Duration;
 use std::{io, mem};
@@ -186,12 +185,7 @@ impl Thread {
         let mut this =
             Self { program, io, space, state, spare_extents, stalls, spins, progress: 0 };
         this.set_extents(extents);
-        this.report_mapped_inputs();
         this
-    }
-
-    fn report_mapped_inputs(&self) {
-        self.program.page.maps_inputs.fetch_or(self.state.process.maps_inputs, SeqCst);
     }
 
     /// Returns the capture, and the rest of its record.

@@ -82,8 +82,6 @@ impl Thread {
             Node::Input(nth) if access.protection == libc::PROT_READ && !fixed => {
                 let pages = self.program.files.inputs.range(nth);
                 if offset.saturating_add(len) <= pages.end - pages.start {
-                    self.state.process.maps_inputs = true;
-                    self.report_mapped_inputs();
                     return Ok(pages.start + offset);
                 }
                 access.charged = true;

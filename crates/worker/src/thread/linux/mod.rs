@@ -43,8 +43,6 @@ pub struct Process {
     pub random: machine::Random,
     /// The last call was `sched_yield`.
     pub yielded: bool,
-    /// It has been given a pointer into an input.
-    pub maps_inputs: bool,
     /// From the end of the program's data to the break.
     heap: Range<u64>,
     /// What `getrlimit` says. The stack may grow past it, since nobody can run `ulimit` for a job.
@@ -65,7 +63,6 @@ impl Process {
             fibres: Default::default(),
             random: machine::Random::new(&job.seed, me),
             yielded: false,
-            maps_inputs: false,
             heap: heap_start..heap_start,
             soft_stack_bytes: USUAL_STACK_BYTES,
             peak_bytes: 0,
