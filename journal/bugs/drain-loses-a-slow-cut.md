@@ -12,8 +12,7 @@ It also took a cut for fresh if its own rank's checkpoint was, though the others
 
 **Test.** `tests/cases/scale/drain-waits-for-a-slow-cut.py`.
 
-**Cost.** A job that recovers as a whole, fills its other workers and never finishes a cut holds up a drain until it is cancelled or a node is added. So does one that already has a suspended rank, which is a known issue (`tests/cases/scale/second-drain-waits-for-ever.py`). No format changed.
+**Cost.** A job that recovers as a whole, fills its other workers and never finishes a cut holds up a drain until it is cancelled or a node is added. One that already has a suspended rank did too, until [a later fix](second-drain-waits-for-ever.md). No format changed.
 Suspended threads are still restored and not moved, and repeat what they did while their checkpoint was written.
 
-**Still open: a worker that is found to be full too late** (`drain-moves-into-a-full-worker.py`). The leader's count of a worker's mappings is a moment old, and an average over its threads. So a drain may move a thread that then
-cannot land. It has been released by then, and is restored from its last checkpoint. An offer could say how many mappings the thread takes, for the destination to reserve or refuse before the release. That has not been tried.
+A worker that is found to be full too late was [another bug](drain-moves-into-a-full-worker.md).

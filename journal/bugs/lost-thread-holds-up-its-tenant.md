@@ -8,8 +8,7 @@
 
 **Fix.** Once all of a tenant's lost threads have waited ten seconds for room or for a holder, the cluster keeps nothing free for them. A quota still does, so that it is not passed.
 
-**What is left.** After a change of leader, a tenant that has a quota still gets no more memory until its lost threads are restored, or their job is cancelled (`tests/cases/promises/new-leader-holds-back-a-quota.py`).
-A fix to try is to bound what they can be owed by the largest node's memory.
+A tenant that has a quota still waited after a change of leader, until [a later fix](new-leader-holds-back-a-quota.md).
 
 **Test.** `tests/cases/promises/lost-thread-holds-up-its-tenant.py` and `new-leader-grants-no-memory.py`.
 

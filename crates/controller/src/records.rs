@@ -39,6 +39,8 @@ pub enum Key {
     Cluster,
     /// `Position`: the last batch that was saved in this term.
     Term(u64),
+    /// `Amount`: the most that the tenant has leased and is owed.
+    LeaseBound(TenantId),
 }
 
 /// Ids are never used twice, even after what they named is gone.

@@ -16,7 +16,7 @@
 //! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
 //! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
 //! | limits | [`cpu`], [`demand_check`], [`headroom`], [`quota`], [`shortage`], [`warden`], [`pool`] |
-//! | the disk | [`holder`], [`tending`], [`disk_watch`] |
+//! | the disk | [`holder`], [`tending`], [`disk_watch`], [`disk_probe`] |
 //!
 //! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
 //! words.
@@ -31,6 +31,7 @@ mod controllers;
 mod cpu;
 mod demand_check;
 mod direct;
+mod disk_probe;
 mod disk_watch;
 mod dispatch;
 mod errand;
@@ -115,6 +116,8 @@ struct Node {
     log_room: log_room::LogRoom,
     writers: access::Writers,
     disk: Arc<disk_watch::DiskWatch>,
+    /// As of the last [probe](disk_probe).
+    is_disk_failing: std::sync::atomic::AtomicBool,
     library: blobs::Library,
     session: parking_lot::Mutex<Option<session::Handle>>,
 }
@@ -200,12 +203,14 @@ async fn serve(args: Args) -> anyhow::Result<()> {
         chains,
         library: blobs::Library::new(blobs, disk.clone()),
         disk,
+        is_disk_failing: Default::default(),
         session: Default::default(),
     });
     tokio::spawn(pool::keep_alive());
     tokio::spawn(dispatch::serve(node.clone(), incoming));
     tokio::spawn(affiliation::keep_saving(node.clone()));
     tokio::spawn(disk_watch::keep_watching(node.clone()));
+    tokio::spawn(disk_probe::keep_probing(node.clone()));
     tokio::spawn(link::keep_measuring(node.clone()));
     tokio::spawn(tending::tend(node.clone()));
     tokio::spawn(log_room::shorten_logs(node.clone()));

@@ -23,8 +23,10 @@ const MOST_JOINED: usize = 256;
 /// Nobody waits for such exits, so they are saved and recorded in batches, this far apart.
 const JOINED_BATCH: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
-/// If no room has been made by then, with the whole cluster there, none can be.
+/// If no room has been made by then, with the whole cluster there and no move under way, none can be.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A longer time between two steps of the governor is a pause of this node.
+const LONGEST_STEP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct State {
@@ -224,9 +226,20 @@ impl Session {
     }
 
     /// Time in which a node or the controller is away or cut off does not count towards a refusal.
-    pub fn note_absence(&mut self, now: Instant) {
-        if self.cpu.fenced || self.roster.is_any_away() || self.quota.is_any_cut_off {
+    /// Nor does time in which the planner is moving threads off this node, however slowly they go.
+    pub fn count_waits_for_room(&mut self, now: Instant, step: Duration) {
+        let is_any_away = self.cpu.fenced || self.roster.is_any_away() || self.quota.is_any_cut_off;
+        if is_any_away {
             self.quota.away_at = Some(now);
+        }
+        for key in self.quota.cramped.keys() {
+            let Some(thread) = self.threads.get_mut(key) else { continue };
+            let waited = &mut thread.copy.wishes.waited_for_room;
+            if is_any_away {
+                *waited = Duration::ZERO;
+            } else if self.node.lanes.outgoing() == 0 || !self.moves.has_orders() {
+                *waited += step.min(LONGEST_STEP);
+            }
         }
     }
 
@@ -243,8 +256,7 @@ impl Session {
     }
 
     pub fn serve_from_quota(&mut self, key: ThreadKey, now: Instant) {
-        let (Some(price), Some((need, since))) =
-            (self.price(key), self.thread(key).copy.wishes.need)
+        let (Some(price), Some((need, _))) = (self.price(key), self.thread(key).copy.wishes.need)
         else {
             return;
         };
@@ -301,7 +313,8 @@ impl Session {
             let charge_bytes = self.thread(key).copy.charge_bytes + more_bytes;
             self.set_charge(key, charge_bytes);
             Command::Memory(Ok(()))
-        } else if more_bytes > self.free_bytes() && self.quota.waited_in_vain(since, now) > PATIENCE
+        } else if more_bytes > self.free_bytes()
+            && self.thread(key).copy.wishes.waited_for_room > PATIENCE
         {
             let (name, free) = (&self.node.spec.name, Size(self.free_bytes()));
             let why = format!(

@@ -5,6 +5,7 @@ use crate::resident::Resident;
 use crate::session::Session;
 use crate::workers::Running;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
@@ -39,6 +40,7 @@ impl Session {
             exposed_threads: exposed.into_iter().sum(),
             unfit_for: self.unfit.report(),
             is_disk_hung: self.node.disk.is_hung(),
+            is_disk_failing: self.node.is_disk_failing.load(Relaxed),
             awaits_time: !self.node.clock.is_confirmed(),
             reached: self.pings.reached(),
             unreached: self.pings.unreached(),
@@ -182,6 +184,7 @@ impl Session {
             is_stalled,
             is_set_back,
             is_shut_out,
+            has_unplaced_thread,
             outgrown,
             retreat,
         } = advice;
@@ -192,7 +195,7 @@ impl Session {
             self.keys_of(job).into_iter().for_each(|key| self.stir(key));
         }
         self.on_recoveries(job, recoveries);
-        self.suspend_if_shut_out(job, is_shut_out);
+        self.suspend_if_shut_out(job, is_shut_out, has_unplaced_thread);
         outgrown.into_iter().for_each(|thread| self.suspend_outgrown(ThreadKey { job, thread }));
         if is_stalled {
             self.on_job_stalled(job);

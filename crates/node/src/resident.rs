@@ -247,6 +247,13 @@ impl Session {
         }
     }
 
+    /// As [`Session::lose`], for a cause that is not held against the job.
+    pub fn abandon(&mut self, key: ThreadKey) {
+        let petition = self.thread(key).custody.give_back();
+        self.evict(key);
+        petition.into_iter().for_each(|petition| self.petition(key, petition));
+    }
+
     /// Ends any errand and frees the thread's memory.
     pub fn evict(&mut self, key: ThreadKey) {
         self.thread(key).copy.tracker.lock().close();

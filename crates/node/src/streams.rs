@@ -73,6 +73,8 @@ pub struct Release {
     /// Those of `present` that follow the release, in a post-copy.
     pub missing: PageSet,
     pub effects: Effects,
+    /// How many of a worker's mappings it takes, by its last worker's word.
+    pub mappings: u64,
     /// The most pages that the thread had at any time during the move.
     pub largest_bytes: u64,
     pub sent_bytes: u64,

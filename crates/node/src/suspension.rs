@@ -1,11 +1,14 @@
 //! Suspends threads that cannot leave a draining node because their job's workers elsewhere take none,
 //! and threads that have outgrown every node that a move could reach.
 //!
-//! Each takes a checkpoint and is then given up, as if its worker had died. It is restored as soon as some
+//! Each takes a checkpoint and is then given up. It is restored as soon as some
 //! node can take it, which may be this one once it is undrained.
 //!
 //! Invariant: no thread is given up without a new checkpoint, however long that takes. In a drain, every rank
 //! that its loss would roll back has one too. So the job keeps all the work that it had done when the drain began.
+//!
+//! A job that recovers as a whole can have no new cut while one of its ranks has no node. That rank has done nothing
+//! since the last cut, so that cut is as far as the job has got, and the others are given up without waiting.
 
 use crate::session::Session;
 use crate::workers::Running;
@@ -26,6 +29,15 @@ pub struct ShutOut {
     stale_cut: Option<u64>,
 }
 
+/// Which cut must be committed before a rank is given up, if its job recovers as a whole.
+#[derive(Clone, Copy)]
+enum Cut {
+    OfFreshCheckpoint,
+    /// Only a later one than this is sure to be as new for the other ranks.
+    After(u64),
+    Any,
+}
+
 impl Running {
     pub fn has_refused(&self) -> bool {
         self.refused_at.is_some_and(|at| at.elapsed() < REFUSAL_LIFE)
@@ -43,23 +55,25 @@ impl Session {
     }
 
     /// Called with each piece of advice on the job.
-    pub fn suspend_if_shut_out(&mut self, job: JobId, is_shut_out: bool) {
+    pub fn suspend_if_shut_out(
+        &mut self,
+        job: JobId,
+        is_shut_out: bool,
+        has_unplaced_thread: bool,
+    ) {
         let known = self.hosted(job).shut_out.take().filter(|_| is_shut_out);
         let first = || ShutOut { since: Instant::now(), stale_cut: None };
         let Some(mut shut_out) = known.or_else(|| is_shut_out.then(first)) else { return };
-        if let Some(waited) = shut_out.since.elapsed().checked_sub(GRACE) {
-            let keys = self.keys_of(job);
-            let members =
-                keys.iter().filter_map(|key| self.threads[key].entry.as_ref()?.member.as_ref());
-            shut_out.stale_cut.get_or_insert(members.map(|it| it.job.cut).max().unwrap_or(0));
-            for key in keys {
-                self.suspend(
-                    key,
-                    waited,
-                    shut_out.stale_cut,
-                    "its job's other workers will not take it",
-                );
-            }
+        let (keys, why) = (self.keys_of(job), "its job's other workers will not take it");
+        let members =
+            || keys.iter().filter_map(|key| self.threads[key].entry.as_ref()?.member.as_ref());
+        if has_unplaced_thread && members().any(|it| it.job.mode.rolls_back()) {
+            // Each failed try to place that rank rolls the job back, so the grace might never end.
+            keys.into_iter().for_each(|key| self.suspend(key, Duration::ZERO, Cut::Any, why));
+        } else if let Some(waited) = shut_out.since.elapsed().checked_sub(GRACE) {
+            let newest = members().map(|it| it.job.cut).max().unwrap_or(0);
+            let cut = Cut::After(*shut_out.stale_cut.get_or_insert(newest));
+            keys.into_iter().for_each(|key| self.suspend(key, waited, cut, why));
         }
         self.jobs.get_mut(&job).into_iter().for_each(|hosted| hosted.shut_out = Some(shut_out));
     }
@@ -71,15 +85,14 @@ impl Session {
             self.suspend(
                 key,
                 since.elapsed(),
-                None,
+                Cut::OfFreshCheckpoint,
                 "no move can reach a node that is large enough",
             );
         }
     }
 
     /// Gives the thread up if it has a checkpoint that is no older than `most_age`, and otherwise asks for one.
-    /// If its job recovers as a whole, only a cut after `stale_cut` is sure to be as new for the other ranks.
-    fn suspend(&mut self, key: ThreadKey, most_age: Duration, stale_cut: Option<u64>, why: &str) {
+    fn suspend(&mut self, key: ThreadKey, most_age: Duration, cut: Cut, why: &str) {
         let Some(thread) = self.threads.get_mut(&key) else { return };
         // It may be offered again and again, and so never be settled.
         let is_here = matches!(thread.custody.phase(), Phase::Settled | Phase::Leaving { .. });
@@ -88,13 +101,16 @@ impl Session {
         }
         let is_fresh = thread.copy.saving.age().is_some_and(|age| age <= most_age);
         let job = thread.entry().member.as_ref().map(|it| it.job).filter(|it| it.mode.rolls_back());
-        let (is_saved, is_asked_for) = match job.zip(stale_cut) {
-            Some((job, stale)) => (job.committed_cut > stale, job.cut > stale && job.is_urgent),
-            None => (is_fresh && thread.is_checkpoint_committed(), is_fresh),
+        let (is_saved, is_asked_for) = match (job, cut) {
+            (Some(_), Cut::Any) => (true, true),
+            (Some(job), Cut::After(stale)) => {
+                (job.committed_cut > stale, job.cut > stale && job.is_urgent)
+            }
+            _ => (is_fresh && thread.is_checkpoint_committed(), is_fresh),
         };
         if is_saved {
             tracing::warn!("thread {key} is suspended: {why}");
-            self.lose(key);
+            self.abandon(key);
         } else if !is_asked_for && !thread.copy.saving.is_captured() {
             thread.copy.saving.want(true);
             self.stir(key);

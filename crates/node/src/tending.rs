@@ -8,7 +8,7 @@
 use crate::Node;
 use crate::session::Session;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::{NodeId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
@@ -37,6 +37,7 @@ pub async fn tend(node: Arc<Node>) {
             (store.chains.scrub(SCRUB_BYTES), store.chains.keys(), store.chains.forgotten_spawns())
         });
         let Ok((corrupt, keys, forgotten)) = found.await else { continue };
+        let corrupt = if node.is_disk_failing.load(Relaxed) { keys.clone() } else { corrupt };
         node.writers.keep_only(&keys);
         for keys in keys.chunks(KEYS_AT_ONCE) {
             let Some(located) = locate(&node, keys).await else { break };

@@ -55,11 +55,15 @@ impl Session {
         self.give_back(job, keys, &what);
     }
 
-    /// Gives back these threads of the job, whose present copies have never run.
-    pub fn give_back(&mut self, job: JobId, keys: Vec<ThreadKey>, what: &str) {
+    pub fn become_unfit(&mut self, job: JobId, what: &str) {
         let why = format!("{} {what}", self.node.spec.name);
         self.unfit.0.insert(job, (why, Instant::now() + UNFIT_FOR));
         self.urge_heartbeat.notify_one();
+    }
+
+    /// Gives back these threads of the job, whose present copies have never run.
+    pub fn give_back(&mut self, job: JobId, keys: Vec<ThreadKey>, what: &str) {
+        self.become_unfit(job, what);
         for key in keys {
             let petition = self.thread(key).custody.give_back();
             self.evict(key);

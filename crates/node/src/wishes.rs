@@ -29,6 +29,8 @@ pub struct Wishes {
     pub first_asked: Option<u64>,
     /// The last answer was that its tenant has too many exited threads.
     pub awaits_remains: bool,
+    /// For how long that need has waited for room on this node, while none was being made.
+    pub waited_for_room: Duration,
     /// Ordinals and ids, in order.
     pub children: Vec<(u64, ThreadId)>,
     children_sent: usize,

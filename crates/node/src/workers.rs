@@ -27,6 +27,8 @@ pub struct Running {
     pub links: crate::direct::Links,
     /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
     pub dropping: HashMap<ThreadId, Dropping>,
+    /// The mappings of threads that it has been told to land, and has yet to count.
+    pub landing_mappings: HashMap<ThreadId, u64>,
     pub scales: Scales,
     /// When it last failed to take in a thread that was moving here.
     pub refused_at: Option<Instant>,
@@ -97,6 +99,7 @@ impl Session {
             mail_room: Default::default(),
             links: Default::default(),
             dropping: HashMap::new(),
+            landing_mappings: HashMap::new(),
             scales: Scales::default(),
             refused_at: None,
         });
@@ -165,6 +168,7 @@ impl Session {
     pub fn drop_from_worker(&mut self, key: ThreadKey, charge_bytes: u64) {
         let Some(worker) = &mut self.hosted(key.job).worker else { return };
         worker.threads -= 1;
+        worker.landing_mappings.remove(&key.thread);
         if worker.threads == 0 {
             return self.end_worker(key.job);
         }

@@ -194,7 +194,7 @@ impl Custody {
         (from, Op::Commit)
     }
 
-    /// As [`Custody::lose_copy`], when the node is at fault and the copy has never run.
+    /// As [`Custody::lose_copy`], when the job is not at fault.
     pub fn give_back(&mut self) -> Option<Petition> {
         let (epoch, op) = self.lose_copy()?;
         Some((epoch, if matches!(op, Op::Lost) { Op::Unstarted } else { op }))

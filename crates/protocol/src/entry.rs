@@ -177,8 +177,8 @@ pub enum Op {
     /// The owner has found no room to restore a thread that needs this much. Like `Lost`, but it
     /// is not held against the job, and the thread's next node is chosen for its size.
     Unhoused { bytes: u64 },
-    /// The owner could not store the job's files or start its worker. Like `Lost`, but it is not held
-    /// against the job.
+    /// The owner could not store the job's files or start its worker, has suspended the thread, or has lost
+    /// the source of its pages. Like `Lost`, but it is not held against the job.
     Unstarted,
     /// The owner has the restored thread in memory, and its charge in `Sync::leased`.
     Restored,

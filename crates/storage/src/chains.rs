@@ -185,8 +185,13 @@ impl Chains {
         self.store().ledger.lock().table.keys().collect()
     }
 
-    /// Reads all of the thread's newest checkpoint back, if it has one.
+    /// Reads the thread's newest checkpoint and its log back. Holders are recorded only after a write, so a
+    /// store that has neither has lost them.
     pub fn verify(&self, key: ThreadKey) -> Result<(), Refusal> {
+        let chain = self.store().ledger.lock().table.summary(key)?;
+        if chain.stamp.is_birth() && chain.log.is_empty() || !offload::verify(self.store(), key) {
+            return Err(Refusal::Corrupt);
+        }
         let (checkpoint, mut budget_bytes) = (self.open_checkpoint(key)?, u64::MAX);
         checkpoint.map_or(Ok(()), |found| found.verify(0, &mut budget_bytes).map(drop))
     }

@@ -132,6 +132,12 @@ pub fn scrub(store: &Arc<Store>, mut budget_bytes: u64) {
     }
 }
 
+/// Whether all that has been offloaded of the thread's log can be read.
+pub fn verify(store: &Arc<Store>, key: ThreadKey) -> bool {
+    let segments = Vec::from_iter(store.ledger.lock().table.segments_of(key).cloned());
+    segments.iter().all(|segment| read(store, key, segment).is_some())
+}
+
 /// The store learns of any damage.
 fn read(store: &Arc<Store>, key: ThreadKey, segment: &Segment) -> Option<bytes::Bytes> {
     let head = segment.image.read_head(&store.heap);

@@ -3,7 +3,6 @@
 
 The thread fits only on that node, and the others are empty. With an argument, the controller is not restarted.
 """
-# Expected to fail.
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 program = build(Path(__file__).with_name("lost-thread-holds-up-its-tenant.c"))

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """Two ranks have just taken over half of `vm.max_map_count` each, and the node of one is drained before the leader has heard of that.
 The rank should be suspended with a new checkpoint. It is moved, cannot land, and goes back to its old one."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """No worker can hold two ranks of a job that recovers as a whole. One node is drained, so a rank is suspended, and the job can have no new cut.
 The drain of a second node must still end."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

@@ -93,7 +93,7 @@ async fn check_remaining_copies(leader: &Leader, name: &str) -> Result<()> {
             Ok(Reply::Verified { corrupt: None }) => Ok(()),
             Ok(Reply::Verified { corrupt: Some(key) }) => Err(Error::Refused(format!(
                 "node {name} has the last copy of a checkpoint of job {}, which would fail, since \
-                 the copy on {holder} is corrupt; bring it back, or add --force",
+                 the copy on {holder} is corrupt or missing; bring it back, or add --force",
                 key.job
             ))),
             _ => Err(Error::Refused(format!(

@@ -68,6 +68,10 @@ impl State {
             hung.take(MOST_NAMED)
                 .map(|node| format!("the disk of {} does not answer", node.member.spec.name)),
         );
+        let failing = self.nodes.values().filter(|node| node.report.is_disk_failing);
+        part.risks.extend(failing.take(MOST_NAMED).map(|node| {
+            format!("the disk of {} gives errors, and holds checkpoints", node.member.spec.name)
+        }));
         let is_sending = |node: &&Node| node.member.draining && node.report.outgoing_lanes > 0;
         let sending = self.nodes.values().filter(is_sending).map(|node| &node.member.spec.name);
         let sending = Vec::from_iter(sending);

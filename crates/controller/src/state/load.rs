@@ -103,6 +103,7 @@ impl State {
                 }
             }
             Key::Upload(owner, digest) => self.uploads.insert(owner, digest, from_bytes(value)?),
+            Key::LeaseBound(id) => self.ledger.inherit_bound(id, from_bytes(value)?),
             Key::Lags => self.planner.inherit_lags(&from_bytes::<Vec<_>>(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, from_bytes(value)?));

@@ -192,6 +192,9 @@ impl State {
         self.place_and_plan();
         self.absorb_directory();
         self.release_successes();
+        for (tenant, bound) in self.ledger.take_changed_bounds() {
+            self.writes.put(Key::LeaseBound(tenant), &bound);
+        }
         self.poke_to_sync.extend(self.directory.take_news().iter().map(|seat| seat.node));
         for session in self.ledger.take_pokes() {
             let pokes = match self.ledger.awaits_report(session) {

@@ -5,10 +5,16 @@
 
 use super::{Node, State};
 use std::collections::BTreeSet;
-use tidewater_model::{JobId, NodeId};
+use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::control::JobLoad;
 
 impl State {
+    pub(super) fn has_unplaced_thread(&self, job: JobId) -> bool {
+        let mut from_job =
+            self.directory.unplaced().range(ThreadKey { job, thread: ThreadId(0) }..);
+        from_job.next().is_some_and(|key| key.job == job)
+    }
+
     /// The jobs for which other nodes have the memory, but none of those a worker that takes a thread.
     pub(super) fn shut_out_jobs(&self, node: NodeId, loads: &[JobLoad]) -> BTreeSet<JobId> {
         if !self.nodes[&node].member.draining {

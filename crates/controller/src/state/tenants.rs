@@ -102,6 +102,7 @@ impl State {
         self.ledger.remove_tenant(id);
         self.planner.remove_tenant(id);
         self.writes.delete(Key::Tenant(id));
+        self.writes.delete(Key::LeaseBound(id));
         Ok(())
     }
 

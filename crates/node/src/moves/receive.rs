@@ -119,7 +119,9 @@ fn run(
             let opening =
                 lane_thread().spawn_scoped(scope, || open_each(node, prepared, &receipts));
             let result = preparing.and(opening).and_then(|_| lane.serve(&mut reader, to_prepare));
-            lane.arriving.drain().for_each(|(_, it)| it.errand.post(Session::lose));
+            // A worker that fails has its threads withdrawn, so a broken stream is not the job's doing.
+            let give_up = if result.is_ok() { Session::lose } else { Session::abandon };
+            lane.arriving.drain().for_each(|(_, it)| it.errand.post(give_up));
             result.inspect_err(|_| abort.abort())
         });
         receipts.send(Receipt::End);
@@ -315,7 +317,9 @@ impl Lane<'_> {
             }
             // It may have grown since its offer. Declining sends it back to its source unharmed.
             let reserved_bytes = session.thread(key).copy.charge_bytes;
-            if release.effects.charge_bytes > reserved_bytes + session.free_bytes() {
+            if release.effects.charge_bytes > reserved_bytes + session.free_bytes()
+                || !session.reserve_mappings(key, release.mappings)
+            {
                 return;
             }
             session.land(

@@ -37,6 +37,7 @@ struct Transfer<'a> {
     turn: Option<Turn>,
     /// The end of the thread's record, and when it was frozen by the time of day and by this machine's clock.
     frozen: Option<(Bytes, Duration, Instant)>,
+    mappings: u64,
     /// It has been released with pages still to follow.
     is_lending: bool,
 }
@@ -72,6 +73,7 @@ impl Lane<'_> {
             luggage_bytes,
             turn: None,
             frozen: None,
+            mappings: 0,
             is_lending: false,
         };
         let outcome = self.take_steps(&mut transfer);
@@ -113,7 +115,9 @@ impl Lane<'_> {
                 Step::Freeze { is_long } => {
                     self.urge.hurried = is_long;
                     let (at, since) = (self.node.clock.now(), Instant::now());
-                    let Capture { record, rest_bytes, .. } = errand.freeze(Purpose::Move)?;
+                    let Capture { record, rest_bytes, mappings, .. } =
+                        errand.freeze(Purpose::Move)?;
+                    transfer.mappings = mappings;
                     let last_part = errand.stream_record(record, rest_bytes, |part| {
                         transfer.luggage_bytes += part.len() as u64;
                         self.send_part(id, part)
@@ -191,6 +195,7 @@ impl Lane<'_> {
             present,
             missing,
             effects,
+            mappings: transfer.mappings,
             largest_bytes,
             sent_bytes,
             frozen_at,

@@ -10,6 +10,7 @@
 //! number may be too low, because a session has not reported to this leader or because the charge
 //! of a lost thread is in nobody's lease, the answer is `Later` unless it fits even at the worst.
 
+mod bounds;
 mod mail_room;
 mod recall;
 mod remains;
@@ -54,6 +55,8 @@ pub struct Ledger {
     mail_debts: BTreeMap<SessionId, Vec<(JobId, u64)>>,
     /// Sessions from before this leader that have yet to say what they hold.
     unreported: BTreeSet<SessionId>,
+    /// An earlier leader's [`bounds`] have yet to be applied.
+    has_inherited_bounds: bool,
     capacity: Capacity,
     recall: Recalls,
     /// Askers that did not fit.
@@ -94,6 +97,8 @@ struct Account {
     mail_pressed_until: Duration,
     /// The most that its restoring threads can be owed: all that leases have fallen by meanwhile.
     owed: Amount,
+    /// What was last saved for the next leader: see [`bounds`].
+    bound: Option<Amount>,
 }
 
 /// The memory that nodes have declared.
@@ -238,6 +243,7 @@ impl Ledger {
         }
         leased.iter().for_each(|&(tenant, amount)| self.lease(session, tenant, amount));
         self.unreported.remove(&session);
+        self.apply_inherited_bounds();
         self.recall.reported(session);
         self.start_recall();
 

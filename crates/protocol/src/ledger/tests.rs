@@ -291,6 +291,24 @@ fn a_new_leader_assumes_the_worst_of_threads_that_were_already_lost() {
 }
 
 #[test]
+fn a_new_leader_holds_back_only_what_its_predecessors_bound_leaves_for_the_lost() {
+    let mut old = ledger();
+    assert_eq!(ask(&mut old, A, 0, 500), Grant::Granted(Amount::bytes(500)));
+    assert_eq!(ask(&mut old, B, 0, 100), Grant::Granted(Amount::bytes(100)));
+    let bounds = old.take_changed_bounds();
+    assert_eq!(old.take_changed_bounds(), []);
+
+    let mut ledger = ledger();
+    bounds.into_iter().for_each(|(tenant, bound)| ledger.inherit_bound(tenant, bound));
+    [A, B].into_iter().for_each(|session| ledger.inherit(session));
+    ledger.set_job(JobId(1), TENANT, Amount::ZERO, 1);
+    ledger.end_session(A);
+    assert_eq!(ledger.take_changed_bounds(), []);
+    assert_eq!(ask(&mut ledger, B, 100, 401), Grant::Later);
+    assert_eq!(ask(&mut ledger, B, 100, 380), Grant::Granted(Amount::bytes(380)));
+}
+
+#[test]
 fn children_that_a_lost_threads_log_may_name_are_not_granted_again() {
     let (mut ledger, threads) = (ledger(), |threads| Amount { threads, bytes: 0 });
     let ask = |ledger: &mut Ledger, session, count| {

@@ -320,4 +320,6 @@ pub struct Capture {
     pub unused: Vec<Extent>,
     /// The thread has exited, so it has no pages.
     pub exited: bool,
+    /// How many of a worker's mappings it takes.
+    pub mappings: u64,
 }

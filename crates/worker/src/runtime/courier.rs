@@ -194,6 +194,8 @@ impl Courier {
     /// Drains the effects of whatever was just done to the thread in `seat`.
     pub fn dispatch(&mut self, slot: &Arc<Slot>, seat: &mut Seat) {
         seat.blocked &= !mem::take(&mut self.fx.wake);
+        // The node stops reserving a thread's mappings when it hears that the thread has started.
+        seat.publish_mappings(self.world.page);
         for event in self.fx.events.drain(..) {
             self.world.uplink.push(&FromWorker::Thread(slot.id, event));
             self.has_news = true;
@@ -258,7 +260,6 @@ impl Courier {
             ),
             _ => (0, 0, 0, 0),
         };
-        seat.publish_mappings(page);
         seat.publish_waiting(page);
         if mail_bytes.abs_diff(seat.reported_mail_bytes) > MAIL_REPORT_BYTES {
             seat.reported_mail_bytes = mail_bytes;

@@ -206,7 +206,8 @@ impl Thread {
         let (record, rest_bytes) = (rest.next_part(), rest.left_bytes());
         let unused =
             if purpose == Purpose::Checkpoint { self.give_up_extents() } else { Vec::new() };
-        (Capture { record, rest_bytes, log_end, unused, exited: self.io.has_exited() }, rest)
+        let (exited, mappings) = (self.io.has_exited(), self.mappings());
+        (Capture { record, rest_bytes, log_end, unused, exited, mappings }, rest)
     }
 
     /// About how many of the worker's mappings it takes.

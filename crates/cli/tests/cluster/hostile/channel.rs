@@ -55,8 +55,14 @@ impl Scene {
 #[test]
 fn a_malformed_frame_costs_only_its_own_worker() {
     let scene = Scene::start();
-    let capture =
-        Capture { record: vec![].into(), rest_bytes: 0, log_end: 0, unused: vec![], exited: false };
+    let capture = Capture {
+        record: vec![].into(),
+        rest_bytes: 0,
+        log_end: 0,
+        unused: vec![],
+        exited: false,
+        mappings: 0,
+    };
     let too_large = FromWorker::Mail(vec![packet(ThreadId(0), ThreadId(0), 1 << 20)]);
     let endless = "sent an event that is out of bounds";
     for (frames, offence) in [
@@ -213,6 +219,7 @@ fn random_event(rng: &mut StdRng) -> Event {
     let (bytes, unused) = (vec![1; a as usize % 9], vec![Extent { base: a, len: b }]);
     match rng.random_range(0..60) {
         0 => Event::Frozen(Capture {
+            mappings: 0,
             record: bytes.into(),
             rest_bytes: a,
             log_end: b,

@@ -89,7 +89,17 @@ fn empty_release(id: OfferId) -> Release {
     };
     let (record, present, missing, largest_bytes, sent_bytes, frozen_at, frozen_for) =
         Default::default();
-    Release { record, present, missing, effects, largest_bytes, sent_bytes, frozen_at, frozen_for }
+    Release {
+        record,
+        present,
+        missing,
+        effects,
+        mappings: 0,
+        largest_bytes,
+        sent_bytes,
+        frozen_at,
+        frozen_for,
+    }
 }
 
 #[tokio::test]
