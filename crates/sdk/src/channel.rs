@@ -18,6 +18,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::marker::PhantomData;
+use std::mem::ManuallyDrop;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{RecvError, RecvTimeoutError, SendError, TryRecvError};
@@ -129,15 +130,16 @@ pub struct Sender<T> {
 type Parts = (ThreadId, u64, u64);
 
 thread_local! {
-    /// The clones that serialising has made, while [`drop_clones_on_error`] asks.
-    static SERIALISED: RefCell<Option<Vec<Parts>>> = const { RefCell::new(None) };
+    /// The clones that serialising has made, while [`drop_clones_on_error`] asks. It has no destructor, so
+    /// that the destructors of a program's own thread-locals can still send and spawn.
+    static SERIALISED: ManuallyDrop<RefCell<Option<Vec<Parts>>>> = const { ManuallyDrop::new(RefCell::new(None)) };
 }
 
 /// Senders that were serialised into a message which is never sent would keep their channels open.
 pub(crate) fn drop_clones_on_error<T>(send: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-    let outer = SERIALISED.replace(Some(Vec::new()));
+    let outer = SERIALISED.with(|clones| clones.replace(Some(Vec::new())));
     let outcome = send();
-    let clones = SERIALISED.replace(outer).into_iter().flatten();
+    let clones = SERIALISED.with(|clones| clones.replace(outer)).into_iter().flatten();
     outcome.inspect_err(|_| clones.for_each(|parts| drop(Sender::<()>::from_parts(parts))))
 }
 
@@ -196,7 +198,7 @@ impl<T> Drop for Sender<T> {
 impl<T> Serialize for Sender<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let parts @ (.., halvings) = self.split();
-        SERIALISED.with_borrow_mut(|clones| clones.iter_mut().for_each(|it| it.push(parts)));
+        SERIALISED.with(|clones| clones.borrow_mut().iter_mut().for_each(|it| it.push(parts)));
         let borrower = Destination::get().filter(|&it| it != self.owner && it != crate::me());
         if let Some(borrower) = borrower {
             or_panic(self.post(&Letter::<()>::Lent(borrower, halvings)));

@@ -4,6 +4,7 @@
 //! take unreceived mail for mail that will never be received, which would have an allocation refused.
 
 use super::State;
+use crate::clock;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::JobId;
@@ -11,8 +12,8 @@ use tidewater_model::JobId;
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// Lost work may take this many times as long to do again.
 const REDO_FACTOR: u32 = 3;
-/// Even an idle node reports more often than this many times in a lease.
-const REPORTS_PER_LEASE: u32 = 5;
+/// A node with threads reports twice in this time, even by way of a steward.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Setbacks {
@@ -33,30 +34,29 @@ struct Sample {
 #[derive(Clone, Copy, Default)]
 struct Setback {
     last: Sample,
-    lost_work: Duration,
-    ends_at: Duration,
+    /// For how much longer the job must run undisturbed.
+    left: Duration,
 }
 
 impl Setback {
-    fn after(mut self, sample: Sample, now: Duration) -> Self {
-        if now >= self.ends_at {
-            self.lost_work = Duration::ZERO;
+    fn after(self, sample: Sample, elapsed: Duration) -> Self {
+        let mut left = match sample.is_interrupted {
+            true => self.left.max(2 * CHECK_EVERY),
+            false => self.left.saturating_sub(elapsed),
+        };
+        if sample.recoveries != self.last.recoveries {
+            left = left.max(self.last.unsaved_for.saturating_mul(REDO_FACTOR));
         }
-        let has_lost_threads = sample.recoveries != self.last.recoveries;
-        if has_lost_threads {
-            self.lost_work = self.lost_work.max(self.last.unsaved_for);
-        }
-        if has_lost_threads || sample.is_interrupted {
-            let rest = self.lost_work.saturating_mul(REDO_FACTOR).max(2 * CHECK_EVERY);
-            self.ends_at = now.saturating_add(rest);
-        }
-        Self { last: sample, ..self }
+        Self { last: sample, left }
     }
 }
 
 impl State {
     pub(super) fn is_set_back(&self, job: JobId) -> bool {
-        self.setbacks.jobs.get(&job).is_some_and(|it| self.now < it.ends_at)
+        match self.setbacks.jobs.get(&job) {
+            Some(setback) => !setback.left.is_zero(),
+            None => self.directory.tally(job).is_some_and(|tally| tally.recoveries > 0),
+        }
     }
 
     pub(super) fn check_setbacks(&mut self) {
@@ -65,17 +65,27 @@ impl State {
         }
         let before = std::mem::take(&mut self.setbacks.jobs);
         let jobs = self.sample_jobs(before.keys().copied()).into_iter().map(|(job, sample)| {
-            let first = Setback { last: sample, ..Setback::default() };
-            (job, before.get(&job).unwrap_or(&first).after(sample, self.now))
+            let setback = before.get(&job).copied().unwrap_or_else(|| self.first_setback(job));
+            (job, setback.after(sample, CHECK_EVERY))
         });
         self.setbacks = Setbacks { jobs: jobs.collect(), next_check: self.now + CHECK_EVERY };
+    }
+
+    /// A new leader cannot tell when a job's earlier losses were. So they count as new, and as large as can be.
+    fn first_setback(&self, job: JobId) -> Setback {
+        let unsaved_for = self.jobs.get(&job).map_or(Duration::ZERO, |state| {
+            let age_s = clock::unix_s() - state.submission.submitted_at;
+            let age = Duration::try_from_secs_f64(age_s).unwrap_or_default();
+            age.min(state.submission.job.spec.checkpoint_every.unwrap_or(age))
+        });
+        Setback { last: Sample { unsaved_for, ..Sample::default() }, left: Duration::ZERO }
     }
 
     /// Those that still run, of the `known` jobs and the ones that nodes report.
     fn sample_jobs(&self, known: impl Iterator<Item = JobId>) -> BTreeMap<JobId, Sample> {
         let mut samples = BTreeMap::from_iter(known.map(|job| (job, Sample::default())));
         for node in self.nodes.values() {
-            let is_silent = self.now > node.heard_at + node.lease / REPORTS_PER_LEASE;
+            let is_silent = self.now > node.heard_at + SILENT_AFTER;
             for load in &node.report.jobs {
                 let sample = samples.entry(load.job).or_default();
                 sample.unsaved_for = sample.unsaved_for.max(load.unsaved_for);
@@ -104,10 +114,11 @@ mod tests {
         let lost = Sample { is_interrupted: true, ..back };
 
         let job = Setback::default().after(sound, second(100));
-        assert_eq!(job.ends_at, Duration::ZERO);
-        let job = job.after(lost, second(101)).after(lost, second(200)).after(back, second(201));
-        assert_eq!(job.ends_at, second(380));
+        assert_eq!(job.left, Duration::ZERO);
+        let job = job.after(lost, second(1)).after(lost, second(100)).after(back, second(10));
+        assert_eq!(job.left, second(170));
         // A later silence, with no loss, costs only its own time.
-        assert_eq!(job.after(lost, second(400)).ends_at, second(401));
+        assert_eq!(job.after(lost, second(1)).left, second(170));
+        assert_eq!(job.after(back, second(200)).after(lost, second(1)).left, second(1));
     }
 }

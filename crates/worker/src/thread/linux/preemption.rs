@@ -37,6 +37,9 @@ pub struct TimeSlice {
     wait: Duration,
     #[serde(skip)]
     waiting_since: Option<Duration>,
+    /// The last preemption came early, for a fibre that was overdue. So it says nothing of longer turns.
+    #[serde(skip)]
+    was_cut_short: bool,
 }
 
 /// Some of the words that a fibre was using when it was preempted, each with its value then.
@@ -74,11 +77,12 @@ impl Thread {
 
     pub(in crate::thread) fn on_interrupt(&mut self) -> Next {
         let (fibres, thread_bytes) = (&self.state.process.fibres, self.space.used_bytes());
+        let is_early = fibres.slice.used < fibres.slice.length(thread_bytes);
         let is_due = self.io.may_be_preempted()
             && fibres.slice.used >= fibres.slice.least_length(thread_bytes)
-            && match fibres.slice.used >= fibres.slice.length(thread_bytes) {
-                true => fibres.has_rival_by(self.peek_ns()),
-                false => fibres.is_one_overdue(self.peek_ns()),
+            && match is_early {
+                true => fibres.is_one_overdue(self.peek_ns()),
+                false => fibres.has_rival_by(self.peek_ns()),
             };
         if !is_due {
             return Next::Resume;
@@ -86,6 +90,7 @@ impl Thread {
         let words = std::mem::take(&mut self.spins).into_traced_words().into_iter();
         let watched = words.filter_map(|word| Some((word, self.space.words(word).ok()?)));
         self.state.process.fibres.running.preempted = Some(watched.collect());
+        self.state.process.fibres.slice.was_cut_short = is_early;
         Next::Preempt
     }
 
@@ -117,6 +122,7 @@ impl Thread {
         let has_helped = !fibres.is_one_preempted() || watched.into_iter().any(has_changed);
         fibres.slice.grown = match has_helped {
             true => Duration::ZERO,
+            false if fibres.slice.was_cut_short => fibres.slice.grown,
             false => fibres.slice.length(self.space.used_bytes()) * 5 / 4,
         };
     }
