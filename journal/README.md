@@ -96,11 +96,13 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 [The known issues](../README.md#known-issues) list those that are still open.
 
 - [A `Sender` inside a request to a child that had ended was never dropped](bugs/request-to-a-joined-child-hangs.md)
+- [A `Sender` inside a request to a thread that had ended was never dropped](bugs/request-to-an-ended-thread-hangs.md)
 - [A blackout just after rot in one etcd member lost confirmed writes](bugs/blackout-just-after-rot.md)
 - [A blank, foreign or old catalog erased checkpoints and output](bugs/blank-or-old-catalog.md)
 - [A borrower grew back by copying every thread in full](bugs/spike-regrows-cold.md)
 - [A borrower was left on the nodes that it had shrunk to](bugs/borrower-is-stranded.md)
 - [A cache of checked blocks took its node past `--memory`](bugs/cache-and-heaps-pass-the-node.md)
+- [A cancel lost a rank's files, though an empty node had room for it](bugs/cancel-loses-files-beside-an-empty-node.md)
 - [A cancelled `MPI_Issend` could never be waited for](bugs/cancelled-issend-hangs.md)
 - [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
 - [A catalog that went back in the same power cut as its nodes was not noticed](bugs/old-catalog-in-a-power-cut.md)
@@ -119,12 +121,15 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A device on standard input read as empty](bugs/device-on-standard-input.md)
 - [A drain threw away a job's work if its cut was slow](bugs/drain-loses-a-slow-cut.md)
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
+- [A few seconds of short sleeps left a pthread's turn at five minutes](bugs/ticks-leave-a-long-turn.md)
+- [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
 - [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
 - [A folder of a few thousand files could not be an input](bugs/folder-of-many-inputs.md)
 - [A holder passed its declared memory with other threads' logs](bugs/logs-pass-the-holder.md)
 - [A holder whose disk hung stopped checkpoints for ever](bugs/hung-disk-stops-checkpoints.md)
 - [A huge stack frame overwrote another rank's heap](bugs/huge-stack-frame.md)
+- [A hung disk stopped its node, and threads on other nodes with it](bugs/hung-disk-stops-its-node.md)
 - [A job computed from damaged code or a damaged mapping, and its node died before anybody noticed](bugs/mapped-input-rots.md)
 - [A job read a damaged input, and its node died before anybody noticed](bugs/rotten-input-and-a-dead-node.md)
 - [A job succeeded without its unjoined children's files and output](bugs/unjoined-children-lose-their-results.md)
@@ -157,6 +162,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A misspelt limit was confirmed and ignored, and bad bodies had unlisted statuses](bugs/bad-bodies.md)
 - [A moment's claim to very many threads kept many CPUs](bugs/moments-claim-keeps-many-cpus.md)
 - [A mutex with priority inheritance let two pthreads in](bugs/inheriting-mutex-does-not-exclude.md)
+- [A new leader forgot that a job had been set back](bugs/new-leader-forgets-a-setback.md)
 - [A node did not notice a quota of CPU, and lent a starved worker's CPU](bugs/hidden-quota.md)
 - [A node forgot its quota, and a lone thread was owed more than any node had](bugs/quota-is-forgotten.md)
 - [A node kept 72 MiB for each worker that did not read](bugs/unread-messages-fill-a-node.md)
@@ -167,7 +173,9 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A node's reboot or drain made an allocation fail](bugs/absent-node-fails-an-allocation.md)
 - [A page that could not be read was saved as zeros](bugs/unreadable-page-becomes-zeros.md)
 - [A parent missed the values of a child that it had joined](bugs/joined-childs-values-are-missed.md)
+- [A parent missed the values of its children's children](bugs/grandchilds-values-are-missed.md)
 - [A path could go through what was no folder](bugs/paths-through-what-is-no-folder.md)
+- [A pause of the controller made an allocation fail](bugs/outage-leaves-mail-in-the-quota.md)
 - [A pool of workers was thought to want a fifth of its share](bugs/pool-is-starved.md)
 - [A preemption left a sender behind a receive](bugs/preemption-strands-a-sender.md)
 - [A private cluster's folder was left behind, and nobody was told where](bugs/private-cluster-is-left-unnamed.md)
@@ -182,6 +190,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A pthread that worked until another set a flag never ended](bugs/timer-pthread-never-runs.md)
 - [A rank that was seen waiting lost its weight](bugs/waiting-rank-loses-its-weight.md)
 - [A receive with a short timeout never heard that its sender had ended](bugs/timed-receive-misses-the-end.md)
+- [A receiver remembered every dropped clone of a sender](bugs/dropped-clones-pile-up.md)
 - [A receiver's crash made its sender's allocation fail](bugs/crash-leaves-mail-in-the-quota.md)
 - [A recovery needed memory that had been given to other threads](bugs/freed-memory-is-needed-again.md)
 - [A replay that strayed went unnoticed once its receiver had ended](bugs/stray-replay-unnoticed.md)
@@ -189,6 +198,8 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A restored receiver's allocation waited for ever for its own mail](bugs/allocation-waits-for-its-own-mail.md)
 - [A right program could not have a stack of over 16 MiB](bugs/stack-stops-at-16-mib.md)
 - [A rollback and a stop erased a finished rank's files](bugs/finished-rank-loses-its-files.md)
+- [A second drain waited for a cut that could never be taken](bugs/second-drain-waits-for-ever.md)
+- [A send from a thread-local's destructor aborted the job](bugs/request-from-a-thread-local-aborts.md)
 - [A send within the quota was starved by its neighbours' small messages](bugs/send-is-starved.md)
 - [A sender took the quota of a receiver that polled](bugs/sender-takes-a-pollers-quota.md)
 - [A sender waited for ever behind a receiver that polled](bugs/poller-holds-its-sender-back.md)
@@ -196,6 +207,8 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A slow leader set every node's time back](bugs/queued-heartbeat-is-a-wrong-clock.md)
 - [A slow plan, or a thousand waiting jobs, stalled the leader](bugs/slow-plans-stall-the-leader.md)
 - [A small job shared a core with a worker that could have waited](bugs/small-job-shares-a-core.md)
+- [A sound job was taken for set back](bugs/sound-job-is-taken-for-set-back.md)
+- [A spawn whose argument could not be encoded kept a channel open](bugs/refused-value-keeps-a-channel-open.md)
 - [A storm of moves deadlocked a node](bugs/storm-of-moves-deadlocks.md)
 - [A tenant could use files that it had not uploaded](bugs/uploads-are-shared.md)
 - [A tenant that moved its threads could hold any amount of mail](bugs/moved-mail-escapes-quota.md)
@@ -204,6 +217,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A thread landed on a node after `drain` had returned](bugs/thread-lands-on-a-drained-node.md)
 - [A thread of 16 MiB wrote a checkpoint of 600 MiB](bugs/checkpoint-past-memory.md)
 - [A thread that outgrew every node that could be dialled waited](bugs/thread-outgrows-the-dialled-nodes.md)
+- [A thread that was moved into a full worker went back to its checkpoint](bugs/drain-moves-into-a-full-worker.md)
 - [A thread that was moved without a pause hardly ran](bugs/thread-is-moved-without-a-pause.md)
 - [A thread that was stolen back landed without its pages](bugs/stolen-back-without-pages.md)
 - [A thread whose offer was never answered took no more checkpoints](bugs/offer-is-never-answered.md)
@@ -216,21 +230,27 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A worker was killed for the page tables of its mapped inputs](bugs/vast-inputs-kill-their-worker.md)
 - [Adding a node made a small tenant's spawns fail](bugs/added-node-refuses-spawns.md)
 - [After a change of leader, a node whose clock was in doubt held up every job's success](bugs/doubted-clock-holds-up-success.md)
+- [After a change of leader, one lost thread held back all of its tenant's quota](bugs/new-leader-holds-back-a-quota.md)
 - [After a crash in a job's end, its files were older than its last lines](bugs/files-older-than-the-last-line.md)
 - [After a crash, joined children counted against the quota](bugs/joined-child-takes-quota.md)
 - [After a power loss, one wrong clock cut sleeps short and stayed in the threads](bugs/wrong-clock-after-a-power-loss.md)
-- [After a preemption, two receiving pthreads hold their sender back](bugs/two-receivers-hold-a-sender-back.md)
+- [After a preemption, two receiving pthreads held their sender back](bugs/two-receivers-hold-a-sender-back.md)
 - [After one crash, replays reserved their peaks all at once](bugs/replays-reserve-their-peaks.md)
 - [After two old disks a job succeeded with a wrong sum](bugs/two-old-disks-give-a-wrong-sum.md)
 - [An MPI wait for ranks that had ended hung, unless it named one](bugs/mpi-waits-for-ended-ranks.md)
+- [An allocation was refused while the move that made room for it was under way](bugs/slow-move-fails-an-allocation.md)
+- [An empty message was received twice](bugs/empty-message-is-received-twice.md)
 - [An honest worker was killed for time that its own node had taken from it](bugs/throttled-worker-is-killed.md)
 - [An input came back after the file that replaced it was removed](bugs/replaced-input-comes-back.md)
 - [An input's empty folder did not exist for the job](bugs/empty-input-folder.md)
 - [An old crash of a receiver that polls slowly made an allocation hang](bugs/old-crash-hangs-an-allocation.md)
 - [An upload that was tried again was charged for each try, and that failed its tenant's other job](bugs/retried-upload-kills-a-job.md)
 - [Another tenant's replay could keep a request for memory waiting for ever](bugs/replay-holds-up-other-tenants.md)
+- [Blank flags for a target hid a project's own, and `--config` hid Tidewater's](bugs/blank-flags-hide-the-projects.md)
 - [Children that had exited kept their places](bugs/exited-children-keep-their-places.md)
 - [Children that were never granted passed the allowance for exited threads](bugs/ungranted-children-pass-the-allowance.md)
+- [Children's output tore a line of a job's only rank](bugs/children-tear-a-lone-ranks-line.md)
+- [Common linker options made a program crash before `main`](bugs/linker-options-break-the-program.md)
 - [Ctrl-C on `run | tee log` lost the job's files](bugs/closed-pipe-loses-files.md)
 - [Ended jobs and unused uploads were kept for ever if the leader changed often](bugs/short-terms-never-expire-anything.md)
 - [Ending turns after many calls broke programs whose pthreads receive mail](bugs/cut-turns-and-mail.md)
@@ -238,12 +258,16 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Five calls gave other answers than on Linux, and said nothing](bugs/silently-other-answers.md)
 - [Jobs computed from a damaged copy of an input](bugs/cached-input-rots.md)
 - [Jobs that wrote at once passed their tenant's limit on storage](bugs/output-passes-storage.md)
+- [Light tenants were held back beside a tenant that did not use its share](bugs/ceilings-starve-light-tenants.md)
 - [Lines that ranks printed were torn](bugs/printed-lines-are-torn.md)
 - [Locking a robust mutex whose owner had ended hung](bugs/robust-mutex-hangs.md)
 - [MPI programs that count on buffering hung beside a poll, or stood still for minutes](bugs/mpi-sends-that-need-buffering.md)
 - [Mail that had been received made an allocation fail](bugs/received-mail-takes-the-quota.md)
 - [Mail that passed the quota hung its job in silence](bugs/mail-past-quota.md)
+- [No room was made on the only node that could hold a growing thread](bugs/no-room-is-made-on-a-larger-node.md)
+- [Nodes that died during moves failed a job, as if its worker had crashed](bugs/broken-moves-fail-a-job.md)
 - [On a full disk the reserve can be too small for an etcd member to join again](bugs/reserve-is-too-small-for-etcd.md)
+- [On a node without userfaultfd, a job computed from a damaged input and succeeded](bugs/input-rots-without-userfaultfd.md)
 - [Once etcd had reached its quota, the cluster was down for good](bugs/etcd-quota.md)
 - [One awkward name kept all later files from being fetched](bugs/one-name-blocks-fetch.md)
 - [One false want of room for mail made every node look full](bugs/false-want-fills-the-cluster.md)
@@ -257,11 +281,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [OpenMP waited for ever for a checkpoint that it did not need](bugs/openmp-outgrows-the-disks.md)
 - [Output whose sync had failed was later counted as a copy](bugs/failed-sync-is-trusted.md)
 - [Packing, or a crash, drove a healthy job past `vm.max_map_count`](bugs/packing-passes-the-limit-of-mappings.md)
+- [Piped input could seek, and two more calls answered otherwise than on Linux](bugs/piped-input-can-seek.md)
 - [Replays that had each taken half of a node never ended](bugs/replays-give-way-for-ever.md)
 - [Right MPI programs hung or ran out of memory, because every send was eager](bugs/mpi-sends-are-all-eager.md)
+- [Room that moved mail left behind could be filled again, if it had grown with quota](bugs/moved-mail-leaves-paid-room.md)
 - [Saved files were given up on a timer](bugs/files-given-up-on-a-timer.md)
 - [Seven calls reported success and did something else](bugs/calls-that-did-something-else.md)
 - [Several uploads of one file at once failed their tenant's running job](bugs/twin-uploads-kill-a-job.md)
+- [Slow MPI polls can miss a message after many quick ones](bugs/slow-polls-miss-a-message.md)
 - [Some MPI calls gave numbers that the standard rules out](bugs/mpi-wrong-counts.md)
 - [Some calls were refused without the promised notice](bugs/refused-without-a-notice.md)
 - [Some checks were skipped, or could not fail](bugs/checks-that-could-not-fail.md)
@@ -271,8 +298,11 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Tenants' data was readable by every user of the machine](bugs/files-readable-by-all.md)
 - [The CPU time of `times` went back after a restore](bugs/cpu-time-goes-back.md)
 - [The MPI library raised a floating-point exception](bugs/mpi-raises-a-floating-point-exception.md)
+- [The Rust SDK changed a value that had a skipped field](bugs/skipped-field-changes-a-value.md)
 - [The SDK never freed a channel, or what was left in it](bugs/channels-are-never-freed.md)
+- [The crash of a third rank made an allocation fail](bugs/third-rank-leaves-mail-in-the-quota.md)
 - [The extent of an MPI datatype with misaligned displacements was not padded](bugs/misaligned-types-are-not-padded.md)
+- [The file that `--stdin` named was also in the job's folder](bugs/stdin-file-is-in-the-folder.md)
 - [The last thread of a job waited for ever, with no word](bugs/last-thread-waits-for-anyone.md)
 - [The leader committed nothing while it read a stored file back](bugs/reading-back-stalls-the-leader.md)
 - [The leader went on serving a rotten upload](bugs/leader-serves-a-rotten-upload.md)
@@ -288,12 +318,14 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
 - [Threads' records can take far more of a disk than their tenant's quota](bugs/records-fill-the-disk.md)
 - [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
+- [Two pthreads that computed starved one that slept](bugs/two-workers-starve-a-ticking-pthread.md)
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
 - [What was piped into a job was one more file in its folder](bugs/piped-input-is-a-file.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)
 - [Workers that their own node had stopped were killed for it](bugs/honest-workers-are-killed.md)
 - [Workers' own memory was outside every quota](bugs/workers-outside-the-quota.md)
+- [`--label` cut a long line in two](bugs/label-cuts-a-long-line.md)
 - [`MPI_Waitsome` never completed a receive beside a send](bugs/waitsome-starves-receives.md)
 - [`checkpoint()` never returned if a coupled rank exited at once](bugs/rank-exits-at-birth.md)
 - [`drain` and `move` hung on a rank that had finished](bugs/drain-hangs-on-a-finished-rank.md)
@@ -302,8 +334,11 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`fetch` followed links out of its folder, and printed a job's names raw](bugs/fetch-follows-links.md)
 - [`fetch` of lost output hung if the files had been listed before](bugs/fetch-waits-for-lost-output.md)
 - [`flock` excluded nothing](bugs/flock-excluded-nothing.md)
+- [`forget` took the last copy of a checkpoint when the other holder had none](bugs/forget-trusts-a-missing-copy.md)
+- [`forget` took the last copy of a running thread's checkpoint](bugs/forget-takes-a-living-threads-last-copy.md)
 - [`forget` took the last copy of an exited thread's mail](bugs/forget-takes-the-last-mail.md)
 - [`forget` took the last sound copy of a checkpoint when the other was corrupt](bugs/forget-takes-the-last-sound-copy.md)
+- [`health` said that a machine might be lost while a holder's disk was dead](bugs/health-overlooks-a-dead-disk.md)
 - [`logs` never got past a job's large files](bugs/logs-never-pass-big-files.md)
 - [`pthread_cancel` ended the job](bugs/cancelled-pthread-ends-the-job.md)
 - [`run` deleted its private cluster with the only copy of the results](bugs/private-cluster-drops-results.md)

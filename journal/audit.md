@@ -1,6 +1,6 @@
 # The independent audit
 
-Twelve audits are recorded here; [the twelfth](#a-twelfth-independent-audit) is the latest. Its recorded loads gave no wrong answer. Aimed faults found seven bugs, which hang or end right programs.
+Thirteen audits are recorded here; [the thirteenth](#a-thirteenth-independent-audit) is the latest. Its recorded loads gave no wrong answer, but one lost files. It found seven bugs in all, which lose data or work, or end right programs.
 Older entries call a finding open as of their own time. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -659,3 +659,36 @@ Each repeated, and did not show with its trigger left out. All have since been f
 **Not checked:** rows 16, 17, 47 to 50, 60, 66, 68, 69, 72, 73, 75, 86 and 89. Row 4 was not judged: one run of `share.py` was 31% out, but the machine's load was about 90 on 32 cores, and every tenant got too little.
 Rows 13, 18, 41, 52, 85, 87 and 90 were tried only by existing cases. Of row 26 only the column was read, of 45 only collectives and cases were run, of 71 only the drain and restart of one node, of 78 not `--trust-disk`, of 82 only the folder,
 of 88 only that no port answers without TLS, and of 91 only the tokens. No power was cut under a file system (`power.py`).
+
+## A thirteenth independent audit
+
+A thirteenth auditor, who had written none of Tidewater, checked 66295d9 for 45 minutes, with new seeds on 16 crowded cores. It read the code of moves, checkpoints, recovery, mail and quota, and aimed at the places where Tidewater gives up after a time or a count.
+
+### The record
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| `audit.py` with three heads, one head and stewards, twelve storms, `power.py` and `endings.py` | 221 | 238 | no violation in 413,047 messages |
+| ten runs of a new load with a checker of its own | 224 | 354 | no wrong answer or hang in 503,089 messages; one cancelled job lost files (see finding 59) |
+| twelve edges and nine disasters | | | all passed |
+| eleven cases of fixed bugs | | | all passed, `mail/moved-mail-escapes-quota.py` too, in one run |
+| five of the cases that were expected to fail | | | each showed its bug |
+
+The new load mixes pthreads that are preempted, long messages, hot heaps, mapped inputs, files, grandchildren, unjoined children, ranks that leave early or fail, and cancels, under each kind of recovery.
+It met kills, SIGTERM, pauses, cuts of up to 70 s, one-way and flapping cuts, lost packets, random resets, drains, `forget`, and old and empty disks. Some runs had small nodes, slow links, every method of moving, or stewards. It is not in the repository.
+
+### Findings
+
+Each repeated, and did not show with its trigger left out.
+
+59. **One cancel after a crash loses a rank's files, though an empty node has room for it** (`promises/cancel-loses-files-beside-an-empty-node.py`). The replay is given up as soon as any node hands the thread back.
+    In the recorded load no node said that it lacked room, so there that cause is only inferred.
+60. **`forget` takes the last copy if the other holder is back with an old disk** (`control/forget-trusts-a-missing-copy.py`). Another tester found this too.
+61. **An allocation is refused after a minute, while the move that makes room for it is under way** (`promises/slow-move-fails-an-allocation.py`).
+62. **It is refused too if room must first be made on a larger node** (`promises/no-room-is-made-on-a-larger-node.py`). The planner orders no move.
+63. **A pause of the controller, or a short one of a receiver, makes an allocation fail** (`mail/outage-leaves-mail-in-the-quota.py`). The five seconds for unreceived mail run on meanwhile.
+64. **A worker is killed while the pages of parked threads are still coming** (`state/parked-threads-kill-their-worker.py`), so its threads are restored with no fault.
+65. **Nodes that die during a thread's moves count as deaths of its worker** (`state/broken-moves-fail-a-job.py`), and the 25th fails the job.
+
+**Not checked:** rows 4, 16, 26, 27, 30 to 32, 34, 36, 41, 46 to 50, 53, 56, 57, 59 to 62, 65, 66, 69, 71 to 73, 75, 77, 78, 80 to 82, 84 to 86, and 88 to 91.
+Rows 13, 18, 52, 54 and 87 were tried only by existing cases. Of row 14 only the list of tenants was read, of 17 only kills and pauses were tried, of 35, 37, 40 and 42 only what the edges try, and of 45 only collectives.
