@@ -64,6 +64,8 @@ pub struct Scales {
     pub cached_bytes: u64,
     /// How long that has been past its room, if only the worker can free it.
     overfull_for: Duration,
+    /// Pages have followed some thread of it since the last patrol.
+    pub have_pages_come: bool,
     /// At least the output and log that the node keeps for its threads.
     pub backlog_bytes: u64,
 }
@@ -290,6 +292,7 @@ impl Session {
                 return Some(format!("did not drop thread {thread} in time"));
             }
         }
+        let have_pages_come = std::mem::take(&mut worker.scales.have_pages_come);
         for &thread in &hosted.threads {
             let resident = self.threads.get_mut(&ThreadKey { job, thread })?;
             let copy = &mut resident.copy;
@@ -297,6 +300,10 @@ impl Session {
                 && duty.wait.count(stopped_for, used) > deadline
             {
                 return Some("did not answer in time".into());
+            }
+            // Its own pages may be queued behind those, however slow the link is.
+            if copy.started && have_pages_come {
+                copy.awaited_for = Duration::ZERO;
             }
             let awaited = resident.custody.is_live()
                 && (!copy.started || copy.arrival.as_ref().is_some_and(|it| it.is_in_transit()));

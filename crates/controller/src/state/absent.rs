@@ -3,7 +3,7 @@
 //! Invariant: a forgotten node's id is never used again, and its copies are never read. If the
 //! machine turns up after all, it joins as a new node.
 
-use super::State;
+use super::{Node, State};
 use crate::error::{Error, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::{JobId, NodeId, ThreadKey};
@@ -41,6 +41,29 @@ impl State {
         Some(format!(
             "{threads} threads wait for {names}, which may have their newest checkpoints; start \
              each again, or if one is gone for good, say so as in `tidewater forget {first}`"
+        ))
+    }
+
+    /// Says so if a lost thread's other holder has restarted, and is not believed while this one cannot be read.
+    pub(super) fn awaited_disk(&self, job: JobId) -> Option<String> {
+        let is_bad = |node: &&Node| node.report.is_disk_failing || node.report.is_disk_hung;
+        self.nodes.values().find(is_bad)?;
+        let mut lost = self.directory.entries(job).filter(|(_, entry)| may_be_lost(entry));
+        let bad = lost.find_map(|(_, entry)| {
+            let holders = entry.restored_from().iter();
+            let mut holders = holders.filter_map(|it| Some((it, self.nodes.get(&it.node)?)));
+            let is_believed = |(holder, node): (&Holder, &Node)| {
+                node.member.session.is_some()
+                    && node.member.spec.boot == holder.boot
+                    && !is_bad(&node)
+            };
+            let bad = holders.clone().map(|(_, node)| node).find(is_bad);
+            bad.filter(|_| !holders.any(is_believed))
+        })?;
+        let name = &bad.member.spec.name;
+        Some(format!(
+            "a thread waits for the disk of {name}, which fails and may have its newest checkpoint; \
+             mend that disk, or stop the node and say `tidewater forget {name}`"
         ))
     }
 

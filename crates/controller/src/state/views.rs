@@ -215,7 +215,7 @@ impl State {
             waiting: tally
                 .and_then(|tally| {
                     let awaited = (tally.restoring + tally.exited > 0)
-                        .then(|| self.awaited_nodes(id))
+                        .then(|| self.awaited_nodes(id).or_else(|| self.awaited_disk(id)))
                         .flatten();
                     self.lost_upload(job)
                         .or(awaited)

@@ -280,6 +280,9 @@ impl Lane<'_> {
             let is_last = destination.is_complete();
             errand.post(move |session, key| {
                 session.command(key, Command::Delivered(pages));
+                if let Some(worker) = &mut session.hosted(key.job).worker {
+                    worker.scales.have_pages_come = true;
+                }
                 if is_last {
                     session.on_transferred(key);
                 }
