@@ -8,6 +8,6 @@
 
 **Fix.** The file is created on another thread, under the watch. A few other calls, such as the removal of a file, can still stop the main thread. The node then loses its lease, and owners now break off their saves to a node that is down (`node/src/saves/abort.rs`).
 
-**Test.** `tests/cases/state/hung-disk-stops-its-node.py`. It was also seen to pass with only the second part of the fix.
+**Test.** `tests/cases/state/hung-disk-stops-its-node.py`. `stopped-holder-keeps-its-streams.py` shows the second part.
 
 **Cost.** None is known.

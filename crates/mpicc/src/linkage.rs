@@ -53,7 +53,7 @@ impl Linker {
         }
         let Some(option) = word.strip_prefix("--").or(word.strip_prefix('-')) else { return true };
         self.is_at_folder = LINKER_OPTIONS_WITH_A_FOLDER.contains(&option);
-        let has_folder = option.starts_with("rpath=") || option.starts_with("R/");
+        let has_folder = option.starts_with("rpath=") || option.starts_with('R');
         !(self.is_at_folder || has_folder || LINKER_OPTIONS.contains(&option))
     }
 }
@@ -66,7 +66,7 @@ mod tests {
     fn only_the_options_for_dynamic_linking_are_taken_out() {
         let words = |text: &str| Vec::from_iter(text.split(' ').map(OsString::from));
         let given = "a.c -static -Wl,-rpath,/a,-z,now -Wl,-rpath -Wl,/b -Xlinker -R -Xlinker /c \
-            -Wl,--rpath=/d -Wl,-Bstatic -lm -Wl,-Bdynamic -Xlinker -s -Wl,-rpath-link,/e -E";
+            -Wl,--rpath=/d,-R../lib -Wl,-Bstatic -lm -Wl,-Bdynamic -Xlinker -s -Wl,-rpath-link,/e -E";
         let kept = "a.c -Wl,-z,now -Wl,-Bstatic -lm -Xlinker -s -Wl,-rpath-link,/e -E";
         assert_eq!(overrule(&words(given)), words(kept));
     }
