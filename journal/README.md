@@ -126,6 +126,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
 - [A folder of a few thousand files could not be an input](bugs/folder-of-many-inputs.md)
+- [A healthy worker was killed while parked threads' pages were queued on a slow link](bugs/parked-threads-kill-their-worker.md)
 - [A holder passed its declared memory with other threads' logs](bugs/logs-pass-the-holder.md)
 - [A holder whose disk hung stopped checkpoints for ever](bugs/hung-disk-stops-checkpoints.md)
 - [A huge stack frame overwrote another rank's heap](bugs/huge-stack-frame.md)
@@ -137,6 +138,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A job that failed or was cancelled lost what its other ranks had printed](bugs/failed-job-loses-its-last-output.md)
 - [A job that was ending did not say that the controllers' disks were full](bugs/ending-job-hides-a-full-disk.md)
 - [A job that was ending gave up its files when the other nodes were silent](bugs/cancel-in-a-power-cut.md)
+- [A job waited for a dead disk without saying so](bugs/dead-disk-holds-up-a-restore.md)
 - [A job whose inputs took hours to upload never started](bugs/long-upload-never-starts.md)
 - [A job whose rank had failed lost files in a crash](bugs/failed-job-loses-files-in-a-crash.md)
 - [A job whose ranks ended one by one could not be moved](bugs/ending-ranks-pin-their-job.md)
@@ -317,6 +319,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Threads that had exited filled the cluster](bugs/exited-threads-fill-the-cluster.md)
 - [Threads with long logs were never restored](bugs/long-logs-are-never-restored.md)
 - [Threads' records can take far more of a disk than their tenant's quota](bugs/records-fill-the-disk.md)
+- [Two OS threads that wait on channels can miss the end of a server](bugs/two-askers-miss-a-servers-end.md)
 - [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
 - [Two pthreads that computed starved one that slept](bugs/two-workers-starve-a-ticking-pthread.md)
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)

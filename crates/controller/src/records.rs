@@ -10,7 +10,7 @@ use tidewater_model::{Amount, Digest, Job, JobId, Member, NodeId, SessionId, Ten
 use tidewater_protocol::directory::{Outcome, Undelivered};
 
 /// Raised whenever a record changes shape.
-pub const FORMAT: u32 = 13;
+pub const FORMAT: u32 = 14;
 
 /// Each names the type of its value. A record comes after those that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -34,7 +34,7 @@ use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
 
 /// In every record, after the charge. Raised whenever a record or a log changes shape or meaning.
-pub const RECORD_VERSION: u32 = 13;
+pub const RECORD_VERSION: u32 = 14;
 
 /// What all the threads of a worker have in common.
 pub struct Program {
