@@ -106,6 +106,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A cancelled `MPI_Issend` could never be waited for](bugs/cancelled-issend-hangs.md)
 - [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
 - [A catalog that went back in the same power cut as its nodes was not noticed](bugs/old-catalog-in-a-power-cut.md)
+- [A change of leader held up a refusal for three times the job's age](bugs/new-leader-revives-an-old-setback.md)
 - [A checkpoint that had returned fitted on no node](bugs/checkpoint-fits-nowhere.md)
 - [A child that crashed as its job succeeded lost its last lines](bugs/lost-child-loses-its-last-lines.md)
 - [A child that was lost as its job succeeded delivered older files](bugs/lost-child-delivers-older-files.md)
@@ -206,6 +207,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A sender took the quota of a receiver that polled](bugs/sender-takes-a-pollers-quota.md)
 - [A sender waited for ever behind a receiver that polled](bugs/poller-holds-its-sender-back.md)
 - [A sender waited for ever if its receiver first waited on another port](bugs/waits-through-a-receive.md)
+- [A slow checkpoint and one crash cost a cancelled job its files](bugs/slow-checkpoint-costs-a-cancel-its-files.md)
 - [A slow leader set every node's time back](bugs/queued-heartbeat-is-a-wrong-clock.md)
 - [A slow plan, or a thousand waiting jobs, stalled the leader](bugs/slow-plans-stall-the-leader.md)
 - [A small job shared a core with a worker that could have waited](bugs/small-job-shares-a-core.md)
@@ -258,6 +260,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Ending turns after many calls broke programs whose pthreads receive mail](bugs/cut-turns-and-mail.md)
 - [Every port on which a thread had sent to itself stayed in its mailbox](bugs/own-ports-leak.md)
 - [Five calls gave other answers than on Linux, and said nothing](bugs/silently-other-answers.md)
+- [In two cases the planner makes no room that it could make](bugs/planner-makes-no-room.md)
 - [Jobs computed from a damaged copy of an input](bugs/cached-input-rots.md)
 - [Jobs that wrote at once passed their tenant's limit on storage](bugs/output-passes-storage.md)
 - [Light tenants were held back beside a tenant that did not use its share](bugs/ceilings-starve-light-tenants.md)
@@ -325,6 +328,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
 - [What was piped into a job was one more file in its folder](bugs/piped-input-is-a-file.md)
+- [While one thread waits for a node, ended jobs use up their tenant's quota](bugs/ended-jobs-use-up-a-quota.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)
 - [Workers that their own node had stopped were killed for it](bugs/honest-workers-are-killed.md)
 - [Workers' own memory was outside every quota](bugs/workers-outside-the-quota.md)

@@ -6,8 +6,8 @@
 
 **Cause.** Only the leader's memory had the setback.
 
-**Fix.** A new leader takes every job that has ever lost a thread for newly set back, by its interval between checkpoints or else its age.
+**Fix.** It is saved with the loss, and cleared when it has run out. A first attempt [guessed instead](new-leader-revives-an-old-setback.md).
 
 **Test.** `tests/cases/mail/new-leader-forgets-a-setback.py`.
 
-**Cost.** After each change of leader, a rightful refusal can come that much later in such a job.
+**Cost.** A new leader begins an unfinished setback again. A job's history has a new field.

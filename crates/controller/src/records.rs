@@ -97,6 +97,8 @@ pub struct Submission {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
     pub recoveries: u64,
+    /// How long it was given to make up for its last loss. Zero once that time has passed.
+    pub setback: Duration,
     pub moves: u64,
     /// The highest that its tenant's quota has been since it began. Lowering takes nothing away.
     pub ceiling: Amount,

@@ -89,7 +89,10 @@ impl State {
         self.ledger.set_admitted_with(id, *nodes);
         self.ledger.set_remains(id, tally.exited * job.birth_bytes);
         if history.recoveries != tally.recoveries {
-            self.change_history(id, |history| history.recoveries = tally.recoveries);
+            let setback = self.set_back(id);
+            self.change_history(id, |history| {
+                (history.recoveries, history.setback) = (tally.recoveries, setback)
+            });
         }
     }
 

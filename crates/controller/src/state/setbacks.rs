@@ -4,7 +4,6 @@
 //! take unreceived mail for mail that will never be received, which would have an allocation refused.
 
 use super::State;
-use crate::clock;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::JobId;
@@ -24,7 +23,6 @@ pub(super) struct Setbacks {
 /// What one check sees of a job.
 #[derive(Clone, Copy, Default)]
 struct Sample {
-    recoveries: u64,
     /// The longest that a thread has gone without a checkpoint.
     unsaved_for: Duration,
     /// A thread waits to be restored, or is on a node that has fallen silent.
@@ -33,57 +31,65 @@ struct Sample {
 
 #[derive(Clone, Copy, Default)]
 struct Setback {
-    last: Sample,
+    /// As the last check saw it.
+    unsaved_for: Duration,
     /// For how much longer the job must run undisturbed.
     left: Duration,
 }
 
 impl Setback {
     fn after(self, sample: Sample, elapsed: Duration) -> Self {
-        let mut left = match sample.is_interrupted {
+        let left = match sample.is_interrupted {
             true => self.left.max(2 * CHECK_EVERY),
             false => self.left.saturating_sub(elapsed),
         };
-        if sample.recoveries != self.last.recoveries {
-            left = left.max(self.last.unsaved_for.saturating_mul(REDO_FACTOR));
-        }
-        Self { last: sample, left }
+        Self { unsaved_for: sample.unsaved_for, left }
+    }
+
+    fn after_loss(self) -> Self {
+        Self { left: self.left.max(self.unsaved_for.saturating_mul(REDO_FACTOR)), ..self }
     }
 }
 
 impl State {
     pub(super) fn is_set_back(&self, job: JobId) -> bool {
-        match self.setbacks.jobs.get(&job) {
-            Some(setback) => !setback.left.is_zero(),
-            None => self.directory.tally(job).is_some_and(|tally| tally.recoveries > 0),
-        }
+        !self.setback(job).left.is_zero()
+    }
+
+    /// A new leader begins the whole of the saved setback again.
+    fn setback(&self, job: JobId) -> Setback {
+        let saved = self.jobs.get(&job).map_or(Duration::ZERO, |it| it.history.setback);
+        let known = self.setbacks.jobs.get(&job).copied();
+        known.unwrap_or(Setback { left: saved, ..Setback::default() })
+    }
+
+    /// Threads of the job have been given up for lost. Returns the setback, which is to be saved.
+    pub(super) fn set_back(&mut self, job: JobId) -> Duration {
+        let setback = self.setback(job).after_loss();
+        self.setbacks.jobs.insert(job, setback);
+        setback.left
     }
 
     pub(super) fn check_setbacks(&mut self) {
         if self.now < self.setbacks.next_check {
             return;
         }
-        let before = std::mem::take(&mut self.setbacks.jobs);
-        let jobs = self.sample_jobs(before.keys().copied()).into_iter().map(|(job, sample)| {
-            let setback = before.get(&job).copied().unwrap_or_else(|| self.first_setback(job));
-            (job, setback.after(sample, CHECK_EVERY))
-        });
-        self.setbacks = Setbacks { jobs: jobs.collect(), next_check: self.now + CHECK_EVERY };
+        let mut jobs = BTreeMap::new();
+        for (job, sample) in self.sample_jobs() {
+            let setback = self.setback(job).after(sample, CHECK_EVERY);
+            let is_saved = self.jobs.get(&job).is_some_and(|it| !it.history.setback.is_zero());
+            if is_saved && setback.left.is_zero() {
+                self.change_history(job, |history| history.setback = Duration::ZERO);
+            }
+            jobs.insert(job, setback);
+        }
+        self.setbacks = Setbacks { jobs, next_check: self.now + CHECK_EVERY };
     }
 
-    /// A new leader cannot tell when a job's earlier losses were. So they count as new, and as large as can be.
-    fn first_setback(&self, job: JobId) -> Setback {
-        let unsaved_for = self.jobs.get(&job).map_or(Duration::ZERO, |state| {
-            let age_s = clock::unix_s() - state.submission.submitted_at;
-            let age = Duration::try_from_secs_f64(age_s).unwrap_or_default();
-            age.min(state.submission.job.spec.checkpoint_every.unwrap_or(age))
-        });
-        Setback { last: Sample { unsaved_for, ..Sample::default() }, left: Duration::ZERO }
-    }
-
-    /// Those that still run, of the `known` jobs and the ones that nodes report.
-    fn sample_jobs(&self, known: impl Iterator<Item = JobId>) -> BTreeMap<JobId, Sample> {
-        let mut samples = BTreeMap::from_iter(known.map(|job| (job, Sample::default())));
+    /// Those that still run, of the jobs that are known here and the ones that nodes report.
+    fn sample_jobs(&self) -> BTreeMap<JobId, Sample> {
+        let known = self.setbacks.jobs.keys();
+        let mut samples = BTreeMap::from_iter(known.map(|&job| (job, Sample::default())));
         for node in self.nodes.values() {
             let is_silent = self.now > node.heard_at + SILENT_AFTER;
             for load in &node.report.jobs {
@@ -94,7 +100,6 @@ impl State {
         }
         samples.retain(|&job, sample| {
             let Some(tally) = self.directory.tally(job) else { return false };
-            sample.recoveries = tally.recoveries;
             sample.is_interrupted |= tally.restoring > 0;
             true
         });
@@ -109,16 +114,15 @@ mod tests {
     #[test]
     fn a_job_gets_three_times_its_lost_work_from_when_its_threads_are_back() {
         let second = Duration::from_secs;
-        let sound = Sample { unsaved_for: second(60), ..Sample::default() };
-        let back = Sample { recoveries: 1, ..Sample::default() };
-        let lost = Sample { is_interrupted: true, ..back };
+        let sound = Sample { unsaved_for: second(60), is_interrupted: false };
+        let lost = Sample { is_interrupted: true, ..Sample::default() };
 
         let job = Setback::default().after(sound, second(100));
         assert_eq!(job.left, Duration::ZERO);
-        let job = job.after(lost, second(1)).after(lost, second(100)).after(back, second(10));
+        let job = job.after_loss().after(lost, second(100)).after(sound, second(10));
         assert_eq!(job.left, second(170));
         // A later silence, with no loss, costs only its own time.
         assert_eq!(job.after(lost, second(1)).left, second(170));
-        assert_eq!(job.after(back, second(200)).after(lost, second(1)).left, second(1));
+        assert_eq!(job.after(sound, second(200)).after(lost, second(1)).left, second(1));
     }
 }
