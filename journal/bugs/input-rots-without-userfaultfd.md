@@ -17,5 +17,5 @@ Damage now costs a job only time on every node, so the code that read files back
 **Cost.** Only nodes without userfaultfd pay. These were measured once, on a crowded machine, with an input of 256 MiB. The first two to four passes over a mapping take 0.1 to 0.5 s each, and later ones 0.001 s if it fits in the node's free memory.
 If it does not, each pass takes 0.4 s, and a read at a random place 85 to 160 µs, or up to 640 µs among six threads.
 
-Each such worker holds its whole program in memory, outside any quota. A node gives a job back if the program is over 16 MiB larger than its free memory, or if the job's files together pass its `ulimit -f`. A worker may call `pwrite` on its cache.
+Each such worker holds its whole program in memory, outside any quota. A node gives a job back if the program is over 16 MiB larger than its free memory, or if the job's files together pass its `ulimit -f`. (Later fixes changed [the program's part](programs-pass-the-quota.md), [the gaps](columns-crawl.md) and [the cache's size](inputs-pass-ulimit.md).) A worker may call `pwrite` on its cache.
 A sync, a worker's greeting, the messages to a worker and a thread's record changed shape.

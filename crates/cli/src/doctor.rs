@@ -23,7 +23,7 @@ pub fn run() -> Result<()> {
         (
             features.userfault,
             "loading programs on demand",
-            "each worker will hold all of its program in memory, and load mapped inputs more slowly; \
+            "each worker will hold all of its code and constants in memory, and load mapped inputs more slowly; \
              it takes a kernel and a container that allow userfaultfd",
         ),
         (

@@ -41,6 +41,7 @@ mod headroom;
 mod holder;
 mod job_recovery;
 mod jobs;
+mod kept_programs;
 mod lazy;
 mod lease;
 mod link;

@@ -133,6 +133,7 @@ impl Session {
         for hosted in self.jobs.values() {
             let Some(worker) = &hosted.worker else { continue };
             let expected_bytes = WORKER_BYTES
+                + worker.process.kept_program_bytes()
                 + worker.mail_room.margin_bytes()
                 + THREAD_BYTES * hosted.threads.len() as u64
                 + hosted.charged_bytes / PAGE_TABLE_DIVISOR;

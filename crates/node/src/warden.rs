@@ -241,7 +241,7 @@ impl Session {
         scales.cached_bytes = worker.process.file_cache_bytes();
         scales.uncharged_bytes = footprint_bytes.saturating_sub(due_bytes)
             + scales.cached_bytes.min(LEAST_CACHE_ROOM_BYTES)
-            + worker.process.whole_program_bytes();
+            + worker.process.kept_program_bytes();
         let held_bytes = footprint_bytes + scales.backlog_bytes;
         scales.excess_bytes = held_bytes.saturating_sub(threads_bytes + WORKER_BYTES);
         scales.surplus_bytes =

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
 use tidewater_protocol::wire::worker::{Command, ToWorker};
-use tidewater_worker::host::{LEAST_CACHE_ROOM_BYTES, Receiver, Sender, Setup, Worker};
+use tidewater_worker::host::{Receiver, Sender, Setup, Worker};
 
 pub struct Running {
     pub process: Worker,
@@ -62,7 +62,10 @@ impl Session {
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
         self.fetch_files_if_missing(job);
         let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
-        let (free_bytes, tenant) = (self.free_bytes(), self.hosted(job).job.tenant);
+        if let Some(why) = self.why_program_has_no_room(job) {
+            return Err(std::io::Error::other(why));
+        }
+        let tenant = self.hosted(job).job.tenant;
         let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
         let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
         let hosted = self.hosted(job);
@@ -76,10 +79,6 @@ impl Session {
             short_slices,
             backlogs: backlogs.unwrap_or_default(),
         })?;
-        if process.whole_program_bytes() > free_bytes + LEAST_CACHE_ROOM_BYTES {
-            let why = "without userfaultfd it needs free memory for all of the program; strip that";
-            return Err(std::io::Error::other(why));
-        }
         process.set_clock_origin(clock_origin);
         process.set_machine(&machine);
         process.set_lease(deadline);

@@ -1,16 +1,23 @@
 //! Checksums of the blocks of a job's file, by which a worker checks what it reads from the disk.
 //!
-//! The node makes them from the bytes whose digest it has checked, and they stay in memory.
+//! The node makes them from the bytes whose digest it has checked, and they stay in memory. So this
+//! is also where it learns how much of a program is loaded, which the disk could not be trusted to say.
 
+use crate::program::end_of_segments;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 pub const BLOCK_BYTES: usize = 64 << 10;
+/// Linkers put a program's headers within this much of its start.
+const HEAD_BYTES: usize = 4 << 10;
 
-/// Four bytes for each block.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Checksums(Bytes);
+pub struct Checksums {
+    /// Four bytes for each block.
+    sums: Bytes,
+    loaded_bytes: u64,
+}
 
 impl Checksums {
     pub fn of(file: &[u8]) -> Self {
@@ -21,17 +28,23 @@ impl Checksums {
 
     /// The size of the file, in whole blocks.
     pub fn most_bytes(&self) -> u64 {
-        (self.0.len() / 4 * BLOCK_BYTES) as u64
+        (self.sums.len() / 4 * BLOCK_BYTES) as u64
+    }
+
+    /// The whole blocks up to the end of a program's segments. If it has no headers, that is all of the file.
+    pub fn loaded_bytes(&self) -> u64 {
+        self.loaded_bytes
     }
 
     pub fn admit(&self, nth: usize, block: &[u8]) -> bool {
-        self.0.as_chunks().0.get(nth) == Some(&shorten(xxh3_64(block)))
+        self.sums.as_chunks().0.get(nth) == Some(&shorten(xxh3_64(block)))
     }
 }
 
 /// Takes a file's bytes in order, in pieces of any size.
 #[derive(Default)]
 pub struct ChecksumsBuilder {
+    head: Vec<u8>,
     done: Vec<u8>,
     block: Xxh3Default,
     block_bytes: usize,
@@ -39,6 +52,7 @@ pub struct ChecksumsBuilder {
 
 impl ChecksumsBuilder {
     pub fn update(&mut self, mut bytes: &[u8]) {
+        self.head.extend(bytes.iter().take(HEAD_BYTES - self.head.len()));
         while !bytes.is_empty() {
             let (part, rest) = bytes.split_at(bytes.len().min(BLOCK_BYTES - self.block_bytes));
             self.block.update(part);
@@ -54,7 +68,9 @@ impl ChecksumsBuilder {
         if self.block_bytes > 0 {
             self.end_block();
         }
-        Checksums(self.done.into())
+        let most_bytes = (self.done.len() / 4 * BLOCK_BYTES) as u64;
+        let end = end_of_segments(&self.head, most_bytes).unwrap_or(most_bytes);
+        Checksums { sums: self.done.into(), loaded_bytes: end.next_multiple_of(BLOCK_BYTES as u64) }
     }
 
     fn end_block(&mut self) {

@@ -1,7 +1,7 @@
 //! Holds checked copies of the blocks of a job's files. Threads map this, and never the files.
 //!
-//! It is one sparse file in memory, in which each block lies at its distance from the start of
-//! `INPUT_SPACE`. Touching a page that is absent raises SIGBUS, and the worker then puts its block in.
+//! It is one sparse file in memory, in which each block has [its own place](crate::cache_layout).
+//! Touching a page that is absent raises SIGBUS, and the worker then puts its block in.
 //!
 //! Invariant: every mapping of it is registered before it is touched, so the kernel never fills a gap
 //! with zeros. A page therefore holds checked bytes or is absent, and any page may be freed at any moment.
@@ -9,6 +9,7 @@
 //!
 //! That takes a userfaultfd. Without one, absent blocks are [protected](crate::protected_blocks) instead.
 
+use crate::cache_layout::Layout;
 use crate::checksums::BLOCK_BYTES;
 use crate::kernel::userfault::Userfault;
 use crate::protected_blocks::ProtectedBlocks;
@@ -18,7 +19,7 @@ use std::collections::VecDeque;
 use std::os::unix::fs::FileExt;
 use std::sync::{Mutex, MutexGuard};
 use std::{fs::File, io, ops::Range};
-use tidewater_model::INPUT_SPACE;
+use tidewater_model::Input;
 
 /// A cache has this much room even on a full node.
 pub const LEAST_ROOM_BYTES: u64 = 16 << 20;
@@ -29,6 +30,7 @@ const MOST_FREED_AT_ONCE: usize = 128;
 
 pub struct FileCache {
     pub memory: File,
+    pub layout: Layout,
     page: &'static SharedPage,
     guard: Guard,
 }
@@ -40,9 +42,9 @@ enum Guard {
     Protection(Mutex<ProtectedBlocks>),
 }
 
-/// Makes the memory of an empty cache for files of these sizes.
-pub fn create_memory(sizes: impl Iterator<Item = u64>) -> io::Result<File> {
-    let len = offset_of(sizes.fold(INPUT_SPACE.start, crate::mapped_files::address_after));
+/// Makes the memory of an empty cache for these files.
+pub fn create_memory(inputs: &[Input], program_bytes: u64) -> io::Result<File> {
+    let len = Layout::new(inputs.iter().map(|input| input.bytes)).program_offset() + program_bytes;
     // A file past the limit would kill this process.
     let limit = rustix::process::getrlimit(rustix::process::Resource::Fsize).current;
     if limit.is_some_and(|most| len > most) {
@@ -55,17 +57,19 @@ pub fn create_memory(sizes: impl Iterator<Item = u64>) -> io::Result<File> {
     Ok(memory)
 }
 
-pub fn offset_of(address: u64) -> u64 {
-    address - INPUT_SPACE.start
-}
-
 impl FileCache {
-    pub fn new(memory: File, page: &'static SharedPage, has_userfault: bool) -> io::Result<Self> {
+    pub fn new(
+        memory: File,
+        inputs: &[Input],
+        page: &'static SharedPage,
+        has_userfault: bool,
+    ) -> io::Result<Self> {
+        let layout = Layout::new(inputs.iter().map(|input| input.bytes));
         let guard = match has_userfault {
             true => Guard::Faults(Userfault::for_absent_pages()?, Mutex::default()),
-            false => Guard::Protection(Mutex::default()),
+            false => Guard::Protection(Mutex::new(ProtectedBlocks::new(layout.clone()))),
         };
-        Ok(Self { memory, page, guard })
+        Ok(Self { memory, layout, page, guard })
     }
 
     /// Must follow the mapping of each input.
@@ -84,16 +88,16 @@ impl FileCache {
         }
     }
 
-    /// If so, each of the program's blocks must be [kept](Self::keep) before anything reads it.
-    pub fn needs_whole_program(&self) -> bool {
+    /// If so, each block of the program's segments must be [kept](Self::keep) before anything reads it.
+    pub fn must_keep_segments(&self) -> bool {
         matches!(self.guard, Guard::Protection(_))
     }
 
     pub fn keep(&self, address: u64, block: &[u8]) -> io::Result<()> {
-        self.memory.write_all_at(block, offset_of(address))
+        self.memory.write_all_at(block, self.layout.offset_of(address))
     }
 
-    /// The block from which on to put blocks in, up to the one at `address`.
+    /// The block from which on to put blocks in, up or down to the one at `address`.
     pub fn first_to_load(&self, address: u64) -> u64 {
         match &self.guard {
             Guard::Faults(..) => address,
@@ -111,7 +115,7 @@ impl FileCache {
         };
         faults.create_absent_pages(address, pages)?;
         let most_blocks = self.room_bytes() as usize / BLOCK_BYTES;
-        lock(blocks).push_back(offset_of(address));
+        lock(blocks).push_back(self.layout.offset_of(address));
         let take_surplus = || {
             let mut blocks = lock(blocks);
             (blocks.len() > most_blocks).then(|| blocks.pop_front())?

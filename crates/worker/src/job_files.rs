@@ -4,7 +4,7 @@
 //! and checked, and its code and mappings come from a [cache](crate::file_cache) of checked blocks.
 
 use crate::checksums::Checksums;
-use crate::file_cache::{self, FileCache};
+use crate::file_cache::FileCache;
 use crate::mapped_files::{Damaged, Mapped};
 use crate::program::Image;
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,7 @@ impl JobFiles {
         map: impl FnOnce(&File, u64) -> io::Result<()>,
     ) -> io::Result<()> {
         let cache = self.cache();
-        map(&cache.memory, file_cache::offset_of(self.program_address() + offset))?;
+        map(&cache.memory, cache.layout.offset_of(self.program_address() + offset))?;
         cache.register_program(window)
     }
 

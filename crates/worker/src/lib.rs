@@ -15,6 +15,7 @@
 
 #![allow(unsafe_code)]
 
+mod cache_layout;
 mod checksums;
 mod chute;
 mod cpu;

@@ -4,7 +4,7 @@
 //! every worker, and a pointer into it stays good wherever its thread goes.
 
 use crate::checksums::{BLOCK_BYTES, Checksums};
-use crate::file_cache::{self, FileCache};
+use crate::file_cache::FileCache;
 use crate::job_files::JobFile;
 use rustix::mm::{self, MapFlags, ProtFlags};
 use std::cell::RefCell;
@@ -72,7 +72,7 @@ impl Mapped {
                     mm::madvise(on_disk.as_ptr() as _, on_disk.len(), mm::Advice::LinuxHugepage)
                 };
             }
-            let contents = map(&cache.memory, file_cache::offset_of(address), len, Some(address))?;
+            let contents = map(&cache.memory, cache.layout.offset_of(address), len, Some(address))?;
             match spec {
                 _ if len == 0 => {}
                 Some(_) => cache.register_input(range.clone())?,
@@ -82,15 +82,21 @@ impl Mapped {
             address = address_after(address, len);
         }
         let this = Self { files, cache, spans: Mutex::default() };
-        if this.cache.needs_whole_program() {
-            this.keep_program()?;
+        if this.cache.must_keep_segments() {
+            this.keep_segments()?;
         }
         Ok(this)
     }
 
-    fn keep_program(&self) -> io::Result<()> {
+    /// What follows them in the program's file, such as debugging information, is loaded as inputs are.
+    fn keep_segments(&self) -> io::Result<()> {
         let (program, mut copy) = (self.files.last().expect("it is there"), vec![0; BLOCK_BYTES]);
-        program.range.clone().step_by(BLOCK_BYTES).enumerate().try_for_each(|(nth, address)| {
+        let Range { start, end } = program.range;
+        let kept_end = start + program.checksums.loaded_bytes();
+        if kept_end < end {
+            self.cache.register_input(kept_end..end)?;
+        }
+        (start..kept_end).step_by(BLOCK_BYTES).enumerate().try_for_each(|(nth, address)| {
             let len = program.copy_block(nth, &mut copy).map_err(io::Error::other)?;
             self.cache.keep(address, &copy[..len])
         })
@@ -136,8 +142,10 @@ impl Mapped {
         let file = self.file_from(address).filter(|file| file.range.contains(&address));
         let Some(file) = file else { return false };
         let wanted = address - address % BLOCK_BYTES as u64;
-        let first = self.cache.first_to_load(wanted).max(file.range.start);
-        for block in (first..=wanted).step_by(BLOCK_BYTES) {
+        let first = self.cache.first_to_load(wanted);
+        for distance in (0..=first.abs_diff(wanted) / BLOCK_BYTES as u64).rev() {
+            let distance = distance * BLOCK_BYTES as u64;
+            let block = if first < wanted { wanted - distance } else { wanted + distance };
             self.note_read(block);
             let (nth, mut copy) =
                 ((block - file.range.start) as usize / BLOCK_BYTES, [0; BLOCK_BYTES]);

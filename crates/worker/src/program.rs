@@ -68,6 +68,11 @@ pub fn inspect_head(head: &[u8], file_bytes: u64) -> Result<Footprint, BadProgra
     Ok(Footprint { uses_mpi_alone: has(&note::MPI) && !has(&note::SPAWN), ..footprint })
 }
 
+/// Where the last of the segments ends in the file, if `head` has the headers of a program.
+pub(crate) fn end_of_segments(head: &[u8], file_bytes: u64) -> Option<u64> {
+    Image::parse_head(head, file_bytes).ok()?.segments.iter().map(|segment| segment.file.end).max()
+}
+
 /// A checked program. Addresses count from the start of the image.
 #[derive(Debug)]
 pub(crate) struct Image {

@@ -3,41 +3,61 @@
 //! Invariant: a block of an input is readable only while it holds checked bytes. Reading any other raises
 //! SIGSEGV. So only the worker can free blocks, and it frees them all at once.
 //!
-//! Each thread maps the code for itself, which would take many mappings to protect. So the program is put
-//! in whole before any thread runs, and is never freed.
+//! Each thread maps the code for itself, which would take many mappings to protect. So the program's
+//! segments are put in before any thread runs, and are never freed. The rest of its file counts as an input.
 
+use crate::cache_layout::Layout;
 use crate::checksums::BLOCK_BYTES;
-use crate::file_cache::{PUNCH_HOLE, offset_of};
+use crate::file_cache::PUNCH_HOLE;
 use rustix::mm::{self, MprotectFlags};
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::{fs::File, io, ops::Range};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-/// Each run of readable blocks takes two of the worker's mappings.
-const MOST_RUNS: usize = 512;
+/// An *edge* lies between a readable and an absent block of one input, and takes one of the worker's mappings.
+const MOST_EDGES: usize = 1024;
+/// Past this many, gaps are filled. The rest are for blocks that have no readable one near them.
+const FEW_EDGES: usize = MOST_EDGES / 2;
 /// Bounds the time that one fault takes.
 const LONGEST_GAP_BYTES: u64 = 8 << 20;
 
-#[derive(Default)]
 pub struct ProtectedBlocks {
+    layout: Layout,
+    /// In order of address.
     inputs: Vec<Range<u64>>,
-    /// The addresses of the readable blocks, and how many runs they make.
+    /// The addresses of the readable blocks, and how many edges they make.
     present: BTreeSet<u64>,
-    runs: usize,
+    edges: usize,
 }
 
 impl ProtectedBlocks {
+    pub fn new(layout: Layout) -> Self {
+        Self { layout, inputs: Vec::new(), present: BTreeSet::new(), edges: 0 }
+    }
+
     pub fn add_input(&mut self, mapping: Range<u64>) -> io::Result<()> {
         self.inputs.push(mapping.clone());
         protect(mapping, MprotectFlags::empty())
     }
 
-    /// Where to begin loading so as to reach `block`. If there can be no more runs, that is the end of the one before.
+    /// Where to begin loading so as to reach `block`. If there are many edges, that is beside the
+    /// nearest readable block of its input, on either side.
     pub fn first_to_load(&self, block: u64) -> u64 {
-        let gap_start = self.present.range(..=block).next_back().map(|before| before + BLOCK);
-        let is_near = |start: &u64| (*start..start + LONGEST_GAP_BYTES).contains(&block);
-        gap_start.filter(|start| self.runs >= MOST_RUNS && is_near(start)).unwrap_or(block)
+        let Some(input) = self.input_to_load(block) else { return block };
+        if self.edges_with(block, input) <= FEW_EDGES {
+            return block;
+        }
+        let below = self.present.range(input.start..block).next_back().map(|it| it + BLOCK);
+        let above = self.present.range(block..input.end).next().map(|it| it - BLOCK);
+        let nearest = below.into_iter().chain(above).min_by_key(|it| it.abs_diff(block));
+        nearest.filter(|it| it.abs_diff(block) < LONGEST_GAP_BYTES).unwrap_or(block)
+    }
+
+    /// The input that `block` is absent from.
+    fn input_to_load(&self, block: u64) -> Option<&Range<u64>> {
+        let input = self.inputs.get(self.inputs.partition_point(|input| input.end <= block));
+        input.filter(|input| input.contains(&block) && !self.present.contains(&block))
     }
 
     pub fn insert(
@@ -47,36 +67,46 @@ impl ProtectedBlocks {
         pages: &[u8],
         room_bytes: u64,
     ) -> io::Result<()> {
-        if self.present.contains(&block) {
-            return Ok(());
-        }
+        let Some(input) = self.input_to_load(block).cloned() else { return Ok(()) };
         let is_full = (self.present.len() as u64 + 1) * BLOCK > room_bytes;
-        // The worker's threads may have taken the mappings that a new run needs.
-        if is_full || self.runs_with(block) > MOST_RUNS || self.put(memory, block, pages).is_err() {
+        // The worker's threads may have taken the mappings that new edges need.
+        if is_full
+            || self.edges_with(block, &input) > MOST_EDGES
+            || self.put(memory, &input, block, pages).is_err()
+        {
             self.clear(memory)?;
-            self.put(memory, block, pages)?;
+            self.put(memory, &input, block, pages)?;
         }
         Ok(())
     }
 
-    fn runs_with(&self, block: u64) -> usize {
-        let neighbours = [block - BLOCK, block + BLOCK].into_iter();
-        self.runs + 1 - neighbours.filter(|it| self.present.contains(it)).count()
+    fn edges_with(&self, block: u64, input: &Range<u64>) -> usize {
+        let neighbours = [block - BLOCK, block + BLOCK].into_iter().filter(|it| input.contains(it));
+        neighbours.fold(
+            self.edges,
+            |edges, it| if self.present.contains(&it) { edges - 1 } else { edges + 1 },
+        )
     }
 
-    fn put(&mut self, memory: &File, block: u64, pages: &[u8]) -> io::Result<()> {
-        memory.write_all_at(pages, offset_of(block))?;
+    fn put(
+        &mut self,
+        memory: &File,
+        input: &Range<u64>,
+        block: u64,
+        pages: &[u8],
+    ) -> io::Result<()> {
+        memory.write_all_at(pages, self.layout.offset_of(block))?;
         protect(block..block + pages.len() as u64, MprotectFlags::READ)?;
-        self.runs = self.runs_with(block);
+        self.edges = self.edges_with(block, input);
         self.present.insert(block);
         Ok(())
     }
 
     pub fn clear(&mut self, memory: &File) -> io::Result<()> {
-        (self.present, self.runs) = Default::default();
+        (self.present, self.edges) = Default::default();
         self.inputs.iter().try_for_each(|input| {
             protect(input.clone(), MprotectFlags::empty())?;
-            let (offset, len) = (offset_of(input.start), input.end - input.start);
+            let (offset, len) = (self.layout.offset_of(input.start), input.end - input.start);
             Ok(rustix::fs::fallocate(memory, PUNCH_HOLE, offset, len)?)
         })
     }

@@ -117,6 +117,9 @@ impl Session {
             return self.lose(key);
         }
         if entry.restored_from().is_empty() {
+            if self.hosted(key.job).program_awaits_quota() {
+                return self.urge_heartbeat.notify_one();
+            }
             let is_first_life = entry.epoch == Epoch::default().settled();
             if self.has_room(key, birth_bytes) && (is_first_life || self.may_be_reborn(key)) {
                 self.set_charge(key, birth_bytes);

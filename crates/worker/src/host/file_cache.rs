@@ -22,7 +22,7 @@ pub struct CacheMemory {
     file: Option<Arc<File>>,
     has_userfault: bool,
     /// What it holds for good, beside its room.
-    pub whole_program_bytes: u64,
+    pub kept_program_bytes: u64,
     room_bytes: Arc<AtomicU64>,
     largest_room_bytes: AtomicU64,
     trimming: Mutex<Option<JoinHandle<()>>>,
@@ -30,12 +30,11 @@ pub struct CacheMemory {
 
 impl CacheMemory {
     pub fn create(setup: &Setup, has_userfault: bool) -> io::Result<Self> {
-        let program_bytes = setup.program.checksums.most_bytes();
-        let sizes = setup.job.spec.inputs.iter().map(|input| input.bytes).chain([program_bytes]);
+        let program = &setup.program.checksums;
         Ok(Self {
-            file: Some(Arc::new(create_memory(sizes)?)),
+            file: Some(Arc::new(create_memory(&setup.job.spec.inputs, program.most_bytes())?)),
             has_userfault,
-            whole_program_bytes: if has_userfault { 0 } else { program_bytes },
+            kept_program_bytes: if has_userfault { 0 } else { program.loaded_bytes() },
             room_bytes: Arc::new(LEAST_ROOM_BYTES.into()),
             largest_room_bytes: LEAST_ROOM_BYTES.into(),
             trimming: Mutex::default(),
@@ -47,7 +46,7 @@ impl CacheMemory {
     }
 
     pub fn held_bytes(&self) -> u64 {
-        held_bytes(self.file()).saturating_sub(self.whole_program_bytes)
+        held_bytes(self.file()).saturating_sub(self.kept_program_bytes)
     }
 
     pub fn borrowed_bytes(&self) -> u64 {

@@ -214,9 +214,9 @@ impl Worker {
         self.file_cache.awaits_worker()
     }
 
-    /// The size of the program, if the worker holds all of it. That is not a part of the cache's room.
-    pub fn whole_program_bytes(&self) -> u64 {
-        self.file_cache.whole_program_bytes
+    /// The size of the program's segments, if the worker holds them for good. That is not a part of the cache's room.
+    pub fn kept_program_bytes(&self) -> u64 {
+        self.file_cache.kept_program_bytes
     }
 
     /// What that cache holds, by the kernel's count.

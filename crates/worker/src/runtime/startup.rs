@@ -60,7 +60,8 @@ fn start() -> Result<Infallible> {
     send_handles(hatch, tracker.as_ref())?;
     cpu::install_gate_and_handlers(job_files::on_absent_page)?;
     let cache = sent.next().ok_or("it was sent no cache")?;
-    let cache = FileCache::new(cache.into(), page, greeting.has_userfault)?;
+    let cache =
+        FileCache::new(cache.into(), &greeting.job.spec.inputs, page, greeting.has_userfault)?;
     let files = JobFiles::open(&greeting.program, &greeting.job.spec, &greeting.inputs, cache)?;
     let world = &*Box::leak(Box::new(World {
         program: Program { job: greeting.job, files, page },

@@ -1,0 +1,41 @@
+//! Says where each of a job's files lies in the memory of a [cache](crate::file_cache).
+//!
+//! Their addresses are far apart, but that memory counts against `ulimit -f`. So there each file begins at
+//! the first whole block after the one before, and the program comes last.
+
+use crate::checksums::BLOCK_BYTES;
+use crate::mapped_files::address_after;
+use tidewater_model::INPUT_SPACE;
+
+/// The address and the offset at which each file begins.
+#[derive(Clone)]
+pub struct Layout(Vec<(u64, u64)>);
+
+impl Layout {
+    pub fn new(input_sizes: impl IntoIterator<Item = u64>) -> Self {
+        let mut starts = vec![(INPUT_SPACE.start, 0)];
+        for len in input_sizes {
+            let (address, offset) = starts[starts.len() - 1];
+            let whole_blocks = len.next_multiple_of(BLOCK_BYTES as u64);
+            starts.push((address_after(address, len), offset + whole_blocks));
+        }
+        Self(starts)
+    }
+
+    pub fn offset_of(&self, address: u64) -> u64 {
+        let (start, offset) = self.0[self.0.partition_point(|&(start, _)| start <= address) - 1];
+        offset + (address - start)
+    }
+
+    pub fn program_offset(&self) -> u64 {
+        self.0[self.0.len() - 1].1
+    }
+}
+
+#[test]
+fn files_take_whole_blocks_and_no_more() {
+    let (layout, block) = (Layout::new([10, 0, 2 << 20]), BLOCK_BYTES as u64);
+    let offset_at = |mib: u64| layout.offset_of(INPUT_SPACE.start + (mib << 20));
+    assert_eq!([0, 4, 5].map(offset_at), [0, block, block + (1 << 20)]);
+    assert_eq!([offset_at(8), layout.program_offset()], [block + (2 << 20); 2]);
+}
