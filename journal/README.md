@@ -103,6 +103,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A borrower was left on the nodes that it had shrunk to](bugs/borrower-is-stranded.md)
 - [A cache of checked blocks took its node past `--memory`](bugs/cache-and-heaps-pass-the-node.md)
 - [A cancel lost a rank's files, though an empty node had room for it](bugs/cancel-loses-files-beside-an-empty-node.md)
+- [A cancel waited for checkpoints that kept failing](bugs/cancel-waits-for-a-checkpoint-that-cannot-fit.md)
 - [A cancelled `MPI_Issend` could never be waited for](bugs/cancelled-issend-hangs.md)
 - [A cancelled job waited for room that its own stopped threads held](bugs/cancel-has-no-room.md)
 - [A catalog that went back in the same power cut as its nodes was not noticed](bugs/old-catalog-in-a-power-cut.md)
@@ -326,10 +327,13 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Two input folders with the same base name were merged](bugs/input-folders-are-merged.md)
 - [Two pthreads that computed starved one that slept](bugs/two-workers-starve-a-ticking-pthread.md)
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)
+- [Under a `ulimit -f`, a job with many tiny inputs waited for ever](bugs/inputs-pass-ulimit.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
 - [What was piped into a job was one more file in its folder](bugs/piped-input-is-a-file.md)
 - [While one thread waits for a node, ended jobs use up their tenant's quota](bugs/ended-jobs-use-up-a-quota.md)
 - [With huge pages, `realloc` after a warm move zeroed the buffer](bugs/huge-pages-zero-a-buffer.md)
+- [Without userfaultfd, a mapped input that was read backwards in strides was never cached](bugs/columns-crawl.md)
+- [Without userfaultfd, a small tenant's programs took whole nodes](bugs/programs-pass-the-quota.md)
 - [Workers that their own node had stopped were killed for it](bugs/honest-workers-are-killed.md)
 - [Workers' own memory was outside every quota](bugs/workers-outside-the-quota.md)
 - [`--label` cut a long line in two](bugs/label-cuts-a-long-line.md)
