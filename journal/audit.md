@@ -1,6 +1,6 @@
 # The independent audit
 
-Thirteen audits are recorded here; [the thirteenth](#a-thirteenth-independent-audit) is the latest. Its recorded loads gave no wrong answer, but one lost files. It found seven bugs in all, which lose data or work, or end right programs.
+Fourteen audits are recorded here; [the fourteenth](#a-fourteenth-independent-audit) is the latest. Its recorded loads gave no wrong answer or hang, but one `fetch` failed. That led to one bug, which lost a cancelled job's files.
 Older entries call a finding open as of their own time. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -679,7 +679,8 @@ It met kills, SIGTERM, pauses, cuts of up to 70 s, one-way and flapping cuts, lo
 
 ### Findings
 
-Each repeated, and did not show with its trigger left out.
+Each repeated, and did not show with its trigger left out. All seven have since been fixed: [59](bugs/cancel-loses-files-beside-an-empty-node.md), [60](bugs/forget-trusts-a-missing-copy.md), [61](bugs/slow-move-fails-an-allocation.md),
+[62](bugs/no-room-is-made-on-a-larger-node.md), [63](bugs/outage-leaves-mail-in-the-quota.md), [64](bugs/parked-threads-kill-their-worker.md) and [65](bugs/broken-moves-fail-a-job.md). The entries for 60 and 65 say what is left of them.
 
 59. **One cancel after a crash loses a rank's files, though an empty node has room for it** (`promises/cancel-loses-files-beside-an-empty-node.py`). The replay is given up as soon as any node hands the thread back.
     In the recorded load no node said that it lacked room, so there that cause is only inferred.
@@ -692,3 +693,35 @@ Each repeated, and did not show with its trigger left out.
 
 **Not checked:** rows 4, 16, 26, 27, 30 to 32, 34, 36, 41, 46 to 50, 53, 56, 57, 59 to 62, 65, 66, 69, 71 to 73, 75, 77, 78, 80 to 82, 84 to 86, and 88 to 91.
 Rows 13, 18, 52, 54 and 87 were tried only by existing cases. Of row 14 only the list of tenants was read, of 17 only kills and pauses were tried, of 35, 37, 40 and 42 only what the edges try, and of 45 only collectives.
+
+## A fourteenth independent audit
+
+A fourteenth auditor, who had written none of Tidewater, checked 3a50734 for half an hour, on 16 crowded cores. It repeated the thirteenth's loads after the fixes, with new seeds, and ran the outside check of effc595 again as it was first written.
+
+### The record
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| `audit.py` with three heads, one head and stewards, twelve storms, `power.py` and `endings.py` | 220 | 241 | no violation in 310,428 messages |
+| eight runs of the thirteenth's own load. Three had the small nodes and slow links that once lost files, one of them with the old seed | 130 | 279 | no wrong answer or hang in 337,182 messages; one cancelled job's `fetch` failed (see finding 66) |
+| twelve edges and nine disasters | | | all passed |
+| thirteen cases of the latest fixes, among them those for findings 59 to 63 and 65 | | | all passed |
+| the outside check's 130 cases on wrong answers, hangs and isolation, unchanged | | | 128 behaved, none showed its bug, and two could not tell |
+
+Those two are out of date, and the system is right in both:
+
+- `control/reused-key-gets-old-job-id.py` jumps the clock to have a job forgotten, but only uptime counts now. Its namesake in `tests/cases` sets `--keep-ended-jobs`, and passed.
+- `state/long-logs-are-never-restored.py` needs long logs on a node of 6 GiB, which now [asks for checkpoints](bugs/logs-pass-the-holder.md) first. It passed with 32 GiB, and so did `mail/long-logs-restore.py`, which replaces it.
+
+Some of the 128 accept a clear error. They got one for a message that fits on no node, mail past the quota, a replay that strays, two old disks, an old catalog, and what PROGRAMS calls unsupported.
+In a first try, eight clusters did not start, most likely since the outside check's rig does not see ports that others on the machine have taken. All eight passed in a network namespace, where most of the 130 were run.
+
+### Findings
+
+66. **One cancel and one crash lose a thread's files if its last checkpoint takes over 10 s** (`promises/slow-checkpoint-costs-a-cancel-its-files.py`). The job stops without that checkpoint, and a thread that is lost during the delivery is not replayed.
+    `fetch` says so and fails. It showed in two runs of two, and not with a faster link. In the recorded load a node died while the job was ending, but no file was shorter than what had been printed, and the cause there is only inferred.
+    It has since [been fixed](bugs/slow-checkpoint-costs-a-cancel-its-files.md), except where a job that recovers as a whole waits for the rest of its cut.
+
+**Not checked:** rows 4, 13, 16, 26, 32, 36, 46 to 50, 53, 57, 60 to 62, 66, 71 to 73, 75, 80 to 82, 84, 86, 89 and 91. The cases that were already expected to fail were not run, nor were the outside check's two on shares.
+The fixes for findings 64 and 66 came after this build, so this audit is no check of them. Rows 18, 27, 30, 31, 34, 41, 42, 52, 54, 56, 59, 65, 69, 78, 85, 87, 88 and 90 were tried only by existing cases, and some only in part.
+Of row 14 only the list of tenants was read, of 17 only kills and pauses were tried, of 35, 37 and 40 no more than the edges try, and of 45 only collectives and cases.
