@@ -171,6 +171,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A node forgot its quota, and a lone thread was owed more than any node had](bugs/quota-is-forgotten.md)
 - [A node kept 72 MiB for each worker that did not read](bugs/unread-messages-fill-a-node.md)
 - [A node that could not start a kernel thread went deaf, or wedged a move](bugs/no-kernel-thread.md)
+- [A node that died together with the leader did not set its job back](bugs/loss-with-the-leader-gets-no-setback.md)
 - [A node that the others could not reach made an allocation fail](bugs/cut-off-node-fails-an-allocation.md)
 - [A node with a full disk held threads for ever](bugs/full-disk-holds-threads.md)
 - [A node's certificate passed as a controller's](bugs/node-key-answers-as-controller.md)
@@ -260,6 +261,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Ended jobs and unused uploads were kept for ever if the leader changed often](bugs/short-terms-never-expire-anything.md)
 - [Ending turns after many calls broke programs whose pthreads receive mail](bugs/cut-turns-and-mail.md)
 - [Every port on which a thread had sent to itself stayed in its mailbox](bugs/own-ports-leak.md)
+- [Filled gaps overflowed a cache that had held all that a program used](bugs/filled-gaps-crowd-the-cache.md)
 - [Five calls gave other answers than on Linux, and said nothing](bugs/silently-other-answers.md)
 - [In two cases the planner makes no room that it could make](bugs/planner-makes-no-room.md)
 - [Jobs computed from a damaged copy of an input](bugs/cached-input-rots.md)
@@ -276,6 +278,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [On a node without userfaultfd, a job computed from a damaged input and succeeded](bugs/input-rots-without-userfaultfd.md)
 - [Once etcd had reached its quota, the cluster was down for good](bugs/etcd-quota.md)
 - [One awkward name kept all later files from being fetched](bugs/one-name-blocks-fetch.md)
+- [One failed checkpoint and a crash cost a cancelled job its files](bugs/retried-checkpoint-costs-a-cancel-its-files.md)
 - [One false want of room for mail made every node look full](bugs/false-want-fills-the-cluster.md)
 - [One file that the leader's disk could not read hung `logs` and jobs](bugs/leader-has-a-bad-sector.md)
 - [One flipped bit in one etcd member lost confirmed writes, or the whole catalog](bugs/rot-in-one-etcd-member.md)

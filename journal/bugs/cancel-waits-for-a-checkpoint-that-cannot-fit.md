@@ -6,7 +6,7 @@
 
 **Cause.** [A fix](slow-checkpoint-costs-a-cancel-its-files.md) waits for a checkpoint unless the thread's last write has failed. But small writes to its log still succeeded.
 
-**Fix.** The node remembers whether the last checkpoint itself failed.
+**Fix.** The node waits for [at most three tries](retried-checkpoint-costs-a-cancel-its-files.md).
 
 **Test.** `tests/cases/promises/cancel-waits-for-a-checkpoint-that-cannot-fit.py`.
 

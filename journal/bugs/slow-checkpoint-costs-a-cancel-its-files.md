@@ -6,7 +6,7 @@
 
 **Cause.** A thread gave up on that checkpoint after 10 s, since jobs are often cancelled just because they cannot be saved. It did so even while the checkpoint was being written.
 
-**Fix.** Its node asks it to wait again, for as long as its checkpoint is being written or waits its turn, and none has failed. A second `cancel` still waits for nothing.
+**Fix.** Its node asks it to wait again, for as long as its checkpoint is being written or waits its turn, and [few have failed](retried-checkpoint-costs-a-cancel-its-files.md). A second `cancel` still waits for nothing.
 In a job that recovers as a whole, a rank whose own part is written still waits only 10 s for the rest of the cut.
 
 **Test.** `tests/cases/promises/slow-checkpoint-costs-a-cancel-its-files.py`.

@@ -202,10 +202,10 @@ impl Session {
         let is_ending = catch_up != CatchUp::NotAsked && files == Files::Held;
         let must_hear = is_ending && thread.copy.started && !must_stop;
         // A thread gives up on its checkpoint after a while. It is asked again if that is only slow.
-        let (is_slow, wishes) =
-            (must_hear && thread.copy.is_being_saved(), &mut thread.copy.wishes);
-        if is_slow && wishes.caught_up == Some(false) && !wishes.caught_up_sent {
-            (wishes.caught_up, wishes.catch_up_told) = (None, CatchUp::NotAsked);
+        let copy = &mut thread.copy;
+        let has_given_up = copy.wishes.caught_up == Some(false) && !copy.wishes.caught_up_sent;
+        if must_hear && has_given_up && copy.extend_wait_for_save() {
+            (copy.wishes.caught_up, copy.wishes.catch_up_told) = (None, CatchUp::NotAsked);
         }
         let (is_news, wishes) = (thread.entry().may_report_catch_up(), &mut thread.copy.wishes);
         match wishes.caught_up {

@@ -29,11 +29,13 @@ pub struct ProtectedBlocks {
     /// The addresses of the readable blocks, and how many edges they make.
     present: BTreeSet<u64>,
     edges: usize,
+    /// It was last emptied for want of room, so filling gaps early would only empty it sooner.
+    lacks_room: bool,
 }
 
 impl ProtectedBlocks {
     pub fn new(layout: Layout) -> Self {
-        Self { layout, inputs: Vec::new(), present: BTreeSet::new(), edges: 0 }
+        Self { layout, inputs: Vec::new(), present: BTreeSet::new(), edges: 0, lacks_room: false }
     }
 
     pub fn add_input(&mut self, mapping: Range<u64>) -> io::Result<()> {
@@ -45,7 +47,7 @@ impl ProtectedBlocks {
     /// nearest readable block of its input, on either side.
     pub fn first_to_load(&self, block: u64) -> u64 {
         let Some(input) = self.input_to_load(block) else { return block };
-        if self.edges_with(block, input) <= FEW_EDGES {
+        if self.edges_with(block, input) <= if self.lacks_room { MOST_EDGES } else { FEW_EDGES } {
             return block;
         }
         let below = self.present.range(input.start..block).next_back().map(|it| it + BLOCK);
@@ -74,6 +76,7 @@ impl ProtectedBlocks {
             || self.edges_with(block, &input) > MOST_EDGES
             || self.put(memory, &input, block, pages).is_err()
         {
+            self.lacks_room = is_full;
             self.clear(memory)?;
             self.put(memory, &input, block, pages)?;
         }

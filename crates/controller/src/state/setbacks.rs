@@ -4,6 +4,7 @@
 //! take unreceived mail for mail that will never be received, which would have an allocation refused.
 
 use super::State;
+use crate::clock;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::JobId;
@@ -65,9 +66,20 @@ impl State {
 
     /// Threads of the job have been given up for lost. Returns the setback, which is to be saved.
     pub(super) fn set_back(&mut self, job: JobId) -> Duration {
-        let setback = self.setback(job).after_loss();
+        let mut setback = self.setback(job);
+        if self.nodes.values().any(|node| node.member.session.is_some() && node.reports == 0) {
+            // They may have been on a node that has never told this leader how much it had at stake.
+            setback.unsaved_for = setback.unsaved_for.max(self.longest_unsaved(job));
+        }
+        let setback = setback.after_loss();
         self.setbacks.jobs.insert(job, setback);
         setback.left
+    }
+
+    fn longest_unsaved(&self, job: JobId) -> Duration {
+        let submission = &self.jobs[&job].submission;
+        let age = Duration::try_from_secs_f64(clock::unix_s() - submission.submitted_at);
+        age.unwrap_or_default().min(submission.job.spec.checkpoint_every.unwrap_or(Duration::MAX))
     }
 
     pub(super) fn check_setbacks(&mut self) {
