@@ -28,7 +28,8 @@ In the second row, seven runs had the seed 1124729098, and were 1.5 to 3.5% out.
 
 **Cost.** A tenant that is owed CPU may be repaid less by its lesser debtors, once another is at its bound. On the model, 46 of 120 random loads miss P4 where 47 did, and the median load has 5% more moves.
 
-**What is left.** The planner's accounts were traced in these runs, and the misses that remain have three other causes. A campaign judges as little as 20 s of a minute, so an error of two seconds is a miss.
+**What is left.** A campaign with the new seed 2799800749 has since missed by 10.3%, alone on a quiet machine. The heavy tenant had 6.2 CPU seconds of the 6.7 that it was due, and its threads were the last to come back after many nodes were lost. That miss was not traced further.
+The planner's accounts were traced in these runs, and the misses that remain have three other causes. A campaign judges as little as 20 s of a minute, so an error of two seconds is a miss.
 
 - A lag that was run up in time which the campaign leaves out is repaid in time that it judges. The planner leaves out only silent nodes and restores, and so not all that the campaign does.
 - The reverse happens too. While a node is silent, there is no leader, or some other tenant's thread is restored, no lag is kept, though the threads that are judged may all be running.
