@@ -8,7 +8,7 @@
 leased bytes, so that they were reported many times over.
 
 **Fix.** Mail counts as short of the node's memory only if its tenant's quota has covered what the node did have free. And all that a tenant's
-running threads and mail want on a node counts for no more than its quota (`node/src/shortage.rs`).
+running threads and mail want on a node counts for no more than its quota (`node/src/memory/shortage.rs`).
 
 **Tests.** `tests/cases/security/false-want-fills-the-cluster.py`, and `a_false_want_of_room_for_mail_does_not_make_a_node_look_full`.
 

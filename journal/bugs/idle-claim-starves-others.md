@@ -6,7 +6,7 @@
 
 **Cause.** The governor sets CPU aside for a worker's claim. The tenant was then not served what it was due, so its lag grew, its weight rose to pay that back, and more was set aside.
 
-**Fix.** The node compares the claim with the kernel's count of the time for which the worker ran or waited for a core (`node/src/demand_check.rs`). One that stays
+**Fix.** The node compares the claim with the kernel's count of the time for which the worker ran or waited for a core (`node/src/cpu/demand_check.rs`). One that stays
 under 70% of its claim for some seconds is taken to want what it uses. Its rate is not lowered, and it is believed again after two seconds of using that.
 
 **Tests.** `claiming_threads_to_run_and_running_none_takes_no_cpu_from_others`, and a unit test.

@@ -6,7 +6,7 @@
 
 **Cause.** Mail arrives with its thread whether or not the worker has room for it, and the room that it left behind was filled again.
 
-**Fix.** The move is still not refused, since that would hold up a drain. Mail beyond the room is now the job's debt (`node/src/mail_debt.rs`), and its node keeps asking for quota for it.
+**Fix.** The move is still not refused, since that would hold up a drain. Mail beyond the room is now the job's debt (`node/src/memory/mail_debt.rs`), and its node keeps asking for quota for it.
 Until then the job's other workers, even new ones, count the debt against their free room. That holds back only their sends, so the mail can still be received. Debts travel in the syncs
 that each move needs anyway, so a tenant cannot outrun them by moving faster. A job that is held back says so, and goes on once its quota is raised.
 

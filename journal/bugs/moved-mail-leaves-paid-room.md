@@ -7,7 +7,7 @@
 **Cause.** A worker counted its job's [debt](moved-mail-escapes-quota.md) only up to the 8 MiB that it has for nothing. If its room had grown by a rank's mail before the debtor took the free quota, which was a race,
 each move emptied room that the next rank filled again.
 
-**Fix.** Each rise of a debt counts against all the room that the worker then has (`Debt` in `node/src/mail_debt.rs`). Counting the whole debt would have had every worker of the job seek quota and memory for the same mail.
+**Fix.** Each rise of a debt counts against all the room that the worker then has (`Debt` in `node/src/memory/mail_debt.rs`). Counting the whole debt would have had every worker of the job seek quota and memory for the same mail.
 
 **What is left.** By reading, a room that has been vacated shrinks and gives its quota back. If another node takes that before the debtor does, it can vacate its own room too, once.
 

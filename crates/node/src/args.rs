@@ -1,7 +1,7 @@
 //! What an operator tells a node, and the defaults that it takes from its machine.
 
-use crate::moves::Method;
-use crate::overhead;
+use crate::memory::overhead;
+use crate::transfers::moves::Method;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use tidewater_model::units::{parse_rate, parse_size};

@@ -2,10 +2,12 @@
 //!
 //! Where a message says which node sent it, that must be the node whose certificate it came with.
 
+use crate::Node;
+use crate::cpu::spending::Work;
+use crate::replicas::{access, holder};
 use crate::session::Session;
-use crate::spending::Work;
-use crate::streams::Opening;
-use crate::{Node, access, holder, link, moves};
+use crate::transfers::streams::Opening;
+use crate::transfers::{link, moves};
 use std::io;
 use std::sync::Arc;
 use tidewater_model::NodeId;

@@ -5,90 +5,50 @@
 //! which is thrown away when the lease is lost.
 //!
 //! One kernel thread runs the session, and never waits. Most modules add methods to it, and keep
-//! their own state in one of its fields. Anything that copies pages is an [`errand`] on a kernel
-//! thread of its own, which the session can call off at any moment.
+//! their own state in one of its fields. Anything that copies pages is an [`transfers::errand`] on
+//! a kernel thread of its own, which the session can call off at any moment.
 //!
-//! | about | modules |
+//! | part | about |
 //! |---|---|
-//! | the controllers | [`lease`], [`report`], [`sync`], [`output`], [`clock`]; [`controllers`] finds the leader, and [`affiliation`] remembers its catalog |
-//! | other nodes | [`dispatch`] takes all that arrives; [`streams`] has the frames that carry pages; [`link`] measures the link; [`pings`] finds who cannot be reached |
-//! | a job | [`jobs`], [`blobs`], [`file_caches`], [`workers`], [`claims`], [`unfit`]; [`events`] checks what its worker says |
-//! | a thread | [`resident`], [`wishes`], [`restore`], [`saves`], [`moves`], [`lazy`] |
-//! | mail | [`mail`], [`locations`], [`mail_room`], [`recoveries`], [`vigil`] |
-//! | limits | [`cpu`], [`demand_check`], [`headroom`], [`quota`], [`shortage`], [`warden`], [`pool`] |
-//! | the disk | [`holder`], [`tending`], [`disk_watch`], [`disk_probe`] |
+//! | [`control`] | the lease, and all that is said to the controllers |
+//! | [`hosting`] | the jobs, workers and threads that are here |
+//! | [`cpu`] | dividing the CPUs among workers |
+//! | [`memory`] | charging memory to the node and to tenants' quotas |
+//! | [`transfers`] | moving threads, and the streams and kernel threads that carry pages |
+//! | [`replicas`] | writing, keeping and restoring checkpoints and logs |
+//! | [`messages`] | routing what threads send one another |
+//!
+//! [`dispatch`] hands all that arrives from the network to one of them.
 //!
 //! `docs/TOUR.md` follows one move and one message through them, and `docs/GLOSSARY.md` has the
 //! words.
 
-mod access;
-mod affiliation;
 mod args;
-mod blobs;
-mod claims;
-mod clock;
-mod controllers;
+mod control;
 mod cpu;
-mod demand_check;
-mod direct;
-mod disk_probe;
-mod disk_watch;
 mod dispatch;
-mod errand;
-mod events;
-mod file_caches;
-mod headroom;
-mod holder;
-mod job_recovery;
-mod jobs;
-mod kept_programs;
-mod lazy;
-mod lease;
-mod link;
-mod locations;
-mod log_room;
-mod mail;
-mod mail_debt;
-mod mail_room;
-mod mappings;
-mod moves;
-mod output;
-mod overhead;
-mod peaks;
-mod pings;
-mod pool;
-mod quota;
-mod record;
-mod recoveries;
-mod report;
-mod resident;
-mod restore;
-mod saves;
+mod hosting;
+mod memory;
+mod messages;
+mod replicas;
 mod session;
-mod shortage;
-mod spending;
-mod stalls;
-pub mod streams;
-mod suspension;
-mod sync;
-mod tending;
-mod unfit;
-mod unread;
-mod vigil;
-mod warden;
-mod wishes;
-mod workers;
+mod transfers;
 
 pub use args::Args;
+pub use transfers::streams;
 
 use anyhow::Context;
-use controllers::Controllers;
+use control::{affiliation, clock, controllers::Controllers, lease};
+use hosting::blobs;
+use memory::log_room;
+use replicas::{access, disk_probe, disk_watch, tending};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::NodeSpec;
 use tidewater_storage::{Blobs, Chains};
 use tidewater_transport::{Credentials, Endpoint, Options};
 use tokio::signal::unix::{SignalKind, signal};
+use transfers::{lazy, link, moves, pool};
 
 /// Briefly, because many nodes on one machine share its process ids.
 const SPARE_THREADS_KEPT: Duration = Duration::from_millis(500);

@@ -4,10 +4,15 @@
 //! *stirs* the threads that it concerns. After each batch of tasks, every stirred thread is taken
 //! as far as it can go, and then whatever has piled up for the outside is sent together.
 
-use crate::jobs::Hosted;
-use crate::locations::Locations;
-use crate::resident::Resident;
-use crate::{Node, cpu, direct, mail, moves, output, quota, restore, saves, sync, warden};
+use crate::control::{output, sync};
+use crate::hosting::jobs::Hosted;
+use crate::hosting::resident::Resident;
+use crate::memory::{quota, warden};
+use crate::messages::locations::Locations;
+use crate::messages::{direct, mail};
+use crate::replicas::{restore, saves};
+use crate::transfers::moves;
+use crate::{Node, cpu};
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -47,19 +52,19 @@ pub struct Session {
     pub cpu: cpu::State,
     pub links: direct::State,
     pub mail: mail::State,
-    pub mail_debts: crate::mail_debt::State,
+    pub mail_debts: crate::memory::mail_debt::State,
     pub moves: moves::State,
     pub output: output::State,
-    pub peaks: crate::peaks::State,
-    pub pings: crate::pings::Pings,
+    pub peaks: crate::memory::peaks::State,
+    pub pings: crate::control::pings::Pings,
     pub quota: quota::State,
     pub restores: restore::State,
     pub saves: saves::State,
     pub sync: sync::State,
-    pub unfit: crate::unfit::Unfit,
+    pub unfit: crate::hosting::unfit::Unfit,
     pub warden: warden::State,
-    pub overhead: crate::overhead::State,
-    pub file_caches: crate::file_caches::State,
+    pub overhead: crate::memory::overhead::State,
+    pub file_caches: crate::memory::file_caches::State,
 }
 
 /// Runs tasks on a session, from any kernel thread. Once the session is over they are dropped.

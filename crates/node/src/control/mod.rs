@@ -1,0 +1,17 @@
+//! The node's dealings with the controllers.
+//!
+//! | about | modules |
+//! |---|---|
+//! | finding them | [`controllers`] finds the leader, and [`affiliation`] remembers its catalog |
+//! | the right to run threads | [`lease`] |
+//! | heartbeats | [`report`], [`pings`], [`clock`] |
+//! | what must be durable | [`sync`], [`output`] |
+
+pub mod affiliation;
+pub mod clock;
+pub mod controllers;
+pub mod lease;
+pub mod output;
+pub mod pings;
+pub mod report;
+pub mod sync;

@@ -1,0 +1,241 @@
+//! What a node tells the controller about itself, and what it does with the advice that it gets.
+
+use crate::hosting::jobs::Hosted;
+use crate::hosting::resident::Resident;
+use crate::hosting::workers::Running;
+use crate::session::Session;
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use tidewater_model::{JobId, ThreadId, ThreadKey};
+use tidewater_protocol::custody::Phase;
+use tidewater_protocol::deal::is_notable;
+use tidewater_protocol::wire::control::{
+    Advice, Heartbeat, JobAdvice, JobLoad, Report, ThreadLoad,
+};
+use tidewater_protocol::wire::peer::{ThreadState, ThreadStatus};
+use tidewater_sabotage::{Bug, planted};
+
+impl Session {
+    pub fn heartbeat(&mut self) -> Heartbeat {
+        self.read_meters();
+        self.watch_for_stalls(Instant::now());
+        self.ping_peers();
+        let mut also_jobs = self.node.chains.jobs();
+        also_jobs.extend(self.locations.jobs());
+        also_jobs.retain(|&job| !self.jobs.contains_key(&job) && !self.node.is_set_aside(job));
+        let left = self.past_progress.iter().filter(|(job, _)| !self.jobs.contains_key(job));
+        let left = left.map(|(&job, &progress)| JobLoad { job, progress, ..JobLoad::default() });
+        let (mut loads, exposed): (Vec<_>, Vec<_>) =
+            self.jobs.values().map(|hosted| self.load_of(hosted)).unzip();
+        let memory_wanted_bytes = self.shortage_bytes(&mut loads);
+        let report = Report {
+            jobs: loads.into_iter().chain(left).collect(),
+            cpu_used: self.cpu_used(),
+            cpu_spun: self.cpu_spun(),
+            cpu_charged: self.cpu.governor.charged(),
+            memory_bytes: self.used_bytes(),
+            undelivered: self.cpu.governor.undelivered(),
+            memory_wanted_bytes,
+            exposed_threads: exposed.into_iter().sum(),
+            unfit_for: self.unfit.report(),
+            is_disk_hung: self.node.disk.is_hung(),
+            is_disk_failing: self.node.is_disk_failing.load(Relaxed),
+            awaits_time: !self.node.clock.is_confirmed(),
+            reached: self.pings.reached(),
+            unreached: self.pings.unreached(),
+            outgoing_lanes: self.node.lanes.outgoing() as u64,
+            link_bits_per_s: self.node.link_bits_per_s(),
+            unloaded_bytes: (self.threads.values())
+                .filter_map(|thread| Some(thread.copy.demand.as_ref()?.unloaded_bytes()))
+                .sum(),
+            orders_done: self.moves.orders_done(),
+            counters: self.counters,
+        };
+        Heartbeat {
+            seat: self.seat,
+            boot: self.node.spec.boot,
+            seen: self.node.controllers.seen(),
+            turn: Default::default(),
+            wall_clock: crate::control::clock::read_wall(),
+            members_version: self.members_version,
+            report,
+            also_jobs,
+        }
+    }
+
+    /// Also counts the threads that are exposed, so that a heartbeat looks at each thread once.
+    fn load_of(&self, hosted: &Hosted) -> (JobLoad, u64) {
+        let job = hosted.job.id;
+        let progress = hosted.worker.as_ref().map_or(0, |worker| worker.process.load().progress);
+        let mut load = JobLoad {
+            job,
+            runnable: self.cpu.governor.runnable(job),
+            turned_ago: self.cpu.turned_ago(job),
+            activity: hosted.worker.as_ref().map(|it| it.meter.activity()).unwrap_or_default(),
+            progress: progress.saturating_add(self.past_progress.get(&job).copied().unwrap_or(0)),
+            most_threads: hosted.worker.as_ref().and_then(Running::most_threads),
+            has_refused: hosted.worker.as_ref().is_some_and(Running::has_refused),
+            is_refused_mail_room: hosted
+                .worker
+                .as_ref()
+                .is_some_and(|it| it.mail_room.is_refused()),
+            stall: self.stall_of(hosted),
+            ..JobLoad::default()
+        };
+        let (mut warm, mut exposed) = (BTreeMap::new(), 0);
+        let thread_cpus = hosted.thread_cpus();
+        let is_charged = self.cpu.governor.is_charged(hosted.job.tenant);
+        for key in hosted.threads.iter().map(|&thread| ThreadKey { job, thread }) {
+            let thread = &self.threads[&key];
+            exposed += u64::from(thread.is_exposed());
+            if !thread.is_living() {
+                continue;
+            }
+            load.threads += 1;
+            load.restoring_threads += u64::from(state_of(thread) == Some(ThreadState::Restoring));
+            // Otherwise a job that is slow to start would seem to have come and gone.
+            let unborn = !thread.copy.started
+                && thread.entry.as_ref().is_some_and(|it| it.holders.is_empty());
+            // A thread that waits for work which its tenant pays for wants CPU, if not in its worker.
+            let is_served = is_charged && thread.copy.saving.is_awaited();
+            load.runnable += f64::from(unborn || is_served);
+            load.unsaved_for = load.unsaved_for.max(thread.copy.saving.age().unwrap_or_default());
+            load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
+            load.memory_bytes += thread.copy.charge_bytes;
+            load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);
+            // A thread cannot move before it has started, so what it waits for is the node's own load.
+            let wanted_bytes = if self.waits_to_start(key) { 0 } else { self.quota.wanted_by(key) };
+            load.wanted_bytes = load.wanted_bytes.saturating_add(wanted_bytes);
+            let cpus = thread_cpus.get(&key.thread).copied().unwrap_or(0.0);
+            if is_notable(
+                cpus,
+                thread.copy.charge_bytes.saturating_add(wanted_bytes),
+                &self.node.spec,
+            ) {
+                load.notable.push(self.thread_load(key, &thread_cpus));
+            }
+            for node in thread.copy.warm_nodes().filter(|node| *node != self.seat.node) {
+                *warm.entry(node).or_default() += 1;
+            }
+        }
+        load.warm = warm.into_iter().collect();
+        (load, exposed)
+    }
+
+    /// Whether the thread has yet to start, for want of room on this node.
+    pub fn waits_to_start(&self, key: ThreadKey) -> bool {
+        self.threads[&key].custody.phase() == Phase::Starting && self.quota.wanted_by(key) > 0
+    }
+
+    /// `thread_cpus` is that of the thread's job.
+    pub fn thread_load(&self, key: ThreadKey, thread_cpus: &BTreeMap<ThreadId, f64>) -> ThreadLoad {
+        let copy = &self.threads[&key].copy;
+        ThreadLoad {
+            thread: key.thread,
+            cpus: thread_cpus.get(&key.thread).copied().unwrap_or(0.0),
+            bytes: copy.charge_bytes,
+            wanted_bytes: self.quota.wanted_by(key),
+            warm: copy.warm_nodes().filter(|node| *node != self.seat.node).collect(),
+        }
+    }
+
+    pub fn on_renewal(&mut self, deadline: Duration) {
+        let deadline = if planted(Bug::SkipFence) { 2 * deadline } else { deadline };
+        self.deadline = deadline;
+        if self.cpu.fenced {
+            self.cpu.step_now();
+        }
+        for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {
+            worker.process.set_lease(deadline);
+        }
+    }
+
+    pub fn on_advice(&mut self, advice: Advice) {
+        if advice.has_news {
+            self.sync.request();
+        }
+        self.on_time_advice(advice.agreed_time, advice.clock_is_in_doubt);
+        self.quota.is_any_cut_off = advice.is_any_cut_off;
+        self.members_version = advice.members_version;
+        if !advice.members.is_empty() {
+            self.roster.update(advice.members);
+            self.check_holders();
+        }
+        self.cpu.set_weights(advice.weights);
+        self.cpu.set_ceilings(&advice.ceilings);
+        for job in advice.ended {
+            self.end_job(job);
+        }
+        advice.jobs.into_iter().for_each(|job| self.on_job_advice(job));
+        advice.recall.into_iter().for_each(|tenant| self.trim_quota(tenant));
+        self.on_pressed(advice.pressed);
+        self.on_pressed_for_mail_room(&advice.pressed_for_mail_room);
+        self.on_orders(advice.orders);
+    }
+
+    fn on_job_advice(&mut self, advice: JobAdvice) {
+        let JobAdvice {
+            job,
+            recoveries,
+            weight,
+            most_bytes,
+            has_quota,
+            is_stalled,
+            is_set_back,
+            is_shut_out,
+            has_unplaced_thread,
+            outgrown,
+            retreat,
+        } = advice;
+        let Some(hosted) = self.jobs.get_mut(&job) else { return };
+        (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
+        (hosted.has_quota, hosted.is_set_back) = (has_quota, is_set_back);
+        if !std::mem::replace(&mut hosted.is_advised, true) {
+            self.keys_of(job).into_iter().for_each(|key| self.stir(key));
+        }
+        self.on_recoveries(job, recoveries);
+        self.suspend_if_shut_out(job, is_shut_out, has_unplaced_thread);
+        outgrown.into_iter().for_each(|thread| self.suspend_outgrown(ThreadKey { job, thread }));
+        if is_stalled {
+            self.on_job_stalled(job);
+        }
+    }
+
+    pub fn inspect(&self, job: JobId) -> Vec<ThreadStatus> {
+        let status = |key: ThreadKey| {
+            let thread = &self.threads[&key];
+            Some(ThreadStatus {
+                thread: key.thread,
+                epoch: thread.custody.epoch(),
+                state: state_of(thread)?,
+                memory_bytes: thread.copy.charge_bytes,
+                checkpoint_age: thread
+                    .copy
+                    .saving
+                    .age()
+                    .filter(|_| !thread.copy.keeper.history().base.is_birth()),
+            })
+        };
+        self.keys_of(job).into_iter().filter_map(status).collect()
+    }
+}
+
+impl Hosted {
+    /// The CPUs that each thread has lately used, for those where it is known and matters.
+    pub fn thread_cpus(&self) -> BTreeMap<ThreadId, f64> {
+        let meter = self.worker.as_ref().map(|worker| &worker.meter);
+        meter.map(|meter| meter.thread_cpus(self.threads.len() as u64)).unwrap_or_default()
+    }
+}
+
+fn state_of(thread: &Resident) -> Option<ThreadState> {
+    Some(match thread.custody.phase() {
+        Phase::Absent | Phase::Arriving { .. } | Phase::Awaiting => return None,
+        Phase::Starting if thread.entry().restored_from().is_empty() => ThreadState::Starting,
+        Phase::Starting => ThreadState::Restoring,
+        Phase::Leaving { .. } | Phase::Released => ThreadState::Moving,
+        _ if thread.copy.wishes.exit.is_some() => ThreadState::Exited,
+        Phase::Settled | Phase::Unsettled { .. } => ThreadState::Running,
+    })
+}

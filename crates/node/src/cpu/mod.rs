@@ -1,0 +1,274 @@
+//! Applies the governor's division of this node's CPUs to its workers.
+
+pub mod demand_check;
+pub mod headroom;
+pub mod spending;
+
+use crate::cpu::spending::Spending;
+use crate::hosting::workers::Running;
+use crate::session::Session;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+use tidewater_model::{Job, JobId, TenantId};
+use tidewater_scheduler::{Governor, Headroom, Sample};
+use tidewater_worker::{
+    Slice, can_leave_idle_class, host::Worker, lease_clock, set_favoured, set_slice,
+};
+
+/// An honest worker has held its threads back before the lease ends, and needs no signal. This
+/// spares it one if the renewal is only a little late.
+const FENCE_AFTER: Duration = Duration::from_millis(100);
+
+/// A node of a sliver of a CPU is one of dozens on its core. If they all asked to go first, none
+/// would, and the switching would cost them time that they cannot spare.
+pub fn wants_short_slices(cpus: f64) -> bool {
+    cpus >= 0.1
+}
+
+/// While it lasts, this kernel thread and any that it starts take a core as soon as they wake.
+/// It is for work that a stopped thread is waiting for.
+pub struct Prompt(());
+
+impl Prompt {
+    pub fn begin() -> Self {
+        set_slice(0, Slice::Short);
+        Self(())
+    }
+}
+
+impl Drop for Prompt {
+    fn drop(&mut self) {
+        set_slice(0, Slice::Usual);
+    }
+}
+
+pub struct State {
+    pub governor: Governor,
+    pub spending: Spending,
+    pub next_step: Instant,
+    began: Instant,
+    weights: Vec<(TenantId, f64)>,
+    /// The CPU time of workers that have ended.
+    spent: BTreeMap<TenantId, Duration>,
+    /// The part of that which they spent spinning.
+    spun: BTreeMap<TenantId, Duration>,
+    /// How long each worker had waited for a processor when that was last read, and all that there have been.
+    queued: BTreeMap<u64, Duration>,
+    all_queued: Duration,
+    /// The serials of the workers that are stopped.
+    stopped: BTreeSet<u64>,
+    /// For how long each has been stopped since the warden's last patrol.
+    pub stopped_for: BTreeMap<u64, Duration>,
+    stepped_at: Instant,
+    /// Of those whose runners never wait, and so give way to any that wake.
+    hungry: BTreeSet<u64>,
+    /// Of those that are in the kernel's idle class.
+    borrowing: BTreeSet<u64>,
+    /// Of those that the kernel has been asked to favour.
+    favoured: BTreeSet<u64>,
+    /// The lease has lapsed, so all of them are.
+    pub fenced: bool,
+}
+
+impl State {
+    pub fn new(cpus: f64) -> Self {
+        let now = Instant::now();
+        let (weights, spent, spun, stopped, hungry, borrowing, fenced) = Default::default();
+        // The last session may have ended while a worker was favoured.
+        set_favoured(0, false);
+        let mut governor = Governor::new(cpus);
+        if wants_short_slices(cpus) && can_leave_idle_class() {
+            governor.allow_lending();
+        }
+        Self {
+            governor,
+            spending: Spending::new(now),
+            next_step: now,
+            began: now,
+            weights,
+            spent,
+            spun,
+            queued: BTreeMap::new(),
+            all_queued: Duration::ZERO,
+            stopped,
+            stopped_for: BTreeMap::new(),
+            stepped_at: now,
+            hungry,
+            borrowing,
+            favoured: BTreeSet::new(),
+            fenced,
+        }
+    }
+
+    /// The time since the session began.
+    pub fn uptime(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    pub fn step_now(&mut self) {
+        self.next_step = self.began;
+    }
+
+    pub fn set_weights(&mut self, weights: Vec<(TenantId, f64)>) {
+        if weights != self.weights {
+            self.governor.set_weights(&weights);
+            self.weights = weights;
+            self.step_now();
+        }
+    }
+
+    pub fn set_ceilings(&mut self, ceilings: &[(TenantId, f64)]) {
+        self.governor.set_ceilings(self.began.elapsed(), ceilings);
+        if !ceilings.is_empty() {
+            self.step_now();
+        }
+    }
+
+    pub fn turned_ago(&self, job: JobId) -> Duration {
+        self.governor.turned_ago(self.began.elapsed(), job)
+    }
+
+    pub fn on_worker_ended(&mut self, tenant: TenantId, worker: &Worker) {
+        *self.spent.entry(tenant).or_default() += worker.cpu_time();
+        *self.spun.entry(tenant).or_default() += spun_time(worker);
+        self.step_now();
+    }
+}
+
+impl Session {
+    pub fn govern(&mut self, now: Instant) {
+        if now < self.cpu.next_step {
+            return;
+        }
+        self.count_waits_for_room(now, now - self.cpu.stepped_at);
+        self.trim_mail_rooms(now);
+        self.pay_mail_debts(now);
+        self.cpu.spending.report_to(&mut self.cpu.governor, now);
+        if self.moves.has_right_of_way() {
+            self.cpu.governor.note_moves(now - self.cpu.began);
+        }
+        let mut workers: Vec<_> = self
+            .jobs
+            .values_mut()
+            .filter_map(|hosted| Some((&hosted.job, hosted.worker.as_mut()?)))
+            .collect();
+        let samples = Vec::from_iter(
+            workers.iter_mut().map(|(job, it)| sample(now - self.cpu.began, job, it)),
+        );
+        let (queued, all_queued) = (&mut self.cpu.queued, &mut self.cpu.all_queued);
+        let read_headroom = || {
+            let times = workers.iter().map(|(_, it)| (it.serial, it.process.queued_time()));
+            let before = std::mem::replace(queued, times.collect());
+            for (serial, time) in queued.iter() {
+                *all_queued += time.saturating_sub(before.get(serial).copied().unwrap_or_default());
+            }
+            Some(Headroom { workers_queued: *all_queued, ..crate::cpu::headroom::read()? })
+        };
+        let decision = self.cpu.governor.step(now - self.cpu.began, &samples, read_headroom);
+        self.cpu.fenced = lease_clock() > self.deadline + FENCE_AFTER;
+        if lease_clock() > self.deadline {
+            self.cpu.governor.note_freeze(now - self.cpu.began);
+        }
+        let was_stopped = std::mem::take(&mut self.cpu.stopped);
+        let elapsed = now - std::mem::replace(&mut self.cpu.stepped_at, now);
+        was_stopped.iter().for_each(|&it| *self.cpu.stopped_for.entry(it).or_default() += elapsed);
+        let was_hungry = std::mem::take(&mut self.cpu.hungry);
+        let was_borrowing = std::mem::take(&mut self.cpu.borrowing);
+        let was_favoured = std::mem::take(&mut self.cpu.favoured);
+        let hungry = decision.rates.iter().filter(|rate| rate.hungry || rate.borrows).count();
+        for ((_, worker), rate) in workers.iter_mut().zip(decision.rates) {
+            worker.process.set_contended(hungry > usize::from(rate.hungry || rate.borrows));
+            self.cpu.hungry.extend(rate.hungry.then_some(worker.serial));
+            self.cpu.borrowing.extend(rate.borrows.then_some(worker.serial));
+            let changes_class = rate.borrows != was_borrowing.contains(&worker.serial);
+            if changes_class {
+                worker.process.set_idle_class(rate.borrows);
+            }
+            if (changes_class || rate.hungry != was_hungry.contains(&worker.serial))
+                && wants_short_slices(self.node.spec.cpus)
+            {
+                worker.process.set_slice(if rate.hungry { Slice::Usual } else { Slice::Short });
+            }
+            let is_favoured = rate.goes_first && wants_short_slices(self.node.spec.cpus);
+            self.cpu.favoured.extend(is_favoured.then_some(worker.serial));
+            if is_favoured != was_favoured.contains(&worker.serial) {
+                worker.process.set_favoured(is_favoured);
+            }
+            worker.process.set_rate(rate.cpus);
+            let is_held = rate.stop || lease_clock() > self.deadline;
+            worker.demand_check.node_cpus = self.node.spec.cpus;
+            worker.demand_check.rate =
+                if is_held { 0.0 } else { rate.cpus.min(self.node.spec.cpus) };
+            if rate.stop || self.cpu.fenced {
+                worker.process.stop();
+                self.cpu.stopped.insert(worker.serial);
+            } else if was_stopped.contains(&worker.serial) {
+                worker.process.resume();
+            }
+        }
+        // This thread must still go ahead of every runner, or its waits would look like a quota.
+        if self.cpu.favoured.is_empty() != was_favoured.is_empty() {
+            set_favoured(0, was_favoured.is_empty());
+        }
+        self.cpu.next_step = now + decision.next_step;
+    }
+
+    /// Brings up to date what is known of each worker's threads, for a report.
+    pub fn read_meters(&mut self) {
+        for hosted in self.jobs.values_mut() {
+            if let Some(worker) = &mut hosted.worker {
+                let sample = sample(self.cpu.began.elapsed(), &hosted.job, worker);
+                worker.meter.read(self.cpu.began.elapsed(), sample, worker.process.thread_times());
+            }
+        }
+    }
+
+    /// Notes that the planner has had a thread moved into the job's worker, or out of it. Its CPU for
+    /// that is excused. Moves that a tenant asks for are not, or it could buy CPU with them.
+    pub fn count_planned_move(&mut self, job: JobId) {
+        if let Some(worker) = &mut self.hosted(job).worker {
+            worker.moves += 1;
+        }
+    }
+
+    pub fn cpu_used(&self) -> Vec<(TenantId, Duration)> {
+        self.total_by_tenant(self.cpu.spent.clone(), Worker::cpu_time)
+    }
+
+    pub fn cpu_spun(&self) -> Vec<(TenantId, Duration)> {
+        self.total_by_tenant(self.cpu.spun.clone(), spun_time)
+    }
+
+    /// Adds the times of the workers that are running to the totals of those that have ended.
+    fn total_by_tenant(
+        &self,
+        mut totals: BTreeMap<TenantId, Duration>,
+        time_of: fn(&Worker) -> Duration,
+    ) -> Vec<(TenantId, Duration)> {
+        for hosted in self.jobs.values() {
+            if let Some(worker) = &hosted.worker {
+                *totals.entry(hosted.job.tenant).or_default() += time_of(&worker.process);
+            }
+        }
+        totals.into_iter().collect()
+    }
+}
+
+fn sample(now: Duration, job: &Job, worker: &mut Running) -> Sample {
+    let load = worker.process.load();
+    let said = Sample {
+        job: job.id,
+        tenant: job.tenant,
+        cpu_time: worker.process.cpu_time(),
+        runnable_time: load.runnable_time,
+        busy_time: load.busy_time,
+        runnable_now: load.runnable_now,
+        waits: load.waits,
+        moves: worker.moves,
+    };
+    worker.demand_check.check(now, said, || worker.process.queued_time())
+}
+
+fn spun_time(worker: &Worker) -> Duration {
+    worker.load().spun_time.min(worker.cpu_time())
+}

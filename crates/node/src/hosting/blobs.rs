@@ -1,0 +1,293 @@
+//! Brings a job's program and inputs to this node's disk, by content hash.
+//!
+//! The leader names another node to fetch each from. If that fails in any way, the controllers
+//! serve it.
+//!
+//! Invariant: a job begins to use a file only after a check that began after the job asked for it.
+//! Its pages may be read from disk again, so the job's workers get checksums of its blocks. It is also
+//! checked from time to time while it is in use.
+
+use crate::Node;
+use crate::control::controllers::RETRY;
+use crate::replicas::disk_watch::DiskWatch;
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tidewater_model::{Digest, JobSpec};
+use tidewater_protocol::wire::control::{Reply, Request};
+use tidewater_protocol::wire::peer;
+use tidewater_storage::Blobs;
+use tidewater_worker::host::{Checksums, ChecksumsBuilder, JobFile};
+use tokio::task::spawn_blocking;
+
+const PIECE_BYTES: u32 = 512 << 10;
+const PIECES_IN_FLIGHT: usize = 4;
+const FILES_AT_ONCE: usize = 4;
+/// How long a blob that no job here uses is kept, in case one comes back.
+const KEPT_FOR: Duration = Duration::from_secs(1800);
+/// How long a source may take to get the blob itself: this, and the blob's time at this speed.
+const SOURCE_PATIENCE: Duration = Duration::from_secs(20);
+const SOURCE_BYTES_PER_S: u64 = 4 << 20;
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// How fast the blobs in use are read back, on average.
+const SCRUB_BYTES_PER_S: u64 = 16 << 20;
+
+/// It is locked during a check. Whoever holds a clone is using the blob.
+type Loan = Arc<tokio::sync::Mutex<Checked>>;
+
+#[derive(Default)]
+struct Checked {
+    /// When the last check began that found or made the blob whole.
+    at: Option<Instant>,
+    checksums: Checksums,
+}
+
+pub struct Library {
+    blobs: Blobs,
+    disk: Arc<DiskWatch>,
+    /// Each blob, and when it was last seen in use.
+    loans: Mutex<HashMap<Digest, (Loan, Instant)>>,
+}
+
+/// A job's files, which stay on disk for as long as this is held.
+#[derive(Clone, Default)]
+pub struct Files {
+    pub program: JobFile,
+    pub inputs: Vec<JobFile>,
+    _loans: Vec<Loan>,
+}
+
+impl Files {
+    pub fn are_on_disk(&self) -> bool {
+        self.inputs.iter().chain([&self.program]).all(|file| file.path.exists())
+    }
+}
+
+impl Library {
+    pub fn new(blobs: Blobs, disk: Arc<DiskWatch>) -> Self {
+        let found = blobs
+            .list()
+            .unwrap_or_default()
+            .into_iter()
+            .map(|digest| (digest, (Loan::default(), Instant::now())));
+        Self { loans: Mutex::new(found.collect()), blobs, disk }
+    }
+
+    /// Keeps trying until it has them all.
+    pub async fn fetch(&self, node: &Node, spec: &JobSpec) -> Files {
+        let asked_at = Instant::now();
+        let inputs = spec.inputs.iter().map(|input| (input.digest, input.bytes));
+        let blobs = std::iter::once((spec.program, 0)).chain(inputs);
+        let borrowing: Vec<_> =
+            blobs.map(|(digest, bytes)| self.borrow(node, digest, bytes, asked_at)).collect();
+        let (_loans, mut inputs): (_, Vec<_>) =
+            stream::iter(borrowing).buffered(FILES_AT_ONCE).unzip().await;
+        Files { _loans, program: inputs.remove(0), inputs }
+    }
+
+    fn loan(&self, digest: Digest) -> Loan {
+        let mut loans = self.loans.lock();
+        loans.entry(digest).or_insert_with(|| (Loan::default(), Instant::now())).0.clone()
+    }
+
+    /// Returns once the blob has been whole at some time since `since`.
+    async fn borrow(
+        &self,
+        node: &Node,
+        digest: Digest,
+        least_bytes: u64,
+        since: Instant,
+    ) -> (Loan, JobFile) {
+        let loan = self.loan(digest);
+        let mut checked = loan.lock().await;
+        let began = Instant::now();
+        if checked.at < Some(since) && !self.read_back(digest, &mut checked).await {
+            let checksums = self.copy_from_anywhere(node, digest, least_bytes).await;
+            *checked = Checked { at: Some(began), checksums };
+        }
+        let file = JobFile { path: self.blobs.path(digest), checksums: checked.checksums.clone() };
+        drop(checked);
+        (loan, file)
+    }
+
+    /// Says whether the copy is whole. Removes one that has rotted.
+    async fn read_back(&self, digest: Digest, checked: &mut Checked) -> bool {
+        let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
+        let check = move |on_progress: &dyn Fn()| {
+            let mut checksums = ChecksumsBuilder::default();
+            let mut on_read = |bytes: &[u8]| {
+                checksums.update(bytes);
+                on_progress();
+            };
+            let is_whole = blobs.verify_with(digest, &mut on_read, &|| {
+                tracing::warn!("the copy of {digest} on this disk is damaged");
+            });
+            is_whole.ok()?.then(|| checksums.finish())
+        };
+        let began = Instant::now();
+        let Ok(Some(checksums)) = spawn_blocking(move || disk.time_steps(check)).await else {
+            return false;
+        };
+        *checked = Checked { at: Some(began), checksums };
+        true
+    }
+
+    async fn copy_from_anywhere(&self, node: &Node, digest: Digest, least_bytes: u64) -> Checksums {
+        if let Some(checksums) = self.copy_from_peer(node, digest, least_bytes).await {
+            return checksums;
+        }
+        loop {
+            match self.copy_from_controllers(node, digest).await {
+                Ok(checksums) => return checksums,
+                Err(error) => self.on_failed_copy(node, digest, error),
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn on_failed_copy(&self, node: &Node, digest: Digest, error: io::Error) {
+        tracing::warn!("cannot store {digest}, and will try again: {error}");
+        if !self.make_room()
+            && let Some(session) = &*node.session.lock()
+        {
+            session.post(move |session| session.on_unstorable_file(digest, &error));
+        }
+    }
+
+    async fn copy_from_peer(
+        &self,
+        node: &Node,
+        digest: Digest,
+        least_bytes: u64,
+    ) -> Option<Checksums> {
+        let find = Request::FindBlob(digest, node.spec.contact());
+        let Some(Reply::Source(Some(source))) = node.controllers.ask_patiently(&find).await else {
+            return None;
+        };
+        let patience = SOURCE_PATIENCE + Duration::from_secs(least_bytes / SOURCE_BYTES_PER_S);
+        let source = &source;
+        let piece = |offset| async move {
+            let request = peer::Request::ReadBlob { digest, offset, len: PIECE_BYTES };
+            match node.endpoint.call(source, &request, patience).await.map_err(io::Error::other)? {
+                peer::Reply::Blob(Some(piece)) => Ok(piece),
+                _ => Err(io::Error::other("it has no copy")),
+            }
+        };
+        let copied = self.copy(digest, piece).await;
+        copied
+            .inspect_err(|error| tracing::info!("cannot copy {digest} from {source}: {error}"))
+            .ok()
+    }
+
+    async fn copy_from_controllers(&self, node: &Node, digest: Digest) -> io::Result<Checksums> {
+        let ask = |offset, is_doubted| async move {
+            let request = Request::ReadBlob { digest, offset, len: PIECE_BYTES, is_doubted };
+            node.controllers.read_blob(&request).await
+        };
+        let piece = |offset| async move {
+            loop {
+                match ask(offset, false).await {
+                    Some(Reply::Blob { bytes, total }) => return Ok((bytes, total)),
+                    _ => tokio::time::sleep(RETRY).await,
+                }
+            }
+        };
+        let copied = self.copy(digest, piece).await;
+        if copied.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            // A controller whose copy has rotted then fetches another.
+            ask(0, true).await;
+        }
+        copied
+    }
+
+    /// `piece` gives the bytes at an offset, and the size of the whole.
+    async fn copy<Piece>(
+        &self,
+        digest: Digest,
+        piece: impl Fn(u64) -> Piece,
+    ) -> io::Result<Checksums>
+    where
+        Piece: Future<Output = io::Result<(Bytes, u64)>>,
+    {
+        let first = piece(0).await?;
+        let offsets = (0..first.1).step_by(PIECE_BYTES as usize).skip(1);
+        let rest: Vec<_> = offsets.map(piece).collect();
+        let mut pieces =
+            stream::iter([Ok(first)]).chain(stream::iter(rest).buffered(PIECES_IN_FLIGHT));
+        let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
+        let mut writer = spawn_blocking(move || disk.time(|| blobs.writer(digest))).await??;
+        let mut checksums = Box::<ChecksumsBuilder>::default();
+        while let Some((bytes, _)) = pieces.next().await.transpose()? {
+            checksums.update(&bytes);
+            let disk = self.disk.clone();
+            let write = move || disk.time(|| writer.write_all(&bytes)).map(|()| writer);
+            writer = spawn_blocking(write).await??;
+        }
+        let disk = self.disk.clone();
+        spawn_blocking(move || disk.time(|| writer.finish())).await??;
+        Ok(checksums.finish())
+    }
+
+    /// A piece for another node, and the size of the whole. Waits while the blob is being fetched.
+    pub async fn lend(&self, digest: Digest, offset: u64, len: u32) -> Option<(Bytes, u64)> {
+        let is_coming =
+            |(loan, _): &(Loan, _)| loan.try_lock().is_err() && !self.blobs.path(digest).exists();
+        while self.loans.lock().get(&digest).is_some_and(is_coming) {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
+        let read = move || {
+            let bytes = blobs.read(digest, offset, len.min(PIECE_BYTES) as usize).ok()?;
+            Some((bytes.into(), blobs.path(digest).metadata().ok()?.len()))
+        };
+        spawn_blocking(move || disk.time(read)).await.ok()?
+    }
+
+    /// Checks the blobs in use that are due. One that is damaged is removed.
+    pub async fn scrub(&self) {
+        let in_use: Vec<_> = (self.loans.lock().iter())
+            .filter(|(_, (loan, _))| Arc::strong_count(loan) > 1)
+            .map(|(digest, (loan, _))| (*digest, loan.clone()))
+            .collect();
+        let size = |digest| self.blobs.path(digest).metadata().map_or(0, |file| file.len());
+        let total_bytes: u64 = in_use.iter().map(|(digest, _)| size(*digest)).sum();
+        let period = Duration::from_secs(total_bytes / SCRUB_BYTES_PER_S);
+        for (digest, loan) in in_use {
+            let Ok(mut checked) = loan.try_lock() else { continue };
+            if checked.at.is_some_and(|at| at.elapsed() >= period) {
+                self.read_back(digest, &mut checked).await;
+            }
+        }
+    }
+
+    /// Removes the blobs that have long been unused.
+    pub fn sweep(&self) {
+        self.remove_unused(KEPT_FOR);
+    }
+
+    /// Removes all the blobs that are unused, for the sake of a write that has failed. Says whether there were any.
+    pub fn make_room(&self) -> bool {
+        self.remove_unused(Duration::ZERO) > 0
+    }
+
+    fn remove_unused(&self, kept_for: Duration) -> usize {
+        let mut loans = self.loans.lock();
+        let before = loans.len();
+        loans.retain(|digest, (loan, used)| {
+            if Arc::strong_count(loan) > 1 {
+                *used = Instant::now();
+                return true;
+            }
+            used.elapsed() < kept_for
+                || self
+                    .blobs
+                    .remove(*digest)
+                    .is_err_and(|error| error.kind() != io::ErrorKind::NotFound)
+        });
+        before - loans.len()
+    }
+}

@@ -1,0 +1,16 @@
+//! The jobs, workers and threads that are on this node.
+//!
+//! | about | modules |
+//! |---|---|
+//! | a job | [`jobs`], [`blobs`], [`unfit`] |
+//! | its worker | [`workers`], [`claims`]; [`events`] checks what it says |
+//! | a thread | [`resident`], [`wishes`] |
+
+pub mod blobs;
+pub mod claims;
+pub mod events;
+pub mod jobs;
+pub mod resident;
+pub mod unfit;
+pub mod wishes;
+pub mod workers;

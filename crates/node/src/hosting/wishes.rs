@@ -1,0 +1,335 @@
+//! What a thread is waiting for from its node, and how each is served.
+//!
+//! An op is ignored if the entry's epoch has changed since it was sent, which can happen only
+//! around a move. So a wish stays until the entry shows it granted, ops go out only while custody
+//! is settled, and they go out again after each new epoch.
+
+use crate::control::output::Backlog;
+use crate::hosting::resident::Resident;
+use crate::session::Session;
+use std::mem::replace;
+use std::time::{Duration, Instant};
+use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
+use tidewater_protocol::entry::{CatchUp, Entry, Files, Op};
+use tidewater_protocol::job_recovery::Agent;
+use tidewater_protocol::recovery::Watermark;
+use tidewater_protocol::wire::worker::{Command, Need, Stop};
+
+/// For a child that has run longer than this, the wait for the directory is a small part of its life.
+const SHORT_REPLAY: Duration = Duration::from_millis(500);
+/// So many of a thread's children may be on their way to the directory with no ticket. The leader
+/// fails a job that forges them, but only after it has recorded all that one request has.
+const UNTICKETED_CHILDREN: usize = 16;
+
+#[derive(Default)]
+pub struct Wishes {
+    /// And since when.
+    pub need: Option<(Need, Instant)>,
+    /// The sync in which quota was first asked for to meet it.
+    pub first_asked: Option<u64>,
+    /// The last answer was that its tenant has too many exited threads.
+    pub awaits_remains: bool,
+    /// For how long that need has waited for room on this node, while none was being made.
+    pub waited_for_room: Duration,
+    /// Ordinals and ids, in order.
+    pub children: Vec<(u64, ThreadId)>,
+    children_sent: usize,
+    pub output: Backlog,
+    pub agent: Agent,
+    pub extents: Extents,
+    pub exit: Option<Exit>,
+    /// A confirmed checkpoint holds the thread as it was after its exit.
+    pub exit_saved: bool,
+    /// The worker has been told to let the parent know, since it last spoke of the exit.
+    pub exit_told: bool,
+    pub drained: bool,
+    /// What it knew to be saved of its peers when it was drained.
+    pub watermarks: Vec<(ThreadId, Watermark)>,
+    /// The worker has been told to stop the thread, and has delivered its output and files.
+    stop_told: bool,
+    pub stopped: bool,
+    /// It was stopped before a replay had changed its files again.
+    pub is_behind: bool,
+    /// What the worker has been told about catching up, and once the thread has, whether that is safe.
+    catch_up_told: CatchUp,
+    pub caught_up: Option<bool>,
+    pub broken: Option<String>,
+    end_sent: End,
+    restored_sent: bool,
+    files_sent: bool,
+    caught_up_sent: bool,
+    stopped_sent: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+enum End {
+    #[default]
+    Nothing,
+    Finish,
+    Exit,
+    Final,
+}
+
+#[derive(Default)]
+pub struct Extents {
+    /// What the worker believes that the thread may use.
+    pub told: Vec<Extent>,
+    /// Given up at the newest capture, and so not to be listed while that may yet be confirmed.
+    pub withheld: Vec<Extent>,
+    /// Named by no confirmed checkpoint, and on their way back to the directory.
+    pub surplus: Vec<Extent>,
+    /// The `extents_version` at which an op was sent, and whether it was `Grow`.
+    asked: Option<(u64, bool)>,
+}
+
+impl Extents {
+    pub fn give_up(&mut self, unused: &[Extent]) {
+        self.told.retain(|extent| !unused.contains(extent));
+    }
+
+    /// Whether the entry's extents may be about to change.
+    pub fn in_flux(&self) -> bool {
+        self.asked.is_some()
+    }
+}
+
+impl Wishes {
+    /// The worker will say again whatever it still wants.
+    pub fn forget_requests(&mut self) {
+        (self.need, self.stop_told, self.catch_up_told) = (None, false, CatchUp::NotAsked);
+        self.agent = Agent::default();
+        self.children.clear();
+        self.children_sent = 0;
+        self.output = Backlog::default();
+    }
+
+    /// The directory may be a new leader's, and `Op::Finish` is the one op that is not saved.
+    pub fn repeat_finish(&mut self) {
+        if self.end_sent == End::Finish {
+            self.end_sent = End::Nothing;
+        }
+    }
+
+    /// Ops that were sent may have been ignored.
+    pub fn forget_petitions(&mut self) {
+        (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
+        self.agent.repeat();
+        (self.restored_sent, self.files_sent, self.stopped_sent) = (false, false, false);
+        self.caught_up_sent = false;
+    }
+}
+
+impl Resident {
+    /// What to tell its worker, if its job is ending.
+    pub fn stop_order(&self) -> Option<Stop> {
+        self.entry().must_stop.then(|| Stop { deliver: self.entry().files == Files::Held })
+    }
+
+    /// Whether its output must wait until the directory knows that a crash would leave its files older.
+    pub fn must_warn_before_output(&self) -> bool {
+        self.copy.wishes.caught_up == Some(false)
+            && self.entry.as_ref().is_some_and(Entry::may_report_catch_up)
+    }
+
+    /// Whether it is a child that a crash could bring back, after its exit, at next to no cost.
+    fn is_cheap_to_repeat(&self) -> bool {
+        self.entry().parent.is_some()
+            && self.entry().files == Files::None
+            && self.copy.saving.age().is_some_and(|age| age < SHORT_REPLAY)
+    }
+}
+
+impl Session {
+    pub fn serve_wishes(&mut self, key: ThreadKey, now: Instant) {
+        self.queue_output(key);
+        let thread = self.thread(key);
+        let settled = thread.custody.is_settled();
+        match thread.copy.wishes.need {
+            Some((Need::Memory { .. } | Need::Child, _)) => self.serve_from_quota(key, now),
+            Some((Need::Regain { charge_bytes }, since)) => {
+                self.regain(key, charge_bytes, now - since)
+            }
+            _ => self.stop_waiting_for_room(key),
+        }
+        if settled {
+            self.record_restored(key);
+            self.record_children(key);
+            self.adjust_extents(key);
+            self.record_catch_up(key);
+            self.record_files(key);
+            self.record_end(key);
+        }
+    }
+
+    pub fn petition_now(&mut self, key: ThreadKey, op: Op) {
+        let epoch = self.thread(key).custody.epoch();
+        self.petition(key, (epoch, op));
+    }
+
+    fn record_restored(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        if thread.entry().restoring && thread.copy.started && !thread.copy.wishes.restored_sent {
+            thread.copy.wishes.restored_sent = true;
+            self.petition_now(key, Op::Restored);
+        }
+    }
+
+    /// Records that the thread has files, and stops it if its job is ending.
+    fn record_files(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let (files, stop) = (thread.entry().files, thread.stop_order());
+        let (started, wishes) = (thread.copy.started, &mut thread.copy.wishes);
+        let is_asking = matches!(wishes.need, Some((Need::Files, _)));
+        if let Some(stop) = stop {
+            let cannot_start = !started && wishes.broken.is_some();
+            if wishes.stopped || (cannot_start && !stop.deliver) {
+                self.record_stopped(key);
+            } else if started && !replace(&mut wishes.stop_told, true) {
+                self.command(key, Command::Stop(stop));
+            }
+        } else if is_asking && files != Files::None {
+            wishes.need = None;
+            self.command(key, Command::FilesRecorded);
+        } else if is_asking && !replace(&mut wishes.files_sent, true) {
+            self.petition_now(key, Op::HoldFiles);
+        }
+    }
+
+    /// A thread that makes its first file as its job ends must hear of that end before it may.
+    fn record_catch_up(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let Entry { catch_up, must_stop, files, .. } = *thread.entry();
+        let is_ending = catch_up != CatchUp::NotAsked && files == Files::Held;
+        let must_hear = is_ending && thread.copy.started && !must_stop;
+        // A thread gives up on its checkpoint after a while. It is asked again if that is only slow.
+        let copy = &mut thread.copy;
+        let has_given_up = copy.wishes.caught_up == Some(false) && !copy.wishes.caught_up_sent;
+        if must_hear && has_given_up && copy.extend_wait_for_save() {
+            (copy.wishes.caught_up, copy.wishes.catch_up_told) = (None, CatchUp::NotAsked);
+        }
+        let (is_news, wishes) = (thread.entry().may_report_catch_up(), &mut thread.copy.wishes);
+        match wishes.caught_up {
+            Some(is_safe) if is_news && !replace(&mut wishes.caught_up_sent, true) => {
+                self.petition_now(key, Op::CaughtUp { is_safe })
+            }
+            None if must_hear && replace(&mut wishes.catch_up_told, catch_up) != catch_up => {
+                let must_save = catch_up == CatchUp::Asked { must_save: true };
+                self.command(key, Command::CatchUp { must_save })
+            }
+            _ => {}
+        }
+    }
+
+    pub fn record_stopped(&mut self, key: ThreadKey) {
+        let wishes = &mut self.thread(key).copy.wishes;
+        if !replace(&mut wishes.stopped_sent, true) {
+            let is_behind = wishes.is_behind;
+            self.petition_now(key, Op::Stopped { is_behind });
+        }
+    }
+
+    fn record_children(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let (spawned, tickets) = (thread.entry().spawned, thread.quota.threads as usize);
+        let wishes = &mut thread.copy.wishes;
+        let recorded = wishes.children.iter().take_while(|(ordinal, _)| *ordinal < spawned).count();
+        wishes.children.drain(..recorded);
+        let sent = wishes.children_sent.saturating_sub(recorded);
+        wishes.children_sent = (sent + tickets).max(UNTICKETED_CHILDREN).min(wishes.children.len());
+        let unsent = wishes.children[sent..wishes.children_sent].to_vec();
+        if recorded > 0 {
+            self.command(key, Command::Spawned(spawned));
+        }
+        for (ordinal, child) in unsent {
+            self.spend_ticket(key);
+            self.petition_now(key, Op::Spawn { ordinal, child });
+        }
+    }
+
+    fn adjust_extents(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let entry = thread.entry.as_ref().expect("custody is settled");
+        // The committed checkpoint may name extents that a newer one has given up.
+        let may_shrink = thread.is_checkpoint_committed();
+        let (version, wishes) = (entry.extents_version, &mut thread.copy.wishes);
+        let state = &mut wishes.extents;
+        let has_grown = match state.asked {
+            Some((asked, _)) if asked == version => return,
+            Some((_, grow)) => grow,
+            None => false,
+        };
+        state.asked = None;
+        // A thread that has exited gives up even its home, which the directory never takes back.
+        state.surplus.retain(|extent| entry.extents.iter().skip(1).any(|listed| listed == extent));
+        let op = if !state.surplus.is_empty() && !has_grown && may_shrink {
+            Op::Shrink { version, extents: state.surplus.clone() }
+        } else if let Some((Need::Extent { len }, _)) = wishes.need {
+            let usable = |extent: &Extent| {
+                !state.withheld.contains(extent) && !state.surplus.contains(extent)
+            };
+            let usable: Vec<_> = entry.extents.iter().copied().filter(usable).collect();
+            if has_grown
+                || usable.iter().any(|extent| extent.len >= len && !state.told.contains(extent))
+            {
+                wishes.need = None;
+                state.told.clone_from(&usable);
+                self.stir(key);
+                return self.command(key, Command::Extents(usable));
+            }
+            Op::Grow { version, len }
+        } else {
+            return;
+        };
+        state.asked = Some((version, matches!(op, Op::Grow { .. })));
+        self.petition_now(key, op);
+    }
+
+    fn record_end(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let Entry { exited: recorded, files, .. } = *thread.entry();
+        let is_coupled = thread.entry().committed().is_some();
+        let wishes = &mut thread.copy.wishes;
+        let mut ops = Vec::new();
+        if let Some(reason) = wishes.broken.clone().filter(|_| wishes.end_sent < End::Final) {
+            wishes.end_sent = End::Final;
+            ops.push(Op::FailJob { reason });
+        }
+        if let Some(exit) = &wishes.exit {
+            // Once the exit is recorded the thread cannot run again, so its mail must be safe
+            // first, unless nobody will ever want it.
+            let fails_job = exit.status != 0 && key.thread.rank().is_some();
+            // A rollback may revive a coupled rank.
+            let is_final = !is_coupled && (wishes.drained || wishes.exit_saved);
+            if is_final || recorded {
+                if wishes.end_sent < End::Exit {
+                    wishes.end_sent = End::Exit;
+                    ops.push(Op::Exit(exit.clone()));
+                }
+            } else {
+                if !is_coupled {
+                    thread.copy.saving.want_exit_saved();
+                }
+                let is_news = key.thread.rank().is_some() || files == Files::Held;
+                if wishes.end_sent < End::Finish && is_news {
+                    wishes.end_sent = End::Finish;
+                    ops.push(if fails_job { Op::Fail(exit.clone()) } else { Op::Finish });
+                }
+            }
+            if wishes.drained && wishes.end_sent < End::Final {
+                wishes.end_sent = End::Final;
+                if !wishes.watermarks.is_empty() {
+                    ops.push(Op::RaiseWatermarks(wishes.watermarks.clone()));
+                }
+                ops.push(Op::Retire);
+            }
+        }
+        let is_untold = wishes.exit.is_some() && !wishes.exit_told;
+        if is_untold
+            && (recorded || self.thread(key).is_cheap_to_repeat() && self.allow_early_join(key))
+        {
+            self.thread(key).copy.wishes.exit_told = true;
+            self.command(key, Command::TellParent);
+        }
+        ops.into_iter().for_each(|op| self.petition_now(key, op));
+    }
+}

@@ -1,0 +1,198 @@
+//! Starts and ends each job's worker, and puts threads into it.
+//!
+//! A job has a worker for as long as it has threads in memory here. Each worker gets a serial, so
+//! that what an earlier one said is never taken for its successor's.
+
+use crate::memory::mail_room;
+use crate::memory::unread;
+use crate::memory::warden::{Dropping, Scales};
+use crate::session::{Handle, Session};
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
+use tidewater_protocol::wire::worker::{Command, ToWorker};
+use tidewater_worker::host::{Receiver, Sender, Setup, Worker};
+
+pub struct Running {
+    pub process: Worker,
+    pub sender: Sender,
+    pub serial: u64,
+    pub threads: usize,
+    /// How many have moved in or out.
+    pub moves: u64,
+    pub meter: tidewater_scheduler::Meter,
+    pub demand_check: crate::cpu::demand_check::DemandCheck,
+    pub mail_room: mail_room::Room,
+    pub stall_watch: crate::memory::stalls::Watch,
+    pub links: crate::messages::direct::Links,
+    /// For each thread, the `Drop`s not yet answered. Until then, its events are a former copy's.
+    pub dropping: HashMap<ThreadId, Dropping>,
+    /// The mappings of threads that it has been told to land, and has yet to count.
+    pub landing_mappings: HashMap<ThreadId, u64>,
+    pub scales: Scales,
+    /// When it last failed to take in a thread that was moving here.
+    pub refused_at: Option<Instant>,
+}
+
+impl Session {
+    /// Puts a thread into its job's worker with `command`, starting the worker if need be.
+    /// If that cannot be done, the thread is turned away or given back.
+    pub fn enter_worker(&mut self, key: ThreadKey, extents: Vec<Extent>, command: Command) -> bool {
+        if self.worker(key.job).is_some_and(Running::is_full) {
+            self.turn_away(key);
+            return false;
+        }
+        self.claim_extents(key, extents);
+        if self.hosted(key.job).worker.is_none()
+            && let Err(error) = self.start_worker(key.job)
+        {
+            self.give_job_back(key.job, format!("cannot start a worker: {error}"));
+            return false;
+        }
+        self.hosted(key.job).worker.as_mut().expect("just started").threads += 1;
+        self.thread(key).copy.in_worker = true;
+        self.command(key, command);
+        true
+    }
+
+    fn start_worker(&mut self, job: JobId) -> std::io::Result<()> {
+        let (serial, handle, deadline) = (self.serial(), self.handle.clone(), self.deadline);
+        let runners = self.node.spec.cpus.ceil() as usize;
+        let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
+        let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
+        self.fetch_files_if_missing(job);
+        let mail_debt_bytes = self.mail_debts.elsewhere_bytes(job);
+        if let Some(why) = self.why_program_has_no_room(job) {
+            return Err(std::io::Error::other(why));
+        }
+        let tenant = self.hosted(job).job.tenant;
+        let mut own = self.jobs.values().filter(|hosted| hosted.job.tenant == tenant);
+        let backlogs = own.find_map(|it| Some(it.worker.as_ref()?.sender.backlogs().clone()));
+        let hosted = self.hosted(job);
+        let files = hosted.files.as_ref().ok_or(std::io::Error::other("its files are missing"))?;
+        let (process, sender, receiver) = Worker::spawn(Setup {
+            exe: "/proc/self/exe".into(),
+            job: &hosted.job,
+            program: &files.program,
+            inputs: &files.inputs,
+            runners,
+            short_slices,
+            backlogs: backlogs.unwrap_or_default(),
+        })?;
+        process.set_clock_origin(clock_origin);
+        process.set_machine(&machine);
+        process.set_lease(deadline);
+        process.set_mail_room(mail_room::FREE_BYTES);
+        process.set_mail_debt(mail_debt_bytes);
+        sender.send(ToWorker::Recoveries(hosted.recoveries.count));
+        tokio::spawn(listen(handle, job, serial, receiver, sender.clone()));
+        hosted.worker = Some(Running {
+            process,
+            sender,
+            serial,
+            threads: 0,
+            stall_watch: Default::default(),
+            moves: 0,
+            meter: Default::default(),
+            demand_check: Default::default(),
+            mail_room: Default::default(),
+            links: Default::default(),
+            dropping: HashMap::new(),
+            landing_mappings: HashMap::new(),
+            scales: Scales::default(),
+            refused_at: None,
+        });
+        self.cpu.step_now();
+        self.count_overhead();
+        Ok(())
+    }
+
+    pub fn is_current_worker(&self, job: JobId, serial: u64) -> bool {
+        self.worker(job).is_some_and(|worker| worker.serial == serial)
+    }
+
+    pub fn worker(&self, job: JobId) -> Option<&Running> {
+        self.jobs.get(&job)?.worker.as_ref()
+    }
+
+    fn on_worker_died(&mut self, job: JobId) {
+        let has_run = self.keys_of(job).iter().any(|key| self.threads[key].copy.started);
+        if !has_run && self.worker(job).is_some_and(|worker| worker.process.lacked_runners()) {
+            let what = "cannot start a worker's kernel threads; raise its `ulimit -u` or TasksMax";
+            self.give_job_back(job, what.into());
+        } else {
+            // That is how a worker says that it has found damage in one of them.
+            self.end_worker(job);
+            self.fetch_files_again(job);
+            self.kill_worker(job, "died");
+        }
+    }
+
+    /// Ends a worker that has failed. Its threads are recovered like a dead node's.
+    pub fn kill_worker(&mut self, job: JobId, what: &str) {
+        tracing::warn!(%job, "the worker of job {job} {what}; its threads will be restored");
+        self.end_worker(job);
+        for key in self.keys_of(job) {
+            if self.thread(key).copy.in_worker {
+                self.lose(key);
+            }
+        }
+    }
+
+    pub fn end_worker(&mut self, job: JobId) {
+        self.shrink_mail_room(job, 0);
+        let Some(hosted) = self.jobs.get_mut(&job) else { return };
+        if let Some(worker) = hosted.worker.take() {
+            self.cpu.on_worker_ended(hosted.job.tenant, &worker.process);
+            let past = self.past_progress.entry(job).or_default();
+            *past = past.saturating_add(worker.process.load().progress);
+            self.urge_heartbeat.notify_one();
+            let dropping_bytes: u64 = worker.dropping.values().map(|it| it.charge_bytes).sum();
+            self.overhead.dropping_bytes -= dropping_bytes;
+            self.overhead.dying.insert(worker.serial, worker.process.footprint_bytes());
+            self.count_overhead();
+        }
+    }
+
+    pub fn command(&self, key: ThreadKey, command: Command) {
+        self.tell_worker(key.job, ToWorker::Thread(key.thread, command));
+    }
+
+    pub fn tell_worker(&self, job: JobId, message: ToWorker) {
+        if let Some(worker) = self.worker(job) {
+            worker.sender.send(message);
+        }
+    }
+
+    pub fn drop_from_worker(&mut self, key: ThreadKey, charge_bytes: u64) {
+        let Some(worker) = &mut self.hosted(key.job).worker else { return };
+        worker.threads -= 1;
+        worker.landing_mappings.remove(&key.thread);
+        if worker.threads == 0 {
+            return self.end_worker(key.job);
+        }
+        let dropping = worker.dropping.entry(key.thread).or_default();
+        dropping.unanswered += 1;
+        dropping.charge_bytes += charge_bytes;
+        self.overhead.dropping_bytes += charge_bytes;
+        self.command(key, Command::Drop);
+    }
+}
+
+/// Hands all that the worker says to the session, and then the news of its death.
+async fn listen(session: Handle, job: JobId, serial: u64, mut worker: Receiver, answers: Sender) {
+    while let Some(message) = worker.recv().await {
+        session.post(move |session| session.on_worker_message(job, serial, message));
+        tokio::task::consume_budget().await;
+        while !unread::has_room_for_answers(&answers) && !answers.is_closed() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    }
+    session.post(move |session| {
+        if session.is_current_worker(job, serial) {
+            session.on_worker_died(job);
+        }
+        // The kernel frees a process's memory before it closes its sockets.
+        session.overhead.dying.remove(&serial);
+    });
+}

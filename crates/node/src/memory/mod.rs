@@ -1,0 +1,24 @@
+//! Charges memory to this node and to tenants' quotas.
+//!
+//! | about | modules |
+//! |---|---|
+//! | threads | [`quota`], [`peaks`] |
+//! | messages | [`mail_room`], [`mail_debt`], [`unread`], [`stalls`] |
+//! | the node's own | [`overhead`], [`log_room`], [`file_caches`], [`kept_programs`] |
+//! | when it runs short | [`shortage`], [`mappings`], [`suspension`] |
+//! | workers that take more | [`warden`] |
+
+pub mod file_caches;
+pub mod kept_programs;
+pub mod log_room;
+pub mod mail_debt;
+pub mod mail_room;
+pub mod mappings;
+pub mod overhead;
+pub mod peaks;
+pub mod quota;
+pub mod shortage;
+pub mod stalls;
+pub mod suspension;
+pub mod unread;
+pub mod warden;

@@ -1,0 +1,312 @@
+//! The node as a keeper of checkpoints and logs, its own threads' and others'. All of it blocks.
+//!
+//! Invariant: a write is taken only if it was meant for this very boot of this very disk. A holder
+//! that has restarted may have an old disk, so it is left out until an owner has given it a fresh
+//! checkpoint and the directory has recorded it anew.
+
+use crate::Node;
+use crate::replicas::access::{self, Name};
+use crate::replicas::disk_watch::DiskWatch;
+use crate::transfers::errand::CHUNK_BYTES;
+use crate::transfers::streams::{Committed, Deposit, Head, chunk_buffer, read_pages};
+use bytes::Bytes;
+use std::io;
+use std::sync::Arc;
+use tidewater_model::{Epoch, NodeId, PageSet, ThreadKey};
+use tidewater_protocol::chain::{Append, Refusal, Stamp, Summary};
+use tidewater_protocol::entry::Holder;
+use tidewater_protocol::lineage::Position;
+use tidewater_protocol::wire::peer::Reply;
+use tidewater_sabotage::{Step, reach};
+use tidewater_storage::{Checkpoint, Finished, Saving};
+use tidewater_transport::{BulkReader, BulkWriter};
+
+fn check(node: &Node, holder: Holder) -> Result<(), Refusal> {
+    if (holder.disk, holder.boot) != (node.chains.disk_id(), node.spec.boot) {
+        Err(Refusal::Restarted)
+    } else if node.disk.is_hung() {
+        Err(Refusal::Disk("the disk does not answer".into()))
+    } else {
+        Ok(())
+    }
+}
+
+/// Cached files give way, so that the write may succeed when it is tried again.
+fn make_room_if_refused<'a>(
+    node: &Node,
+    answers: impl IntoIterator<Item = &'a Result<(), Refusal>>,
+) {
+    let is_refused = answers.into_iter().any(|answer| matches!(answer, Err(Refusal::Disk(_))));
+    if is_refused && !node.disk.is_hung() {
+        node.library.make_room();
+    }
+}
+
+/// Acts on the items that are allowed, and answers the others with `refusal`.
+fn act_on_allowed<T, A>(
+    mut items: Vec<T>,
+    allowed: Vec<bool>,
+    refusal: Refusal,
+    act: impl FnOnce(Vec<T>) -> Vec<Result<A, Refusal>>,
+) -> Vec<Result<A, Refusal>> {
+    let mut each = allowed.iter();
+    items.retain(|_| each.next() == Some(&true));
+    let mut answers = act(items).into_iter();
+    let answer = |is: bool| is.then(|| answers.next()).flatten().unwrap_or(Err(refusal.clone()));
+    allowed.into_iter().map(answer).collect()
+}
+
+/// Here and below, no `sender` is this node itself.
+pub fn append(
+    node: &Arc<Node>,
+    sender: Option<&Name>,
+    holder: Holder,
+    appends: Vec<(ThreadKey, Append)>,
+    seen: Position,
+) -> Reply {
+    let answers = match check(node, holder) {
+        Ok(()) => {
+            let chains = Vec::from_iter(appends.iter().map(|(key, _)| *key));
+            let allowed = access::allow(node, sender, &chains);
+            act_on_allowed(appends, allowed, Refusal::Fenced, |appends| {
+                node.disk.time(|| node.rest_on(appends.iter().map(|(key, _)| key.job), seen));
+                append_what_fits(node, appends)
+            })
+        }
+        Err(refusal) => vec![Err(refusal); appends.len()],
+    };
+    make_room_if_refused(node, &answers);
+    reach(Step::HolderAppended);
+    Reply::Appended(answers)
+}
+
+fn append_what_fits(node: &Node, appends: Vec<(ThreadKey, Append)>) -> Vec<Result<(), Refusal>> {
+    let fits = node.log_room.admit(&node.chains, &appends);
+    act_on_allowed(appends, fits, Refusal::LongLog, |it| node.disk.time(|| node.chains.append(it)))
+}
+
+pub fn seal(
+    node: &Arc<Node>,
+    sender: Option<&Name>,
+    keys: Vec<(ThreadKey, Epoch, Option<Stamp>)>,
+    seen: Position,
+) -> Reply {
+    // Only the disk and the boot matter to the asker, whose connection is to this node by name.
+    let holder =
+        Holder { node: NodeId::default(), disk: node.chains.disk_id(), boot: node.spec.boot };
+    let answers = match check(node, holder) {
+        Ok(()) => {
+            let chains = Vec::from_iter(keys.iter().map(|(key, ..)| *key));
+            let allowed = access::allow(node, sender, &chains);
+            let revert = |keys: Vec<(ThreadKey, _, _)>| {
+                node.disk.time(|| {
+                    node.rest_on(keys.iter().map(|(key, ..)| key.job), seen);
+                    node.chains.revert(keys)
+                })
+            };
+            act_on_allowed(keys, allowed, Refusal::Fenced, revert)
+        }
+        Err(refusal) => vec![Err(refusal); keys.len()],
+    };
+    Reply::Sealed(holder, answers)
+}
+
+pub fn stamps(
+    node: &Node,
+    holder: Holder,
+    keys: &[ThreadKey],
+) -> Result<Vec<Option<Stamp>>, Refusal> {
+    check(node, holder).map(|()| keys.iter().map(|key| node.chains.stamp(*key)).collect())
+}
+
+/// Takes a batch of checkpoints, and syncs them together.
+pub struct Intake<'a> {
+    node: &'a Arc<Node>,
+    open: Option<(ThreadKey, Result<Saving, Refusal>)>,
+    finished: Vec<(ThreadKey, Finished)>,
+    refused: Committed,
+    seen: Position,
+}
+
+impl<'a> Intake<'a> {
+    pub fn new(node: &'a Arc<Node>) -> Self {
+        Self {
+            node,
+            open: None,
+            finished: Vec::new(),
+            refused: Vec::new(),
+            seen: Position::default(),
+        }
+    }
+
+    /// `bytes` are those of `Deposit::Pages`.
+    pub fn take(&mut self, deposit: &Deposit, bytes: &[u8]) {
+        let node = self.node;
+        node.disk.time(|| match deposit {
+            Deposit::Begin(key, save) => self.open = Some((*key, node.chains.begin(*key, *save))),
+            Deposit::Pages(pages) => self.write(|saving| saving.write(pages, bytes)),
+            Deposit::Part(part) => self.write(|saving| saving.write_record(part)),
+            Deposit::Finish { record, present, log_from } => match self.open.take() {
+                Some((key, Ok(saving))) => self
+                    .finished
+                    .push((key, saving.finish(record.clone(), present.clone(), *log_from))),
+                Some((key, Err(refusal))) => self.refused.push((key, Err(refusal))),
+                None => {}
+            },
+            Deposit::Commit(seen) => (self.open, self.seen) = (None, *seen),
+        })
+    }
+
+    fn write(&mut self, write: impl FnOnce(&mut Saving) -> Result<(), Refusal>) {
+        if let Some((_, state)) = &mut self.open
+            && let Ok(saving) = state
+            && let Err(refusal) = write(saving)
+        {
+            *state = Err(refusal);
+        }
+    }
+
+    pub fn commit(self, sender: Option<&Name>) -> Committed {
+        let node = self.node;
+        let (keys, finished): (Vec<_>, Vec<_>) = self.finished.into_iter().unzip();
+        let allowed = access::allow(node, sender, &keys);
+        let jobs = keys.iter().zip(&allowed).filter(|(_, is)| **is).map(|(key, _)| key.job);
+        node.disk.time(|| node.rest_on(jobs, self.seen));
+        let commit = |finished| node.disk.time(|| node.chains.commit(finished));
+        let answers = act_on_allowed(finished, allowed, Refusal::Fenced, commit);
+        let committed = keys.into_iter().zip(answers).chain(self.refused);
+        let committed = Committed::from_iter(committed);
+        make_room_if_refused(node, committed.iter().map(|(_, answer)| answer));
+        committed
+    }
+}
+
+/// Returns the bytes of pages that it took.
+pub fn take_saves(
+    node: &Arc<Node>,
+    sender: &Name,
+    holder: Holder,
+    keys: &[ThreadKey],
+    mut writer: BulkWriter,
+    mut reader: BulkReader,
+) -> io::Result<u64> {
+    let stamps = stamps(node, holder, keys);
+    writer.send(&stamps)?;
+    writer.flush()?;
+    stamps.map_err(io::Error::other)?;
+    let (mut intake, mut buffer) = (Intake::new(node), chunk_buffer());
+    let mut bytes = 0;
+    loop {
+        let deposit = reader.recv()?;
+        match &deposit {
+            Deposit::Commit(_) => break intake.take(&deposit, &[]),
+            Deposit::Pages(pages) => {
+                bytes += pages.bytes();
+                intake.take(&deposit, read_pages(&mut reader, pages, &mut buffer)?)
+            }
+            _ => intake.take(&deposit, &[]),
+        }
+    }
+    reach(Step::HolderTookPages);
+    let committed = intake.commit(Some(sender));
+    reach(Step::HolderSynced);
+    writer.send(&committed)?;
+    writer.finish().map(|()| bytes)
+}
+
+/// The thread's checkpoint on this disk, if it is whole as far as is known and `is_it` agrees.
+pub fn open(node: &Node, key: ThreadKey, is_it: impl FnOnce(Stamp) -> bool) -> Option<Checkpoint> {
+    node.disk
+        .time(|| node.chains.open_checkpoint(key))
+        .ok()?
+        .filter(|checkpoint| is_it(checkpoint.stamp()))
+}
+
+/// `None` if the record is corrupt. All of it is checked, since a restore acts on its first bytes.
+pub fn head(disk: &DiskWatch, checkpoint: &Checkpoint) -> Option<Head> {
+    let (mut first, mut record_bytes) = (None, 0);
+    let mut note = |part: &[u8]| {
+        first.get_or_insert_with(|| Bytes::copy_from_slice(part));
+        record_bytes += part.len() as u64;
+    };
+    let scan = |on_progress: &dyn Fn()| {
+        checkpoint.scan_record(|part| {
+            on_progress();
+            note(part);
+        })
+    };
+    disk.time_steps(scan).ok()?;
+    Some(Head { record: first?, record_bytes, present: checkpoint.present().clone() })
+}
+
+/// Shows `sink` the record's parts, none of them empty. Returns whether they may be believed.
+pub fn scan_record(checkpoint: &Checkpoint, mut sink: impl FnMut(Bytes)) -> bool {
+    let copy = |part: &[u8]| {
+        if !part.is_empty() {
+            sink(Bytes::copy_from_slice(part));
+        }
+    };
+    checkpoint.scan_record(copy).is_ok()
+}
+
+/// Reads one chunk into the front of `buffer`, unless it is corrupt.
+pub fn read<'a>(
+    disk: &DiskWatch,
+    checkpoint: &Checkpoint,
+    pages: &PageSet,
+    buffer: &'a mut [u8],
+) -> Option<&'a [u8]> {
+    let bytes = &mut buffer[..pages.bytes() as usize];
+    disk.time(|| checkpoint.read(pages, bytes))
+        .inspect_err(|refusal| tracing::warn!("cannot read a checkpoint: {refusal}"))
+        .ok()?;
+    Some(bytes)
+}
+
+pub fn give_logs(
+    node: &Node,
+    wanted: Vec<(ThreadKey, Summary)>,
+    mut writer: BulkWriter,
+) -> io::Result<()> {
+    for (key, part) in wanted {
+        let log = node.disk.time(|| node.chains.read_log(key, &part));
+        for piece in log.iter().flat_map(|log| log.chunks(CHUNK_BYTES as usize)) {
+            writer.send(&Some(Bytes::copy_from_slice(piece)))?;
+        }
+        writer.send(&log.map(|_| Bytes::new()))?;
+    }
+    writer.finish()
+}
+
+pub fn give_checkpoints(
+    node: &Node,
+    wanted: Vec<(ThreadKey, Stamp)>,
+    mut writer: BulkWriter,
+) -> io::Result<()> {
+    let mut buffer = chunk_buffer();
+    for (key, stamp) in wanted {
+        let checkpoint = open(node, key, |held| held == stamp);
+        let head = checkpoint.as_ref().and_then(|it| head(&node.disk, it));
+        writer.send(&head)?;
+        let (Some(checkpoint), Some(head)) = (checkpoint, head) else { continue };
+        if !head.is_whole() {
+            let mut sent = Ok(());
+            let is_sound = scan_record(&checkpoint, |part| {
+                if sent.is_ok() {
+                    sent = writer.send(&Some(part));
+                }
+            });
+            sent.and_then(|()| writer.send(&is_sound.then(Bytes::new)))?;
+            if !is_sound {
+                continue;
+            }
+        }
+        for pages in checkpoint.present().chunks(CHUNK_BYTES) {
+            let bytes = read(&node.disk, &checkpoint, &pages, &mut buffer);
+            writer.send(&bytes.is_some())?;
+            let Some(bytes) = bytes else { break };
+            writer.write_all(bytes)?;
+        }
+    }
+    writer.finish()
+}

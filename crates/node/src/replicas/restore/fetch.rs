@@ -1,0 +1,327 @@
+//! Gets a batch of threads back from the holders of their checkpoints and logs.
+//!
+//! Invariant: a holder is sealed before it is read. Otherwise a late append could let the old copy
+//! release a message that the restored one goes on to contradict.
+
+use super::{Addresses, Footprint, Patient};
+use crate::Node;
+use crate::replicas::holder;
+use crate::session::Session;
+use crate::transfers::errand::{CHUNK_BYTES, CalledOff};
+use crate::transfers::streams::{Head, Opening, chunk_buffer, read_pages};
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_model::{NodeId, PageSet, ThreadKey};
+use tidewater_protocol::chain::{Refusal, Stamp, Summary};
+use tidewater_protocol::durability::History;
+use tidewater_protocol::entry::{Holder, Op};
+use tidewater_protocol::recovery::{self, Recovery, Testimony};
+use tidewater_protocol::wire::peer::{Reply, Request};
+use tidewater_protocol::wire::worker::Command;
+use tidewater_sabotage::{Step, reach};
+use tidewater_storage::Checkpoint;
+use tidewater_transport::Flow;
+use tokio::task::spawn_blocking;
+
+/// The answer is small. What may be large comes by bulk stream, which has no deadline.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The batch's threads all have the same holders. Any that is not restored is tried again later.
+pub(super) async fn restore(
+    node: Arc<Node>,
+    batch: Vec<Patient>,
+    addresses: Addresses,
+    mut known: Vec<(Holder, Testimony)>,
+) {
+    // This node's own copy is the cheapest to read.
+    known.sort_by_key(|(holder, _)| addresses.get(&holder.node) != Some(&None));
+    let decisions = consult(&node, &batch, &addresses, known).await;
+    reach(Step::Sealed);
+    let errands: Vec<_> = batch.iter().map(|patient| patient.errand.clone()).collect();
+    let is_here = |holder: &NodeId| addresses[holder].is_none();
+    let reads_this_disk = decisions.iter().any(|decision| {
+        matches!(decision, Recovery::From { sources, log_source, .. }
+            if is_here(log_source) || sources.iter().any(is_here))
+    });
+    let disk = node.disk.clone();
+    tokio::select! {
+        _ = spawn_blocking(move || carry_out(&node, batch, decisions, &addresses)) => {}
+        () = disk.hung(), if reads_this_disk => {}
+    }
+    // A thread that was restored has ended its errand, so this reaches only the others.
+    errands.iter().for_each(|errand| errand.post(Session::retry_restore));
+}
+
+/// Seals the batch's holders, and stops listening as soon as every thread's fate is clear.
+async fn consult(
+    node: &Arc<Node>,
+    batch: &[Patient],
+    addresses: &Addresses,
+    known: Vec<(Holder, Testimony)>,
+) -> Vec<Recovery> {
+    let keys: Vec<_> = batch
+        .iter()
+        .map(|it| (it.errand.key, it.epoch, it.point.as_ref().map(|point| point.stamp)))
+        .collect();
+    let seal = async |(id, address): (NodeId, Option<String>)| {
+        let (keys, node, seen) = (keys.clone(), node.clone(), node.controllers.seen());
+        let reply = match address {
+            Some(address) => {
+                node.endpoint.call(&address, &Request::Seal(keys, seen), SEAL_TIMEOUT).await.ok()
+            }
+            None => {
+                let sealer = node.clone();
+                tokio::select! {
+                    reply = spawn_blocking(move || holder::seal(&sealer, None, keys, seen)) => reply.ok(),
+                    () = node.disk.hung() => None,
+                }
+            }
+        };
+        (id, reply)
+    };
+    let mut calls: FuturesUnordered<_> = addresses.clone().into_iter().map(seal).collect();
+    let mut heard = vec![known; batch.len()];
+    loop {
+        let decisions: Vec<_> =
+            batch.iter().zip(&heard).map(|(patient, heard)| patient.decide(heard)).collect();
+        if !decisions.contains(&Recovery::Wait) {
+            return decisions;
+        }
+        let Some((id, reply)) = calls.next().await else { return decisions };
+        let Some(Reply::Sealed(now, chains)) = reply else { continue };
+        for (heard, chain) in heard.iter_mut().zip(chains) {
+            let (_, testimony) =
+                heard.iter_mut().find(|(holder, _)| holder.node == id).expect("it was asked");
+            *testimony = match chain {
+                Ok(chain) => Testimony::Sealed(now, chain),
+                Err(Refusal::Corrupt) => Testimony::Corrupt,
+                Err(_) => Testimony::Silent,
+            };
+        }
+    }
+}
+
+/// The checkpoint to load, and the log to replay from it.
+struct Plan {
+    patient: Patient,
+    stamp: Stamp,
+    log: Bytes,
+}
+
+fn carry_out(node: &Node, batch: Vec<Patient>, decisions: Vec<Recovery>, addresses: &Addresses) {
+    let mut by_source: BTreeMap<Option<String>, Vec<Plan>> = BTreeMap::new();
+    let mut logs = fetch_logs(node, &batch, &decisions, addresses);
+    for (patient, decision) in batch.into_iter().zip(decisions) {
+        match (decision, logs.remove(&patient.errand.key)) {
+            (Recovery::Lost, _) => patient.give_up(),
+            (Recovery::Wait, _) | (_, None) => {}
+            (Recovery::From { stamp, .. }, Some(log)) if stamp.is_birth() => {
+                patient.replay_from_birth(stamp, log)
+            }
+            (Recovery::From { stamp, sources, .. }, Some(log)) => {
+                let nearest = sources
+                    .iter()
+                    .map(|source| addresses[source].clone())
+                    .min()
+                    .expect("a holder has it");
+                let plan = Plan { patient, stamp, log: log.into() };
+                by_source.entry(nearest).or_default().push(plan);
+            }
+        }
+    }
+    for (source, plans) in by_source {
+        match source {
+            None => load_from_disk(node, plans),
+            Some(address) => load_from_peer(node, &address, plans)
+                .unwrap_or_else(|error| tracing::info!("cannot restore from {address}: {error}")),
+        }
+    }
+}
+
+/// The logs that were decided on, but for any that cannot be had now.
+fn fetch_logs(
+    node: &Node,
+    batch: &[Patient],
+    decisions: &[Recovery],
+    addresses: &Addresses,
+) -> BTreeMap<ThreadKey, Vec<u8>> {
+    let (mut logs, mut remote) = (BTreeMap::new(), BTreeMap::<_, (Flow, Vec<_>)>::new());
+    for (patient, decision) in batch.iter().zip(decisions) {
+        let Recovery::From { log_source, log: part, .. } = decision else { continue };
+        let key = patient.errand.key;
+        match &addresses[log_source] {
+            _ if part.log.is_empty() => logs.extend([(key, Vec::new())]),
+            None => logs
+                .extend(node.disk.time(|| node.chains.read_log(key, part)).map(|log| (key, log))),
+            Some(address) => {
+                let (_, wanted) = remote.entry(address).or_insert((patient.flow, Vec::new()));
+                wanted.push((key, part.clone()));
+            }
+        }
+    }
+    for (address, (flow, wanted)) in remote {
+        receive_logs(node, address, flow, wanted, &mut logs)
+            .unwrap_or_else(|error| tracing::info!("cannot get logs from {address}: {error}"));
+    }
+    logs
+}
+
+fn receive_logs(
+    node: &Node,
+    address: &str,
+    flow: Flow,
+    wanted: Vec<(ThreadKey, Summary)>,
+    logs: &mut BTreeMap<ThreadKey, Vec<u8>>,
+) -> io::Result<()> {
+    let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
+    writer.send(&Opening::FetchLogs(wanted.clone()))?;
+    writer.flush()?;
+    for (key, _) in wanted {
+        let mut log = Vec::new();
+        while let Some(piece) = reader.recv::<Option<Bytes>>()? {
+            if piece.is_empty() {
+                logs.insert(key, log);
+                break;
+            }
+            log.extend_from_slice(&piece);
+        }
+    }
+    writer.finish()
+}
+
+fn load_from_disk(node: &Node, plans: Vec<Plan>) {
+    let mut buffer = chunk_buffer();
+    for plan in plans {
+        let Some(checkpoint) =
+            holder::open(node, plan.patient.errand.key, |held| held == plan.stamp)
+        else {
+            continue;
+        };
+        let Some(head) = holder::head(&node.disk, &checkpoint) else { continue };
+        if plan.prepare(&head).is_err()
+            || !(head.is_whole() || holder::scan_record(&checkpoint, |part| plan.send_part(part)))
+        {
+            continue;
+        }
+        // Without the kernel's help a thread cannot run before it has all its pages.
+        if node.post_copy {
+            plan.land(head, Some(checkpoint));
+            continue;
+        }
+        let fill = |pages: PageSet| {
+            plan.patient.errand.fill(
+                &pages,
+                holder::read(&node.disk, &checkpoint, &pages, &mut buffer).ok_or(CalledOff)?,
+            )
+        };
+        if head.present.chunks(CHUNK_BYTES).try_for_each(fill).is_ok() {
+            plan.land(head, None);
+        }
+    }
+}
+
+fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()> {
+    let flow = plans[0].patient.flow;
+    let (mut writer, mut reader) = node.endpoint.open(address, flow)?.split();
+    writer.send(&Opening::Fetch(
+        plans.iter().map(|plan| (plan.patient.errand.key, plan.stamp)).collect(),
+    ))?;
+    writer.flush()?;
+    let mut buffer = chunk_buffer();
+    'plans: for plan in plans {
+        let Some(head) = reader.recv::<Option<Head>>()? else { continue };
+        let mut whole = plan.prepare(&head).is_ok();
+        let mut has_parts = !head.is_whole();
+        while has_parts {
+            let Some(part) = reader.recv::<Option<Bytes>>()? else { continue 'plans };
+            has_parts = !part.is_empty();
+            if whole && has_parts {
+                plan.send_part(part);
+            }
+        }
+        for pages in head.present.chunks(CHUNK_BYTES) {
+            if !reader.recv::<bool>()? {
+                whole = false;
+                break;
+            }
+            let bytes = read_pages(&mut reader, &pages, &mut buffer)?;
+            whole = whole && plan.patient.errand.fill(&pages, bytes).is_ok();
+        }
+        if whole {
+            plan.land(head, None);
+        }
+    }
+    writer.finish()
+}
+
+impl Patient {
+    fn decide(&self, heard: &[(Holder, Testimony)]) -> Recovery {
+        match &self.point {
+            Some(point) => recovery::decide_for(point, heard),
+            None => recovery::decide(heard),
+        }
+    }
+
+    fn give_up(self) {
+        let Self { errand, epoch, .. } = self;
+        let reason = format!(
+            "both copies of the checkpoint of thread {} are lost or corrupt; run the job again",
+            errand.key.thread
+        );
+        errand.post(move |session, key| session.petition(key, (epoch, Op::FailJob { reason })));
+    }
+
+    fn replay_from_birth(self, stamp: Stamp, log: Vec<u8>) {
+        let history = History::restored(self.epoch, stamp);
+        let footprint =
+            Footprint { final_bytes: recovery::final_charge(0, &log), ..Footprint::default() };
+        self.errand.post(move |session, key| {
+            if session.reserve_for_restore(key, footprint) {
+                session.give_birth(key, history, Some(log.into()));
+            }
+        });
+    }
+}
+
+impl Plan {
+    fn prepare(&self, head: &Head) -> Result<(), CalledOff> {
+        let errand = &self.patient.errand;
+        let charge_bytes = recovery::captured_charge(&head.record).max(head.present.bytes());
+        let mail_bytes = if head.is_whole() { 0 } else { head.record_bytes };
+        let final_bytes = recovery::final_charge(charge_bytes, &self.log);
+        let footprint = Footprint { charge_bytes, mail_bytes, final_bytes };
+        if !errand.query(move |session, key| session.reserve_for_restore(key, footprint))? {
+            return Err(CalledOff);
+        }
+        errand.prepare(self.patient.extents.clone())
+    }
+
+    fn send_part(&self, part: Bytes) {
+        self.patient.errand.post(|session, key| session.command(key, Command::Part(part)));
+    }
+
+    /// With `on_disk`, the pages have not been filled in, and are loaded from it later.
+    fn land(self, head: Head, on_disk: Option<Checkpoint>) {
+        let record = if head.is_whole() { head.record } else { Bytes::new() };
+        let present = head.present;
+        let Plan { patient: Patient { errand, epoch, extents, .. }, stamp, log } = self;
+        errand.post(move |session, key| {
+            let mut missing = PageSet::default();
+            if let Some(checkpoint) = on_disk {
+                missing = present.clone();
+                session.leave_unloaded(key, checkpoint, present.clone());
+            }
+            let (replay, stop) = (Some(log), session.thread(key).stop_order());
+            session.command(
+                key,
+                Command::Land { epoch, extents, record, present, missing, replay, stop },
+            );
+            session.begin_life(key, History::restored(epoch, stamp));
+            reach(Step::Restored);
+        });
+    }
+}

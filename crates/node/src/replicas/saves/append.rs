@@ -1,0 +1,194 @@
+//! Sends threads' logs to their holders. A thread's sends wait for this, so it goes at once, and
+//! batches only what became ready at the same moment. Only large appends take turns: they share a
+//! connection with mail, and too many at once would all be late.
+
+use crate::Node;
+use crate::cpu::spending::Work;
+use crate::replicas::holder;
+use crate::session::Session;
+use crate::transfers::errand::Tracker;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use tidewater_model::ThreadKey;
+use tidewater_protocol::chain::{Append, Refusal};
+use tidewater_protocol::custody::Phase;
+use tidewater_protocol::entry::Holder;
+use tidewater_protocol::wire::peer::{Reply, Request};
+use tidewater_sabotage::{Bug, planted};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// A call has longer, by the time that all appends under way would take at this rate.
+const SLOWEST_BYTES_PER_S: f64 = (256 << 10) as f64;
+/// An append of more than `SMALL_BYTES` waits while `WINDOW_BYTES` are on their way to its holders.
+const SMALL_BYTES: usize = 4 << 10;
+const WINDOW_BYTES: usize = 2 << 20;
+
+/// The appends for each set of holders that has any.
+pub type Queues = BTreeMap<Vec<Holder>, Queue>;
+
+#[derive(Default)]
+pub struct Queue {
+    /// At most one for each thread.
+    waiting: Vec<(ThreadKey, Ticket, Append)>,
+    sent_bytes: usize,
+}
+
+impl Queue {
+    fn take_batch(&mut self) -> Vec<(ThreadKey, Ticket, Append)> {
+        let may_go = |(.., append): &mut (_, _, Append)| {
+            let may_go = append.bytes.len() <= SMALL_BYTES || self.sent_bytes < WINDOW_BYTES;
+            self.sent_bytes += if may_go { append.bytes.len() } else { 0 };
+            may_go
+        };
+        self.waiting.extract_if(.., may_go).collect()
+    }
+}
+
+/// Tells the copy that made an append from any later copy of the same thread.
+pub struct Ticket(Weak<Mutex<Tracker>>);
+
+impl Session {
+    pub(super) fn queue_append(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let (phase, keeper) = (thread.custody.phase(), &thread.copy.keeper);
+        let holders = match phase {
+            _ if !keeper.wants_append() => None,
+            Phase::Settled if keeper.holders().is_empty() => self.choose_holders(key),
+            Phase::Settled | Phase::Leaving { .. } => {
+                Some(keeper.holders().to_vec()).filter(|holders| !holders.is_empty())
+            }
+            _ => None,
+        };
+        let Some(holders) = holders else { return };
+        let bytes = self.thread(key).copy.keeper.unconfirmed_bytes();
+        self.count_work(key.job, Work::Append, bytes as u64);
+        let thread = self.thread(key);
+        let append = thread.copy.keeper.begin_append(thread.custody.epoch(), &holders);
+        let ticket = Ticket(Arc::downgrade(&thread.copy.tracker));
+        self.saves.appends.entry(holders).or_default().waiting.push((key, ticket, append));
+    }
+
+    pub fn send_appends(&mut self) {
+        let (queues, mut batches) = (&mut self.saves.appends, Vec::new());
+        queues.retain(|holders, queue| {
+            let batch = queue.take_batch();
+            batches.extend((!batch.is_empty()).then(|| (holders.clone(), batch)));
+            queue.sent_bytes > 0
+        });
+        let sent_bytes: usize = queues.values().map(|queue| queue.sent_bytes).sum();
+        let timeout = TIMEOUT + Duration::from_secs_f64(sent_bytes as f64 / SLOWEST_BYTES_PER_S);
+        for (queue, batch) in batches {
+            let (node, handle, holders) =
+                (self.node.clone(), self.handle.clone(), self.addresses(&queue));
+            tokio::spawn(async move {
+                let appends: Vec<_> =
+                    batch.iter().map(|(key, _, append)| (*key, append.clone())).collect();
+                let calls = holders.iter().map(|(holder, address)| {
+                    send(&node, *holder, address.as_deref(), appends.clone(), timeout)
+                });
+                let answers = join_all(calls).await;
+                handle.post(move |session| {
+                    for (at, (key, ticket, append)) in batch.into_iter().enumerate() {
+                        let queue = session.saves.appends.get_mut(&queue).expect("it has sent");
+                        queue.sent_bytes -= append.bytes.len();
+                        let answers = holders
+                            .iter()
+                            .zip(&answers)
+                            .map(|((holder, _), answers)| (*holder, answers.get(at)));
+                        session.on_appended(key, &ticket, answers);
+                    }
+                });
+            });
+        }
+    }
+
+    fn on_appended<'a>(
+        &mut self,
+        key: ThreadKey,
+        ticket: &Ticket,
+        answers: impl Iterator<Item = (Holder, Option<&'a Result<(), Refusal>>)>,
+    ) {
+        if self
+            .threads
+            .get(&key)
+            .is_none_or(|thread| Arc::as_ptr(&thread.copy.tracker) != ticket.0.as_ptr())
+        {
+            return;
+        }
+        let mut synced = true;
+        for (holder, answer) in answers.filter(|(_, answer)| !matches!(answer, Some(Ok(())))) {
+            tracing::debug!("{} did not take the log of {key}: {answer:?}", holder.node);
+            synced = false;
+            if answer == Some(&Err(Refusal::LongLog)) {
+                self.thread(key).copy.keeper.stop_logging();
+            }
+            if matches!(answer, None | Some(Err(Refusal::Disk(_)))) {
+                self.shun(holder.node);
+            }
+        }
+        let keeper = &mut self.thread(key).copy.keeper;
+        if synced {
+            let next = keeper.appended();
+            self.follow(key, next);
+        } else {
+            keeper.append_failed();
+            keeper.mark_broken();
+            self.hold_back(key);
+        }
+    }
+}
+
+/// The holder's answer to each append, or none at all if it cannot be reached.
+async fn send(
+    node: &Arc<Node>,
+    holder: Holder,
+    address: Option<&str>,
+    appends: Vec<(ThreadKey, Append)>,
+    timeout: Duration,
+) -> Vec<Result<(), Refusal>> {
+    if planted(Bug::SkipLog) && !appends.iter().any(|(_, append)| append.since_birth) {
+        return vec![Ok(()); appends.len()];
+    }
+    let (node, seen) = (node.clone(), node.controllers.seen());
+    let reply = match address {
+        Some(address) => {
+            node.endpoint.call(address, &Request::Append(holder, appends, seen), timeout).await.ok()
+        }
+        None => {
+            let writer = node.clone();
+            let append = move || holder::append(&writer, None, holder, appends, seen);
+            tokio::select! {
+                reply = tokio::task::spawn_blocking(append) => reply.ok(),
+                () = node.disk.hung() => None,
+            }
+        }
+    };
+    match reply {
+        Some(Reply::Appended(answers)) => answers,
+        _ => Vec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::{Epoch, JobId, ThreadId};
+
+    #[test]
+    fn large_appends_take_turns_and_small_ones_pass_them() {
+        let append = |len| {
+            let (epoch, bytes) = (Epoch(2), vec![0; len].into());
+            let append = Append { epoch, lineage: epoch, since_birth: true, from: 0, bytes };
+            (ThreadKey { job: JobId(1), thread: ThreadId(0) }, Ticket(Weak::new()), append)
+        };
+        let lengths = [WINDOW_BYTES, WINDOW_BYTES, 9];
+        let mut queue = Queue { waiting: lengths.map(append).into(), sent_bytes: 0 };
+        let sent = Vec::from_iter(queue.take_batch().iter().map(|(.., it)| it.bytes.len()));
+        assert_eq!((sent, queue.take_batch().len()), (vec![WINDOW_BYTES, 9], 0));
+        queue.sent_bytes = 0;
+        assert_eq!(queue.take_batch().len(), 1);
+    }
+}

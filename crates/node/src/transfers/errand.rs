@@ -1,0 +1,356 @@
+//! Work on a thread's pages, done on another kernel thread while the session carries on.
+//!
+//! Invariant: a thread has at most one errand, and one that has been called off can neither touch
+//! its pages nor affect the session. Both sides hold the same ticket, and every access checks it
+//! under the lock that revokes it. So a copy is never torn by a thaw, and a late write never
+//! lands in a thread that has since been restored at the same addresses.
+
+use crate::hosting::resident::Resident;
+use crate::memory::warden::{Wait, is_within_charge};
+use crate::session::{Handle, Session};
+use crate::transfers::lazy::Unloaded;
+use crate::transfers::record::Import;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::sync::{Arc, LazyLock, mpsc};
+use tidewater_model::{Extent, PageSet, ThreadKey};
+use tidewater_protocol::wire::worker::{Capture, Command, Purpose};
+use tidewater_worker::host::{Memory, Scan};
+
+/// How many pages are read, sent or filled at a time: few enough to stay in a core's cache.
+pub const CHUNK_BYTES: u64 = 512 << 10;
+
+/// The errand has been called off, or cannot go on.
+#[derive(Debug)]
+pub struct CalledOff;
+
+/// Which of a thread's pages have been written. Scanning clears the kernel's record, so every scan
+/// goes through here.
+#[derive(Default)]
+pub struct Tracker {
+    ticket: u64,
+    memory: Option<Memory>,
+    pub extents: Vec<Extent>,
+    /// Written since the last confirmed checkpoint, as far as scans have shown.
+    pub unsaved: PageSet,
+    /// Of those, the ones written since the newest capture.
+    since_capture: PageSet,
+    pub unloaded: Option<Unloaded>,
+}
+
+impl Tracker {
+    pub fn revoke(&mut self) {
+        self.ticket = 0;
+    }
+
+    pub fn memory(&self) -> Option<Memory> {
+        self.memory.clone()
+    }
+
+    /// Nothing may touch the thread's addresses any more, since another copy may be given them.
+    pub fn close(&mut self) {
+        (self.ticket, self.memory, self.unloaded) = (0, None, None);
+    }
+
+    pub fn attach(&mut self, memory: Memory) {
+        self.memory = Some(memory);
+    }
+
+    /// The newest capture is now the last confirmed checkpoint.
+    pub fn confirm_capture(&mut self) {
+        self.unsaved = std::mem::take(&mut self.since_capture);
+    }
+}
+
+/// The session's half of an errand.
+pub struct Duty {
+    pub ticket: u64,
+    pub kind: Kind,
+    pub waiting: Option<Waiting>,
+    pub import: Import,
+    pub wait: Wait,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Restore,
+    Save { urgent: bool },
+    Departure,
+    Arrival,
+}
+
+/// What an errand is blocked on.
+pub enum Waiting {
+    /// The job's files, after which the worker is asked to prepare these extents.
+    Files(Vec<Extent>, mpsc::Sender<()>),
+    Prepared(mpsc::Sender<()>),
+    Frozen(mpsc::Sender<Capture>),
+    /// The next part of the captured record.
+    Part(mpsc::Sender<Bytes>),
+    Intent(mpsc::Sender<()>),
+    /// The worker's word that a landed thread runs.
+    Landing(mpsc::Sender<()>),
+}
+
+impl Duty {
+    pub fn is_waiting_for_worker(&self) -> bool {
+        use Waiting::{Frozen, Landing, Part, Prepared};
+        matches!(self.waiting, Some(Prepared(_) | Frozen(_) | Part(_) | Landing(_)))
+    }
+
+    pub fn is_departure(&self) -> bool {
+        self.kind == Kind::Departure
+    }
+}
+
+#[derive(Clone)]
+pub struct Errand {
+    pub key: ThreadKey,
+    /// The thread's job recovered as a whole when this began, so its ranks wait for one another.
+    pub is_coupled: bool,
+    /// What the thread counted for against its quota then.
+    granted_bytes: u64,
+    ticket: u64,
+    session: Handle,
+    tracker: Arc<Mutex<Tracker>>,
+}
+
+impl Errand {
+    /// Runs `task` on the session, unless the errand has been called off by then.
+    pub fn post(&self, task: impl FnOnce(&mut Session, ThreadKey) + Send + 'static) {
+        let (key, ticket) = (self.key, self.ticket);
+        self.session.post(move |session| {
+            if session.duty(key, ticket).is_some() {
+                task(session, key);
+            }
+        });
+    }
+
+    pub fn query<T: Send + 'static>(
+        &self,
+        task: impl FnOnce(&mut Session, ThreadKey) -> T + Send + 'static,
+    ) -> Result<T, CalledOff> {
+        self.wait(|session, key, answer| drop(answer.send(task(session, key))))
+    }
+
+    /// Blocks until whoever `ask` gives the sender to has answered, or has dropped it.
+    pub fn wait<T: Send + 'static>(
+        &self,
+        ask: impl FnOnce(&mut Session, ThreadKey, mpsc::Sender<T>) + Send + 'static,
+    ) -> Result<T, CalledOff> {
+        let (answer, answered) = mpsc::channel();
+        self.post(move |session, key| ask(session, key, answer));
+        answered.recv().map_err(|_| CalledOff)
+    }
+
+    /// Has the worker make `extents` ready to be filled.
+    pub fn prepare(&self, extents: Vec<Extent>) -> Result<(), CalledOff> {
+        self.wait(|session, key, answer| {
+            session.await_on(key, Waiting::Files(extents, answer));
+            session.prepare_if_asked(key);
+        })
+    }
+
+    /// Waits until this node has seen the move's intent in the directory.
+    pub fn await_intent(&self) -> Result<(), CalledOff> {
+        self.wait(|session, key, answer| {
+            session.await_on(key, Waiting::Intent(answer));
+            session.wake_if_intent_recorded(key);
+        })
+    }
+
+    pub fn freeze(&self, purpose: Purpose) -> Result<Capture, CalledOff> {
+        let ticket = self.ticket;
+        self.wait(move |session, key, answer| {
+            session.await_on(key, Waiting::Frozen(answer));
+            session.duty(key, ticket).expect("the errand is on").import = Import::Asked;
+            let copy = &mut session.thread(key).copy;
+            copy.frozen = Some(purpose);
+            copy.freezes.push_back((ticket, purpose));
+            session.command(key, Command::Freeze(purpose));
+        })
+    }
+
+    fn access<T>(
+        &self,
+        access: impl FnOnce(&mut Tracker, &Memory) -> std::io::Result<T>,
+    ) -> Result<T, CalledOff> {
+        let mut tracker = self.tracker.lock();
+        let memory =
+            tracker.memory.clone().filter(|_| tracker.ticket == self.ticket).ok_or(CalledOff)?;
+        let result = access(&mut tracker, &memory);
+        // Handing the lock over lets the session revoke it between two chunks.
+        parking_lot::MutexGuard::unlock_fair(tracker);
+        result.map_err(|error| {
+            tracing::warn!("cannot reach the memory of thread {}: {error}", self.key);
+            self.post(Session::note_refusal);
+            // A page is destroyed, so this copy can never be saved or moved. It is restored instead.
+            if error.kind() == std::io::ErrorKind::InvalidData {
+                self.post(Session::lose);
+            }
+            CalledOff
+        })
+    }
+
+    /// A worker can make the kernel list pages that take no memory. They would take room on disks and
+    /// on other nodes, so one that shows more than its thread was granted is killed.
+    pub fn scan(&self) -> Result<Scan, CalledOff> {
+        let scan = self.scan_unchecked()?;
+        let bytes = scan.present.bytes();
+        let is_believed = scan.has_zeros
+            || is_within_charge(bytes, self.granted_bytes)
+            || self.query(move |session, key| session.believes_pages(key, bytes))?;
+        if is_believed { Ok(scan) } else { Err(CalledOff) }
+    }
+
+    fn scan_unchecked(&self) -> Result<Scan, CalledOff> {
+        self.access(|tracker, memory| {
+            let scan = memory.scan(&tracker.extents);
+            // A scan that failed may have cleared marks that it never reported.
+            let everything = || tracker.extents.iter().map(|extent| extent.range()).collect();
+            let written = scan.as_ref().map_or_else(|_| everything(), |scan| scan.written.clone());
+            tracker.unsaved = tracker.unsaved.union(&written);
+            tracker.since_capture = tracker.since_capture.union(&written);
+            let mut scan = scan?;
+            if let Some(unloaded) = &tracker.unloaded {
+                scan.present = scan.present.union(&unloaded.pages);
+            }
+            Ok(scan)
+        })
+    }
+
+    /// The pages written since the last confirmed checkpoint, as of the last scan.
+    pub fn unsaved(&self) -> Result<PageSet, CalledOff> {
+        self.access(|tracker, _| Ok(tracker.unsaved.clone()))
+    }
+
+    /// The thread is frozen for a checkpoint and has just been scanned.
+    pub fn mark_capture(&self) -> Result<(), CalledOff> {
+        self.access(|tracker, _| {
+            tracker.since_capture = PageSet::default();
+            Ok(())
+        })
+    }
+
+    /// Reads one chunk into the front of `buffer`.
+    pub fn read<'a>(&self, pages: &PageSet, buffer: &'a mut [u8]) -> Result<&'a [u8], CalledOff> {
+        let lazy = self.access(|tracker, _| Ok(tracker.unloaded.as_ref().map(Unloaded::target)))?;
+        lazy.map_or(Ok(()), |target| target.load(pages, buffer))?;
+        let bytes = &mut buffer[..pages.bytes() as usize];
+        self.access(|_, memory| memory.read(pages, bytes))?;
+        Ok(bytes)
+    }
+
+    /// Reads each set of pages into its buffer. The thread is stopped meanwhile, so many chunks are
+    /// shared out among kernel threads.
+    pub fn read_each(&self, chunks: &mut [(PageSet, Vec<u8>)]) -> Result<(), CalledOff> {
+        /// A small machine has no core to spare for a second.
+        static READERS: LazyLock<usize> = LazyLock::new(|| {
+            std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 4).clamp(1, 4))
+        });
+        const CHUNKS_OF_A_READER: usize = ((8 << 20) / CHUNK_BYTES) as usize;
+        let lazy = self.access(|tracker, _| Ok(tracker.unloaded.as_ref().map(Unloaded::target)))?;
+        if let Some(target) = lazy {
+            chunks.iter_mut().try_for_each(|(pages, buffer)| target.load(pages, buffer))?;
+        }
+        chunks.chunks_mut(*READERS * CHUNKS_OF_A_READER).try_for_each(|batch| {
+            self.access(|_, memory| {
+                let read = |part: &mut [(PageSet, Vec<u8>)]| {
+                    part.iter_mut().try_for_each(|(pages, buffer)| memory.read(pages, buffer))
+                };
+                let (own, rest) = batch.split_at_mut(CHUNKS_OF_A_READER.min(batch.len()));
+                std::thread::scope(|scope| {
+                    let start =
+                        |part| std::thread::Builder::new().spawn_scoped(scope, move || read(part));
+                    let others: Result<Vec<_>, _> =
+                        rest.chunks_mut(CHUNKS_OF_A_READER).map(start).collect();
+                    read(own)?;
+                    others?.into_iter().try_for_each(|it| it.join().expect("it does not panic"))
+                })
+            })
+        })
+    }
+
+    /// For a thread that is prepared, and has not landed.
+    pub fn fill(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
+        self.access_own(pages, |memory| memory.fill(pages, bytes))
+    }
+
+    /// For a thread that has landed without these pages.
+    pub fn fill_missing(&self, pages: &PageSet, bytes: &[u8]) -> Result<(), CalledOff> {
+        self.access_own(pages, |memory| memory.fill_missing(pages, bytes))
+    }
+
+    fn access_own(
+        &self,
+        pages: &PageSet,
+        access: impl FnOnce(&Memory) -> std::io::Result<()>,
+    ) -> Result<(), CalledOff> {
+        self.access(|tracker, memory| {
+            let own: PageSet = tracker.extents.iter().map(|extent| extent.range()).collect();
+            if !pages.difference(&own).is_empty() {
+                return Err(std::io::Error::other("pages lie outside its extents"));
+            }
+            access(memory)
+        })
+    }
+}
+
+impl Session {
+    pub fn begin_errand(&mut self, key: ThreadKey, kind: Kind) -> Errand {
+        let (ticket, session) = (self.serial(), self.handle.clone());
+        let Resident { entry, copy, .. } = self.thread(key);
+        let is_coupled = entry.as_ref().is_some_and(|entry| entry.committed().is_some());
+        assert!(copy.duty.is_none(), "a thread has one errand at a time");
+        copy.duty =
+            Some(Duty { ticket, kind, waiting: None, import: Import::Idle, wait: Wait::default() });
+        copy.tracker.lock().ticket = ticket;
+        let granted_bytes = copy.quota_bytes();
+        Errand { key, is_coupled, granted_bytes, ticket, session, tracker: copy.tracker.clone() }
+    }
+
+    /// Ends or calls off the thread's errand, and lets the thread run if the errand had stopped it.
+    pub fn end_errand(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        thread.revoke_pages();
+        if thread.copy.duty.take().is_some_and(|duty| duty.import.is_open()) {
+            self.command(key, Command::DropCapture);
+        }
+        self.thaw(key);
+        self.stir(key);
+    }
+
+    pub fn thaw(&mut self, key: ThreadKey) {
+        if self.thread(key).copy.frozen.take().is_some() {
+            self.command(key, Command::Thaw);
+            self.unpark(key);
+        }
+    }
+
+    pub fn duty(&mut self, key: ThreadKey, ticket: u64) -> Option<&mut Duty> {
+        self.threads.get_mut(&key)?.copy.duty.as_mut().filter(|duty| duty.ticket == ticket)
+    }
+
+    pub fn await_on(&mut self, key: ThreadKey, waiting: Waiting) {
+        self.thread(key).copy.duty.as_mut().expect("the errand is on").waiting = Some(waiting);
+    }
+
+    /// What the thread's errand waits for, if `is_it` says that that has happened.
+    pub fn take_waiting(
+        &mut self,
+        key: ThreadKey,
+        is_it: impl FnOnce(&Waiting) -> bool,
+    ) -> Option<Waiting> {
+        self.thread(key).copy.duty.as_mut()?.waiting.take_if(|waiting| is_it(waiting))
+    }
+
+    pub fn prepare_if_asked(&mut self, key: ThreadKey) {
+        let ready = self.hosted(key.job).files.is_some();
+        if let Some(Waiting::Files(extents, answer)) =
+            self.take_waiting(key, |it| ready && matches!(it, Waiting::Files(..)))
+            && self.enter_worker(key, extents.clone(), Command::Prepare { extents })
+        {
+            self.await_on(key, Waiting::Prepared(answer));
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! Carries threads' pages from one place to another.
+//!
+//! [`moves`] takes a thread to another node, and [`lazy`] lets it run there before its pages have been
+//! read from the disk. Moves, checkpoints and restores share the rest: [`streams`] has the frames,
+//! [`errand`] and [`pool`] the kernel threads, and [`record`] reads a thread's state from its worker.
+//! [`link`] measures the link.
+
+pub mod errand;
+pub mod lazy;
+pub mod link;
+pub mod moves;
+pub mod pool;
+pub mod record;
+pub mod streams;

@@ -1,0 +1,335 @@
+//! The source's end of a lane: offers threads, and chooses what the link carries next. All of it blocks.
+//!
+//! A warm thread is [shipped](super::ship) once the destination has said which pages its disk holds.
+//!
+//! Invariant: every frame names its offer, and one about an offer that has been withdrawn changes nothing.
+
+use super::lane_thread;
+use super::parking::{Parked, should_park};
+use crate::Node;
+use crate::cpu::Prompt;
+use crate::session::Session;
+use crate::transfers::errand::{CalledOff, Errand};
+use crate::transfers::streams::{Offer, OfferId, Opening, Receipt, Shipment, chunk_buffer};
+use parking_lot::Mutex;
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+use tidewater_model::{NodeId, PageSet, TenantId, ThreadId};
+use tidewater_sabotage::{Step, reach};
+use tidewater_storage::Block;
+use tidewater_transport::{BulkReader, BulkStream, BulkWriter, Urge};
+
+/// A thread whose destination takes longer than this to open its checkpoint is sent in full.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Cargo {
+    pub errand: Errand,
+    pub offer: Offer,
+    /// The destination holds a checkpoint of the thread.
+    pub warm: bool,
+    /// How long the destination has to answer. Meanwhile the thread takes no checkpoints.
+    pub timeout: Duration,
+}
+
+pub enum Signal {
+    /// With about how much the lane has left to send, this thread included.
+    Cargo(Box<Cargo>, u64),
+    /// The thread is no longer this lane's concern.
+    Left(ThreadId),
+    Accepted(OfferId, bool),
+    Held(OfferId, PageSet),
+    Turn(OfferId, bool),
+    Refused(OfferId, Option<String>),
+    Broken(io::Error),
+    End,
+}
+
+pub(super) enum Halt {
+    Thread,
+    Stream(io::Error),
+}
+
+impl From<CalledOff> for Halt {
+    fn from(_: CalledOff) -> Self {
+        Self::Thread
+    }
+}
+
+impl From<io::Error> for Halt {
+    fn from(error: io::Error) -> Self {
+        Self::Stream(error)
+    }
+}
+
+/// What the destination has of an offered thread that has yet to be shipped.
+pub(super) struct Berth {
+    pub id: OfferId,
+    accepted: bool,
+    offered_at: Instant,
+    timeout: Duration,
+    /// Whether it can take pages after the release.
+    pub post_copy: bool,
+    /// It has been told of unchanged pages, and has yet to say which of them it holds.
+    is_looking: bool,
+    /// About what must be sent.
+    bytes: u64,
+    /// The pages on its disk, as they were at the offer's scan.
+    pub held: PageSet,
+}
+
+pub(super) struct Lane<'a> {
+    pub node: &'a Node,
+    pub tenant: TenantId,
+    pub writer: BulkWriter,
+    pub urge: Urge,
+    pub buffer: Block,
+    /// Counts what is sent, from which the destination's speed is known.
+    pub sent_bytes: &'a AtomicU64,
+    inbox: mpsc::Receiver<Signal>,
+    /// Threads that have been offered, and neither sent in full nor withdrawn.
+    pub offered: HashMap<OfferId, Errand>,
+    /// In the order of the offers.
+    berths: VecDeque<Berth>,
+    /// In the order in which their pages are sent.
+    pub parked: VecDeque<Parked>,
+    ended: bool,
+    pub shared: &'a Shared,
+}
+
+/// Between a lane and its listener, which must not wait while the lane is busy with a large thread.
+#[derive(Default)]
+pub(super) struct Shared {
+    pub released: Mutex<HashMap<OfferId, Errand>>,
+    /// A thread waits for one page at a time.
+    pub faults: Mutex<HashMap<OfferId, u64>>,
+}
+
+pub fn run(
+    stream: BulkStream,
+    node: &Node,
+    opening: &Opening,
+    sent_bytes: &AtomicU64,
+    signals: mpsc::Sender<Signal>,
+    inbox: mpsc::Receiver<Signal>,
+) -> io::Result<()> {
+    let Opening::Move { job, to, .. } = opening else { unreachable!("a lane opens with a move") };
+    let _prompt = Prompt::begin();
+    let abort = stream.abort_handle();
+    let (mut writer, reader) = stream.split();
+    writer.send(opening)?;
+    let (shared, offered, berths) = Default::default();
+    let mut lane = Lane {
+        node,
+        tenant: job.tenant,
+        writer,
+        urge: Urge::default(),
+        buffer: chunk_buffer(),
+        sent_bytes,
+        inbox,
+        offered,
+        berths,
+        parked: VecDeque::new(),
+        ended: false,
+        shared: &shared,
+    };
+    std::thread::scope(|scope| {
+        let listener =
+            lane_thread().spawn_scoped(scope, || listen(reader, to.node, &shared, signals));
+        let listener = listener.inspect_err(|_| abort.abort())?;
+        let result = lane.serve().inspect_err(|_| abort.abort());
+        listener.join().expect("listening does not panic");
+        result.and_then(|()| lane.writer.finish())
+    })
+}
+
+fn listen(mut reader: BulkReader, to: NodeId, shared: &Shared, signals: mpsc::Sender<Signal>) {
+    loop {
+        let signal = match reader.recv() {
+            Ok(Receipt::End) => return,
+            Ok(Receipt::Landed(id)) => {
+                if let Some(errand) = shared.released.lock().remove(&id) {
+                    errand.post(move |session, key| session.on_landed(key, to));
+                }
+                continue;
+            }
+            Ok(Receipt::Fault(id, address)) => {
+                shared.faults.lock().insert(id, address);
+                continue;
+            }
+            Ok(Receipt::Accepted { offer: id, post_copy }) => Signal::Accepted(id, post_copy),
+            Ok(Receipt::Held(id, pages)) => Signal::Held(id, pages),
+            Ok(Receipt::Turn(id, given)) => Signal::Turn(id, given),
+            Ok(Receipt::Refused(id, why)) => Signal::Refused(id, why),
+            Err(error) => return drop(signals.send(Signal::Broken(error))),
+        };
+        let _ = signals.send(signal);
+    }
+}
+
+impl Lane<'_> {
+    fn serve(&mut self) -> io::Result<()> {
+        loop {
+            self.catch_up()?;
+            self.withdraw_unanswered()?;
+            if self.ended && self.parked.is_empty() {
+                return self.writer.send(&Shipment::End).and_then(|()| self.writer.flush());
+            }
+            let ready = self
+                .berths
+                .iter()
+                .position(|it| it.accepted && !it.is_looking && self.may_begin(it));
+            match ready.and_then(|at| self.berths.remove(at)) {
+                Some(berth) => self.attempt(berth.id, |lane, errand| lane.ship(errand, berth))?,
+                None if self.parked.is_empty() => self.rest()?,
+                None => self.send_parked()?,
+            }
+        }
+    }
+
+    fn withdraw_unanswered(&mut self) -> io::Result<()> {
+        let now = Instant::now();
+        let is_late = |berth: &&Berth| !berth.accepted && now > berth.offered_at + berth.timeout;
+        let late = self.berths.iter().filter(is_late).map(|berth| (berth.id, berth.timeout));
+        for (id, timeout) in Vec::from_iter(late) {
+            self.attempt(id, |_, errand| {
+                errand.post(move |session, key| session.on_unanswered_offer(key, timeout));
+                Err(Halt::Thread)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// A parked thread is stalled, so only one that is to be parked too goes ahead of its pages.
+    fn may_begin(&self, berth: &Berth) -> bool {
+        self.parked.is_empty()
+            || berth.post_copy && should_park(&self.offered[&berth.id], berth.bytes)
+    }
+
+    fn rest(&mut self) -> io::Result<()> {
+        self.writer.flush()?;
+        match self.inbox.recv_timeout(DISK_TIMEOUT) {
+            Ok(signal) => return self.hear(signal),
+            Err(RecvTimeoutError::Timeout) => {
+                self.berths.iter_mut().for_each(|berth| berth.is_looking &= !berth.accepted);
+            }
+            Err(RecvTimeoutError::Disconnected) => self.ended = true,
+        }
+        Ok(())
+    }
+
+    /// Deals with the signals that have come, without waiting for more.
+    pub fn catch_up(&mut self) -> io::Result<()> {
+        while let Ok(signal) = self.inbox.try_recv() {
+            self.hear(signal)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the answer to [`Shipment::AskTurn`].
+    pub fn hear_turn(&mut self, id: OfferId) -> Result<bool, Halt> {
+        while self.offered.contains_key(&id) {
+            match self.inbox.recv().map_err(|_| Halt::Thread)? {
+                Signal::Turn(whose, given) if whose == id => return Ok(given),
+                signal => self.hear(signal)?,
+            }
+        }
+        Err(Halt::Thread)
+    }
+
+    fn hear(&mut self, signal: Signal) -> io::Result<()> {
+        match signal {
+            Signal::Cargo(cargo, backlog_bytes) => {
+                self.urge.backlog_bytes = backlog_bytes;
+                self.offer(*cargo)?
+            }
+            Signal::Accepted(id, post_copy) => {
+                if let Some(berth) = self.berth(id) {
+                    (berth.accepted, berth.post_copy) = (true, post_copy);
+                }
+            }
+            Signal::Held(id, pages) => {
+                if let Some(berth) = self.berth(id) {
+                    (berth.held, berth.is_looking) = (pages, false);
+                }
+            }
+            Signal::Refused(id, why) => {
+                if let Some(errand) = self.strike_off(id) {
+                    errand.post(|session, key| session.on_refused(key, why));
+                }
+            }
+            Signal::Left(thread) => {
+                if let Some(&id) = self.offered.keys().find(|id| id.thread == thread) {
+                    self.attempt(id, |_, _| Err(Halt::Thread))?;
+                }
+            }
+            // Its thread has been withdrawn since it asked.
+            Signal::Turn(..) => {}
+            Signal::Broken(error) => return Err(error),
+            Signal::End => self.ended = true,
+        }
+        Ok(())
+    }
+
+    fn berth(&mut self, id: OfferId) -> Option<&mut Berth> {
+        self.berths.iter_mut().find(|berth| berth.id == id)
+    }
+
+    fn strike_off(&mut self, id: OfferId) -> Option<Errand> {
+        self.berths.retain(|berth| berth.id != id);
+        self.offered.remove(&id)
+    }
+
+    /// Takes a step for an offered thread. If it cannot, the thread is withdrawn and stays here.
+    fn attempt(
+        &mut self,
+        id: OfferId,
+        step: impl FnOnce(&mut Self, &Errand) -> Result<(), Halt>,
+    ) -> io::Result<()> {
+        let Some(errand) = self.offered.get(&id).cloned() else { return Ok(()) };
+        match step(self, &errand) {
+            Ok(()) => Ok(()),
+            Err(Halt::Stream(error)) => Err(error),
+            Err(Halt::Thread) => {
+                self.strike_off(id);
+                errand.post(Session::abort_departure);
+                self.writer.send(&Shipment::Withdraw(id))
+            }
+        }
+    }
+
+    fn offer(&mut self, Cargo { errand, mut offer, warm, timeout }: Cargo) -> io::Result<()> {
+        let id = offer.id;
+        // It is back here, so an earlier move of it has failed.
+        self.parked.retain(|parked| parked.id.thread != id.thread);
+        self.shared.faults.lock().retain(|faulted, _| faulted.thread != id.thread);
+        self.offered.insert(id, errand);
+        self.attempt(id, |lane, errand| {
+            // From this scan on, a page that is written counts as hot. The next is the first that
+            // `ship` takes, so it sees every write that could have overtaken a page in the berth.
+            let scan = errand.scan()?;
+            if warm {
+                offer.unchanged = scan.present.difference(&errand.unsaved()?);
+            }
+            let bytes = scan.present.bytes() - offer.unchanged.bytes();
+            let is_looking = !offer.unchanged.is_empty();
+            let (accepted, post_copy, held) = Default::default();
+            lane.berths.push_back(Berth {
+                id,
+                accepted,
+                offered_at: Instant::now(),
+                timeout,
+                post_copy,
+                is_looking,
+                bytes,
+                held,
+            });
+            lane.writer.send(&Shipment::Offer(offer))?;
+            lane.writer.flush()?;
+            reach(Step::Offered);
+            Ok(())
+        })
+    }
+}

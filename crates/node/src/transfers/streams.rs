@@ -1,0 +1,166 @@
+//! What travels on bulk streams between nodes. A frame that names pages is followed by their bytes.
+
+use crate::transfers::errand::CHUNK_BYTES;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::time::Duration;
+use tidewater_model::{Epoch, Extent, Job, NodeId, PageSet, TenantId, ThreadId, ThreadKey};
+use tidewater_protocol::chain::{Refusal, Save, Stamp, Summary};
+use tidewater_protocol::durability::History;
+use tidewater_protocol::entry::{Holder, Seat};
+use tidewater_protocol::lineage::Position;
+use tidewater_storage::Block;
+use tidewater_transport::BulkReader;
+
+/// The first frame of every stream.
+#[derive(Serialize, Deserialize)]
+pub enum Opening {
+    /// [`Shipment`]s follow, and [`Receipt`]s come back.
+    Move { job: Box<Job>, from: NodeId, to: Seat },
+    /// Answered by each chain's stamp, as `Result<Vec<Option<Stamp>>, Refusal>`. [`Deposit`]s follow.
+    Save { holder: Holder, tenant: TenantId, keys: Vec<ThreadKey> },
+    /// Each is answered by an `Option<Head>`. A large record's parts follow as `Option<Bytes>`, and an
+    /// empty one ends them. Then comes `true` and the bytes for each chunk of its pages. A `None` or a
+    /// `false` means that the checkpoint is corrupt, and ends it.
+    Fetch(Vec<(ThreadKey, Stamp)>),
+    /// Answered by whether the link is free. If so, filler follows, which is thrown away.
+    Probe,
+    /// Each is answered by that part of the chain's log, as `Option<Bytes>` like a record's parts.
+    FetchLogs(Vec<(ThreadKey, Summary)>),
+}
+
+/// Names one attempt to move a thread. A thread may be offered on a lane again while answers to its
+/// last offer are still coming, but calling a move off raises the epoch, so the two are told apart.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OfferId {
+    pub thread: ThreadId,
+    pub epoch: Epoch,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Shipment {
+    Offer(Offer),
+    Pages(OfferId, PageSet),
+    /// A part of a record, for [`Command::Part`](tidewater_protocol::wire::worker::Command::Part).
+    Luggage(OfferId, Bytes),
+    /// Asks for a turn on the destination's link. It is for so many bytes of this thread.
+    AskTurn(OfferId, u64),
+    /// Gives the thread away for good.
+    Release(OfferId, Box<Release>),
+    /// There will be no release, or no more pages after it.
+    Withdraw(OfferId),
+    End,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    pub id: OfferId,
+    pub extents: Vec<Extent>,
+    pub charge_bytes: u64,
+    /// About how much mail will be sent ahead of it.
+    pub mail_bytes: u64,
+    pub history: History,
+    /// Pages that have not changed since `history.base`, if the destination holds that checkpoint.
+    pub unchanged: PageSet,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Release {
+    /// Its last part.
+    pub record: Bytes,
+    pub present: PageSet,
+    /// Those of `present` that follow the release, in a post-copy.
+    pub missing: PageSet,
+    pub effects: Effects,
+    /// How many of a worker's mappings it takes, by its last worker's word.
+    pub mappings: u64,
+    /// The most pages that the thread had at any time during the move.
+    pub largest_bytes: u64,
+    pub sent_bytes: u64,
+    pub frozen_at: Duration,
+    pub frozen_for: Duration,
+}
+
+/// What the node itself knows of a thread, and must pass on.
+#[derive(Serialize, Deserialize)]
+pub struct Effects {
+    /// The planner ordered the move, and not a user.
+    pub is_planned: bool,
+    pub history: History,
+    pub unsaved: PageSet,
+    pub checkpoint_age: Duration,
+    pub charge_bytes: u64,
+    pub peak: tidewater_protocol::peak::Peak,
+    pub replay: Option<crate::replicas::restore::Replay>,
+    pub tickets: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Receipt {
+    /// Memory is reserved, and pages may be sent. `Held` follows if any were offered as unchanged.
+    Accepted {
+        offer: OfferId,
+        post_copy: bool,
+    },
+    /// Those of the unchanged pages that the destination has on its disk, and need not be sent.
+    Held(OfferId, PageSet),
+    /// Whether the turn that was asked for is given.
+    Turn(OfferId, bool),
+    /// With a reason if trying again will not help.
+    Refused(OfferId, Option<String>),
+    Landed(OfferId),
+    /// The thread waits for the page at this address.
+    Fault(OfferId, u64),
+    End,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Deposit {
+    /// Abandons any checkpoint that was begun and not finished.
+    Begin(ThreadKey, Save),
+    Pages(PageSet),
+    /// A part of the record, ahead of the last.
+    Part(Bytes),
+    Finish {
+        record: Bytes,
+        present: PageSet,
+        log_from: u64,
+    },
+    /// Answered by [`Committed`]. Ends the stream. It has the sender's position in the catalog.
+    Commit(Position),
+}
+
+/// The fate of each checkpoint that was finished.
+pub type Committed = Vec<(ThreadKey, Result<(), Refusal>)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Head {
+    /// All of a small record, and the first part of a large one.
+    pub record: Bytes,
+    pub record_bytes: u64,
+    pub present: PageSet,
+}
+
+impl Head {
+    pub fn is_whole(&self) -> bool {
+        self.record.len() as u64 == self.record_bytes
+    }
+}
+
+pub fn chunk_buffer() -> Block {
+    Block::zeroed(CHUNK_BYTES as usize)
+}
+
+/// Reads the bytes that follow a frame into the front of `buffer`.
+pub fn read_pages<'a>(
+    reader: &mut BulkReader,
+    pages: &PageSet,
+    buffer: &'a mut [u8],
+) -> io::Result<&'a [u8]> {
+    let bytes = buffer
+        .get_mut(..pages.bytes() as usize)
+        .ok_or_else(|| io::Error::other("a chunk is too large"))?;
+    reader.read_exact(bytes)?;
+    Ok(bytes)
+}
