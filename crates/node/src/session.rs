@@ -4,9 +4,11 @@
 //! *stirs* the threads that it concerns. After each batch of tasks, every stirred thread is taken
 //! as far as it can go, and then whatever has piled up for the outside is sent together.
 
+use crate::control::fence::Fence;
 use crate::control::{output, sync};
 use crate::hosting::jobs::Hosted;
 use crate::hosting::resident::Resident;
+use crate::memory::upkeep::Upkeep;
 use crate::memory::{quota, warden};
 use crate::messages::locations::Locations;
 use crate::messages::{direct, mail};
@@ -29,8 +31,7 @@ pub struct Session {
     pub node: Arc<Node>,
     pub seat: Seat,
     pub handle: Handle,
-    /// On the lease clock.
-    pub deadline: Duration,
+    pub fence: Fence,
     /// Sends the next heartbeat at once.
     pub urge_heartbeat: Arc<Notify>,
     pub expired: bool,
@@ -62,6 +63,7 @@ pub struct Session {
     pub saves: saves::State,
     pub sync: sync::State,
     pub unfit: crate::hosting::unfit::Unfit,
+    pub upkeep: Upkeep,
     pub warden: warden::State,
     pub overhead: crate::memory::overhead::State,
     pub file_caches: crate::memory::file_caches::State,
@@ -124,7 +126,7 @@ impl Session {
             node,
             seat,
             handle: Handle(sender),
-            deadline: Duration::ZERO,
+            fence: Fence::default(),
             urge_heartbeat,
             expired: false,
             members_version: 0,
@@ -149,6 +151,7 @@ impl Session {
             restores: Default::default(),
             saves: Default::default(),
             sync: Default::default(),
+            upkeep: Upkeep::new(Instant::now()),
             warden: Default::default(),
             overhead: Default::default(),
             file_caches: Default::default(),
@@ -175,19 +178,17 @@ impl Session {
                 }
                 () = &mut timer => {}
             }
-            self.follow_through();
-            let wake = self
-                .alarms
-                .first()
-                .map_or(self.cpu.next_step, |alarm| alarm.0.min(self.cpu.next_step));
+            let wake = self.follow_through();
             if timer.is_elapsed() || timer.deadline() != wake.into() {
                 timer.as_mut().reset(wake.into());
             }
         }
     }
 
-    fn follow_through(&mut self) {
+    /// Returns when it must next be called, if no task comes first.
+    fn follow_through(&mut self) -> Instant {
         let now = Instant::now();
+        let fence_due = self.enforce_fence(now);
         self.watch_workers(now);
         self.tend_links(now);
         while let Some(&(when, key)) = self.alarms.first()
@@ -211,7 +212,10 @@ impl Session {
         self.send_output();
         self.send_lookups();
         self.send_sync();
+        let memory_due = self.account_memory(now);
         self.govern(now);
+        let due = fence_due.min(memory_due).min(self.cpu.next_step);
+        self.alarms.first().map_or(due, |alarm| alarm.0.min(due))
     }
 
     pub fn stir(&mut self, key: ThreadKey) {

@@ -8,7 +8,7 @@ use tidewater_model::{
     Cpu, CpuNeed, Digest, Job, JobId, JobSpec, Member, NodeId, NodeSpec, SessionId, TenantId,
     ThreadId, ThreadKey,
 };
-use tidewater_protocol::wire::control::{JobLoad, Report};
+use tidewater_protocol::wire::control::{JobLoad, MemoryReport, Report};
 use tidewater_scheduler::Planner;
 
 const TENANTS: u32 = 50;
@@ -108,7 +108,8 @@ fn report(loads: &BTreeMap<JobId, u64>) -> Report {
         ..JobLoad::default()
     };
     let memory_bytes = loads.values().sum::<u64>() * THREAD_BYTES;
-    Report { jobs: loads.iter().map(load).collect(), memory_bytes, ..Report::default() }
+    let memory = MemoryReport { used_bytes: memory_bytes, wanted_bytes: 0 };
+    Report { jobs: loads.iter().map(load).collect(), memory, ..Report::default() }
 }
 
 fn member(id: u32) -> Member {

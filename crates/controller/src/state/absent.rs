@@ -46,7 +46,9 @@ impl State {
 
     /// Says so if a lost thread's other holder has restarted, and is not believed while this one cannot be read.
     pub(super) fn awaited_disk(&self, job: JobId) -> Option<String> {
-        let is_bad = |node: &&Node| node.report.is_disk_failing || node.report.is_disk_hung;
+        let is_bad = |node: &&Node| {
+            node.report.replicas.is_disk_failing || node.report.replicas.is_disk_hung
+        };
         self.nodes.values().find(is_bad)?;
         let mut lost = self.directory.entries(job).filter(|(_, entry)| may_be_lost(entry));
         let bad = lost.find_map(|(_, entry)| {

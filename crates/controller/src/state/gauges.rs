@@ -49,7 +49,7 @@ impl State {
             if session.is_none() {
                 continue;
             }
-            let cpu = node.report.cpu_used.iter().map(|&(tenant, time)| {
+            let cpu = node.report.cpu.used.iter().map(|&(tenant, time)| {
                 let spent =
                     time.saturating_sub(last.cpu.get(&tenant).map_or(Duration::ZERO, |it| it.0));
                 let cpus = spent.as_secs_f64() / (reported_at - last.reported_at).max(0.1);
@@ -127,7 +127,7 @@ impl State {
                 state,
                 cpus: spec.cpus,
                 threads,
-                memory_bytes: node.report.memory_bytes,
+                memory_bytes: node.report.memory.used_bytes,
                 memory_capacity_bytes: spec.memory_bytes,
                 tenants,
             }

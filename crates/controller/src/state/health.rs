@@ -56,23 +56,24 @@ impl State {
             part.at_risk += u64::from(is_at_risk(entry));
         }
         // Only a thread's owner knows that a copy has rotted.
-        let reported = self.nodes.values().map(|node| node.report.exposed_threads).sum();
+        let reported = self.nodes.values().map(|node| node.report.replicas.exposed_threads).sum();
         part.at_risk = part.at_risk.max(reported);
         if !silent.is_empty() {
             let names = name_some(silent.iter().map(|&id| self.name_of(id)));
             part.risks.push(format!("these nodes hold a lease, and do not answer: {names}"));
         }
         part.risks.extend(self.unreached_nodes().into_values().take(MOST_NAMED));
-        let hung = self.nodes.values().filter(|node| node.report.is_disk_hung);
+        let hung = self.nodes.values().filter(|node| node.report.replicas.is_disk_hung);
         part.risks.extend(
             hung.take(MOST_NAMED)
                 .map(|node| format!("the disk of {} does not answer", node.member.spec.name)),
         );
-        let failing = self.nodes.values().filter(|node| node.report.is_disk_failing);
+        let failing = self.nodes.values().filter(|node| node.report.replicas.is_disk_failing);
         part.risks.extend(failing.take(MOST_NAMED).map(|node| {
             format!("the disk of {} gives errors, and holds checkpoints", node.member.spec.name)
         }));
-        let is_sending = |node: &&Node| node.member.draining && node.report.outgoing_lanes > 0;
+        let is_sending =
+            |node: &&Node| node.member.draining && node.report.transfers.outgoing_lanes > 0;
         let sending = self.nodes.values().filter(is_sending).map(|node| &node.member.spec.name);
         let sending = Vec::from_iter(sending);
         if !sending.is_empty() {

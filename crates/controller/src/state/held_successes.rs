@@ -40,6 +40,6 @@ impl State {
 
     fn may_host(&self, node: NodeId, job: JobId) -> bool {
         let node = &self.nodes[&node];
-        node.hosted.as_ref().map_or(!node.report.awaits_time, |jobs| jobs.contains(&job))
+        node.hosted.as_ref().map_or(!node.report.control.awaits_time, |jobs| jobs.contains(&job))
     }
 }

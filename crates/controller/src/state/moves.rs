@@ -131,7 +131,7 @@ impl State {
         let (own, others): (Vec<_>, Vec<_>) =
             loads.partition(|load| self.can_see(Scope::Tenant(tenant), load.job));
         let wanted_cpus: f64 = others.iter().map(|load| load.runnable).sum();
-        (!others.is_empty() && node.report.memory_wanted_bytes > 0)
+        (!others.is_empty() && node.report.memory.wanted_bytes > 0)
             || (own.is_empty() && wanted_cpus >= node.member.spec.cpus)
     }
 

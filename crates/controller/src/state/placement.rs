@@ -101,7 +101,7 @@ impl State {
         let (threads, largest) = sizes.fold((0, 0), |(n, most), (_, it)| (n + 1, it.max(most)));
         let nodes = self.nodes.values().filter(|node| threads > 0 && node.is_usable());
         let free = nodes
-            .map(|node| node.member.spec.memory_bytes.saturating_sub(node.report.memory_bytes))
+            .map(|node| node.member.spec.memory_bytes.saturating_sub(node.report.memory.used_bytes))
             .max()?;
         (largest > free).then(|| {
             format!(

@@ -26,7 +26,8 @@ impl State {
                 let spec = &other.member.spec;
                 other.is_usable()
                     && spec.cpu.meets(job.submission.job.cpu)
-                    && other.report.memory_bytes + load.largest_thread_bytes <= spec.memory_bytes
+                    && other.report.memory.used_bytes + load.largest_thread_bytes
+                        <= spec.memory_bytes
             };
             let takes_it = |other: &Node| {
                 self.planner.can_map_another(load.job, other.member.id)

@@ -30,8 +30,8 @@ pub(super) struct Shunned {
 impl State {
     pub(super) fn judge_reachability(&mut self) {
         let reports = || self.nodes.values().map(|node| &node.report);
-        let reached = BTreeSet::from_iter(reports().flat_map(|it| &it.reached).copied());
-        let suspects = reports().flat_map(|it| &it.unreached).chain(self.shunned.keys());
+        let reached = BTreeSet::from_iter(reports().flat_map(|it| &it.control.reached).copied());
+        let suspects = reports().flat_map(|it| &it.control.unreached).chain(self.shunned.keys());
         let suspects = suspects.filter(|id| self.nodes.contains_key(id) && !reached.contains(id));
         let fresh = Shunned { since: self.uptime, reports: 0 };
         let mut shunned = BTreeMap::from_iter(
@@ -42,7 +42,8 @@ impl State {
         {
             shunned.clear();
         }
-        self.is_any_cut_off = !shunned.is_empty() || reports().any(|it| !it.unreached.is_empty());
+        self.is_any_cut_off =
+            !shunned.is_empty() || reports().any(|it| !it.control.unreached.is_empty());
         let before = std::mem::replace(&mut self.shunned, shunned);
         let ids = |map: &BTreeMap<NodeId, _>| BTreeSet::from_iter(map.keys().copied());
         for id in &ids(&before) ^ &ids(&self.shunned) {
@@ -116,7 +117,7 @@ impl State {
                 && bytes <= node.member.spec.memory_bytes.saturating_sub(used_bytes)
         };
         let mut unreachable = self.shunned.keys().filter_map(|id| self.nodes.get(id));
-        let host = unreachable.find(|node| fits(node, node.report.memory_bytes))?;
+        let host = unreachable.find(|node| fits(node, node.report.memory.used_bytes))?;
         let mut sound = self.nodes.values().filter(|it| !self.shunned.contains_key(&it.member.id));
         (!sound.any(|node| fits(node, 0))).then_some(host.member.id)
     }
@@ -165,7 +166,7 @@ impl State {
     /// A sentence for each live node that some other cannot reach.
     pub(super) fn unreached_nodes(&self) -> BTreeMap<NodeId, String> {
         let failures = self.nodes.values().flat_map(|by| {
-            let unreached = by.report.unreached.iter().filter_map(|id| self.nodes.get(id));
+            let unreached = by.report.control.unreached.iter().filter_map(|id| self.nodes.get(id));
             unreached.filter(|node| node.member.session.is_some()).map(move |node| (by, node))
         });
         let describe = |(by, node): (&Node, &Node)| {

@@ -106,11 +106,12 @@ impl State {
         } else if others().next().is_none() {
             Some("no other node can take them; start or undrain one".into())
         } else if self.now > node.last_ordered + DRAIN_PATIENCE {
-            let free = |n: &Node| n.member.spec.memory_bytes.saturating_sub(n.report.memory_bytes);
+            let free =
+                |n: &Node| n.member.spec.memory_bytes.saturating_sub(n.report.memory.used_bytes);
             Some(format!(
                 "they need {}, and no node that can run them has room ({} is free in all); add a \
                  node, or wait for a job to end",
-                Size(node.report.memory_bytes),
+                Size(node.report.memory.used_bytes),
                 Size(others().map(free).sum())
             ))
         } else {
@@ -118,7 +119,7 @@ impl State {
         };
         // Each lane that is open may owe pages to a thread that has left.
         Ok(Drained {
-            threads_left: living.max(node.report.outgoing_lanes),
+            threads_left: living.max(node.report.transfers.outgoing_lanes),
             stuck,
             waiting: self.why_threads_stay(node),
         })
@@ -133,7 +134,7 @@ impl State {
         let is_held_up = |load: &&JobLoad| load.restoring_threads + load.unsaved_threads > 0;
         let is_here = |job: &JobId| node.report.jobs.iter().any(|load| load.job == *job);
         let mut unfit = self.nodes.values().flat_map(|other| &other.report.unfit_for);
-        let unreached = node.report.unreached.first().map(|&other| {
+        let unreached = node.report.control.unreached.first().map(|&other| {
             format!("{} cannot reach {}", node.member.spec.name, self.name_of(other))
         });
         let shut_out = || {
@@ -262,7 +263,9 @@ impl State {
         let state = match (node.member.session, node.member.draining) {
             (None, _) => NodeState::Down,
             (_, false) => NodeState::Up,
-            (_, true) if threads > 0 || node.report.outgoing_lanes > 0 => NodeState::Draining,
+            (_, true) if threads > 0 || node.report.transfers.outgoing_lanes > 0 => {
+                NodeState::Draining
+            }
             (_, true) => NodeState::Drained,
         };
         (state, threads)
@@ -281,20 +284,20 @@ impl State {
             state,
             pid: spec.pid,
             threads,
-            memory_bytes: report.memory_bytes,
-            exposed_threads: node.report.exposed_threads,
-            unloaded_bytes: report.unloaded_bytes,
+            memory_bytes: report.memory.used_bytes,
+            exposed_threads: node.report.replicas.exposed_threads,
+            unloaded_bytes: report.transfers.unloaded_bytes,
             memory_capacity_bytes: spec.memory_bytes,
             cpus: spec.cpus,
             address: spec.address.clone(),
             machine: spec.machine.clone(),
             rack: spec.rack.clone(),
-            link_bits_per_s: spec.link_bits_per_s.or(report.link_bits_per_s),
+            link_bits_per_s: spec.link_bits_per_s.or(report.transfers.link_bits_per_s),
             session: node.member.session.map(|session| session.0),
             reported_at: node.reported_at,
             jobs: jobs.map(|load| self.node_job(load)).collect(),
-            cpu_s: by_tenant(&report.cpu_used),
-            spun_s: by_tenant(&report.cpu_spun),
+            cpu_s: by_tenant(&report.cpu.used),
+            spun_s: by_tenant(&report.cpu.spun),
             counters: counters(report.counters),
         }
     }

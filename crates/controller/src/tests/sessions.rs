@@ -2,7 +2,7 @@
 
 use super::*;
 use tidewater_model::api::{JobState, NodeState, TenantChange};
-use tidewater_protocol::wire::control::Grant;
+use tidewater_protocol::wire::control::{ControlReport, Grant, Report};
 
 #[test]
 fn a_new_leader_has_all_that_the_last_one_confirmed() {
@@ -140,8 +140,10 @@ fn an_inherited_node_whose_clock_is_in_doubt_holds_up_no_success() {
 
     let exit = Op::Exit(tidewater_model::Exit { status: 0, reason: None });
     rig.sync(first, vec![(rank(job, 0), BORN, exit)]);
-    let report =
-        tidewater_protocol::wire::control::Report { awaits_time: true, ..Default::default() };
+    let report = Report {
+        control: ControlReport { awaits_time: true, ..Default::default() },
+        ..Default::default()
+    };
     let (turn, wall_clock, members_version, also_jobs) = Default::default();
     let (boot, seen) = (1, rig.seen());
     rig.call(Request::Heartbeat(Heartbeat {

@@ -3,7 +3,7 @@
 use super::*;
 use crate::state::{Settings, State};
 use tidewater_catalog::Catalog;
-use tidewater_protocol::wire::control::{JobLoad, Report};
+use tidewater_protocol::wire::control::{ControlReport, JobLoad, Report};
 
 const NAMES: [&str; 3] = ["first", "second", "third"];
 
@@ -33,7 +33,8 @@ fn renewed_with(bytes: u64, pause_s: u64, is_cut: impl Fn(u32, u32) -> bool) -> 
         let load =
             JobLoad { job, threads, memory_bytes, largest_thread_bytes, ..JobLoad::default() };
         let jobs = Vec::from_iter((seat == first).then_some(load));
-        let report = Report { jobs, reached, unreached, ..Report::default() };
+        let control = ControlReport { reached, unreached, ..Default::default() };
+        let report = Report { jobs, control, ..Report::default() };
         let (turn, wall_clock, members_version, also_jobs) = Default::default();
         let (boot, seen) = (1, rig.seen());
         let heartbeat =

@@ -92,7 +92,8 @@ async fn renew(node: &Node, session: &Handle, lease: Duration, urge: &Notify) {
         let idle = heartbeat.report.jobs.iter().all(|job| job.threads == 0);
         let sent = lease_clock();
         // Records and pages pass through this process, and must not stay behind in its heap.
-        let (counters, memory_bytes) = (heartbeat.report.counters, heartbeat.report.memory_bytes);
+        let (counters, memory_bytes) =
+            (heartbeat.report.counters, heartbeat.report.memory.used_bytes);
         let busy_since = (counters, memory_bytes) != (trimmed.1, trimmed.2);
         if busy_since && sent > trimmed.0 + TRIM_INTERVAL {
             trimmed = (sent, counters, memory_bytes);

@@ -3,13 +3,14 @@
 //! | about | modules |
 //! |---|---|
 //! | finding them | [`controllers`] finds the leader, and [`affiliation`] remembers its catalog |
-//! | the right to run threads | [`lease`] |
+//! | the right to run threads | [`lease`], [`fence`] |
 //! | heartbeats | [`report`], [`pings`], [`clock`] |
 //! | what must be durable | [`sync`], [`output`] |
 
 pub mod affiliation;
 pub mod clock;
 pub mod controllers;
+pub mod fence;
 pub mod lease;
 pub mod output;
 pub mod pings;

@@ -6,15 +6,15 @@ use crate::hosting::workers::Running;
 use crate::session::Session;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::deal::is_notable;
 use tidewater_protocol::wire::control::{
-    Advice, Heartbeat, JobAdvice, JobLoad, Report, ThreadLoad,
+    Advice, ControlReport, CpuReport, Heartbeat, JobAdvice, JobLoad, MemoryReport, ReplicaReport,
+    Report, ThreadLoad, TransferReport,
 };
 use tidewater_protocol::wire::peer::{ThreadState, ThreadStatus};
-use tidewater_sabotage::{Bug, planted};
 
 impl Session {
     pub fn heartbeat(&mut self) -> Heartbeat {
@@ -31,25 +31,35 @@ impl Session {
         let memory_wanted_bytes = self.shortage_bytes(&mut loads);
         let report = Report {
             jobs: loads.into_iter().chain(left).collect(),
-            cpu_used: self.cpu_used(),
-            cpu_spun: self.cpu_spun(),
-            cpu_charged: self.cpu.governor.charged(),
-            memory_bytes: self.used_bytes(),
-            undelivered: self.cpu.governor.undelivered(),
-            memory_wanted_bytes,
-            exposed_threads: exposed.into_iter().sum(),
+            cpu: CpuReport {
+                used: self.cpu_used(),
+                spun: self.cpu_spun(),
+                charged: self.cpu.governor.charged(),
+                undelivered: self.cpu.governor.undelivered(),
+            },
+            memory: MemoryReport {
+                used_bytes: self.used_bytes(),
+                wanted_bytes: memory_wanted_bytes,
+            },
+            replicas: ReplicaReport {
+                exposed_threads: exposed.into_iter().sum(),
+                is_disk_hung: self.node.disk.is_hung(),
+                is_disk_failing: self.node.is_disk_failing.load(Relaxed),
+            },
             unfit_for: self.unfit.report(),
-            is_disk_hung: self.node.disk.is_hung(),
-            is_disk_failing: self.node.is_disk_failing.load(Relaxed),
-            awaits_time: !self.node.clock.is_confirmed(),
-            reached: self.pings.reached(),
-            unreached: self.pings.unreached(),
-            outgoing_lanes: self.node.lanes.outgoing() as u64,
-            link_bits_per_s: self.node.link_bits_per_s(),
-            unloaded_bytes: (self.threads.values())
-                .filter_map(|thread| Some(thread.copy.demand.as_ref()?.unloaded_bytes()))
-                .sum(),
-            orders_done: self.moves.orders_done(),
+            control: ControlReport {
+                awaits_time: !self.node.clock.is_confirmed(),
+                reached: self.pings.reached(),
+                unreached: self.pings.unreached(),
+            },
+            transfers: TransferReport {
+                outgoing_lanes: self.node.lanes.outgoing() as u64,
+                unloaded_bytes: (self.threads.values())
+                    .filter_map(|thread| Some(thread.copy.demand.as_ref()?.unloaded_bytes()))
+                    .sum(),
+                link_bits_per_s: self.node.link_bits_per_s(),
+                orders_done: self.moves.orders_done(),
+            },
             counters: self.counters,
         };
         Heartbeat {
@@ -140,38 +150,27 @@ impl Session {
         }
     }
 
-    pub fn on_renewal(&mut self, deadline: Duration) {
-        let deadline = if planted(Bug::SkipFence) { 2 * deadline } else { deadline };
-        self.deadline = deadline;
-        if self.cpu.fenced {
-            self.cpu.step_now();
-        }
-        for worker in self.jobs.values().filter_map(|hosted| hosted.worker.as_ref()) {
-            worker.process.set_lease(deadline);
-        }
-    }
-
     pub fn on_advice(&mut self, advice: Advice) {
         if advice.has_news {
             self.sync.request();
         }
         self.on_time_advice(advice.agreed_time, advice.clock_is_in_doubt);
-        self.quota.is_any_cut_off = advice.is_any_cut_off;
+        self.quota.is_any_cut_off = advice.memory.is_any_cut_off;
         self.members_version = advice.members_version;
         if !advice.members.is_empty() {
             self.roster.update(advice.members);
             self.check_holders();
         }
-        self.cpu.set_weights(advice.weights);
-        self.cpu.set_ceilings(&advice.ceilings);
+        self.cpu.set_weights(advice.cpu.weights);
+        self.cpu.set_ceilings(&advice.cpu.ceilings);
         for job in advice.ended {
             self.end_job(job);
         }
         advice.jobs.into_iter().for_each(|job| self.on_job_advice(job));
-        advice.recall.into_iter().for_each(|tenant| self.trim_quota(tenant));
-        self.on_pressed(advice.pressed);
-        self.on_pressed_for_mail_room(&advice.pressed_for_mail_room);
-        self.on_orders(advice.orders);
+        advice.memory.recall.into_iter().for_each(|tenant| self.trim_quota(tenant));
+        self.on_pressed(advice.memory.pressed);
+        self.on_pressed_for_mail_room(&advice.memory.pressed_for_mail_room);
+        self.on_orders(advice.transfers.orders);
     }
 
     fn on_job_advice(&mut self, advice: JobAdvice) {

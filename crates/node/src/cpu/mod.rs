@@ -5,6 +5,7 @@ pub mod headroom;
 pub mod spending;
 
 use crate::cpu::spending::Spending;
+use crate::hosting::stop::Reason;
 use crate::hosting::workers::Running;
 use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,10 +15,6 @@ use tidewater_scheduler::{Governor, Headroom, Sample};
 use tidewater_worker::{
     Slice, can_leave_idle_class, host::Worker, lease_clock, set_favoured, set_slice,
 };
-
-/// An honest worker has held its threads back before the lease ends, and needs no signal. This
-/// spares it one if the renewal is only a little late.
-const FENCE_AFTER: Duration = Duration::from_millis(100);
 
 /// A node of a sliver of a CPU is one of dozens on its core. If they all asked to go first, none
 /// would, and the switching would cost them time that they cannot spare.
@@ -55,25 +52,18 @@ pub struct State {
     /// How long each worker had waited for a processor when that was last read, and all that there have been.
     queued: BTreeMap<u64, Duration>,
     all_queued: Duration,
-    /// The serials of the workers that are stopped.
-    stopped: BTreeSet<u64>,
-    /// For how long each has been stopped since the warden's last patrol.
-    pub stopped_for: BTreeMap<u64, Duration>,
-    stepped_at: Instant,
-    /// Of those whose runners never wait, and so give way to any that wake.
+    /// The serials of the workers whose runners never wait, and so give way to any that wake.
     hungry: BTreeSet<u64>,
     /// Of those that are in the kernel's idle class.
     borrowing: BTreeSet<u64>,
     /// Of those that the kernel has been asked to favour.
     favoured: BTreeSet<u64>,
-    /// The lease has lapsed, so all of them are.
-    pub fenced: bool,
 }
 
 impl State {
     pub fn new(cpus: f64) -> Self {
         let now = Instant::now();
-        let (weights, spent, spun, stopped, hungry, borrowing, fenced) = Default::default();
+        let (weights, spent, spun, hungry, borrowing) = Default::default();
         // The last session may have ended while a worker was favoured.
         set_favoured(0, false);
         let mut governor = Governor::new(cpus);
@@ -90,13 +80,9 @@ impl State {
             spun,
             queued: BTreeMap::new(),
             all_queued: Duration::ZERO,
-            stopped,
-            stopped_for: BTreeMap::new(),
-            stepped_at: now,
             hungry,
             borrowing,
             favoured: BTreeSet::new(),
-            fenced,
         }
     }
 
@@ -140,9 +126,6 @@ impl Session {
         if now < self.cpu.next_step {
             return;
         }
-        self.count_waits_for_room(now, now - self.cpu.stepped_at);
-        self.trim_mail_rooms(now);
-        self.pay_mail_debts(now);
         self.cpu.spending.report_to(&mut self.cpu.governor, now);
         if self.moves.has_right_of_way() {
             self.cpu.governor.note_moves(now - self.cpu.began);
@@ -165,13 +148,10 @@ impl Session {
             Some(Headroom { workers_queued: *all_queued, ..crate::cpu::headroom::read()? })
         };
         let decision = self.cpu.governor.step(now - self.cpu.began, &samples, read_headroom);
-        self.cpu.fenced = lease_clock() > self.deadline + FENCE_AFTER;
-        if lease_clock() > self.deadline {
+        let has_lapsed = self.fence.has_lapsed(lease_clock());
+        if has_lapsed {
             self.cpu.governor.note_freeze(now - self.cpu.began);
         }
-        let was_stopped = std::mem::take(&mut self.cpu.stopped);
-        let elapsed = now - std::mem::replace(&mut self.cpu.stepped_at, now);
-        was_stopped.iter().for_each(|&it| *self.cpu.stopped_for.entry(it).or_default() += elapsed);
         let was_hungry = std::mem::take(&mut self.cpu.hungry);
         let was_borrowing = std::mem::take(&mut self.cpu.borrowing);
         let was_favoured = std::mem::take(&mut self.cpu.favoured);
@@ -195,16 +175,11 @@ impl Session {
                 worker.process.set_favoured(is_favoured);
             }
             worker.process.set_rate(rate.cpus);
-            let is_held = rate.stop || lease_clock() > self.deadline;
+            let is_held = rate.stop || has_lapsed;
             worker.demand_check.node_cpus = self.node.spec.cpus;
             worker.demand_check.rate =
                 if is_held { 0.0 } else { rate.cpus.min(self.node.spec.cpus) };
-            if rate.stop || self.cpu.fenced {
-                worker.process.stop();
-                self.cpu.stopped.insert(worker.serial);
-            } else if was_stopped.contains(&worker.serial) {
-                worker.process.resume();
-            }
+            worker.set_stopped(Reason::Throttled, rate.stop, now);
         }
         // This thread must still go ahead of every runner, or its waits would look like a quota.
         if self.cpu.favoured.is_empty() != was_favoured.is_empty() {

@@ -3,7 +3,7 @@
 //! | about | modules |
 //! |---|---|
 //! | a job | [`jobs`], [`blobs`], [`unfit`] |
-//! | its worker | [`workers`], [`claims`]; [`events`] checks what it says |
+//! | its worker | [`workers`], [`claims`], [`stop`]; [`events`] checks what it says |
 //! | a thread | [`resident`], [`wishes`] |
 
 pub mod blobs;
@@ -11,6 +11,7 @@ pub mod claims;
 pub mod events;
 pub mod jobs;
 pub mod resident;
+pub mod stop;
 pub mod unfit;
 pub mod wishes;
 pub mod workers;

@@ -3,6 +3,7 @@
 //! A job has a worker for as long as it has threads in memory here. Each worker gets a serial, so
 //! that what an earlier one said is never taken for its successor's.
 
+use super::stop::{Reason, Stop};
 use crate::memory::mail_room;
 use crate::memory::unread;
 use crate::memory::warden::{Dropping, Scales};
@@ -18,6 +19,7 @@ pub struct Running {
     pub sender: Sender,
     pub serial: u64,
     pub threads: usize,
+    pub stop: Stop,
     /// How many have moved in or out.
     pub moves: u64,
     pub meter: tidewater_scheduler::Meter,
@@ -56,7 +58,9 @@ impl Session {
     }
 
     fn start_worker(&mut self, job: JobId) -> std::io::Result<()> {
-        let (serial, handle, deadline) = (self.serial(), self.handle.clone(), self.deadline);
+        let (serial, handle, deadline) =
+            (self.serial(), self.handle.clone(), self.fence.deadline());
+        let is_fenced = self.fence.is_fenced();
         let runners = self.node.spec.cpus.ceil() as usize;
         let short_slices = crate::cpu::wants_short_slices(self.node.spec.cpus);
         let (clock_origin, machine) = (self.node.clock.origin(), self.node.spec.machine.clone());
@@ -86,11 +90,12 @@ impl Session {
         process.set_mail_debt(mail_debt_bytes);
         sender.send(ToWorker::Recoveries(hosted.recoveries.count));
         tokio::spawn(listen(handle, job, serial, receiver, sender.clone()));
-        hosted.worker = Some(Running {
+        let worker = hosted.worker.insert(Running {
             process,
             sender,
             serial,
             threads: 0,
+            stop: Stop::default(),
             stall_watch: Default::default(),
             moves: 0,
             meter: Default::default(),
@@ -102,6 +107,7 @@ impl Session {
             scales: Scales::default(),
             refused_at: None,
         });
+        worker.set_stopped(Reason::Fenced, is_fenced, Instant::now());
         self.cpu.step_now();
         self.count_overhead();
         Ok(())

@@ -381,7 +381,7 @@ impl Session {
     /// Takes back the room that workers have stopped using.
     pub fn trim_mail_rooms(&mut self, now: Instant) {
         for job in Vec::from_iter(self.jobs.keys().copied()) {
-            let is_fenced = self.cpu.fenced;
+            let is_fenced = self.fence.is_fenced();
             let hosted = self.hosted(job);
             let unreceived_bytes = unreceived_bytes(hosted);
             let Some(worker) = &mut hosted.worker else { continue };

@@ -7,6 +7,7 @@
 //! | the node's own | [`overhead`], [`log_room`], [`file_caches`], [`kept_programs`] |
 //! | when it runs short | [`shortage`], [`mappings`], [`suspension`] |
 //! | workers that take more | [`warden`] |
+//! | the timer for all of them | [`upkeep`] |
 
 pub mod file_caches;
 pub mod kept_programs;
@@ -21,4 +22,5 @@ pub mod shortage;
 pub mod stalls;
 pub mod suspension;
 pub mod unread;
+pub mod upkeep;
 pub mod warden;

@@ -228,7 +228,8 @@ impl Session {
     /// Time in which a node or the controller is away or cut off does not count towards a refusal.
     /// Nor does time in which the planner is moving threads off this node, however slowly they go.
     pub fn count_waits_for_room(&mut self, now: Instant, step: Duration) {
-        let is_any_away = self.cpu.fenced || self.roster.is_any_away() || self.quota.is_any_cut_off;
+        let is_any_away =
+            self.fence.is_fenced() || self.roster.is_any_away() || self.quota.is_any_cut_off;
         if is_any_away {
             self.quota.away_at = Some(now);
         }

@@ -32,7 +32,7 @@ impl Session {
             let watch = &mut worker.stall_watch;
             watch.blocked_parents = blocked_parents.get(job).copied().unwrap_or(0);
             let gap = watch.looked_at.replace(now).map_or(Duration::ZERO, |at| now - at);
-            if worker.process.has_mail_moved() || self.cpu.fenced {
+            if worker.process.has_mail_moved() || self.fence.is_fenced() {
                 (watch.lasted, watch.told_after) = Default::default();
             } else if worker.process.load().active_threads == watch.blocked_parents {
                 watch.lasted += gap.min(LONGEST_GAP);

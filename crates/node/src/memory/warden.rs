@@ -143,14 +143,14 @@ impl Session {
         is_believed
     }
 
-    /// Needs no timer of its own, since the governor steps often while there is a worker.
+    /// Needs no timer of its own, since [`super::upkeep`] wakes the session while there is a worker.
     pub fn watch_workers(&mut self, now: Instant) {
         if now < self.warden.next_round {
             return self.recall_from_file_caches();
         }
         self.warden.next_round = now + ROUND;
         // Patrols are counted, not timed, so a pause of the whole node makes nobody late.
-        let patrol = now >= self.warden.next_patrol && !self.cpu.fenced;
+        let patrol = now >= self.warden.next_patrol && !self.fence.is_fenced();
         if patrol {
             self.warden.next_patrol = now + PATROL;
         }
@@ -160,9 +160,6 @@ impl Session {
             if let Some(offence) = offence {
                 self.kill_worker(job, &offence);
             }
-        }
-        if patrol {
-            self.cpu.stopped_for.clear();
         }
         self.count_overhead();
         self.lend_to_file_caches();
@@ -277,7 +274,7 @@ impl Session {
             DEADLINE + DEADLINE_PER_THREAD * (hosted.threads.len() + worker.dropping.len()) as u32;
         let cpu_time = worker.process.cpu_time();
         let used = cpu_time.saturating_sub(replace(&mut worker.scales.patrolled_at_cpu, cpu_time));
-        let stopped_for = self.cpu.stopped_for.get(&worker.serial).copied().unwrap_or_default();
+        let stopped_for = worker.stop.take_time();
         let is_late = |waited: &mut Duration, bytes: u64| {
             *waited += time_to_answer(stopped_for, used);
             *waited > deadline + time_allowed_for(bytes)

@@ -11,15 +11,15 @@ impl Planner {
     pub fn report(&mut self, now: Duration, id: NodeId, report: &Report) {
         let now_s = now.as_secs_f64();
         let Some(node) = self.cluster.nodes.get_mut(&id) else { return };
-        self.orders.finish(now_s, id, &report.orders_done);
-        node.measured_link_bits_per_s = report.link_bits_per_s;
-        node.cpus = node.spec.cpus * (1.0 - report.undelivered.clamp(0.0, 0.95));
+        self.orders.finish(now_s, id, &report.transfers.orders_done);
+        node.measured_link_bits_per_s = report.transfers.link_bits_per_s;
+        node.cpus = node.spec.cpus * (1.0 - report.cpu.undelivered.clamp(0.0, 0.95));
 
         // A rate of use means little over a very short time, so such a report's is left for the next.
         let since_s = node.metered_at_s.unwrap_or(now_s);
         if node.metered_at_s.is_none() || now_s >= since_s + REPORTS_DUE_S / 12.0 {
             let mut totals = BTreeMap::<_, f64>::new();
-            for (tenant, total) in report.cpu_used.iter().chain(&report.cpu_charged) {
+            for (tenant, total) in report.cpu.used.iter().chain(&report.cpu.charged) {
                 *totals.entry(*tenant).or_default() += total.as_secs_f64();
             }
             for (tenant, total_s) in totals {
@@ -56,8 +56,8 @@ impl Planner {
             self.accounts.correct_demand(job.tenant, since_s, rise, least_cpus);
         }
 
-        let mut bytes = report.memory_bytes as f64 + report.memory_wanted_bytes as f64;
-        node.is_cramped = report.memory_wanted_bytes > 0;
+        let mut bytes = report.memory.used_bytes as f64 + report.memory.wanted_bytes as f64;
+        node.is_cramped = report.memory.wanted_bytes > 0;
         if node.is_cramped {
             bytes = bytes.max(node.spec.memory_bytes as f64 + 1.0);
         }

@@ -199,11 +199,12 @@ fn known_issue_ranks_whose_mail_fits_on_no_node_are_left_where_they_are() {
             world.planner.locate(ThreadKey { job, thread: ThreadId(0) }, Some(at));
         }
         for node in [NodeId(0), NodeId(1)] {
-            let mut report = Report { orders_done: orders_done.clone(), ..Report::default() };
+            let mut report = Report::default();
+            report.transfers.orders_done = orders_done.clone();
             if node == at {
                 report.jobs =
                     vec![JobLoad { job, threads: 1, memory_bytes: MB, ..JobLoad::default() }];
-                report.memory_wanted_bytes = world.nodes[0].member.spec.memory_bytes;
+                report.memory.wanted_bytes = world.nodes[0].member.spec.memory_bytes;
             }
             world.planner.report(world.now, node, &report);
         }
