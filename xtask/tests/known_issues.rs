@@ -1,9 +1,9 @@
-//! The README's known issues and the cases that are expected to fail must name one another.
+//! `docs/KNOWN-ISSUES.md` and the cases that are expected to fail must name one another.
 
 use std::{collections::BTreeSet, fs, path::Path};
 
 #[test]
-fn the_readme_names_exactly_the_cases_that_are_expected_to_fail() {
+fn the_known_issues_name_exactly_the_cases_that_are_expected_to_fail() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let inside = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let marked: BTreeSet<_> = inside(&root.join("tests/cases"))
@@ -15,10 +15,8 @@ fn the_readme_names_exactly_the_cases_that_are_expected_to_fail() {
         .map(|case| case.strip_prefix(root.join("tests/cases")).unwrap().display().to_string())
         .collect();
 
-    let readme = fs::read_to_string(root.join("README.md")).unwrap();
-    let section =
-        readme.split("\n## ").find(|section| section.starts_with("Known issues")).unwrap();
-    let named = section.split('`').filter(|word| word.ends_with(".py")).map(String::from).collect();
+    let page = fs::read_to_string(root.join("docs/KNOWN-ISSUES.md")).unwrap();
+    let named = page.split('`').filter(|word| word.ends_with(".py")).map(String::from).collect();
 
     let odd = Vec::from_iter(marked.symmetric_difference(&named));
     assert!(odd.is_empty(), "these are marked or named, but not both: {odd:?}");
