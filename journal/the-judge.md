@@ -12,7 +12,7 @@ the scenarios, and when seven were tried, all seven broke P4 by 19% or more. `be
 
 ## Decisions
 
-[MEASURING.md](../docs/MEASURING.md#measured-capacity-and-demand) has the rules. These were the choices behind them.
+[MEASURING.md](../scenarios/MEASURING.md#measured-capacity-and-demand) has the rules. These were the choices behind them.
 
 | question | chosen | rejected, and why |
 |---|---|---|

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! Invariant: the cluster is driven only as a client drives it, and nothing is computed while it
-//! runs. `docs/MEASURING.md` defines each figure.
+//! runs. `scenarios/MEASURING.md` defines each figure.
 
 pub mod bench;
 pub mod demo;

@@ -1,4 +1,4 @@
-//! The figures of `docs/MEASURING.md`, worked out from a [`Trace`] and nothing else.
+//! The figures of `scenarios/MEASURING.md`, worked out from a [`Trace`] and nothing else.
 //!
 //! Invariant: what was never reached, or could not be observed, is `None` and never a number.
 

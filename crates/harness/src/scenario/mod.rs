@@ -1,4 +1,4 @@
-//! A scenario: the machines, the tenants, and what happens when. `docs/MEASURING.md` has the format.
+//! A scenario: the machines, the tenants, and what happens when. `scenarios/MEASURING.md` has the format.
 //!
 //! Invariant: a scenario that parses names only tenants and jobs that it defines, and an unknown
 //! key is an error, so a misspelt setting cannot quietly change what is measured.
@@ -346,7 +346,7 @@ mod tests {
 
     /// The example in the documentation, which must stay true.
     pub(super) fn documented() -> &'static str {
-        let page = include_str!("../../../../docs/MEASURING.md");
+        let page = include_str!("../../../../scenarios/MEASURING.md");
         page.split("```toml").nth(1).unwrap().split("```").next().unwrap()
     }
 
