@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, what was tried with its numbers, what was chosen, and the wrong guesses.
-Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.md](../docs/RESULTS.md) has the rest, and
+Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.md](../docs/RESULTS.md) has the current ones, and
 [the glossary](../docs/GLOSSARY.md) has the words.
 
 ## Threads
@@ -88,6 +88,8 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Faults](faults.md) | Real processes are attacked, and judged from outside. What that found. |
 | [Faults at scale](faults-at-scale.md) | A few witnesses are moved into each fault's way; and the storm of moves was not the faults'. |
 | [The audits](audit.md) | What independent auditors found, by testing the promises from outside. |
+| [Past results](past-results.md) | Every run of the spike, the shares and the peers up to `7a560f1`, and what the fixes for correctness cost. |
+| [Past runs at scale](past-scale-runs.md) | Every run of 10 to 1,000 nodes, the soak and the model up to `7a560f1`. |
 | [Tests that fail now and then](flaky-tests.md) | What running the suite over and over, on overloaded machines, found. |
 
 ## Bugs

@@ -1,7 +1,7 @@
 # The independent audit
 
 Fourteen audits are recorded here; [the fourteenth](#a-fourteenth-independent-audit) is the latest. Its recorded loads gave no wrong answer or hang, but one `fetch` failed. That led to one bug, which lost a cancelled job's files.
-Older entries call a finding open as of their own time. [docs/PROMISES.md](../docs/PROMISES.md) has the list of promises, with the latest verdicts.
+Older entries call a finding open as of their own time. [CHECKLIST.md](../tests/audit/CHECKLIST.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
 README, `docs/`, the SDK's documentation, `tidewater.h` and `--help`. The tools are in
@@ -201,7 +201,7 @@ Four more campaigns never began, since the auditor had not told them where etcd 
 15. **`restore_with_no_room` aborted once**, when it filled the machine's disk and the recorder could not write. It needs about 15 GB,
     and passed all four times that it had them.
 16. **P4 is shown for less than it promises.** The eight fresh campaigns at f08b12c left out 51 to 62% of their time, because some spinner was
-    lost or held up, and joined their minutes across the gaps. And [SCALE.md](../docs/SCALE.md) itself reports a `share_error` of 0.72
+    lost or held up, and joined their minutes across the gaps. And [past-scale-runs.md](past-scale-runs.md) itself reports a `share_error` of 0.72
     through faults at 1,000 nodes, and of 0.94 in `spike-one-job`. This audit ran neither, and does not clear them.
 
 ### Changed tests since 83720a1: are they as strict?
@@ -285,7 +285,7 @@ Round two counted 2,590 faults, besides those of the disasters and edges. Once, 
     Before 17 was mended the loss fell on the neighbour alone: 32% against 3%. [SECURITY.md](../SECURITY.md) now says so. `eager_mover` fails until requests are rationed.
 19. **P4 was narrowly missed through faults. Open.** At 3ad4114 the tenant of least weight got **11.0% too much**, and was over 10% in 6 of 359 minutes, taken a second apart. The others stayed
     within 3.2%. For 15 s after a machine came back with an empty disk it had up to 1.85 CPUs where 1.2 was its part, and another machine was paused in the same minute.
-    That resembles the miss at 1,000 nodes in [SCALE.md](../docs/SCALE.md), but the cause was not looked for. The run was not repeated. Round one's two runs gave 9.4 and 5.2%, so there is no margin.
+    That resembles the miss at 1,000 nodes in [past-scale-runs.md](past-scale-runs.md), but the cause was not looked for. The run was not repeated. Round one's two runs gave 9.4 and 5.2%, so there is no margin.
 20. **`share.py` failed once, and the auditor had set it up wrongly**: `few` on nodes of 0.75 CPUs, where one thread was due 0.86, more than any node had. It got 15% less.
     On the nodes of 1.5 CPUs that earlier audits used, the worst was 2.0%. Still, P4 as written makes no exception for nodes of less than one CPU.
 
@@ -455,7 +455,7 @@ Judged by reading. No test of P1 to P3 got weaker, and no limit was raised.
 
 ## A seventh independent audit
 
-A seventh auditor, who wrote none of Tidewater, checked [the list of promises](../docs/PROMISES.md) after the fixes in [`bugs`](bugs). The build was 077d074.
+A seventh auditor, who wrote none of Tidewater, checked [the list of promises](../tests/audit/CHECKLIST.md) after the fixes in [`bugs`](bugs). The build was 077d074.
 The checks of single rows ran on 7e44373 with the two fixes below. Everything ran on 16 crowded cores of one machine, so shares were not judged.
 
 ### The record

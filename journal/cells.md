@@ -57,7 +57,7 @@ does not wait for warrants.
   The members' versions are now in the catalog, so nobody is sent the list again.
 
 At 1,000 nodes the busiest controller went from 0.72 to 0.37 cores, and two renewals were late through the loss of the leader
-and a steward: see [SCALE.md](../docs/SCALE.md). The simulator ran 200,000 seeds with stewards, and found no violation.
+and a steward: see [past-scale-runs.md](past-scale-runs.md). The simulator ran 200,000 seeds with stewards, and found no violation.
 
 ## Advice must stay in step
 

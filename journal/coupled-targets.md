@@ -1,6 +1,6 @@
 # The targets for coupled jobs
 
-[RESULTS.md](../docs/RESULTS.md#coupled-jobs) has each figure against its target. This page says what was tried for each, and what still holds some back.
+[past-results.md](past-results.md#coupled-jobs) has each figure against its target. This page says what was tried for each, and what still holds some back.
 [Job-wide recovery](job-recovery.md) and [the direct path](direct-path.md) came first, and were the first attack on all of them.
 
 ## Sixteen ranks on one machine

@@ -39,7 +39,7 @@ range of microseconds for a step. The solver is `scenarios/peers/solver.c` with 
 | the same by wildcard receives | 22.2 to 28.7 | 17.9 to 21.3 | **1.25** of our own named trip (0.95 and 1.05 in the others) | 1.2 |
 | round trip of 1 MiB | 1,338 to 1,425 | 383 to 679 | **3.6** (2.0 and 2.1 in the others) | 3 |
 
-Wide halos miss by about what it costs to encrypt, decrypt, hash and copy them. [RESULTS.md](../docs/RESULTS.md#coupled-jobs) has newer figures, and the other targets.
+Wide halos miss by about what it costs to encrypt, decrypt, hash and copy them. [past-results.md](past-results.md#coupled-jobs) has newer figures, and the other targets.
 
 **Sixteen ranks.** I guessed at the checkpoints, but seven ranks on eight cores were as slow with none. A profile showed the cores a third idle, and each runner spread over all of them. A runner spun only in
 proportion to the work since its *last* wait, so the later waits of a reduction got 300 µs, missed, and turned spinning off. Each sleep then cost two wake-ups, often onto a neighbour's core. A runner now spins in

@@ -214,7 +214,7 @@ second fell under 90% in about as many with the new books as with the old, and o
 arrival. Over 1.5 s that dip is one point shallower, and over 2 s two, but then a node with flickering tenants overdraws by more than 1% over 14 s.
 Those stories still fail on most draws other than the first, as they did before.
 
-**Where that leaves it.** [The results](../docs/RESULTS.md#fair-share-without-a-spike) have every run of the finished code. Eight more of
+**Where that leaves it.** [The results](past-results.md#fair-share-without-a-spike) have every run of the finished code. Eight more of
 `share-fifty`, one commit earlier, gave 0.027 to 0.056. Seeds 107, 109, 110 and 111 of the fault campaign had been out by 10.6 to 46%
 and now gave 2.4 to 3.5%, but I never reproduced those failures, and the planner's test for contention was mended at the same time.
 

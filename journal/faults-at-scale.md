@@ -65,7 +65,7 @@ far short, is spread, and looks short again: about 1,000 moves a second, nearly 
 
 ## At 1,000 nodes
 
-[SCALE.md](../docs/SCALE.md#faults) has the run. Two things in it are not mended.
+[past-scale-runs.md](past-scale-runs.md#faults) has the run. Two things in it are not mended.
 
 - `fill` gives a dry node to the taker that lacks most, even if that one lacks nothing. When a hundred nodes came back, it gave ten to one small tenant, which was then evened
   out over 23. That was the 0.104. Skipping takers that are well over their share should mend it, and has not been tried.

@@ -1,7 +1,7 @@
 # On separate machines
 
 One machine hides a great deal: its nodes share a memory, a disk and a clock, its round trips take microseconds, and each run has a new
-cluster. This is what 16 and then 100 two-core VMs showed. [RESULTS.md](../docs/RESULTS.md#the-spike-on-separate-machines) has every run. Each was made once, on
+cluster. This is what 16 and then 100 two-core VMs showed. [past-results.md](past-results.md#the-spike-on-separate-machines) has every run. Each was made once, on
 shared hosts, so only large differences mean anything. Each VM's `/proc` was sampled twice a second.
 
 ## What appeared, in order

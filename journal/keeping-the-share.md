@@ -18,7 +18,7 @@ shorter timeline, on one machine of 32 cores whose host was often busy, unless m
 | a node that runs dry is refilled; only squeezed tenants choose machines | 0.5% | 0.86 | 37.3 (13.4) |
 | split jobs are gathered; a node's jobs are staggered; the owner is aimed 2% high (now 5%) | 0.3% | 0.89 | 13.9 (13.9) |
 
-[The results](../docs/RESULTS.md) have the full runs that followed.
+[The results](past-results.md) have the full runs that followed.
 
 ## Whose CPU a small job takes (`lodging.rs`)
 

@@ -1,6 +1,6 @@
 # Earlier figures of the present planner
 
-These runs came before [the planner was steadied](steady-planning.md). [The results](../docs/RESULTS.md#the-new-scheduler) have the later ones.
+These runs came before [the planner was steadied](steady-planning.md). [The results](past-results.md#the-new-scheduler) have the later ones.
 *The earlier build* has the scheduler of `5ce090a`, and lacks the five commits between `0380583` and `aeead9e`.
 
 ## A shortened spike, against `c28b9be`
@@ -61,7 +61,7 @@ Seeds 7003, 7008, 7010, 7011, 7015 and 7020 keep P4 with both builds, and 7009 w
 | the demo, ten runs | `handover_s` | 1.75, 2.55, 5.21; never in seven | 15.4, 15.5; never in eight | |
 | | `share_s` | 0.3 to 3.4 | 0.25 to 1.15 | |
 
-In the first five, `fair_error` is within 0.01 of `share_error`. The first planner's figures are from [earlier](../docs/RESULTS.md#fair-share-without-a-spike) [runs](the-judge.md#what-the-first-planner-does), and not
+In the first five, `fair_error` is within 0.01 of `share_error`. The first planner's figures are from [earlier](past-results.md#fair-share-without-a-spike) [runs](the-judge.md#what-the-first-planner-does), and not
 from alternating ones. `share-solver` asks for 10 cores, so here its nodes had none to spare. Where the demo has no handover, its borrower did not become and stay packed.
 
 After [gaps were lent](lending-gaps.md) and [the node's work was charged](charging.md), on VMs of 8 cores. These are all the runs, and they did not alternate with those before.

@@ -7,7 +7,7 @@ commit that has it. [Fair share](fair-share.md), [keeping the share](keeping-the
 [large hot threads](large-hot-threads.md) describe that planner, and are kept for what they found.
 
 **The new planner is much better, and still misses P4 on about half of the random loads.** The last section says why.
-Figures here are the model's unless they say otherwise. [docs/RESULTS.md](../docs/RESULTS.md) has those from seeds
+Figures here are the model's unless they say otherwise. [past-results.md](past-results.md) has those from seeds
 that were never used in the design.
 
 ## The design
@@ -112,3 +112,24 @@ On random loads each thread moves 1.6 times, where it moved 0.85 times.
 - **It is not as small as was meant.** The planner has 3,700 lines, where the first had 6,150. `parameters.rs` names 17 numbers,
   but some dozens of unnamed factors remain, and many were chosen by trial on seeds 0 to 149 and on `spike`.
 - Tenants [pay only in part](charging.md) for the node's work on their checkpoints and moves, and no order avoids a slow receiver.
+
+## Its words
+
+| word | means |
+|---|---|
+| survey | The cluster at one instant, as a table. A *site* is a node, and a *standing* is a tenant. |
+| cell | One job's threads on one node. |
+| lot | Like threads of one job, which are on the same node and bound for the same node. |
+| notable | Said of a thread so large or so busy that it is a lot by itself. |
+| demand | The CPUs that threads would use if nothing held them back. A tenant *contends* if that is more than its entitlement, and is *sated* otherwise. |
+| target | An entitlement, raised or lowered to pay back the tenant's lag. |
+| believed, lasting | A demand, and an entitlement, as the forecast has them. |
+| ticket | Here, the CPUs that one thread is due for as long as the forecast holds. |
+| firm | Said of CPU that a tenant could not make up on another node. |
+| stress | How near a tenant is to missing its share, from 0 to 1. |
+| home | The fewest machines that hold a tenant's share, in the order in which it keeps them. A thread elsewhere is a *stray*. |
+| pushed back | Said of a tenant whose share is clearly less than it has been used to. |
+| ceiling | The most CPU that a light tenant may have on a node for now, even if the rest is idle. |
+| coupled | Said of a job whose threads wait for one another. |
+| rigid | Said of a coupled job so large that its tenant's other jobs cannot make up for it. |
+| fleeting | Said of a job whose threads end too soon to be worth moving. |

@@ -2,7 +2,7 @@
 
 Up to item 7, all on one shared 32-core VM, with load averages of 60 to 300 from other work; after that on 8-core VMs, as
 crowded. Each figure is from one run, and changes were often made several at a time, so only large differences mean anything.
-[SCALE.md](../docs/SCALE.md) has the final table.
+[past-scale-runs.md](past-scale-runs.md) has the final table.
 
 ## The workload
 

@@ -36,7 +36,7 @@ Two ceilings that had been added for the campaign were removed, since they held 
 
 Campaigns that broke P4, as those changes were made: 3 of 12; 2 of 16; 1 of 18; 3 of 39; 2 of 30; 1 of 27. The judge was
 [corrected](the-judge.md#two-errors-in-the-judges) before the last two of those, and that explains two of the three failures before them.
-[The results](../docs/RESULTS.md) have the count for the final planner.
+[The results](past-results.md) have the count for the final planner.
 
 ## Other readings that were wrong
 

@@ -9,6 +9,6 @@ Each burst of writes to the disk adds threads to the pool for blocking work. A s
 
 **Fix.** A controller's spare threads end after 100 ms. The soak also watches the leader's kernel threads.
 
-**Test.** `tests/cases/scale/leader-keeps-spare-threads.py`. Without the fix, 62 of a burst's 68 threads stayed. The hour's soak [has passed since](../../docs/SCALE.md#the-soak).
+**Test.** `tests/cases/scale/leader-keeps-spare-threads.py`. Without the fix, 62 of a burst's 68 threads stayed. The hour's soak [has passed since](../past-scale-runs.md#the-soak).
 
 **Cost.** A write after a quiet moment starts a thread. No format changed.

@@ -17,4 +17,4 @@
 
 **Tests.** `a_shrunk_borrowers_checkpoints_stay_where_they_are_for_the_way_back`, `the_place_of_a_job_is_kept_though_its_threads_end_before_it_does` and `ranks_that_take_turns_on_one_node_each_want_a_cpu`.
 
-**Cost.** None was seen. About a quarter of the threads still come back cold: see [the results](../../docs/RESULTS.md#after-the-fixes-for-correctness).
+**Cost.** None was seen. About a quarter of the threads still come back cold: see [the results](../past-results.md#after-the-fixes-for-correctness).
