@@ -41,6 +41,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Health](health.md) | One command says whether a machine may be lost, from answers given after it was asked. |
 | [Limits on the API](api-limits.md) | A tenant is charged for the time that its requests took, and a flood displaces only its own connections. |
 | [The user's side](the-users-side.md) | Every request is short and safe to repeat, so a client outlives its controller. |
+| [The SDK's encoding](sdk-encoding.md) | Fields and variants go by name, in CBOR. No ready-made bridge from serde kept every value. |
 | [Scale](scale.md) | What broke on the way to 1,000 nodes, in order, and how each was mended. |
 | [Separate machines](fleet.md) | What 16 and 100 VMs showed that one machine had not, and a checkpoint carried from Intel to AMD. |
 | [Cells](cells.md) | Other controllers renew the leases of a large cluster, under warrants from the leader. |

@@ -6,7 +6,7 @@
 //! The channel is disconnected exactly when the receiver has all of it. Nothing more can arrive then, so
 //! its port is used again once the receiver has been dropped: a worker keeps a stream for every port.
 
-use crate::encode::{decode, encode};
+use crate::encode::{self, encode};
 use crate::error::or_panic;
 use crate::loans::{Destination, Loans};
 use crate::port::{FIRST_CHANNEL, Port};
@@ -105,7 +105,7 @@ fn drain<T: DeserializeOwned>(port: u64) -> bool {
         let Some(Ok((from, letter))) = next else { return false };
         drained_bytes += if from == crate::me() { 0 } else { letter.len() + 64 };
         // A value may hold senders, so it is decoded to be dropped.
-        if let Ok(Letter::<T>::Dropped(halvings)) = postcard::from_bytes(&letter) {
+        if let Ok(Letter::<T>::Dropped(halvings)) = decode(&letter) {
             PORTS.lock().unwrap().closed.entry(port).or_default().add(halvings);
         }
     }
@@ -118,7 +118,7 @@ fn drain<T: DeserializeOwned>(port: u64) -> bool {
 /// The sending half of a [`channel`].
 ///
 /// Serialising it makes a clone, so the bytes must be deserialised exactly once, as they are when
-/// it goes through [`spawn`](crate::spawn()) or a channel.
+/// it goes through [`spawn`](crate::spawn()) or a channel. So leave one out with `skip`, never `skip_deserializing`.
 pub struct Sender<T> {
     owner: ThreadId,
     port: Port,
@@ -133,6 +133,33 @@ thread_local! {
     /// The clones that serialising has made, while [`drop_clones_on_error`] asks. It has no destructor, so
     /// that the destructors of a program's own thread-locals can still send and spawn.
     static SERIALISED: ManuallyDrop<RefCell<Option<Vec<Parts>>>> = const { ManuallyDrop::new(RefCell::new(None)) };
+    /// The senders that have been dropped, while [`decode`] asks.
+    static DISCARDED: ManuallyDrop<RefCell<Option<Vec<Parts>>>> = const { ManuallyDrop::new(RefCell::new(None)) };
+}
+
+/// Decodes a value that may hold senders.
+///
+/// serde reads an untagged enum once for each variant that it tries. So a sender that is dropped meanwhile keeps
+/// its weight until the end, in case it is read again.
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    /// Ends the asking, even if a `Deserialize` panics.
+    struct Outer(Option<Vec<Parts>>);
+
+    impl Drop for Outer {
+        fn drop(&mut self) {
+            let discarded = DISCARDED.with(|senders| senders.replace(self.0.take()));
+            discarded.into_iter().flatten().for_each(|parts| drop(Sender::<()>::from_parts(parts)));
+        }
+    }
+
+    let _outer = Outer(DISCARDED.with(|senders| senders.replace(Some(Vec::new()))));
+    encode::decode(bytes)
+}
+
+/// A sender inside a message. Its field's name keeps an untagged enum from taking other numbers for one.
+#[derive(Serialize, Deserialize)]
+struct SenderInTransit {
+    tidewater_sender: (Parts, bool),
 }
 
 /// Senders that were serialised into a message which is never sent would keep their channels open.
@@ -191,7 +218,13 @@ impl<T> Clone for Sender<T> {
 impl<T> Drop for Sender<T> {
     fn drop(&mut self) {
         owners::remove_sender(self.owner);
-        or_panic(self.post(&Letter::<()>::Dropped(self.halvings.load(Relaxed))));
+        let parts @ (.., halvings) = (self.owner, self.port.0, self.halvings.load(Relaxed));
+        if DISCARDED
+            .with(|senders| senders.borrow_mut().as_mut().map(|it| it.push(parts)))
+            .is_none()
+        {
+            or_panic(self.post(&Letter::<()>::Dropped(halvings)));
+        }
     }
 }
 
@@ -203,15 +236,21 @@ impl<T> Serialize for Sender<T> {
         if let Some(borrower) = borrower {
             or_panic(self.post(&Letter::<()>::Lent(borrower, halvings)));
         }
-        (parts, borrower.is_some()).serialize(serializer)
+        SenderInTransit { tidewater_sender: (parts, borrower.is_some()) }.serialize(serializer)
     }
 }
 
 impl<'de, T> Deserialize<'de> for Sender<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (parts @ (.., halvings), is_lent) = <(Parts, bool)>::deserialize(deserializer)?;
+        let (parts @ (.., halvings), is_lent) =
+            SenderInTransit::deserialize(deserializer)?.tidewater_sender;
+        let earlier = DISCARDED.with(|senders| {
+            let mut senders = senders.borrow_mut();
+            let senders = senders.as_mut()?;
+            senders.iter().rposition(|&it| it == parts).map(|at| senders.swap_remove(at))
+        });
         let sender = Self::from_parts(parts);
-        if is_lent {
+        if is_lent && earlier.is_none() {
             or_panic(sender.post(&Letter::<()>::Claimed(halvings)));
         }
         Ok(sender)

@@ -55,12 +55,6 @@ pub enum Error {
     },
 }
 
-impl From<postcard::Error> for Error {
-    fn from(error: postcard::Error) -> Self {
-        Self::Encoding(error.to_string())
-    }
-}
-
 /// For the calls that have no way to return an error.
 #[track_caller]
 pub(crate) fn or_panic<T>(result: Result<T, Error>) -> T {

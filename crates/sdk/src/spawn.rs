@@ -11,8 +11,8 @@
 
 #![allow(unsafe_code)]
 
-use crate::channel::drop_clones_on_error;
-use crate::encode::{decode, encode};
+use crate::channel::{decode, drop_clones_on_error};
+use crate::encode::{decode_first, encode};
 use crate::error::or_panic;
 use crate::gate::{Plain, worker};
 use crate::port::Port;
@@ -66,9 +66,9 @@ pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
 /// The thread shares no memory with its parent, and its statics start afresh, so all that it needs
 /// goes in `argument`. It ends with the job, when the ranks have all exited, if not before.
 ///
-/// Values travel in the format [postcard](https://docs.rs/postcard), which has no names for fields. So a type
-/// must read back just the fields that it writes: serde's `flatten` and `untagged` are errors, and so is skipping
-/// a field on one side only. Plain `skip` works.
+/// Values travel with the names of their fields and variants, so serde's attributes work, within serde's own limits:
+/// an `untagged` enum is read as its first variant that fits, and it cannot hold a 128-bit integer. Nor can a
+/// flattened field or an internally tagged enum. Skipping a field that has no name on one side only is an error.
 ///
 /// ```no_run
 /// fn sum((from, to): (u64, u64)) -> u64 {
@@ -100,7 +100,8 @@ where
         function: offset_of(function as *const ()),
     };
     let (id, message) = drop_clones_on_error(|| {
-        let message = encode(&(start, argument), Vec::new())?;
+        let message = encode(&argument, encode(&start, Vec::new())?)?;
+        drop(argument);
         if message.len() as u64 > MAX_MESSAGE_BYTES {
             return Err(Error::TooLarge(message.len()));
         }
@@ -178,7 +179,7 @@ fn reap<R: DeserializeOwned>(child: u64) -> bool {
     while let Ok((_, message)) = Port(port::JOIN).recv(Some(ThreadId(child)), Some(Duration::ZERO))
     {
         match &message[..] {
-            [join::RETURNED, value @ ..] => drop(postcard::from_bytes::<R>(value)),
+            [join::RETURNED, value @ ..] => drop(decode::<R>(value)),
             [join::EXITED, ..] => return true,
             _ => {}
         }
@@ -191,8 +192,7 @@ fn serve(parent: ThreadId) -> i32 {
     let report = |message: &[u8]| or_panic(Port(port::JOIN).send(parent, message));
     let outcome = panic::catch_unwind(|| {
         let (_, message) = or_panic(Port(port::START).recv(Some(parent), None));
-        let (start, argument): (Start, _) =
-            or_panic(postcard::take_from_bytes(&message).map_err(Error::from));
+        let (start, argument): (Start, _) = or_panic(decode_first(&message));
         INHERITED_RANK.get_or_init(|| start.rank);
         let at = message.len() - argument.len();
         // SAFETY: a job's threads run one executable and trust one another, and the parent took

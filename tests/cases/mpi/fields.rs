@@ -24,8 +24,14 @@ struct Unread {
 #[derive(Serialize, Deserialize)]
 struct Task {
     results: tidewater::Sender<u32>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    limit: Option<u32>,
+    limit: Limit,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Limit {
+    Sent,
+    #[serde(skip)]
+    Unsendable,
 }
 
 fn sum(start: u32, values: &[u32]) -> u32 {
@@ -39,7 +45,7 @@ fn show(child: Result<tidewater::JoinHandle<u32>, tidewater::Error>) {
     }
 }
 
-fn with_sender(limit: Option<u32>) {
+fn with_sender(limit: Limit) {
     let (results, receiver) = tidewater::channel();
     show(tidewater::spawn(|_: Task| 4321, Task { results, limit }));
     println!("{:?}", receiver.recv_timeout(Duration::from_secs(10)));
@@ -53,8 +59,8 @@ fn main() {
             "tuple" => show(tidewater::spawn(|it: Tuple| sum(it.1, &it.2), Tuple(vec![], 0, values))),
             "unwritten" => show(tidewater::spawn(|it: Unwritten| sum(it.start, &it.values), Unwritten { cache: vec![], start: 0, values })),
             "unread" => show(tidewater::spawn(|it: Unread| it.value, Unread { attempts: 7, value: 4321 })),
-            "sender" => with_sender(Some(1)),
-            _ => with_sender(None),
+            "sender" => with_sender(Limit::Sent),
+            _ => with_sender(Limit::Unsendable),
         }
     })
 }

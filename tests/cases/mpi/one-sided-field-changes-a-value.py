@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A child's argument has a field that serde leaves out on one side only: in a tuple struct, by `skip_serializing`, or by `skip_deserializing`.
-The child should get the same value, or there should be an error. Its fields are shifted instead, and it returns a wrong sum."""
+The child should get the same value, though the tuple struct, whose fields have no names, may be refused."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 crate = SCRATCH / "fields"
@@ -16,5 +16,5 @@ with Cluster(nodes=2, cpus=1) as cluster:
     if cluster.call("run", program, "--", "whole")[:2] != (0, "4321\n"):
         cannot_tell("it fails with every field present too")
     runs = {kind: cluster.call("run", program, "--", kind) for kind in ("tuple", "unwritten", "unread")}
-wrong = {kind: out.strip() for kind, (status, out, _) in runs.items() if status == 0 and out.strip() not in ("4321", "refused")}
+wrong = {kind: out.strip() for kind, (status, out, _) in runs.items() if status != 0 or (out != "4321\n" and (kind, out) != ("tuple", "refused\n"))}
 verdict(not wrong, f"4321 is right, and these sums were wrong: {wrong}")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A child's argument has a field that serde leaves out when it is empty. The child should get the same value, or there should be an error.
+"""A child's argument has a field that serde leaves out when it is empty. The child should get the same value.
 Before the fix its fields are shifted, and it returns a wrong sum."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
@@ -16,4 +16,4 @@ with Cluster(nodes=2, cpus=1) as cluster:
     status, out, _ = cluster.call("run", program)
 if status != 0 or out.split()[:1] != ["4321"]:
     cannot_tell("it fails with the field present too")
-verdict(out.split()[1] in ("4321", "refused"), f"the child's sum is {out.split()[1]}, where 4321 is right")
+verdict(out.split()[1] == "4321", f"the child's sum is {out.split()[1]}, where 4321 is right")

@@ -1,0 +1,297 @@
+//! Reads serde's data model from the items that [the parent](super) lists.
+
+use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, SOME, U128};
+use minicbor::Decoder;
+use minicbor::data::{Tag, Type};
+use serde::de::value::BorrowedStrDeserializer;
+use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
+
+type Read<T> = Result<T, Failure>;
+type Name = &'static str;
+
+pub(super) fn take<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Read<(T, &'de [u8])> {
+    let mut reader = Reader { cbor: Decoder::new(bytes), names: Vec::new() };
+    let value = T::deserialize(&mut reader)?;
+    Ok((value, &bytes[reader.cbor.position()..]))
+}
+
+struct Reader<'de> {
+    cbor: Decoder<'de>,
+    names: Vec<&'de str>,
+}
+
+impl<'de> Reader<'de> {
+    /// Takes the next item if it is one of these tags.
+    fn tag_among(&mut self, tags: &[Tag]) -> Read<Option<Tag>> {
+        let is_next =
+            self.cbor.datatype()? == Type::Tag && tags.contains(&self.cbor.probe().tag()?);
+        Ok(if is_next { Some(self.cbor.tag()?) } else { None })
+    }
+
+    /// Takes what follows [`NAME`].
+    fn name(&mut self) -> Read<&'de str> {
+        if self.cbor.datatype()? == Type::String {
+            let name = self.cbor.str()?;
+            self.names.push(name);
+            return Ok(name);
+        }
+        let known = self.names.get(self.cbor.u64()? as usize);
+        known.copied().ok_or_else(|| Failure::new("a name is used before it is given"))
+    }
+
+    fn array<V: Visitor<'de>>(&mut self, visitor: V) -> Read<V::Value> {
+        let mut parts = Parts::new(self.cbor.array()?, self);
+        if parts.left != Some(0)
+            && let Some(tag) = parts.reader.tag_among(&[PACKED_U8, PACKED_F32, PACKED_F64])?
+        {
+            (parts.run_tag, parts.run) = (tag, parts.reader.cbor.bytes()?);
+        }
+        let value = visitor.visit_seq(&mut parts)?;
+        parts.finish().map(|()| value)
+    }
+
+    fn map<V: Visitor<'de>>(&mut self, visitor: V) -> Read<V::Value> {
+        let mut parts = Parts::new(self.cbor.map()?, self);
+        let value = visitor.visit_map(&mut parts)?;
+        parts.finish().map(|()| value)
+    }
+
+    /// serde does not say which of these fields it has left out, so the rest could not be put in their places.
+    fn unnamed_fields<V: Visitor<'de>>(&mut self, len: usize, visitor: V) -> Read<V::Value> {
+        match self.cbor.probe().array()? {
+            Some(written) if written != len as u64 => Err(Failure::new(format!(
+                "{} wrote {written} fields and reads {len}; name its fields, or skip the same ones on both sides",
+                &visitor as &dyn de::Expected
+            ))),
+            _ => self.array(visitor),
+        }
+    }
+}
+
+/// CBOR keeps no number's width, and a hand-written visitor may take only the width that it asks for.
+macro_rules! integers {
+    ($($method:ident: $visit:ident($read:ident);)*) => {$(
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+            visitor.$visit(self.cbor.$read()?)
+        }
+    )*};
+}
+
+impl<'de> Deserializer<'de> for &mut Reader<'de> {
+    type Error = Failure;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        let cbor = &mut self.cbor;
+        match cbor.datatype()? {
+            Type::Null => cbor.null().map(|()| visitor.visit_none())?,
+            Type::Undefined => cbor.undefined().map(|()| visitor.visit_unit())?,
+            Type::Bool => visitor.visit_bool(cbor.bool()?),
+            Type::U8 | Type::U16 | Type::U32 | Type::U64 => visitor.visit_u64(cbor.u64()?),
+            Type::I8 | Type::I16 | Type::I32 | Type::I64 => visitor.visit_i64(cbor.i64()?),
+            Type::F32 => visitor.visit_f32(cbor.f32()?),
+            Type::F64 => visitor.visit_f64(cbor.f64()?),
+            Type::String => visitor.visit_borrowed_str(cbor.str()?),
+            Type::Bytes => visitor.visit_borrowed_bytes(cbor.bytes()?),
+            Type::Array | Type::ArrayIndef => self.array(visitor),
+            Type::Map | Type::MapIndef => self.map(visitor),
+            _ => match cbor.tag()? {
+                SOME => visitor.visit_some(self),
+                NAME => visitor.visit_borrowed_str(self.name()?),
+                CHAR => visitor.visit_char(cbor.char()?),
+                U128 => visitor.visit_u128(cbor.u128()?),
+                I128 => visitor.visit_i128(cbor.i128()?),
+                tag => Err(minicbor::decode::Error::tag_mismatch(tag).into()),
+            },
+        }
+    }
+
+    integers! {
+        deserialize_i8: visit_i8(i8);
+        deserialize_i16: visit_i16(i16);
+        deserialize_i32: visit_i32(i32);
+        deserialize_i64: visit_i64(i64);
+        deserialize_u8: visit_u8(u8);
+        deserialize_u16: visit_u16(u16);
+        deserialize_u32: visit_u32(u32);
+        deserialize_u64: visit_u64(u64);
+    }
+
+    // What is ignored is read too, since it may give names that are used later.
+    serde::forward_to_deserialize_any! {
+        bool i128 u128 f32 f64 char str string bytes byte_buf unit unit_struct
+        seq tuple map struct identifier ignored_any
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        if self.cbor.datatype()? == Type::Null {
+            self.cbor.null()?;
+            return visitor.visit_none();
+        }
+        // A `serialize_with` that was made for JSON may write the contents bare.
+        self.tag_among(&[SOME])?;
+        visitor.visit_some(self)
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: Name, visitor: V) -> Read<V::Value> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_tuple_struct<V>(self, _: Name, len: usize, visitor: V) -> Read<V::Value>
+    where
+        V: Visitor<'de>,
+    {
+        self.unnamed_fields(len, visitor)
+    }
+
+    fn deserialize_enum<V: Visitor<'de>>(self, _: Name, _: &[Name], visitor: V) -> Read<V::Value> {
+        if self.tag_among(&[NAME])?.is_some() {
+            return visitor.visit_enum(BorrowedStrDeserializer::new(self.name()?));
+        }
+        match self.cbor.map()? {
+            Some(1) => visitor.visit_enum(self),
+            _ => Err(de::Error::invalid_type(de::Unexpected::Map, &visitor)),
+        }
+    }
+}
+
+impl<'de> de::EnumAccess<'de> for &mut Reader<'de> {
+    type Error = Failure;
+    type Variant = Self;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Read<(S::Value, Self)> {
+        Ok((seed.deserialize(&mut *self)?, self))
+    }
+}
+
+impl<'de> de::VariantAccess<'de> for &mut Reader<'de> {
+    type Error = Failure;
+
+    fn unit_variant(self) -> Read<()> {
+        de::IgnoredAny::deserialize(self).map(drop)
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Read<S::Value> {
+        seed.deserialize(self)
+    }
+
+    fn tuple_variant<V: Visitor<'de>>(self, len: usize, visitor: V) -> Read<V::Value> {
+        self.unnamed_fields(len, visitor)
+    }
+
+    fn struct_variant<V: Visitor<'de>>(self, _: &[Name], visitor: V) -> Read<V::Value> {
+        self.map(visitor)
+    }
+}
+
+/// An array or a map that is being read.
+struct Parts<'a, 'de> {
+    reader: &'a mut Reader<'de>,
+    /// `None` if a break ends it.
+    left: Option<u64>,
+    /// The packed numbers that have not been read yet, and their type.
+    run: &'de [u8],
+    run_tag: Tag,
+}
+
+impl<'a, 'de> Parts<'a, 'de> {
+    #[inline]
+    fn new(left: Option<u64>, reader: &'a mut Reader<'de>) -> Self {
+        Self { reader, left, run: &[], run_tag: PACKED_U8 }
+    }
+
+    /// Counts off the next part, and says whether there is one.
+    #[inline]
+    fn advance(&mut self) -> Read<bool> {
+        match &mut self.left {
+            Some(0) => Ok(false),
+            Some(left) => {
+                *left -= 1;
+                Ok(true)
+            }
+            None => Ok(!self.run.is_empty() || self.reader.cbor.datatype()? != Type::Break),
+        }
+    }
+
+    #[inline]
+    fn unpack<const N: usize>(&mut self, tag: Tag) -> Option<[u8; N]> {
+        let (number, rest) = self.run.split_first_chunk().filter(|_| self.run_tag == tag)?;
+        self.run = rest;
+        Some(*number)
+    }
+
+    #[inline]
+    fn finish(mut self) -> Read<()> {
+        if self.advance()? {
+            return Err(Failure::new("items are left over"));
+        }
+        if self.left.is_none() {
+            self.reader.cbor.set_position(self.reader.cbor.position() + 1);
+        }
+        Ok(())
+    }
+}
+
+impl<'de> de::SeqAccess<'de> for Parts<'_, 'de> {
+    type Error = Failure;
+
+    #[inline]
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Read<Option<S::Value>> {
+        if !self.advance()? {
+            return Ok(None);
+        }
+        let element = if let Some([byte]) = self.unpack(PACKED_U8) {
+            seed.deserialize(Unpacked(byte))
+        } else if let Some(number) = self.unpack(PACKED_F64) {
+            seed.deserialize(Unpacked(f64::from_le_bytes(number)))
+        } else if let Some(number) = self.unpack(PACKED_F32) {
+            seed.deserialize(Unpacked(f32::from_le_bytes(number)))
+        } else {
+            seed.deserialize(&mut *self.reader)
+        };
+        element.map(Some)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.left.map(|left| left as usize)
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Parts<'_, 'de> {
+    type Error = Failure;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Read<Option<S::Value>> {
+        self.advance()?.then(|| seed.deserialize(&mut *self.reader)).transpose()
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Read<S::Value> {
+        seed.deserialize(&mut *self.reader)
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        de::SeqAccess::size_hint(self)
+    }
+}
+
+/// A number from a packed run. Unlike serde's own deserialisers of numbers, it can be read as a newtype.
+struct Unpacked<T>(T);
+
+impl<'de, T: IntoDeserializer<'de, Failure>> Deserializer<'de> for Unpacked<T> {
+    type Error = Failure;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        self.0.into_deserializer().deserialize_any(visitor)
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: Name, visitor: V) -> Read<V::Value> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        visitor.visit_some(self)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf unit unit_struct
+        seq tuple tuple_struct map struct enum identifier ignored_any
+    }
+}

@@ -1,0 +1,290 @@
+//! Writes serde's data model as the items that [the parent](super) lists.
+//!
+//! The format calls itself human-readable, as serde's buffer for flattened fields and tagged enums always does.
+//! Otherwise a type such as `IpAddr` would be written in one form and read in the other.
+
+use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, SOME, U128};
+use minicbor::Encoder;
+use minicbor::data::Tag;
+use serde::ser::{self, Serialize, Serializer};
+
+/// A shorter sequence would not win back a packed run's header.
+const SHORTEST_PACKED: usize = 16;
+
+type Name = &'static str;
+type Done = Result<(), Failure>;
+
+pub(super) fn append(value: &impl Serialize, mut bytes: Vec<u8>) -> Result<Vec<u8>, Failure> {
+    bytes.reserve(128);
+    let mut writer = Writer { cbor: Encoder::new(bytes), names: Vec::new() };
+    writer.value(value)?;
+    Ok(writer.cbor.into_writer())
+}
+
+struct Writer {
+    cbor: Encoder<Vec<u8>>,
+    names: Vec<Name>,
+}
+
+impl Writer {
+    fn value(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
+        value.serialize(Item { writer: self, run: None })
+    }
+
+    fn name(&mut self, name: Name) -> Done {
+        self.cbor.tag(NAME)?;
+        match self.names.iter().position(|&known| std::ptr::eq(known, name)) {
+            Some(number) => self.cbor.u64(number as u64)?,
+            None => {
+                self.names.push(name);
+                self.cbor.str(name)?
+            }
+        };
+        Ok(())
+    }
+
+    fn variant(&mut self, name: Name) -> Result<&mut Self, Failure> {
+        self.cbor.map(1)?;
+        self.name(name)?;
+        Ok(self)
+    }
+
+    #[inline]
+    fn array(&mut self, len: Option<usize>) -> Result<Parts<'_>, Failure> {
+        match len {
+            Some(len) => self.cbor.array(len as u64)?,
+            None => self.cbor.begin_array()?,
+        };
+        Ok(Parts { writer: self, len, written: 0, run: None })
+    }
+
+    #[inline]
+    fn map(&mut self, len: Option<usize>) -> Result<Parts<'_>, Failure> {
+        match len {
+            Some(len) => self.cbor.map(len as u64)?,
+            None => self.cbor.begin_map()?,
+        };
+        Ok(Parts { writer: self, len, written: 0, run: None })
+    }
+}
+
+/// The numbers of one type with which a sequence begins. They lie in `start..end` of the output.
+struct Run {
+    tag: Option<Tag>,
+    start: usize,
+    end: usize,
+}
+
+/// The place for one value.
+struct Item<'a> {
+    writer: &'a mut Writer,
+    run: Option<&'a mut Run>,
+}
+
+impl Item<'_> {
+    /// Adds a number to its sequence's run, and says whether it could.
+    #[inline]
+    fn pack<const N: usize>(&mut self, tag: Tag, number: [u8; N]) -> Result<bool, Failure> {
+        let cbor = &mut self.writer.cbor;
+        let Some(run) = &mut self.run else { return Ok(false) };
+        if run.end != cbor.writer().len() || run.tag.is_some_and(|other| other != tag) {
+            return Ok(false);
+        }
+        if run.tag.is_none() {
+            run.begin(tag, cbor)?;
+        }
+        cbor.writer_mut().extend_from_slice(&number);
+        run.end = cbor.writer().len();
+        Ok(true)
+    }
+}
+
+impl Run {
+    /// Leaves the eight bytes before the run for its length.
+    #[cold]
+    fn begin(&mut self, tag: Tag, cbor: &mut Encoder<Vec<u8>>) -> Done {
+        cbor.tag(tag)?.bytes_len(u64::MAX)?;
+        (self.tag, self.start) = (Some(tag), cbor.writer().len());
+        Ok(())
+    }
+
+    fn finish(self, bytes: &mut [u8]) {
+        if self.tag.is_some() {
+            let len = (self.end - self.start) as u64;
+            bytes[self.start - 8..self.start].copy_from_slice(&len.to_be_bytes());
+        }
+    }
+}
+
+/// The methods for what `minicbor` writes in one call.
+macro_rules! scalars {
+    ($($method:ident($type:ty): $write:ident $(, after $tag:ident)? $(, or $packed:ident)?;)*) => {$(
+        #[inline]
+        fn $method(self, value: $type) -> Done {
+            let item = &mut { self };
+            $(if item.pack($packed, value.to_le_bytes())? {
+                return Ok(());
+            })?
+            item.writer.cbor$(.tag($tag)?)?.$write(value)?;
+            Ok(())
+        }
+    )*};
+}
+
+type Begun<'a> = Result<Parts<'a>, Failure>;
+
+impl<'a> Serializer for Item<'a> {
+    type Ok = ();
+    type Error = Failure;
+    type SerializeSeq = Parts<'a>;
+    type SerializeTuple = Parts<'a>;
+    type SerializeTupleStruct = Parts<'a>;
+    type SerializeTupleVariant = Parts<'a>;
+    type SerializeMap = Parts<'a>;
+    type SerializeStruct = Parts<'a>;
+    type SerializeStructVariant = Parts<'a>;
+
+    scalars! {
+        serialize_bool(bool): bool;
+        serialize_char(char): char, after CHAR;
+        serialize_i8(i8): i8;
+        serialize_i16(i16): i16;
+        serialize_i32(i32): i32;
+        serialize_i64(i64): i64;
+        serialize_i128(i128): i128, after I128;
+        serialize_u8(u8): u8, or PACKED_U8;
+        serialize_u16(u16): u16;
+        serialize_u32(u32): u32;
+        serialize_u64(u64): u64;
+        serialize_u128(u128): u128, after U128;
+        serialize_f32(f32): f32, or PACKED_F32;
+        serialize_f64(f64): f64, or PACKED_F64;
+        serialize_str(&str): str;
+        serialize_bytes(&[u8]): bytes;
+    }
+
+    fn serialize_none(self) -> Done {
+        Ok(self.writer.cbor.null()?.ok()?)
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Done {
+        self.writer.cbor.tag(SOME)?;
+        self.writer.value(value)
+    }
+
+    fn serialize_unit(self) -> Done {
+        Ok(self.writer.cbor.undefined()?.ok()?)
+    }
+
+    fn serialize_unit_struct(self, _: Name) -> Done {
+        self.serialize_unit()
+    }
+
+    fn serialize_unit_variant(self, _: Name, _: u32, variant: Name) -> Done {
+        self.writer.name(variant)
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Done {
+        value.serialize(self)
+    }
+
+    fn serialize_newtype_variant<T>(self, _: Name, _: u32, variant: Name, value: &T) -> Done
+    where
+        T: Serialize + ?Sized,
+    {
+        self.writer.variant(variant)?.value(value)
+    }
+
+    fn serialize_seq(self, len: Option<usize>) -> Begun<'a> {
+        let parts = self.writer.array(len)?;
+        let start = parts.writer.cbor.writer().len();
+        let is_long = len.is_none_or(|len| len >= SHORTEST_PACKED);
+        Ok(Parts { run: is_long.then_some(Run { tag: None, start, end: start }), ..parts })
+    }
+
+    fn serialize_tuple(self, len: usize) -> Begun<'a> {
+        self.serialize_seq(Some(len))
+    }
+
+    fn serialize_tuple_struct(self, _: Name, len: usize) -> Begun<'a> {
+        self.writer.array(Some(len))
+    }
+
+    fn serialize_tuple_variant(self, _: Name, _: u32, variant: Name, len: usize) -> Begun<'a> {
+        self.writer.variant(variant)?.array(Some(len))
+    }
+
+    fn serialize_map(self, len: Option<usize>) -> Begun<'a> {
+        self.writer.map(len)
+    }
+
+    // A hand-written `Serialize` may miscount its fields, which JSON and positional formats never notice.
+    fn serialize_struct(self, _: Name, _: usize) -> Begun<'a> {
+        self.writer.map(None)
+    }
+
+    fn serialize_struct_variant(self, _: Name, _: u32, variant: Name, _: usize) -> Begun<'a> {
+        self.writer.variant(variant)?.map(None)
+    }
+}
+
+/// An array or a map that is being written.
+struct Parts<'a> {
+    writer: &'a mut Writer,
+    len: Option<usize>,
+    written: usize,
+    run: Option<Run>,
+}
+
+impl Parts<'_> {
+    #[inline]
+    fn element(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
+        self.written += 1;
+        value.serialize(Item { writer: self.writer, run: self.run.as_mut() })
+    }
+
+    fn field(&mut self, name: Name, value: &(impl Serialize + ?Sized)) -> Done {
+        self.writer.name(name)?;
+        self.writer.value(value)
+    }
+
+    #[inline]
+    fn finish(self) -> Done {
+        let Self { writer, len, written, run } = self;
+        if let Some(run) = run {
+            run.finish(writer.cbor.writer_mut());
+        }
+        match len {
+            None => Ok(writer.cbor.end()?.ok()?),
+            Some(len) if len == written => Ok(()),
+            Some(len) => Err(Failure::new(format!("it announced {len} items but wrote {written}"))),
+        }
+    }
+}
+
+macro_rules! parts {
+    ($kind:ident: $($method:ident($($name:ident)?) = $($write:ident).+),*) => {
+        impl ser::$kind for Parts<'_> {
+            type Ok = ();
+            type Error = Failure;
+
+            $(#[inline]
+            fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Done {
+                self.$($write).+($($name,)? part)
+            })*
+
+            #[inline]
+            fn end(self) -> Done {
+                self.finish()
+            }
+        }
+    };
+}
+
+parts!(SerializeSeq: serialize_element() = element);
+parts!(SerializeTuple: serialize_element() = element);
+parts!(SerializeTupleStruct: serialize_field() = element);
+parts!(SerializeTupleVariant: serialize_field() = element);
+parts!(SerializeMap: serialize_key() = element, serialize_value() = writer.value);
+parts!(SerializeStruct: serialize_field(name) = field);
+parts!(SerializeStructVariant: serialize_field(name) = field);

@@ -1,0 +1,191 @@
+//! Generated values of types that use all of serde's data model and attributes must arrive unchanged.
+
+use super::{decode, encode};
+use proptest::prelude::*;
+use proptest_derive::Arbitrary;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+fn pass<T: Serialize + DeserializeOwned>(value: &T) -> Result<T, crate::Error> {
+    decode(&encode(value, Vec::new())?)
+}
+
+macro_rules! generated {
+    ($($item:item)*) => {$(#[derive(Arbitrary, Debug, Deserialize, PartialEq, Serialize)] $item)*};
+}
+
+/// A float that is often a NaN, and is compared by its bits.
+macro_rules! float {
+    ($name:ident($float:ident, $bits:ty)) => {
+        #[derive(Debug, Deserialize, Serialize)]
+        struct $name($float);
+
+        impl PartialEq for $name {
+            fn eq(&self, other: &Self) -> bool {
+                self.0.to_bits() == other.0.to_bits()
+            }
+        }
+
+        impl Arbitrary for $name {
+            type Parameters = ();
+            type Strategy = BoxedStrategy<Self>;
+
+            fn arbitrary_with((): ()) -> Self::Strategy {
+                let exponent = prop_oneof![Just(0), Just($float::INFINITY.to_bits())];
+                (any::<$bits>(), exponent).prop_map(|(a, b)| Self($float::from_bits(a | b))).boxed()
+            }
+        }
+    };
+}
+
+float!(Single(f32, u32));
+float!(Double(f64, u64));
+
+generated! {
+    struct Marker;
+
+    struct Pair(Option<Marker>, i16);
+
+    #[serde(rename_all = "kebab-case")]
+    enum Operation {
+        #[serde(skip)]
+        #[proptest(skip)]
+        Custom,
+        Add(u32, u32),
+        Multiply(u32, u32),
+        #[serde(rename = "stop")]
+        Halt,
+        Wrap(Option<()>),
+        Shift { by: i8 },
+        NoFields {},
+        NoItems(),
+    }
+
+    struct Leaf {
+        #[serde(skip)]
+        #[proptest(value = 0)]
+        cache: u32,
+        #[serde(default, skip_serializing)]
+        #[proptest(value = 0)]
+        unwritten: u32,
+        #[serde(skip_deserializing, default = "halt")]
+        #[proptest(value = "halt()")]
+        unread: Operation,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        limit: Option<Option<u8>>,
+        nested: Option<Option<Option<()>>>,
+        integers: (u8, u16, u32, u64, i8, i16, i32, i64),
+        floats: (Single, Double, Vec<Single>, Vec<Double>),
+        bytes: (Vec<u8>, [u8; 32], std::ffi::CString),
+        text: (char, String, IpAddr),
+        mixed: Vec<Number>,
+        by_pair: BTreeMap<(i8, Option<bool>), Pair>,
+        operations: Vec<Result<Operation, Marker>>,
+    }
+
+    #[serde(untagged)]
+    enum Number {
+        Byte(u8),
+        Real(Double),
+        Maybe(Option<u8>),
+    }
+
+    struct Flattened {
+        id: u8,
+        #[serde(flatten)]
+        leaf: Leaf,
+    }
+
+    #[serde(tag = "kind")]
+    enum Internal {
+        Empty,
+        Whole(Box<Leaf>),
+        Part { operation: Operation },
+    }
+
+    #[serde(tag = "kind", content = "contents")]
+    enum Adjacent {
+        Empty,
+        Pair(u8, Option<()>),
+        Whole(Box<Flattened>),
+    }
+
+    #[serde(untagged)]
+    enum Untagged {
+        Text(String),
+        Tagged(Internal),
+        Empty,
+    }
+}
+
+fn halt() -> Operation {
+    Operation::Halt
+}
+
+macro_rules! arrive_unchanged {
+    ($($test:ident: $type:ty,)*) => {
+        proptest! {$(
+            #[test]
+            fn $test(value in any::<$type>()) {
+                prop_assert_eq!(pass(&value), Ok(value));
+            }
+        )*}
+    };
+}
+
+arrive_unchanged! {
+    structs_with_skipped_parts_arrive_unchanged: Leaf,
+    wide_integers_arrive_unchanged: (u128, i128, BTreeMap<i128, Option<u128>>),
+    flattened_fields_arrive_unchanged: Flattened,
+    internally_tagged_enums_arrive_unchanged: Internal,
+    adjacently_tagged_enums_arrive_unchanged: Adjacent,
+    untagged_enums_arrive_unchanged: Untagged,
+}
+
+#[test]
+fn integers_at_the_edge_of_each_width_arrive_unchanged() {
+    generated! {
+        #[serde(untagged)]
+        enum Buffered {
+            Both(u64, i64),
+        }
+    }
+    for edge in (0..128).flat_map(|bit| [1i128 << bit, (1i128 << bit).wrapping_sub(1)]) {
+        for n in [edge, !edge] {
+            let value = (n, n as u128, n as i64, n as i8, Buffered::Both(n as u64, n as i64));
+            assert_eq!(pass(&value), Ok(value));
+        }
+    }
+}
+
+#[test]
+fn a_value_may_be_as_deep_as_the_stack_allows() {
+    #[derive(Deserialize, PartialEq, Serialize)]
+    struct List(Vec<List>);
+
+    let check = || {
+        let list = (0..100_000).fold(List(Vec::new()), |rest, _| List(vec![rest]));
+        assert!(pass(&list) == Ok(list));
+    };
+    std::thread::Builder::new().stack_size(256 << 20).spawn(check).unwrap().join().unwrap();
+}
+
+#[test]
+fn long_vectors_of_bytes_and_floats_take_no_more_room_than_in_memory() {
+    fn overhead<T: Serialize + Clone>(number: T) -> usize {
+        encode(&vec![number; 100_000], Vec::new()).unwrap().len() - 100_000 * size_of::<T>()
+    }
+    assert_eq!([overhead(200u8), overhead(0.1f32), overhead(0.1f64)], [15; 3]);
+}
+
+#[test]
+fn what_cannot_arrive_unchanged_is_an_error() {
+    #[derive(Debug, Deserialize, Serialize)]
+    #[allow(dead_code)]
+    struct Shifted(#[serde(default, skip_serializing)] u32, #[serde(default)] u32);
+
+    assert!(pass(&Shifted(0, 7)).unwrap_err().to_string().contains("name its fields"));
+    assert!(pass(&Operation::Custom).unwrap_err().to_string().contains("Custom"));
+}

@@ -1,0 +1,35 @@
+# How the SDK encodes values
+
+**Problem.** The SDK used postcard, which knows fields and variants by position. After a `#[serde(skip)]` variant, `Add(6, 7)` arrived as `Multiply(6, 7)`, with no error.
+An independent audit found that, after [two](bugs/skipped-field-changes-a-value.md) [patches](bugs/one-sided-field-changes-a-value.md) of the same kind. An encoding with names was needed, which also keeps every value that postcard kept.
+
+**Options.** Each was given 14 awkward values, and timed on one thread of a busy machine, as the best of three. Figures are bytes, and nanoseconds to write + read, for each element.
+The struct has four floats, an integer and a short string. Runs differed by a factor of two, and postcard's writing of bytes by ten.
+
+| encoding | silently changes | refuses | `Vec<u8>` | `Vec<f64>` | `Vec` of structs | one struct |
+|---|---|---|---|---|---|---|
+| postcard | skipped variants | one-sided skips, `flatten`, all tagging | 1.0; 0.4 + 4.5 | 8; 1.1 + 1.4 | 41; 11 + 103 | 41; 114 + 37 |
+| ciborium | `Some(None)`, `Some(())`, NaN bits | `IpAddr` in a tagged enum | 1.9; 9 + 36 | 9; 12 + 18 | 71; 122 + 536 | 71; 195 + 332 |
+| rmp-serde | `Some(None)`, `Some(())` | the same | 1.5; 3.3 + 4.4 | 9; 2.7 + 3.3 | 71; 61 + 168 | 71; 183 + 69 |
+| serde-brief | `Some(None)`, `Some(())` | the same | 2.5; 1.0 + 3.5 | 9; 1.0 + 2.2 | 77; 29 + 137 | 77; 160 + 78 |
+| pot | `Some(None)` | our flattened, untagged and tagged values | 2.0; 0.8 + 15 | 9; 2.3 + 21 | 52; 39 + 322 | 75; 198 + 196 |
+| RON | NaN bits | 128 bits, without a feature | 3.6; 19 + 100 | 20; 105 + 280 | 56; 442 + 1,478 | 55; 426 + 1,460 |
+| serde_describe on postcard | nothing | our flattened, untagged and tagged values | 1.0; 36 + 2.4 | 8; 36 + 2.8 | 41; 771 + 129 | 98; 2,996 + 839 |
+| **minicbor, with our own bridge to serde** | nothing | nothing | 1.0; 1.2 + 2.6 | 8; 1.7 + 1.9 | 58; 146 + 297 | 76; 112 + 209 |
+
+All refuse a 128-bit integer in a tagged enum, since serde's own buffer has no place for one.
+
+The first guess was that some library would do as it stood. None does. Wrapping rmp-serde was designed and not built: marking `Some` and packing bytes needs
+a wrapper round every serialiser, deserialiser and visitor, which is as much code as the bridge, and its depth would still be limited to 65,535.
+
+**Decision.** minicbor writes and reads the items, and `sdk/src/encode` maps serde onto them. A name is spelt once in each message, and long runs of bytes and floats are packed.
+The cost is that a vector of small structs is about 40% larger and four times slower, and large integers take up to two bytes more.
+
+**What the generated values found.** The first bridge could not read a packed `Vec<Newtype(f64)>`.
+
+**A trap that names opened.** serde reads an untagged enum once for each variant. A `Sender` in a variant that then failed to fit would have given its weight back, and closed its channel early.
+So senders that are dropped during decoding keep their weight until it ends.
+
+**What no encoding can mend.** An untagged enum is read as the first variant that fits, since serde never tells a format which it was. A tuple struct that skips a field on one side is refused, if its lengths then differ.
+
+**Tests.** `crates/sdk/src/encode/tests.rs`, and `tests/cases/mpi/skipped-variant-becomes-the-next.py`.
