@@ -33,7 +33,8 @@ const GLANCE: Duration = Duration::from_millis(50);
 #[command(after_help = "\
 Examples:
   tidewater dev --nodes 4 --dir cluster
-  tidewater dev --nodes 16 --cpus 0.5 --memory 1GiB --controllers 3")]
+  tidewater dev --nodes 16 --cpus 0.5 --memory 1GiB --controllers 3
+  tidewater dev --nodes 4 --cpus 2 --pin")]
 pub struct Args {
     /// How many nodes to start, named node-0, node-1 and so on
     #[arg(long, default_value = "2", value_name = "N")]
@@ -41,6 +42,12 @@ pub struct Args {
     /// CPUs for each node; fractions are fine [default: an equal part of this machine's]
     #[arg(long, value_name = "F", value_parser = crate::parse_positive)]
     cpus: Option<f64>,
+    // This makes a node pay for its own work, as on a real machine. It is off because it needs a
+    // core for each CPU, and leaves a quiet node's cores unused. Turn it on to measure shares or
+    // speed. See journal/net-figures.md.
+    /// Give each node --cpus whole cores of its own, as a real machine has
+    #[arg(long)]
+    pin: bool,
     /// Memory for each node [default: an equal part of three quarters of this machine's]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
@@ -118,8 +125,12 @@ impl Args {
             .nodes_per_machine(self.nodes_per_machine.get());
         layout.controllers = self.controllers.get();
         for node in &mut layout.nodes {
-            node.cpus = self.cpus.unwrap_or(node.cpus);
+            let equal_part = if self.pin { node.cpus.floor().max(1.0) } else { node.cpus };
+            node.cpus = self.cpus.unwrap_or(equal_part);
             node.memory_bytes = self.memory.unwrap_or(node.memory_bytes);
+        }
+        if self.pin {
+            layout.pin()?;
         }
         Ok(layout)
     }

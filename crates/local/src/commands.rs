@@ -49,10 +49,12 @@ impl Commands<'_> {
             format!("--name={}", node.name),
             format!("--listen={}", SocketAddr::new(node.ip, 0)),
             format!("--controllers={}", self.controller_addresses().join(",")),
-            format!("--cpus={}", node.cpus),
             format!("--memory={}", node.memory_bytes),
             format!("--machine={}", node.machine),
         ]);
+        if node.cores.is_empty() {
+            argv.push(format!("--cpus={}", node.cpus));
+        }
         if self.layout.nodes.iter().all(|other| other.machine == node.machine) {
             argv.push("--single-machine".into());
         }
@@ -80,7 +82,9 @@ impl Commands<'_> {
 
     fn named(&self, name: String, argv: Vec<String>) -> (String, Process) {
         let prefix = self.layout.prefixes.get(&name).cloned().unwrap_or_default();
-        let process = Process::new([prefix, argv].concat(), self.layout.log_of(&name));
+        let node = self.layout.nodes.iter().find(|node| node.name == name);
+        let cores = node.map_or(&self.layout.spare_cores, |node| &node.cores).clone();
+        let process = Process::new([prefix, argv].concat(), cores, self.layout.log_of(&name));
         (name, process)
     }
 }

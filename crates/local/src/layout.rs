@@ -1,5 +1,7 @@
 //! What a local cluster is made of.
 
+use crate::cores;
+use anyhow::{Result, ensure};
 use std::{
     collections::BTreeMap,
     fs,
@@ -25,12 +27,16 @@ pub struct Layout {
     pub controller_prefix: Vec<String>,
     /// The same for single processes of any kind, by name. It goes first.
     pub prefixes: BTreeMap<String, Vec<String>>,
+    /// The cores that [`Layout::pin`] gave to no node. If there are any, the other processes keep to them.
+    pub spare_cores: Vec<usize>,
 }
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
     pub name: String,
     pub cpus: f64,
+    /// If there are any, it is confined to these, and finds out for itself how many CPUs it has.
+    pub cores: Vec<usize>,
     pub memory_bytes: u64,
     pub machine: String,
     pub rack: Option<String>,
@@ -59,6 +65,7 @@ impl Layout {
             controller_args: Vec::new(),
             controller_prefix: Vec::new(),
             prefixes: BTreeMap::new(),
+            spare_cores: Vec::new(),
         }
     }
 
@@ -68,6 +75,32 @@ impl Layout {
             node.machine = format!("machine-{}", index / count);
         }
         self
+    }
+
+    /// Gives each node its CPUs as cores of its own, out of those that the calling thread may use.
+    pub fn pin(&mut self) -> Result<()> {
+        self.pin_to(cores::allowed()?)
+    }
+
+    fn pin_to(&mut self, mut free: Vec<usize>) -> Result<()> {
+        for &NodeOptions { cpus, .. } in &self.nodes {
+            ensure!(
+                cpus >= 1.0 && cpus.fract() == 0.0,
+                "a pinned node needs a whole number of CPUs, not {cpus}"
+            );
+        }
+        let needed: f64 = self.nodes.iter().map(|node| node.cpus).sum();
+        ensure!(
+            needed <= free.len() as f64,
+            "the pinned nodes need {needed} cores, but only {} can be used here; \
+             ask for fewer nodes or fewer CPUs",
+            free.len()
+        );
+        for node in &mut self.nodes {
+            node.cores = free.drain(..node.cpus as usize).collect();
+        }
+        self.spare_cores = free;
+        Ok(())
     }
 
     pub(crate) fn log_of(&self, name: &str) -> PathBuf {
@@ -81,6 +114,7 @@ impl NodeOptions {
         Self {
             name: format!("node-{index}"),
             cpus,
+            cores: Vec::new(),
             memory_bytes,
             machine: format!("machine-{index}"),
             rack: None,
@@ -99,4 +133,28 @@ fn machine_memory_bytes() -> u64 {
         .iter()
         .filter_map(|path| fs::read_to_string(path).ok()?.trim().parse().ok())
         .fold(system.totalram * u64::from(system.mem_unit), u64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pinned(cpus: f64) -> Result<Layout> {
+        let mut layout = Layout::new("tidewater", "cluster", 2);
+        layout.nodes.iter_mut().for_each(|node| node.cpus = cpus);
+        layout.pin_to(vec![4, 5, 8, 9, 12]).map(|()| layout)
+    }
+
+    #[test]
+    fn pinned_nodes_share_no_core() {
+        let layout = pinned(2.0).unwrap();
+        assert_eq!([&layout.nodes[0].cores, &layout.nodes[1].cores], [&[4, 5], &[8, 9]]);
+        assert_eq!(layout.spare_cores, [12]);
+    }
+
+    #[test]
+    fn only_whole_cores_that_exist_can_be_pinned() {
+        assert!(pinned(1.5).unwrap_err().to_string().contains("whole number"));
+        assert!(pinned(3.0).unwrap_err().to_string().contains("need 6 cores, but only 5"));
+    }
 }

@@ -25,6 +25,7 @@
 pub mod build;
 mod cluster;
 mod commands;
+pub mod cores;
 mod keys;
 mod layout;
 mod ports;

@@ -1,5 +1,6 @@
 //! Child processes that cannot outlive this one, however it ends.
 
+use crate::cores;
 use anyhow::{Context, Result};
 use rustix::process::{self, Pid, Signal};
 use std::{
@@ -19,13 +20,15 @@ const POLL: Duration = Duration::from_millis(5);
 /// A command that can be started again and again. Dropping it kills it.
 pub struct Process {
     argv: Vec<String>,
+    /// It is confined to these, if there are any.
+    cores: Vec<usize>,
     log: PathBuf,
     child: Option<Child>,
 }
 
 impl Process {
-    pub fn new(argv: Vec<String>, log: PathBuf) -> Self {
-        Self { argv, log, child: None }
+    pub fn new(argv: Vec<String>, cores: Vec<usize>, log: PathBuf) -> Self {
+        Self { argv, cores, log, child: None }
     }
 
     /// Kills it first if it is running.
@@ -37,7 +40,8 @@ impl Process {
         command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // In a group of its own it does not get the terminal's Ctrl-C, and can be stopped in turn.
         command.process_group(0);
-        self.child = Some(spawn(command).with_context(|| format!("cannot run {}", self.argv[0]))?);
+        let child = spawn(command, self.cores.clone());
+        self.child = Some(child.with_context(|| format!("cannot run {}", self.argv[0]))?);
         Ok(())
     }
 
@@ -124,20 +128,32 @@ fn send(pid: u32, signal: Signal) {
 
 /// The kernel sends the parent-death signal when the parent *thread* ends, so every child is
 /// started by one thread that never does.
-fn spawn(command: Command) -> io::Result<Child> {
-    type Order = (Command, mpsc::SyncSender<io::Result<Child>>);
+fn spawn(command: Command, cores: Vec<usize>) -> io::Result<Child> {
+    type Order = (Command, Vec<usize>, mpsc::SyncSender<io::Result<Child>>);
     static PARENT: LazyLock<mpsc::SyncSender<Order>> = LazyLock::new(|| {
         let (orders, inbox) = mpsc::sync_channel::<Order>(0);
         thread::spawn(move || {
-            for (mut command, reply) in inbox {
+            for (mut command, cores, reply) in inbox {
                 die_with_this_thread(&mut command);
-                reply.send(command.spawn()).expect("the caller waits for its child");
+                reply.send(spawn_on(&cores, &mut command)).expect("the caller waits for its child");
             }
         });
         orders
     });
 
     let (reply, child) = mpsc::sync_channel(1);
-    PARENT.send((command, reply)).expect("the parent thread never ends");
+    PARENT.send((command, cores, reply)).expect("the parent thread never ends");
     child.recv().expect("the parent thread always replies")
+}
+
+/// A child inherits its parent thread's cores, so it is confined from its first instruction.
+fn spawn_on(cores: &[usize], command: &mut Command) -> io::Result<Child> {
+    if cores.is_empty() {
+        return command.spawn();
+    }
+    let ours = cores::allowed()?;
+    cores::confine_to(cores)?;
+    let child = command.spawn();
+    cores::confine_to(&ours)?;
+    child
 }

@@ -15,7 +15,7 @@ use std::{
     thread,
 };
 use tempfile::TempDir;
-use tidewater_local::{Cluster, Layout};
+use tidewater_local::{Cluster, Layout, cores};
 
 struct Dev {
     process: Running,
@@ -96,6 +96,32 @@ fn every_node_is_up_once_the_config_appears_and_is_a_process_on_loopback() {
     let addresses: Vec<_> = processes.iter().flat_map(|&pid| system::listening(pid)).collect();
     assert!(addresses.len() >= 5 && addresses.iter().all(|address| address.ip().is_loopback()));
     assert_eq!(fs::metadata(dev.config()).unwrap().permissions().mode() & 0o077, 0);
+}
+
+#[test]
+fn a_pinned_node_and_its_workers_keep_to_cores_of_their_own() {
+    let allowed = cores::allowed().unwrap();
+    let dev = Dev::start("--nodes 2 --cpus 1 --pin");
+    dev.busy_processes();
+    for (index, node) in dev.tidewater("nodes --json").json().iter().enumerate() {
+        let pid = node["pid"].as_u64().unwrap() as u32;
+        assert_eq!(node["cpus"], 1.0);
+        assert!(!fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap().contains("--cpus"));
+        let workers = system::descendants(pid);
+        assert!(!workers.is_empty());
+        for pid in workers.into_iter().chain([pid]) {
+            let only_core = system::status_number(pid, "Cpus_allowed_list");
+            assert_eq!(only_core, Some(allowed[index] as u64));
+        }
+    }
+}
+
+#[test]
+fn pinning_is_refused_without_enough_whole_cores() {
+    let dir = scratch();
+    Dev::launch(&dir, "--pin --cpus 0.5").finish().refused(&["whole number", "0.5"]);
+    Dev::launch(&dir, "--pin --nodes 5000").finish().refused(&["5000 cores", "fewer nodes"]);
+    assert!(!dir.path().join("cluster").exists());
 }
 
 #[test]
