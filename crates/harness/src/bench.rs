@@ -71,7 +71,7 @@ pub fn main(args: Args) -> Result<()> {
     if args.scenario.ends_with(".json") {
         let bytes = fs::read(&args.scenario).context(args.scenario.clone())?;
         let trace = serde_json::from_slice(&bytes).context("that is not a file from --trace")?;
-        return judge(&trace, &args);
+        return judge(&trace, &args, false);
     }
 
     let mut notes = Vec::new();
@@ -129,38 +129,49 @@ pub fn main(args: Args) -> Result<()> {
     if let Some(path) = &args.trace {
         fs::write(path, serde_json::to_vec(&trace)?).with_context(|| path.display().to_string())?;
     }
-    let judged = judge(&trace, &args);
-    // The history compares only the tenants that contended throughout. The figures cover the rest.
-    judged.and(if is_witnessed { faults::judge(&Witnesses::path()?, None) } else { Ok(()) })
+    judge(&trace, &args, is_witnessed)
 }
 
-/// Fails if an answer was wrong, P4 was broken or a figure is missing.
-fn judge(trace: &Trace, args: &Args) -> Result<()> {
+/// Fails if an answer was wrong, P4 was broken or a figure is missing. The main keys are the last line
+/// of standard output either way.
+fn judge(trace: &Trace, args: &Args, is_witnessed: bool) -> Result<()> {
     if args.explain {
         print!("{}", figures::explain(trace));
     }
-    let failures = conclude(trace, args.json.as_deref(), args.report.as_deref())?.failures(trace);
+    let figures = Figures::of(trace);
+    let concluded = conclude(trace, &figures, args.json.as_deref(), args.report.as_deref());
+    // The history compares only the tenants that contended throughout. The figures cover the rest.
+    let witnessed = if is_witnessed { faults::judge(&Witnesses::path()?, None) } else { Ok(()) };
+    println!("{}", figures.line());
+    concluded?;
+    let failures = figures.failures(trace);
     ensure!(failures.is_empty(), "{}", failures.join("; "));
-    Ok(())
+    witnessed
 }
 
 /// Shows and saves the figures, and fails if an answer was wrong.
-pub(crate) fn conclude(trace: &Trace, json: Option<&Path>, html: Option<&Path>) -> Result<Figures> {
-    let figures = Figures::of(trace);
+pub(crate) fn conclude(
+    trace: &Trace,
+    figures: &Figures,
+    json: Option<&Path>,
+    html: Option<&Path>,
+) -> Result<()> {
     print!("\n{figures}");
-    if !figures.judges_share_error(trace) {
+    if trace.is_pinned() {
+        println!("  note: only the net figures are judged, as the nodes are pinned");
+    } else if !figures.judges_share_error(trace) {
         println!("  note: only fair_error is judged, as capacity or demand is not as declared");
     }
     if let Some(path) = json {
-        write_json(path, &figures)?;
+        write_json(path, figures)?;
     }
     if let Some(path) = html {
-        fs::write(path, report::html(trace, &figures))
+        fs::write(path, report::html(trace, figures))
             .with_context(|| path.display().to_string())?;
         println!("The report is in {}", path.display());
     }
     ensure!(figures.wrong_answers == 0, "{} jobs gave no right answer", figures.wrong_answers);
-    Ok(figures)
+    Ok(())
 }
 
 fn write_json(path: &Path, figures: &impl Serialize) -> Result<()> {

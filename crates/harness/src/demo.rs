@@ -1,6 +1,8 @@
 //! `cargo xtask demo`: the spike in miniature, sized to this machine, without root.
 
-use crate::{bench, observe::host, places, run, scenario::Scenario, testbed::Subject};
+use crate::{
+    bench, figures::Figures, observe::host, places, run, scenario::Scenario, testbed::Subject,
+};
 use anyhow::Result;
 use std::path::PathBuf;
 
@@ -30,7 +32,8 @@ pub fn main(args: Args) -> Result<()> {
     })?;
     let report =
         args.report.map_or_else(|| places::results().map(|it| it.join("demo.html")), Ok)?;
-    let figures = bench::conclude(&trace, args.json.as_deref(), Some(&report))?;
+    let figures = Figures::of(&trace);
+    bench::conclude(&trace, &figures, args.json.as_deref(), Some(&report))?;
     for failure in figures.failures(&trace) {
         println!("The demo is short and judges only answers, but `bench` would fail it: {failure}");
     }

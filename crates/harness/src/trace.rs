@@ -107,6 +107,9 @@ pub struct Node {
     /// The part of those that the scenario keeps from it.
     #[serde(default)]
     pub shortfall: f64,
+    /// Its CPUs are cores of its own, on which its own work runs too.
+    #[serde(default)]
+    pub is_pinned: bool,
     pub memory_bytes: u64,
     pub link_bits_per_s: Option<u64>,
 }
@@ -126,6 +129,9 @@ pub struct Job {
     pub kind: String,
     #[serde(default)]
     pub threads: usize,
+    /// It has `wants_cpus = 0`. In the net figures, such a job demands what it used.
+    #[serde(default)]
+    pub is_light: bool,
     pub lived: Span,
     pub outcome: Outcome,
     /// When all its threads had been seen to run, if its kind says how to tell.
@@ -173,17 +179,26 @@ pub struct Coupled {
     pub native_cpus: f64,
 }
 
-/// Running totals for the machine that all the nodes are on.
+/// Running totals for the machine that all the nodes are on, or for their own cores if they are pinned.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Host {
     pub idle_s: f64,
     pub workers_cpu_s: f64,
     /// Of the nodes and controllers themselves.
     pub runtime_cpu_s: f64,
-    /// The part of that which came out of the quotas of nodes that fall short.
+    /// The part of that which came out of the CPUs of nodes that fall short or are pinned.
     pub throttled_cpu_s: f64,
     /// Of the nodes that share their cores with a stranger, with their workers.
     pub crowded_cpu_s: f64,
+}
+
+/// Running totals of the CPU time on the nodes that was the runtime's and not the programs'.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Overhead {
+    /// Of the nodes' own processes.
+    pub nodes_cpu_s: f64,
+    /// Of the workers' control threads. This is also part of their tenants' CPU time.
+    pub control_cpu_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -209,7 +224,11 @@ pub struct Sample {
     /// For each tenant, the part of that which the runtime spent spinning. Empty if none was seen.
     #[serde(default)]
     pub spun_s: Vec<f64>,
+    /// For each tenant, the part of `cpu_s` that its light jobs used. Empty if jobs were not seen apart.
+    #[serde(default)]
+    pub light_cpu_s: Vec<f64>,
     pub host: Option<Host>,
+    pub overhead: Option<Overhead>,
     /// For each node. Empty if the nodes are on other machines.
     pub memory: Vec<Memory>,
 }
@@ -304,6 +323,10 @@ impl Trace {
         self.coupled.is_empty()
             && self.hindered.is_empty()
             && self.nodes.iter().all(|node| node.shortfall == 0.0)
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.nodes.iter().any(|node| node.is_pinned)
     }
 
     pub fn has_stranger(&self, node: usize, at: f64) -> bool {

@@ -1,7 +1,7 @@
 //! P4, judged against the capacity and the demand that were measured in the same run.
 //!
-//! Invariant: every tenant is judged in every window, for too much as for too little, and only the
-//! time until a fault's threads are restored is left out.
+//! Invariant: every tenant is judged in every window, for too much as for too little, and no time
+//! is left out but what the ledger leaves out.
 
 use super::{delays::percentile, ledger::Ledger};
 use crate::trace::{Outcome, Span, Trace};
@@ -37,7 +37,7 @@ pub fn worst_of(trace: &Trace, ledger: &Ledger, tenant: usize) -> Option<Unfairn
         // The share is taken from a wider span if the window holds just the edge of a job.
         let wider = Span { from: window.from - shortest_s, until: window.until + shortest_s };
         let basis = if account.wanting_s < 1.0 { ledger.account(tenant, wider) } else { account };
-        let share_cpus = basis.entitled_cpu_s / basis.wanting_s;
+        let share_cpus = basis.entitled_wanting_cpu_s / basis.wanting_s;
         let due_cpu_s = account.entitled_cpu_s.max(shortest_s * share_cpus);
         let error = (account.used_cpu_s - account.entitled_cpu_s) / due_cpu_s;
         (account.entitled_cpu_s > 1e-6).then_some(Unfairness { tenant, error, window })

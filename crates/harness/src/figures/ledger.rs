@@ -32,6 +32,8 @@ pub struct Account {
     pub idle_s: f64,
     /// How long it wanted something.
     pub wanting_s: f64,
+    /// What it was entitled to in that time. A light job counts as wanting only when it passes its share.
+    pub entitled_wanting_cpu_s: f64,
 }
 
 impl Account {
@@ -42,6 +44,8 @@ impl Account {
             wanted_cpu_s: self.wanted_cpu_s + times * other.wanted_cpu_s,
             idle_s: self.idle_s + times * other.idle_s,
             wanting_s: self.wanting_s + times * other.wanting_s,
+            entitled_wanting_cpu_s: self.entitled_wanting_cpu_s
+                + times * other.entitled_wanting_cpu_s,
         }
     }
 }
@@ -57,6 +61,7 @@ impl Ledger {
                 capacity_cpus: capacity_cpus(trace, span.from.midpoint(span.until)),
                 runtime_cpus: 0.0,
                 wanted: vec![(1.0, wanted_cpus(trace, span))],
+                light_cpus: vec![0.0; trace.tenants.len()],
                 served_cpus: used.map(|(from, until)| (until - from) / span.seconds()).collect(),
             }
         })
@@ -64,7 +69,26 @@ impl Ledger {
 
     /// The same, with the capacity and the demand that were measured.
     pub fn measured(trace: &Trace, left_out: &[Span]) -> Self {
-        Self::sum(trace, left_out, |earlier, later| Step::new(trace, earlier, later))
+        let nothing = || vec![0.0; trace.tenants.len()];
+        Self::sum(trace, left_out, |earlier, later| Step::new(trace, earlier, later, nothing()))
+    }
+
+    /// As measured, but a job with `wants_cpus = 0` demands what it used, and no time is left out.
+    pub fn net(trace: &Trace) -> Self {
+        let is_all_light = Vec::from_iter((0..trace.tenants.len()).map(|tenant| {
+            let demands = trace.demands.iter().filter(|demand| demand.tenant == tenant);
+            demands.map(|demand| demand.cpus).reduce(f64::max) == Some(0.0)
+        }));
+        Self::sum(trace, &[], |earlier, later| {
+            let light_cpus = is_all_light.iter().enumerate().map(|(tenant, &is_all_light)| {
+                let served_s = later.served_s(tenant) - earlier.served_s(tenant);
+                let light_s = |it: &Sample| it.light_cpu_s.get(tenant).copied().unwrap_or(0.0);
+                // Spinning is known only for a whole tenant, so beside other jobs it cannot be taken off.
+                let seen_s = (light_s(later) - light_s(earlier)).min(served_s.max(0.0));
+                (if is_all_light { served_s } else { seen_s }) / (later.at - earlier.at)
+            });
+            Step::new(trace, earlier, later, light_cpus.collect())
+        })
     }
 
     fn sum(trace: &Trace, left_out: &[Span], step: impl Fn(&Sample, &Sample) -> Step) -> Self {
@@ -77,17 +101,20 @@ impl Ledger {
             let seconds = f64::from(counts) * (pair[1].at - pair[0].at);
             let step = step(&pair[0], &pair[1]);
             let (mut next, mut witness_cpus) = (totals[totals.len() - 1].clone(), 0.0);
-            for (part, wanted_cpus) in &step.wanted {
-                let (entitled, left_cpus) = divide(trace, step.capacity_cpus, wanted_cpus);
+            for (part, busy_cpus) in &step.wanted {
+                let both = busy_cpus.iter().zip(&step.light_cpus);
+                let wanted_cpus = Vec::from_iter(both.map(|(busy, light)| busy + light));
+                let (entitled, left_cpus) = divide(trace, step.capacity_cpus, &wanted_cpus);
                 witness_cpus += part * left_cpus;
                 for (tenant, total) in next.iter_mut().enumerate() {
-                    let wants = wanted_cpus[tenant] > 0.0;
+                    let wants = busy_cpus[tenant] > 0.0 || wanted_cpus[tenant] > entitled[tenant];
                     let each_second = Account {
                         entitled_cpu_s: entitled[tenant],
                         used_cpu_s: step.served_cpus[tenant],
                         wanted_cpu_s: wanted_cpus[tenant],
                         idle_s: f64::from(!wants),
                         wanting_s: f64::from(wants),
+                        entitled_wanting_cpu_s: f64::from(wants) * entitled[tenant],
                     };
                     *total = total.plus(part * seconds, each_second);
                 }

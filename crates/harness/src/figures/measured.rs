@@ -14,12 +14,14 @@ pub struct Step {
     /// For each part of the step in which no demand began or ended: its length over the step's, and
     /// what each tenant wanted. A job that lives through half a step is due its share for only half.
     pub wanted: Vec<(f64, Vec<f64>)>,
+    /// By tenant, what its light jobs demand on top of that, throughout the step.
+    pub light_cpus: Vec<f64>,
     /// By tenant, without the time that the runtime spun for its threads.
     pub served_cpus: Vec<f64>,
 }
 
 impl Step {
-    pub fn new(trace: &Trace, earlier: &Sample, later: &Sample) -> Self {
+    pub fn new(trace: &Trace, earlier: &Sample, later: &Sample, light_cpus: Vec<f64>) -> Self {
         let span = Span { from: earlier.at, until: later.at };
         let middle = span.from.midpoint(span.until);
         let around = [-0.5, 0.5].map(|side| trace.sample_at(middle + side * STEADY_S));
@@ -58,11 +60,12 @@ impl Step {
             let mut wanted_cpus = wanted_cpus(trace, part, &nodes);
             for (tenant, wanted) in wanted_cpus.iter_mut().enumerate().filter(|it| *it.1 > 0.0) {
                 // A tenant wanted at least what it used, whatever its jobs used alone.
-                *wanted = wanted.max(served_cpus[tenant].min(served(tenant, around[0], around[1])));
+                let steady_cpus = served_cpus[tenant].min(served(tenant, around[0], around[1]));
+                *wanted = wanted.max(steady_cpus - light_cpus[tenant]);
             }
             (part.seconds() / span.seconds(), wanted_cpus)
         });
-        Self { capacity_cpus, runtime_cpus, wanted: wanted.collect(), served_cpus }
+        Self { capacity_cpus, runtime_cpus, wanted: wanted.collect(), light_cpus, served_cpus }
     }
 }
 

@@ -10,9 +10,11 @@ mod fairness;
 mod floor;
 mod ledger;
 mod measured;
+mod net;
 mod placement;
 mod recovered;
 mod share;
+mod steady;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -39,6 +41,8 @@ pub struct Figures {
     #[serde(flatten)]
     pub spike: SpikeFigures,
     #[serde(flatten)]
+    pub net: net::NetFigures,
+    #[serde(flatten)]
     pub costs: costs::Costs,
     pub useful_work: Option<f64>,
     /// Tenants for which the native yardstick was too slow to be believed.
@@ -62,6 +66,7 @@ pub struct Figures {
     pub idle: Option<f64>,
     pub short_job_delay_p99_s: Option<f64>,
     pub moves_per_thread: Option<f64>,
+    pub steady_moves: Option<u64>,
     /// For each fault, the time that the share figures leave out.
     pub recovery_s: Vec<f64>,
     pub nodes: usize,
@@ -125,12 +130,12 @@ impl Figures {
         let threads = trace.views.iter().map(|view| view.threads.iter().sum()).max().unwrap_or(0);
         let jobs =
             |test: fn(&Outcome) -> bool| trace.jobs.iter().filter(|it| test(&it.outcome)).count();
+        let spike = trace.spike.map(|it| SpikeFigures::of(trace, &recoveries, it));
+        let spike = spike.unwrap_or_default();
         Self {
             conditions: trace.conditions.clone(),
-            spike: trace
-                .spike
-                .map(|it| SpikeFigures::of(trace, &recoveries, it))
-                .unwrap_or_default(),
+            net: net::NetFigures::of(trace, spike.working_s),
+            spike,
             costs: costs::Costs::of(trace),
             useful_work: work.as_ref().map(|work| work.useful),
             faster_than_native: work.map(|work| work.faster_than_native).unwrap_or_default(),
@@ -153,6 +158,7 @@ impl Figures {
             idle: fairness::idle(trace, &measured),
             short_job_delay_p99_s: fairness::short_job_delay_p99_s(trace, &measured, &recoveries),
             moves_per_thread: (threads > 0).then(|| sent.threads_moved as f64 / threads as f64),
+            steady_moves: steady::steady_moves(trace),
             recovery_s: recoveries.iter().map(|span| span.seconds()).collect(),
             nodes: trace.nodes.len(),
             threads,
@@ -171,10 +177,7 @@ impl Figures {
 impl SpikeFigures {
     fn of(trace: &Trace, recoveries: &[Span], spike: Span) -> Self {
         let ledger = if trace.is_as_declared() { Ledger::new } else { Ledger::measured };
-        let spiking = trace.demands.iter().filter(|demand| demand.spike);
-        let mut spiking: Vec<_> = spiking.map(|demand| demand.tenant).collect();
-        spiking.sort_unstable();
-        spiking.dedup();
+        let spiking = share::spiking(trace);
         let whole = ledger(trace, &[]);
         let borrowers = borrower::borrowers(trace, &whole, &spiking, spike);
         let gained = share::gained(trace, &ledger(trace, recoveries), &spiking, spike);

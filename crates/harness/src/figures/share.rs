@@ -20,6 +20,15 @@ pub struct Gained {
     pub lapses: Option<f64>,
 }
 
+/// The tenants whose spike it is.
+pub fn spiking(trace: &Trace) -> Vec<usize> {
+    let demands = trace.demands.iter().filter(|demand| demand.spike);
+    let mut tenants = Vec::from_iter(demands.map(|demand| demand.tenant));
+    tenants.sort_unstable();
+    tenants.dedup();
+    tenants
+}
+
 pub fn gained(trace: &Trace, ledger: &Ledger, spiking: &[usize], spike: Span) -> Gained {
     let winding_down_s = if trace.spike_ran_out { WINDING_DOWN * spike.seconds() } else { 0.0 };
     let wanting = Span { until: spike.until - winding_down_s, ..spike };

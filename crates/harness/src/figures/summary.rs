@@ -9,13 +9,23 @@ pub fn shown(value: Option<f64>, decimals: usize) -> String {
     value.map_or("-".into(), |value| format!("{value:.decimals$}"))
 }
 
+fn lapses(first_s: Option<f64>, lapses: Option<f64>) -> String {
+    let (first_s, percent) = (shown(first_s, 2), shown(lapses.map(|part| 100.0 * part), 1));
+    format!("first after {first_s} s; {percent}% of later windows fell short")
+}
+
+fn worst_window(tenant: Option<&str>, is_excess: bool, until: Option<f64>) -> String {
+    let (tenant, amount) = (tenant.unwrap_or("nobody"), if is_excess { "much" } else { "little" });
+    format!("{tenant} got too {amount} in the window to {} s", shown(until, 0))
+}
+
 /// The rest are in the JSON.
 const MOST_LISTED: usize = 3;
 
 impl Figures {
     /// Each headline figure's key, its value, and what else helps in reading it.
     pub fn rows(&self) -> Vec<(&'static str, String, String)> {
-        let spike = &self.spike;
+        let (spike, net) = (&self.spike, &self.net);
         let borrowers = spike.borrowers.iter().map(|it| {
             format!(
                 "{} on {} > {} > {} machines (fewest {})",
@@ -51,6 +61,7 @@ impl Figures {
                     shown(spike.emptied_s, 2)
                 ),
             ),
+            ("net_handover_s", shown(net.net_handover_s, 2), String::new()),
             (
                 "resident_s",
                 shown(spike.resident_s, 2),
@@ -65,14 +76,11 @@ impl Figures {
                     Size(spike.handover_bytes_moved)
                 ),
             ),
+            ("share_s", shown(spike.share_s, 2), lapses(spike.share_first_s, spike.share_lapses)),
             (
-                "share_s",
-                shown(spike.share_s, 2),
-                format!(
-                    "first after {} s; {}% of later windows fell short",
-                    shown(spike.share_first_s, 2),
-                    shown(spike.share_lapses.map(|part| 100.0 * part), 1)
-                ),
+                "net_share_s",
+                shown(net.net_share_s, 2),
+                lapses(net.net_share_first_s, net.net_lapses),
             ),
             (
                 "regrow_s",
@@ -111,11 +119,28 @@ impl Figures {
             (
                 "fair_error",
                 shown(self.fair_error, 3),
+                worst_window(
+                    self.fair_error_tenant.as_deref(),
+                    self.fair_error_is_excess,
+                    self.fair_error_at_s,
+                ),
+            ),
+            (
+                "net_error",
+                shown(net.net_error, 3),
+                worst_window(
+                    net.net_error_tenant.as_deref(),
+                    net.net_error_is_excess,
+                    net.net_error_at_s,
+                ),
+            ),
+            (
+                "overhead",
+                shown(net.overhead, 3),
                 format!(
-                    "{} got too {} in the window to {} s",
-                    self.fair_error_tenant.as_deref().unwrap_or("nobody"),
-                    if self.fair_error_is_excess { "much" } else { "little" },
-                    shown(self.fair_error_at_s, 0)
+                    "nodes {}, control threads {}",
+                    shown(net.node_overhead, 3),
+                    shown(net.control_overhead, 3)
                 ),
             ),
             ("idle", shown(self.idle, 3), Vec::from_iter(coupled).join("; ")),
@@ -126,6 +151,7 @@ impl Figures {
             ),
             ("short_job_delay_p99_s", shown(self.short_job_delay_p99_s, 2), String::new()),
             ("moves_per_thread", shown(self.moves_per_thread, 2), String::new()),
+            ("steady_moves", shown(self.steady_moves.map(|it| it as f64), 0), String::new()),
             ("threads", self.threads.to_string(), format!("on {} nodes", self.nodes)),
             ("threads_moved", self.threads_moved.to_string(), String::new()),
             ("bytes_moved", Size(self.bytes_moved).to_string(), String::new()),
@@ -147,6 +173,37 @@ impl Figures {
             rows.push(("recovery_s", shown(Some(seconds), 2), "left out of the shares".into()));
         }
         rows
+    }
+
+    /// The main keys as `key=value`, on one line of under 600 characters.
+    pub fn line(&self) -> String {
+        let (spike, net) = (&self.spike, &self.net);
+        let keys = [
+            ("handover_s", spike.handover_s, 2),
+            ("net_handover_s", net.net_handover_s, 2),
+            ("working_s", spike.working_s, 2),
+            ("floor_s", spike.floor_s, 2),
+            ("share_first_s", spike.share_first_s, 2),
+            ("share_s", spike.share_s, 2),
+            ("net_share_s", net.net_share_s, 2),
+            ("share_lapses", spike.share_lapses, 3),
+            ("net_lapses", net.net_lapses, 3),
+            ("regrow_s", spike.regrow_s, 2),
+            ("share_error", self.share_error, 3),
+            ("fair_error", self.fair_error, 3),
+            ("net_error", net.net_error, 3),
+            ("idle", self.idle, 3),
+            ("overhead", net.overhead, 3),
+            ("useful_work", self.useful_work, 3),
+            ("moves_per_thread", self.moves_per_thread, 2),
+            ("steady_moves", self.steady_moves.map(|it| it as f64), 0),
+            ("pause_p99_ms", self.pause_p99_ms, 0),
+            ("bystander_p99_ms", spike.bystander_p99_ms, 1),
+            ("bystander_quiet_p99_ms", spike.bystander_quiet_p99_ms, 1),
+            ("wrong_answers", Some(self.wrong_answers as f64), 0),
+        ];
+        let keys = keys.map(|(key, value, decimals)| format!("{key}={}", shown(value, decimals)));
+        format!("seed={} {}", self.conditions.seed, keys.join(" "))
     }
 
     fn cost_rows(&self) -> [(&'static str, String, String); 5] {

@@ -6,7 +6,16 @@ use crate::{faults::ALLOWED_ERROR, scenario::Bystander, trace::Trace};
 impl Figures {
     /// `share_error` takes capacity and demand as they were declared, so it is judged only where they are so.
     pub fn judges_share_error(&self, trace: &Trace) -> bool {
-        trace.is_as_declared() && self.conditions.tier != "separate machines"
+        trace.is_as_declared() && !trace.is_pinned() && self.conditions.tier != "separate machines"
+    }
+
+    /// The key by which P4 is always judged, and its value. Pinned nodes have no spare cores to hide
+    /// the CPU that only the net figures account for.
+    pub fn judged_error(&self, trace: &Trace) -> (&'static str, Option<f64>) {
+        match trace.is_pinned() {
+            true => ("net_error", self.net.net_error),
+            false => ("fair_error", self.fair_error),
+        }
     }
 
     /// Each way in which the run broke P4, lost a lease, or lacks a figure that its scenario should give.
@@ -16,12 +25,16 @@ impl Figures {
         let was_pushed_back = has_spike && !spike.borrowers.is_empty();
         let has_links = trace.nodes.iter().all(|node| node.link_bits_per_s.is_some());
         let stands_by = |kind| is_real && was_pushed_back && trace.bystanders.contains(&kind);
+        let ((error_key, error), is_net) = (self.judged_error(trace), trace.is_pinned());
         let figures = [
-            ("fair_error", self.fair_error, true),
+            (error_key, error, true),
             ("idle", self.idle, true),
             ("share_error", self.share_error, true),
-            ("handover_s", spike.handover_s, has_spike),
-            ("share_s", spike.share_s, has_spike),
+            ("handover_s", spike.handover_s, has_spike && !is_net),
+            ("share_s", spike.share_s, has_spike && !is_net),
+            ("net_handover_s", self.net.net_handover_s, has_spike && is_net),
+            ("net_share_s", self.net.net_share_s, has_spike && is_net),
+            ("overhead", self.net.overhead, is_real && is_net),
             ("regrow_s", spike.regrow_s, has_spike),
             ("floor_s", spike.floor_s, was_pushed_back && has_links),
             ("useful_work", self.useful_work, is_real && has_spike),
@@ -41,7 +54,7 @@ impl Figures {
         let mut failures = Vec::from_iter(missing.map(|(key, ..)| format!("{key} is missing")));
 
         let errors = [
-            ("fair_error", self.fair_error),
+            (error_key, error),
             ("share_error", self.share_error.filter(|_| self.judges_share_error(trace))),
         ];
         for (key, error) in errors {

@@ -31,6 +31,7 @@ fn nodes(count: usize, cpus: f64) -> NodeGroup {
         memory_mib: 8192,
         link_mbit: None,
         delivers: 1.0,
+        pin: false,
         per_machine: 1,
         rack: None,
         per_rack: None,

@@ -74,6 +74,7 @@ fn world(trace: &Trace, hardware: Hardware) -> World {
 fn nodes(scenario: &Scenario) -> Vec<Node> {
     let node = |(options, shortfall): (tidewater_local::NodeOptions, f64)| Node {
         shortfall,
+        is_pinned: scenario.nodes.iter().any(|group| group.pin),
         name: options.name,
         machine: options.machine,
         rack: options.rack.unwrap_or_default(),

@@ -17,22 +17,21 @@ pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// How long the cores that this process may use have been idle, together.
-pub fn idle_s() -> Option<f64> {
-    let (ours, stat) =
-        (rustix::thread::sched_getaffinity(None).ok()?, fs::read_to_string("/proc/stat").ok()?);
+/// How long these cores have been idle, together.
+pub fn idle_s(cores: &[usize]) -> Option<f64> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
     let ticks = stat.lines().filter_map(|line| {
         let (core, times) = line.strip_prefix("cpu")?.split_once(' ')?;
         // After user, nice and system time come idle time and waiting for a disk.
         let idle = times.split(' ').skip(3).take(2).filter_map(|it| it.parse::<f64>().ok());
-        ours.is_set(core.parse().ok()?).then(|| idle.sum::<f64>())
+        cores.contains(&core.parse().ok()?).then(|| idle.sum::<f64>())
     });
     Some(ticks.sum::<f64>() / TICKS_PER_S)
 }
 
 pub fn watch(recorder: &Recorder, testbed: &Testbed, witnesses: Option<&Witnesses>) {
     let declared: f64 = testbed.cluster.layout().nodes.iter().map(|node| node.cpus).sum();
-    if declared > cores() as f64 {
+    if declared > cores() as f64 && testbed.pinned_cores().is_empty() {
         recorder.note(format!("the nodes declare {declared} CPUs, but there are only {}", cores()));
     }
     let most_tasks = fs::read_to_string("/proc/sys/kernel/pid_max").unwrap_or_default();

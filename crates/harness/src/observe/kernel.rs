@@ -6,10 +6,11 @@
 use super::{Recorder, costs, files, host, process};
 use crate::{
     testbed::Testbed,
-    trace::{Host, Memory, Sample, Trace},
+    trace::{Host, Memory, Overhead, Sample, Trace},
 };
 use parking_lot::Mutex;
 use std::{collections::HashMap, thread, time::Duration};
+use tidewater_local::cores;
 use tidewater_model::JobId;
 
 const PERIOD_S: f64 = 0.05;
@@ -23,7 +24,33 @@ struct Worker {
     /// Its CPU time at the last sample, and how much of that has been put down to its tenant.
     seen: Duration,
     counted: Duration,
+    /// The part of `seen` that was its control thread's.
+    control: Duration,
+    /// Whether its job is light, once the job is known.
+    is_light: Option<bool>,
     memory_bytes: u64,
+}
+
+impl Worker {
+    /// Puts CPU time down to its tenant. False if that is not known.
+    fn charge(&mut self, recorder: &Recorder, totals: &mut Sample, cpu_s: f64) -> bool {
+        let Some(tenant) = self.job.and_then(|job| recorder.tenant_of(job)) else { return false };
+        self.is_light = self.is_light.or_else(|| recorder.is_light(self.job?));
+        totals.cpu_s[tenant] += cpu_s;
+        totals.light_cpu_s[tenant] += f64::from(self.is_light == Some(true)) * cpu_s;
+        true
+    }
+
+    /// What its control thread has used since the last call.
+    fn more_control_s(&mut self, pid: u32) -> f64 {
+        let total = process::main_thread_cpu_time(pid).unwrap_or(self.control);
+        total.saturating_sub(std::mem::replace(&mut self.control, total)).as_secs_f64()
+    }
+
+    /// Its last moments are not seen thread by thread, so they are divided as the rest of its life was.
+    fn control_part(&self) -> f64 {
+        self.control.div_duration_f64(self.seen).min(1.0)
+    }
 }
 
 pub fn watch(recorder: &Recorder, testbed: &Testbed) {
@@ -51,8 +78,13 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
         });
 
         let mut workers: Vec<HashMap<u32, Worker>> = (0..nodes).map(|_| HashMap::new()).collect();
-        let (mut cpu_s, mut totals, mut counted) =
-            (vec![0.0; tenants], Host::default(), HashMap::new());
+        let (cpu_s, light_cpu_s) = (vec![0.0; tenants], vec![0.0; tenants]);
+        let mut charged = Sample { cpu_s, light_cpu_s, ..Sample::default() };
+        let (mut totals, mut overhead, mut counted) =
+            (Host::default(), Overhead::default(), HashMap::new());
+        // Pinned nodes can use no other core, and the controllers use none of theirs.
+        let pinned = Some(testbed.pinned_cores()).filter(|cores| !cores.is_empty());
+        let host_cores = pinned.clone().or_else(|| cores::allowed().ok());
         let (mut reaped_s, mut sampled_at) = (HashMap::new(), 0.0);
         recorder.every(PERIOD_S.max(nodes as f64 * 2e-4), || {
             let pids = (0..nodes).map(|node| testbed.cluster.pid(testbed.node_name(node)));
@@ -60,29 +92,28 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
             let mut by_node = vec![0.0; nodes];
             for (node, &pid) in pids.iter().enumerate() {
                 let children = pid.map(process::children).unwrap_or_default();
-                let ended = find_workers(&mut workers[node], children);
+                let mut ended = find_workers(&mut workers[node], children);
                 let Some(pid) = pid.filter(|_| !ended.is_empty()) else { continue };
                 let total_s = process::reaped_cpu_s(pid).unwrap_or(0.0);
                 let more_s = total_s - reaped_s.insert(pid, total_s).unwrap_or(0.0);
                 let since_s = recorder.now() - sampled_at;
                 by_node[node] = last_cpu_s(&ended, more_s, since_s);
-                for worker in &ended {
+                let each_s = by_node[node] / ended.len() as f64;
+                for worker in &mut ended {
                     let unclaimed_s = (worker.seen - worker.counted).as_secs_f64();
-                    if let Some(tenant) = worker.job.and_then(|job| recorder.tenant_of(job)) {
-                        cpu_s[tenant] += unclaimed_s + by_node[node] / ended.len() as f64;
-                    }
+                    worker.charge(recorder, &mut charged, unclaimed_s + each_s);
+                    overhead.control_cpu_s += each_s * worker.control_part();
                 }
             }
             // The clocks are read in one quick pass, so that they are all of the same moment.
             for (workers, by_node) in workers.iter_mut().zip(&mut by_node) {
                 for (&pid, worker) in workers {
-                    let tenant = worker.job.and_then(|job| recorder.tenant_of(job));
                     let total = process::cpu_time(pid).unwrap_or(worker.seen);
                     // The witnesses' workers belong to no tenant of the scenario, but use the machine.
                     *by_node += total.saturating_sub(worker.seen).as_secs_f64();
                     worker.seen = total;
-                    if let Some(tenant) = tenant {
-                        cpu_s[tenant] += total.saturating_sub(worker.counted).as_secs_f64();
+                    let unclaimed_s = total.saturating_sub(worker.counted).as_secs_f64();
+                    if worker.charge(recorder, &mut charged, unclaimed_s) {
                         worker.counted = total;
                     }
                 }
@@ -94,20 +125,27 @@ pub fn watch(recorder: &Recorder, testbed: &Testbed) {
                 total.saturating_sub(counted.insert(pid, total).unwrap_or(total)).as_secs_f64()
             };
             let own_s = Vec::from_iter(pids.iter().map(|pid| pid.map_or(0.0, &mut used_s)));
-            totals.runtime_cpu_s +=
-                costs::pids(testbed)[1].iter().map(|&pid| used_s(pid)).sum::<f64>();
+            if pinned.is_none() {
+                totals.runtime_cpu_s +=
+                    costs::pids(testbed)[1].iter().map(|&pid| used_s(pid)).sum::<f64>();
+            }
             add_nodes(&mut totals, &recorder.trace(), at, &by_node, &own_s);
-            let host = host::idle_s().map(|idle_s| Host { idle_s, ..totals });
+            let idle_s = host_cores.as_deref().and_then(host::idle_s);
+            let host = idle_s.map(|idle_s| Host { idle_s, ..totals });
+            overhead.nodes_cpu_s += own_s.iter().sum::<f64>();
+            for (&pid, worker) in workers.iter_mut().flatten() {
+                overhead.control_cpu_s += worker.more_control_s(pid);
+            }
             let files_bytes = files_bytes.lock().clone();
             let memory = (workers.iter_mut().zip(pids).zip(files_bytes))
                 .map(|((workers, pid), files)| memory(recorder, workers, pid, files))
                 .collect();
             recorder.trace().samples.push(Sample {
                 at,
-                cpu_s: cpu_s.clone(),
                 memory,
                 host,
-                ..Sample::default()
+                overhead: Some(overhead),
+                ..charged.clone()
             });
         });
     });
@@ -118,7 +156,8 @@ fn add_nodes(totals: &mut Host, trace: &Trace, at: f64, workers_s: &[f64], own_s
     for (node, (workers_s, own_s)) in workers_s.iter().zip(own_s).enumerate() {
         totals.workers_cpu_s += workers_s;
         totals.runtime_cpu_s += own_s;
-        totals.throttled_cpu_s += f64::from(trace.nodes[node].shortfall > 0.0) * own_s;
+        let pays_for_itself = trace.nodes[node].shortfall > 0.0 || trace.nodes[node].is_pinned;
+        totals.throttled_cpu_s += f64::from(pays_for_itself) * own_s;
         totals.crowded_cpu_s += f64::from(trace.has_stranger(node, at)) * (workers_s + own_s);
     }
 }

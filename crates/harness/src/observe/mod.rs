@@ -63,6 +63,10 @@ impl Recorder {
         self.jobs.lock().get(&id).map(|&(_, tenant)| tenant)
     }
 
+    pub fn is_light(&self, id: JobId) -> Option<bool> {
+        self.job_of(id).map(|job| self.trace().jobs[job].is_light)
+    }
+
     /// Says something now, and again beside the figures.
     pub fn note(&self, note: String) {
         let notes = &mut self.trace().conditions.notes;

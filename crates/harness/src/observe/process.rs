@@ -43,6 +43,12 @@ pub fn cpu_time(pid: u32) -> Option<Duration> {
     Some(clock.now().ok()?.into())
 }
 
+/// The CPU time of its first thread alone. In a worker, that is the control thread.
+pub fn main_thread_cpu_time(pid: u32) -> Option<Duration> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/schedstat")).ok()?;
+    Some(Duration::from_nanos(stat.split(' ').next()?.parse().ok()?))
+}
+
 /// The CPU time of the children that it has waited for, to 10 ms.
 pub fn reaped_cpu_s(pid: u32) -> Option<f64> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
@@ -100,6 +106,16 @@ mod tests {
         let mut file = fs::File::from(memfd_create("hidden", MemfdFlags::CLOEXEC).unwrap());
         file.write_all(&vec![1; 3 << 20]).unwrap();
         assert!(anonymous_file_bytes(std::process::id()) >= 3 << 20);
+    }
+
+    #[test]
+    fn the_main_threads_time_leaves_out_the_other_threads() {
+        let (pid, spin) = (std::process::id(), Duration::from_millis(200));
+        let own_time = || Duration::from(time::ClockId::CLOCK_THREAD_CPUTIME_ID.now().unwrap());
+        let before = main_thread_cpu_time(pid).unwrap();
+        std::thread::spawn(move || while own_time() < spin {}).join().unwrap();
+        let after = main_thread_cpu_time(pid).unwrap();
+        assert!(after > Duration::ZERO && after - before < spin / 2, "{before:?}, {after:?}");
     }
 
     #[test]

@@ -72,11 +72,14 @@ fn cards(figures: &Figures) -> String {
     let checked = figures.right_answers + figures.wrong_answers;
     let cards = [
         (shown(figures.spike.handover_s, 2, " s"), "to hand over".to_owned()),
+        (shown(figures.net.net_handover_s, 2, " s"), "to hand over, net".into()),
         (shown(figures.spike.packed_s, 2, " s"), "to make room".into()),
         (shown(figures.spike.share_s, 2, " s"), "to a lasting share".into()),
+        (shown(figures.net.net_share_s, 2, " s"), "to a lasting share, net".into()),
         (figures.threads_moved.to_string(), format!("moves, {}", Size(figures.bytes_moved))),
         (shown(figures.pause_p99_ms, 0, " ms"), "pause, at p99".into()),
         (percent(figures.useful_work), "of native work".into()),
+        (percent(figures.net.overhead), "overhead".into()),
     ];
     let cards =
         cards.map(|(value, caption)| format!("<div class='card'><b>{value}</b>{caption}</div>"));

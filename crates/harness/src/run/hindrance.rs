@@ -8,11 +8,9 @@ use crate::{
     trace::Hindered,
 };
 use anyhow::{Context, Result};
-use rustix::{
-    process::Pid,
-    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
-};
+use rustix::{process::Pid, thread::sched_setaffinity};
 use std::thread;
+use tidewater_local::cores::{allowed, confine_to, set_of};
 
 /// What is left of a slow link.
 const LINK_PART: u64 = 10;
@@ -41,32 +39,30 @@ pub(super) fn inflict(stage: &Stage, hindrance: Hindrance, node: &Label) -> Resu
     match hindrance {
         Hindrance::SlowLink => testbed
             .reshape(node, spec.link_bits_per_s.context("it has no `link_mbit`")? / LINK_PART),
-        Hindrance::Stranger => crowd(stage, testbed, &spec.name, spec.cpus.ceil() as usize),
+        Hindrance::Stranger => {
+            let mut cores = testbed.cluster.layout().nodes[node].cores.clone();
+            if cores.is_empty() {
+                cores.extend(allowed()?.into_iter().rev().take(spec.cpus.ceil() as usize));
+            }
+            crowd(stage, testbed, &spec.name, &cores);
+            Ok(())
+        }
     }
 }
 
-/// Confines the node to so many cores, and keeps a busy thread on each until the timeline ends.
-fn crowd(stage: &Stage, testbed: &Testbed, node: &str, count: usize) -> Result<()> {
-    let ours = sched_getaffinity(None)?;
-    let cores =
-        Vec::from_iter((0..CpuSet::MAX_CPU).rev().filter(|&it| ours.is_set(it)).take(count));
-    let set_of = |cores: &[usize]| {
-        let mut set = CpuSet::new();
-        cores.iter().for_each(|&core| set.set(core));
-        set
-    };
+/// Confines the node to these cores, and keeps a busy thread on each until the timeline ends.
+fn crowd(stage: &Stage, testbed: &Testbed, node: &str, cores: &[usize]) {
     // Later threads and workers inherit the confinement.
     let pids = testbed.cluster.pid(node).into_iter().chain(testbed.cluster.workers(node));
     for task in pids.flat_map(process::tasks) {
-        _ = sched_setaffinity(Pid::from_raw(task as i32), &set_of(&cores));
+        _ = sched_setaffinity(Pid::from_raw(task as i32), &set_of(cores));
     }
     thread::scope(|scope| {
-        for core in cores.chunks(1).map(set_of) {
+        for core in cores.chunks(1) {
             scope.spawn(move || {
-                _ = sched_setaffinity(None, &core);
+                _ = confine_to(core);
                 while !stage.recorder.is_stopped() && stage.recorder.now() < stage.end_s {}
             });
         }
     });
-    Ok(())
 }

@@ -99,7 +99,8 @@ impl Submitter<'_> {
             let lived = Span { from: recorder.now(), until: f64::INFINITY };
             let jobs = &mut recorder.trace().jobs;
             let (kind, threads) = (self.kind.into(), self.kind().spec.run.threads);
-            jobs.push(Job { tenant: self.tenant, kind, threads, lived, ..Job::default() });
+            let (tenant, is_light) = (self.tenant, self.kind().spec.wants_cpus == Some(0.0));
+            jobs.push(Job { tenant, kind, threads, is_light, lived, ..Job::default() });
             jobs.len() - 1
         };
         let outcome = self.follow(index).unwrap_or_else(|error| match error.downcast_ref() {

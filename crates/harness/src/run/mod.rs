@@ -189,7 +189,13 @@ fn record(
         limit_s: scenario.limit_s,
         failure: Mutex::default(),
     };
-    let (histories, ended_s) = play_and_watch(plan, &stage, &schedule);
+    // On a thread of its own, so that the caller keeps all its cores.
+    let play = || {
+        testbed.map_or(Ok(()), Testbed::leave_pinned_cores)?;
+        anyhow::Ok(play_and_watch(plan, &stage, &schedule))
+    };
+    let played = thread::scope(|scope| scope.spawn(play).join());
+    let (histories, ended_s) = played.expect("the run does not panic")?;
     let Stage { failure, began_at, .. } = stage;
     interrupt::check()?;
     failure.into_inner().map_or(Ok(()), Err)?;
@@ -260,10 +266,17 @@ fn nodes(client: &Client, testbed: Option<&Testbed>) -> Result<Vec<Node>> {
         rack: info.rack,
         cpus: info.cpus,
         shortfall: 0.0,
+        is_pinned: false,
         memory_bytes: info.memory_capacity_bytes,
         link_bits_per_s: info.link_bits_per_s,
     };
-    Ok(infos.into_iter().map(node).collect())
+    let mut nodes = Vec::from_iter(infos.into_iter().map(node));
+    let laid_out = testbed.into_iter().flat_map(|testbed| &testbed.cluster.layout().nodes);
+    for (node, options) in nodes.iter_mut().zip(laid_out).filter(|it| !it.1.cores.is_empty()) {
+        // It is judged by all its cores, however many it chose to offer.
+        (node.cpus, node.is_pinned) = (options.cpus, true);
+    }
+    Ok(nodes)
 }
 
 /// A tenant that exists already is given the scenario's settings.

@@ -60,6 +60,9 @@ pub struct NodeGroup {
     /// The part of those CPUs that its workers can really have. The node is not told.
     #[serde(default = "all")]
     pub delivers: f64,
+    /// Each node is confined to `cpus` cores of its own, and is not told how many.
+    #[serde(default)]
+    pub pin: bool,
     pub memory_mib: u64,
     pub link_mbit: Option<u64>,
     /// How many of the group's nodes share each machine.
@@ -235,6 +238,11 @@ impl Scenario {
                 "a group of nodes needs `count`, `per_machine` and `cpus` above 0"
             );
             ensure!(group.delivers > 0.0 && group.delivers <= 1.0, "`delivers` must be in (0, 1]");
+            ensure!(group.pin == scenario.nodes[0].pin, "`pin` every group of nodes, or none");
+            ensure!(
+                !group.pin || (group.cpus.fract() == 0.0 && group.delivers == 1.0),
+                "nodes with `pin` need a whole number of `cpus`, and no `delivers`"
+            );
         }
         for (name, kind) in &scenario.jobs {
             kind.run.checkpoint_every_s().with_context(|| format!("in job `{name}`"))?;
@@ -377,6 +385,8 @@ mod tests {
             ("link_mbit", "link_mbits", "link_mbits"),
             ("submit = \"long\"", "submit = \"lung\"", "[job.lung]"),
             ("tenant = \"a\"", "tenant = \"b\"", "`b`"),
+            ("cpus = 1,", "cpus = 1.5, pin = true,", "whole number"),
+            ("1000 }]", "1000 }, { cpus = 1, memory_mib = 64, pin = true }]", "or none"),
             ("until = 90, ", "", "needs `until`"),
         ] {
             let error = Scenario::parse(&documented().replace(right, wrong)).unwrap_err();

@@ -11,13 +11,13 @@ use crate::{
     places,
     scenario::{Fault, Label, NodeGroup},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use firewall::Firewall;
 use network::Network;
 use quota::Quota;
 use std::{fs, path::PathBuf};
 use tempfile::TempDir;
-use tidewater_local::{Cluster, Layout, NodeOptions};
+use tidewater_local::{Cluster, Layout, NodeOptions, cores};
 
 pub struct Testbed {
     // Dropped in this order.
@@ -49,6 +49,13 @@ impl Testbed {
         let exe = subject.binary.clone().map_or_else(places::tidewater, Ok)?;
         let mut layout = Layout::new(exe, folder.path(), 0);
         (layout.nodes, layout.controllers) = (nodes(groups), controllers);
+        if groups.iter().any(|group| group.pin) {
+            layout.pin()?;
+            ensure!(
+                !layout.spare_cores.is_empty(),
+                "the pinned nodes take every core; one more is needed for the controller and the harness"
+            );
+        }
         let links: Vec<_> = layout.nodes.iter().map(|node| node.link_bits_per_s).collect();
         let (network, unshaped_because) =
             match links.iter().any(Option::is_some).then(|| Network::create(&links)).transpose() {
@@ -88,6 +95,21 @@ impl Testbed {
             unshaped_because,
             unthrottled_because,
         })
+    }
+
+    /// The cores that nodes have to themselves. There are none unless they are pinned.
+    pub fn pinned_cores(&self) -> Vec<usize> {
+        self.cluster.layout().nodes.iter().flat_map(|node| node.cores.clone()).collect()
+    }
+
+    /// Keeps the calling thread, and those that it starts, off those cores.
+    pub fn leave_pinned_cores(&self) -> Result<()> {
+        match &self.cluster.layout().spare_cores[..] {
+            [] => Ok(()),
+            spare => {
+                cores::confine_to(spare).context("cannot keep the harness off the nodes' cores")
+            }
+        }
     }
 
     pub fn is_shaped(&self) -> bool {

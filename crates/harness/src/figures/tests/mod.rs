@@ -1,5 +1,7 @@
 //! Each test spoils one thing in a run whose figures are known by hand.
 
+mod net;
+
 use super::*;
 use crate::{scenario::Fault, trace::*};
 

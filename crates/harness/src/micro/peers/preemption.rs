@@ -181,6 +181,7 @@ impl<'a> Moves<'a> {
             memory_mib: 4096,
             link_mbit: Some(1000),
             delivers: 1.0,
+            pin: false,
             per_machine: 1,
             rack: None,
             per_rack: None,
