@@ -85,3 +85,10 @@ impl Identity {
         Ok(())
     }
 }
+
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default()
+        .extensible::<ClusterId>("cluster")
+        .assert_reads_released("controller-folder");
+}

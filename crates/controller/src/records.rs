@@ -158,3 +158,23 @@ pub fn find<T: DeserializeOwned>(saved: &Contents, key: Key) -> Option<T> {
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("records always serialise")
 }
+
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default()
+        .extensible::<u32>("Format")
+        .extensible::<LastIds>("LastIds")
+        .extensible::<Tenant>("Tenant")
+        .extensible::<Membership>("Node")
+        .extensible::<Submission>("Submission")
+        .extensible::<History>("History")
+        .extensible::<tidewater_protocol::entry::Entry>("Thread")
+        .extensible::<Upload>("Upload")
+        .extensible::<Duration>("Uptime")
+        .extensible::<Vec<(TenantId, f64)>>("Lags")
+        .extensible::<tidewater_protocol::lineage::ClusterId>("Cluster")
+        .extensible::<tidewater_protocol::lineage::Position>("Term")
+        .extensible::<Amount>("LeaseBound")
+        .keys::<Key>("key")
+        .assert_reads_released("catalog");
+}

@@ -2,6 +2,7 @@
 
 pub mod api;
 pub mod pack;
+pub mod stored;
 pub mod units;
 
 mod amount;

@@ -59,10 +59,13 @@ impl Image {
         if found.digest() == checksum { Ok(present) } else { Err(Refusal::Corrupt) }
     }
 
-    fn read_head_trailer(&self, heap: &Heap) -> Result<(PageSet, u64, Bytes), Refusal> {
+    fn read_head_trailer(&self, heap: &Heap) -> Result<HeadTrailer, Refusal> {
         postcard::from_bytes(&self.head.read_trailer(heap)?).map_err(|_| Refusal::Corrupt)
     }
 }
+
+/// The pages that are present, the checksum of the record's whole pages, and the rest of the record.
+pub type HeadTrailer = (PageSet, u64, Bytes);
 
 /// A layer or a head: so many pages, then a checksummed trailer.
 #[derive(Debug, Serialize, Deserialize)]

@@ -241,7 +241,8 @@ impl Ledger {
 
 /// The checksums have passed, so a failure here is a bug, and no reason to throw the store away.
 fn replay(batches: &[Vec<u8>]) -> io::Result<Table> {
-    let mut table: Table = postcard::from_bytes(&batches[0]).map_err(io::Error::other)?;
+    let mut table: Table =
+        tidewater_model::stored::decode(&batches[0]).map_err(io::Error::other)?;
     table.share_pieces();
     for batch in &batches[1..] {
         let mut rest = &batch[..];

@@ -42,6 +42,7 @@ pub use saving::{Finished, Saving};
 pub use sectors::VERSION as DISK_VERSION;
 pub use spill::Spill;
 
+use tidewater_model::stored::encode;
 use tidewater_protocol::chain::Refusal;
 
 const PAGE: usize = tidewater_model::PAGE_BYTES as usize;
@@ -50,6 +51,11 @@ fn disk_failed(error: std::io::Error) -> Refusal {
     Refusal::Disk(error.to_string())
 }
 
-fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("plain data always encodes")
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default()
+        .extensible::<table::Table>("table")
+        .root::<table::Change>("change")
+        .root::<image::HeadTrailer>("head")
+        .assert_reads_released("checkpoints");
 }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 use std::{io, vec};
+use tidewater_model::stored;
 use tidewater_protocol::wire::worker::PART_BYTES;
 
 /// A record that is being handed out. It shares its payloads with the thread, which may run on.
@@ -94,7 +95,7 @@ impl Reader {
     pub fn finish<T: serde::de::DeserializeOwned>(self) -> io::Result<(Vec<Bytes>, T)> {
         match self.head {
             Some((RECORD_VERSION, count)) if count == self.payloads.len() => {
-                let trailer = postcard::from_bytes(&self.undecoded).map_err(io::Error::other)?;
+                let trailer = stored::decode(&self.undecoded).map_err(io::Error::other)?;
                 Ok((self.payloads, trailer))
             }
             Some((RECORD_VERSION, _)) | None => Err(io::Error::other("its record is cut short")),

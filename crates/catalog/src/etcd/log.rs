@@ -318,3 +318,11 @@ mod tests {
         }
     }
 }
+
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default()
+        .root::<Base>("base")
+        .root::<Stored>("commit")
+        .assert_reads_released("etcd-log");
+}

@@ -177,3 +177,10 @@ fn unless_absent(outcome: io::Result<()>) -> io::Result<()> {
     outcome
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
+
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default()
+        .root::<Position>("alone")
+        .assert_reads_released("etcd-folder");
+}

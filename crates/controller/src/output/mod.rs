@@ -97,3 +97,10 @@ impl Leader {
         Ok(writers.entry(job).or_insert_with(|| writer::start(self.clone(), job)).clone())
     }
 }
+
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default()
+        .extensible::<Record>("record")
+        .assert_reads_released("output");
+}

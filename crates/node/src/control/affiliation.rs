@@ -62,3 +62,10 @@ impl Node {
         );
     }
 }
+
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default()
+        .extensible::<Affiliation>("cluster")
+        .assert_reads_released("node-folder");
+}

@@ -216,3 +216,8 @@ mod tests {
         assert!(read == written);
     }
 }
+
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default().root::<Entry>("entry").assert_reads_released("log");
+}

@@ -33,7 +33,7 @@ use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo};
 use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
 
-/// In every record, after the charge. Raised whenever a record or a log changes shape or meaning.
+/// In every record, after the charge. A record grows without a new version: see [`Trailer`].
 pub const RECORD_VERSION: u32 = 14;
 
 /// What all the threads of a worker have in common.
@@ -56,7 +56,16 @@ pub struct Thread {
     pub progress: u64,
 }
 
-/// With the layout and the `ThreadIo`, the record.
+/// All of a record but its messages' payloads. It borrows its large parts when it is written.
+///
+/// New state goes at the end of this struct, and not into those inside it: see [`tidewater_model::stored`].
+#[derive(Serialize, Deserialize)]
+struct Trailer<S = State, L = Layout, I = ThreadIo> {
+    state: S,
+    layout: L,
+    io: I,
+}
+
 #[derive(Serialize, Deserialize)]
 struct State {
     registers: Registers,
@@ -164,8 +173,7 @@ impl Thread {
         missing: &PageSet,
         spare_mappings: u64,
     ) -> io::Result<Self> {
-        let (payloads, (state, layout, mut io)): (_, (State, Layout, ThreadIo)) =
-            record.finish()?;
+        let (payloads, Trailer { state, layout, mut io }) = record.finish::<Trailer>()?;
         io.attach(payloads).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
@@ -198,7 +206,7 @@ impl Thread {
             let mut light = (purpose == Purpose::Move).then(|| self.io.without_luggage()).flatten();
             let io = light.as_mut().unwrap_or(&mut self.io);
             let payloads = io.detach();
-            let trailer = (&self.state, self.space.layout(), &*io);
+            let trailer = Trailer { state: &self.state, layout: self.space.layout(), io: &*io };
             let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
             io.attach(payloads).expect("they are its own");
             writer
@@ -375,4 +383,11 @@ impl Thread {
         }
         Ok(())
     }
+}
+
+#[test]
+fn released_format() {
+    tidewater_schema::Format::default()
+        .extensible::<Trailer>("trailer")
+        .assert_reads_released("record");
 }
