@@ -1,4 +1,8 @@
-//! What the catalog holds. Keys and values are postcard, so variants and fields keep their order.
+//! What the catalog holds. [`tidewater_model::stored`] says how keys and values may be extended.
+
+mod submission;
+
+pub use submission::Submission;
 
 use crate::state::TokenHash;
 use crate::store::Segment;
@@ -6,11 +10,15 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::{Change, Contents};
-use tidewater_model::{Amount, Digest, Job, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
+use tidewater_model::stored::{decode, encode};
+use tidewater_model::{Amount, Digest, JobId, Member, NodeId, SessionId, TenantId, ThreadKey};
 use tidewater_protocol::directory::{Outcome, Undelivered};
 
-/// Raised whenever a record changes shape.
-pub const FORMAT: u32 = 14;
+/// The version of the catalog, and of the output that it lists. A release that extends either raises
+/// it, so that no earlier one leads from it again.
+pub const FORMAT: u32 = 15;
+/// That of the first release.
+pub const OLDEST_FORMAT: u32 = 14;
 
 /// Each names the type of its value. A record comes after those that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,19 +88,6 @@ pub struct Membership {
     pub version: u64,
 }
 
-/// The part of a job that does not change while it runs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Submission {
-    pub job: Job,
-    /// The client's, so that a retry finds this job.
-    pub key: String,
-    /// The tenant may be removed once the job has ended.
-    pub tenant_name: String,
-    pub submitted_at: f64,
-    /// How many nodes there were then.
-    pub nodes: u64,
-}
-
 /// What has become of a job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct History {
@@ -152,11 +147,7 @@ impl Writes {
 pub fn find<T: DeserializeOwned>(saved: &Contents, key: Key) -> Option<T> {
     let key = encode(&key);
     let (_, value) = saved.iter().find(|(other, _)| *other == key)?;
-    postcard::from_bytes(value).ok()
-}
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("records always serialise")
+    decode(value).ok()
 }
 
 #[test]

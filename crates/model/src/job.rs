@@ -1,6 +1,6 @@
 //! What a job is, and how its threads end.
 
-use crate::{CpuNeed, Digest, JobId, TenantId};
+use crate::{Behaviour, CpuNeed, Digest, JobId, TenantId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -64,6 +64,7 @@ pub struct Job {
     pub birth_bytes: u64,
     /// The least size of a thread's first extent.
     pub home_bytes: u64,
+    pub behaviour: Behaviour,
 }
 
 /// How a thread ended.

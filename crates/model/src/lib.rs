@@ -6,6 +6,7 @@ pub mod stored;
 pub mod units;
 
 mod amount;
+mod behaviour;
 mod ids;
 mod job;
 mod memory;
@@ -13,6 +14,7 @@ mod node;
 mod page_set;
 
 pub use amount::Amount;
+pub use behaviour::Behaviour;
 pub use ids::{
     Digest, Epoch, JobId, NodeId, ParseIdError, SessionId, TenantId, ThreadId, ThreadKey,
 };

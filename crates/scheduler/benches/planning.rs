@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::{
-    Cpu, CpuNeed, Digest, Job, JobId, JobSpec, Member, NodeId, NodeSpec, SessionId, TenantId,
-    ThreadId, ThreadKey,
+    Behaviour, Cpu, CpuNeed, Digest, Job, JobId, JobSpec, Member, NodeId, NodeSpec, SessionId,
+    TenantId, ThreadId, ThreadKey,
 };
 use tidewater_protocol::wire::control::{JobLoad, MemoryReport, Report};
 use tidewater_scheduler::Planner;
@@ -142,5 +142,14 @@ fn job(tenant: u32) -> Job {
         checkpoint_every: None,
     };
     let (id, tenant, cpu) = (JobId(tenant.into()), TenantId(tenant), CpuNeed::Level(1));
-    Job { id, tenant, spec, seed: [0; 32], cpu, birth_bytes: 1 << 20, home_bytes: 0 }
+    Job {
+        id,
+        tenant,
+        spec,
+        seed: [0; 32],
+        cpu,
+        birth_bytes: 1 << 20,
+        home_bytes: 0,
+        behaviour: Behaviour::CURRENT,
+    }
 }

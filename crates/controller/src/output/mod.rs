@@ -24,6 +24,7 @@ use writer::Delivery;
 /// The listing of this many jobs' files is remembered, so that fetching each needs no scan.
 const LISTINGS_KEPT: usize = 16;
 
+/// Its version is the catalog's, through which alone it can be found.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
     pub thread: ThreadId,

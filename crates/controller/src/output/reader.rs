@@ -6,7 +6,7 @@ use crate::store::{PIECE_BYTES, Segment, Store, is_lost};
 use std::collections::BTreeMap;
 use std::io::ErrorKind::{InvalidData, InvalidInput};
 use std::sync::Arc;
-use tidewater_model::ThreadId;
+use tidewater_model::{ThreadId, stored};
 use tidewater_protocol::wire::control::Stream;
 
 pub struct Reader {
@@ -79,9 +79,11 @@ impl Reader {
                     return Err(Error::Unavailable(text));
                 }
             };
-            let decode = |(at, payload)| Ok((start + at, postcard::from_bytes(payload)?));
-            let records: postcard::Result<_> = frames.payloads().map(decode).collect();
-            let records = records.map_err(|_| no_record())?;
+            let decode = |(at, payload)| Ok((start + at, stored::decode(payload)?));
+            let records: std::result::Result<_, stored::Error> =
+                frames.payloads().map(decode).collect();
+            let records = records
+                .map_err(|why| Error::Invalid(format!("the job's output cannot be read: {why}")))?;
             self.offset = start + frames.end();
             return Ok(Some(records));
         }

@@ -9,7 +9,7 @@ use crate::clock;
 use crate::error::{Error, Result};
 use crate::records::{Key, Submission};
 use std::collections::BTreeSet;
-use tidewater_model::{CpuNeed, Job, JobId, JobSpec, TenantId};
+use tidewater_model::{Behaviour, CpuNeed, Job, JobId, JobSpec, TenantId};
 use tidewater_protocol::wire::control::Grant;
 use tidewater_worker::program::Footprint;
 
@@ -66,7 +66,16 @@ impl State {
         if spec.recovery == Some(tidewater_model::Recovery::Job) {
             self.directory.couple_job(id);
         }
-        let job = Job { id, tenant, spec: spec.clone(), seed, cpu, birth_bytes, home_bytes };
+        let job = Job {
+            id,
+            tenant,
+            spec: spec.clone(),
+            seed,
+            cpu,
+            birth_bytes,
+            home_bytes,
+            behaviour: Behaviour::CURRENT,
+        };
         self.planner.add_job(&job);
         let (key, tenant_name) = (key.clone(), self.tenant_name(tenant));
         let (ranks, program) = (spec.ranks, &spec.name);

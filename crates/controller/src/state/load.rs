@@ -3,14 +3,14 @@
 use super::published::Batch;
 use super::rounds::Route;
 use super::{FIRST_UPTIME_SAVE, HOUSEKEEPING_EVERY, Node, Settings, State};
-use crate::records::{FORMAT, Key, LastIds, Membership};
+use crate::records::{FORMAT, Key, LastIds, Membership, OLDEST_FORMAT, find};
 use anyhow::{Context, ensure};
-use postcard::from_bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Contents;
 use tidewater_model::api::{DEFAULT_TENANT, TenantChange};
+use tidewater_model::stored::decode;
 use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::cells::Cells;
 use tidewater_protocol::entry::Entry;
@@ -28,10 +28,14 @@ impl State {
         settings: &Settings,
         now: Duration,
     ) -> anyhow::Result<Self> {
-        let records = saved.iter().map(|(key, value)| Ok((from_bytes(key)?, value.as_slice())));
-        let records: BTreeMap<Key, &[u8]> = records.collect::<postcard::Result<_>>()?;
-        let found = records.get(&Key::Format).map_or(Ok(FORMAT), |value| from_bytes(value))?;
-        ensure!(found == FORMAT, "its format is {found}, and this version reads {FORMAT}");
+        let format = find(saved, Key::Format).unwrap_or(OLDEST_FORMAT);
+        ensure!(
+            (OLDEST_FORMAT..=FORMAT).contains(&format),
+            "its format is {format}, and this release reads {OLDEST_FORMAT} to {FORMAT}; \
+             run the release that wrote it"
+        );
+        let records = saved.iter().map(|(key, value)| Ok((decode(key)?, value.as_slice())));
+        let records: BTreeMap<Key, &[u8]> = records.collect::<anyhow::Result<_>>()?;
         let lineage = lineage_in(&records)?;
         let (mut state, mut entries) = (Self::empty(term, lineage, settings, now), Entries::new());
         for (&key, value) in &records {
@@ -50,8 +54,10 @@ impl State {
             }
             state.published.recoveries.insert(id, recoveries);
         }
-        if !records.contains_key(&Key::Format) {
+        if format < FORMAT {
             state.writes.put(Key::Format, &FORMAT);
+        }
+        if !records.contains_key(&Key::Format) {
             state.add_tenant(DEFAULT_TENANT, &TenantChange::default())?;
         }
         state.newly_waiting = state.waiting_jobs().into_iter().map(|(_, job)| job).collect();
@@ -66,17 +72,17 @@ impl State {
     fn take_back(&mut self, key: Key, value: &[u8], entries: &mut Entries) -> anyhow::Result<()> {
         match key {
             Key::LastIds => {
-                self.last_ids = from_bytes(value)?;
+                self.last_ids = decode(value)?;
                 self.leases = Leases::new(self.leases.lease(), self.last_ids.session, self.now);
             }
             Key::Format | Key::Cluster | Key::Term(_) => {}
             Key::Uptime => {
-                self.uptime = from_bytes(value)?;
+                self.uptime = decode(value)?;
                 self.uploads.resume_ageing(self.uptime);
             }
-            Key::Tenant(id) => self.install_tenant(id, from_bytes(value)?),
+            Key::Tenant(id) => self.install_tenant(id, decode(value)?),
             Key::Node(id) => {
-                let Membership { member, lease, version } = from_bytes(value)?;
+                let Membership { member, lease, version } = decode(value)?;
                 if member.forgotten {
                     self.published.members.set(version, member);
                     return Ok(());
@@ -94,19 +100,19 @@ impl State {
                 self.node_names.insert(node.member.spec.name.clone(), id);
                 self.nodes.insert(id, node);
             }
-            Key::Submission(_) => self.insert_job(from_bytes(value)?),
+            Key::Submission(_) => self.insert_job(decode(value)?),
             Key::History(id) => {
                 let job = self.jobs.get_mut(&id).context("the job was never submitted")?;
-                job.history = from_bytes(value)?;
+                job.history = decode(value)?;
                 if job.history.end.is_none() {
                     job.history.progress = 0;
                 }
             }
-            Key::Upload(owner, digest) => self.uploads.insert(owner, digest, from_bytes(value)?),
-            Key::LeaseBound(id) => self.ledger.inherit_bound(id, from_bytes(value)?),
-            Key::Lags => self.planner.inherit_lags(&from_bytes::<Vec<_>>(value)?),
+            Key::Upload(owner, digest) => self.uploads.insert(owner, digest, decode(value)?),
+            Key::LeaseBound(id) => self.ledger.inherit_bound(id, decode(value)?),
+            Key::Lags => self.planner.inherit_lags(&decode::<Vec<_>>(value)?),
             Key::Thread(key) => {
-                entries.entry(key.job).or_default().push((key.thread, from_bytes(value)?));
+                entries.entry(key.job).or_default().push((key.thread, decode(value)?));
             }
         }
         Ok(())
@@ -167,8 +173,8 @@ impl State {
 }
 
 fn lineage_in(records: &BTreeMap<Key, &[u8]>) -> anyhow::Result<Lineage> {
-    let cluster = from_bytes(records.get(&Key::Cluster).context("it names no cluster")?)?;
+    let cluster = decode(records.get(&Key::Cluster).context("it names no cluster")?)?;
     let terms = records.range(Key::Term(0)..=Key::Term(u64::MAX));
-    let earlier = terms.map(|(_, last)| from_bytes(last)).collect::<postcard::Result<_>>()?;
+    let earlier = terms.map(|(_, last)| decode(last)).collect::<Result<_, _>>()?;
     Ok(Lineage::new(cluster, earlier, rand::random()))
 }

@@ -4,7 +4,8 @@ use super::Scene;
 use crate::support::{eventually, until};
 use std::{fs, time::Duration};
 use tidewater_model::{
-    CpuNeed, Digest, Epoch, Job, JobSpec, NodeId, PageSet, SessionId, TenantId, ThreadId, ThreadKey,
+    Behaviour, CpuNeed, Digest, Epoch, Job, JobSpec, NodeId, PageSet, SessionId, TenantId,
+    ThreadId, ThreadKey,
 };
 use tidewater_node::streams::{Committed, Deposit};
 use tidewater_node::streams::{Effects, Offer, OfferId, Opening, Receipt, Release, Shipment};
@@ -61,7 +62,16 @@ impl Thief {
         };
         let (id, tenant) = (scene.bystander, TenantId::default());
         let cpu = CpuNeed::Kind(tidewater_worker::probe().cpu.kind);
-        let job = Job { id, tenant, spec, seed: [0; 32], cpu, birth_bytes: 1, home_bytes: 1 };
+        let job = Job {
+            id,
+            tenant,
+            spec,
+            seed: [0; 32],
+            cpu,
+            birth_bytes: 1,
+            home_bytes: 1,
+            behaviour: Behaviour::CURRENT,
+        };
         let flow = Flow { tenant, weight: 1.0, class: Class::Move };
         let (mut writer, reader) = self.endpoint.open(&self.node, flow).unwrap().split();
         writer.send(&Opening::Move { job: job.into(), from, to }).unwrap();

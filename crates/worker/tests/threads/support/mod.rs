@@ -50,6 +50,7 @@ impl Plan {
             cpu: CpuNeed::Kind(tidewater_worker::probe().cpu.kind),
             birth_bytes: footprint.birth_bytes,
             home_bytes: footprint.home_bytes,
+            behaviour: Behaviour::CURRENT,
         };
         Self { program, job, inputs: Vec::new(), runners: 2, tracked: true, quota_bytes: u64::MAX }
     }

@@ -1,0 +1,108 @@
+//! A job as it was submitted, and the form in which the catalog holds that.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tidewater_model::{Behaviour, CpuNeed, Digest, Input, Job, JobId, JobSpec, Recovery, TenantId};
+
+/// The part of a job that does not change while it runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "StoredSubmission", into = "StoredSubmission")]
+pub struct Submission {
+    pub job: Job,
+    /// The client's, so that a retry finds this job.
+    pub key: String,
+    /// The tenant may be removed once the job has ended.
+    pub tenant_name: String,
+    pub submitted_at: f64,
+    /// How many nodes there were then.
+    pub nodes: u64,
+}
+
+/// It is flat, so that a new field of [`Job`] or [`JobSpec`] can be added at its end.
+#[derive(Serialize, Deserialize)]
+struct StoredSubmission {
+    id: JobId,
+    tenant: TenantId,
+    name: String,
+    program: Digest,
+    args: Vec<String>,
+    env: Vec<(String, String)>,
+    inputs: Vec<Input>,
+    ranks: u64,
+    memory_cap_bytes: Option<u64>,
+    checkpoint_every: Option<Duration>,
+    recovery: Option<Recovery>,
+    seed: [u8; 32],
+    cpu: CpuNeed,
+    birth_bytes: u64,
+    home_bytes: u64,
+    key: String,
+    tenant_name: String,
+    submitted_at: f64,
+    nodes: u64,
+    #[serde(default)]
+    behaviour: Behaviour,
+}
+
+impl From<Submission> for StoredSubmission {
+    fn from(submission: Submission) -> Self {
+        let Submission { job, key, tenant_name, submitted_at, nodes } = submission;
+        let Job { id, tenant, spec, seed, cpu, birth_bytes, home_bytes, behaviour } = job;
+        let JobSpec {
+            name,
+            program,
+            args,
+            env,
+            inputs,
+            ranks,
+            memory_cap_bytes,
+            checkpoint_every,
+            recovery,
+        } = spec;
+        Self {
+            id,
+            tenant,
+            name,
+            program,
+            args,
+            env,
+            inputs,
+            ranks,
+            memory_cap_bytes,
+            checkpoint_every,
+            recovery,
+            seed,
+            cpu,
+            birth_bytes,
+            home_bytes,
+            behaviour,
+            key,
+            tenant_name,
+            submitted_at,
+            nodes,
+        }
+    }
+}
+
+impl From<StoredSubmission> for Submission {
+    fn from(stored: StoredSubmission) -> Self {
+        let StoredSubmission { name, program, args, env, inputs, ranks, .. } = stored;
+        let StoredSubmission { memory_cap_bytes, checkpoint_every, recovery, .. } = stored;
+        let spec = JobSpec {
+            name,
+            program,
+            args,
+            env,
+            inputs,
+            ranks,
+            memory_cap_bytes,
+            checkpoint_every,
+            recovery,
+        };
+        let StoredSubmission { id, tenant, seed, cpu, birth_bytes, home_bytes, behaviour, .. } =
+            stored;
+        let job = Job { id, tenant, spec, seed, cpu, birth_bytes, home_bytes, behaviour };
+        let StoredSubmission { key, tenant_name, submitted_at, nodes, .. } = stored;
+        Self { job, key, tenant_name, submitted_at, nodes }
+    }
+}
