@@ -1,0 +1,7 @@
+#!/usr/bin/env python3
+"""A cluster with three controllers and etcd is stopped in mid-job under the first release. Under this build every job must finish as it would have."""
+import signal
+
+from mid_job import check_upgrade
+
+check_upgrade(heads=3, how=signal.SIGTERM)

@@ -1,0 +1,150 @@
+"""Stops a cluster of the first release in mid-job, starts this build on its folders, and checks all that it held.
+
+Each job is run twice by the old release, and waits at a barrier that only a higher quota opens. One twin is let through before
+the upgrade, and the other after it. They must end with the same status, output and files.
+"""
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+import first_release
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+import rig
+from rig import SCRATCH, Cluster, build, cannot_tell, until, verdict
+
+HERE, NEW = Path(__file__).resolve().parent, rig.BIN
+CLOSED, OPEN = "128MiB", "64GiB"  # barrier.h asks for an amount between these.
+CANCELLED = 130
+
+
+@dataclass
+class Result:
+    status: int | None
+    lines: list[str]
+    files: dict[str, bytes]
+
+
+def result_of(cluster: Cluster, job: str, config: Path | None = None) -> Result:
+    status = cluster.call("wait", job, limit=120, config=config)[0]
+    _, out, err = cluster.call("logs", job, config=config)
+    folder = SCRATCH / f"fetched-{job}"
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir()
+    fetched = cluster.call("fetch", job, "--output-dir", folder, config=config)[0]
+    files = {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    # These differ between twins: the barrier's refusal, and lines that begin with ~. The replay itself checks them.
+    lines = sorted(line for line in (out + err).splitlines() if not line.startswith("~") and "was refused" not in line)
+    return Result(status if fetched == 0 else fetched, lines, files)
+
+
+def difference(name: str, found: Result, wanted: Result) -> list[str]:
+    if found == wanted:
+        return []
+    lines = sorted(set(found.lines) ^ set(wanted.lines))[:3]
+    files = sorted({name for name, _ in found.files.items() ^ wanted.files.items()})
+    return [f"{name} has status {found.status} for {wanted.status}, and differs in lines {lines} and files {files}"]
+
+
+def build_with_old_sdk(source: Path) -> Path:
+    crate = SCRATCH / source.stem
+    (crate / "src").mkdir(parents=True)
+    shutil.copy(source, crate / "src/main.rs")
+    shutil.copy(first_release.SOURCE / "examples/Cargo.lock", crate)
+    (crate / "Cargo.toml").write_text(f'[package]\nname = "{source.stem}"\nedition = "2024"\n[workspace]\n'
+                                      f'[dependencies]\ntidewater = {{ path = "{first_release.SOURCE}/crates/sdk" }}\n')
+    return Path(subprocess.check_output([first_release.BINARY, "build", "--quiet"], cwd=crate, text=True).strip())
+
+
+def workloads() -> dict[str, list[object]]:
+    """What follows `run` for each job. The programs are built by the old release, with its header and libraries."""
+    survey, held, cut = (build(HERE / name, "-pthread") for name in ["survey.c", "held.c", "cut.c"])
+    plain, many = SCRATCH / "plain", SCRATCH / "many"
+    plain.write_text("an input\n" * 1000)
+    many.mkdir()
+    for number in range(1000):  # So many inputs are sent as a pack.
+        (many / str(number)).write_text(f"{number * number}\n")
+    return {
+        "survey-from-birth": ["-n", 8, "--input", plain, "--stdin", plain, "--env", "A=b", survey],
+        "survey-from-checkpoint": ["-n", 8, "--input", plain, survey, "--", "checkpoint"],
+        "layers": [held, "--", "layers"],
+        "mail": ["-n", 3, "--recovery", "thread", held, "--", "mail"],
+        "fibres": [held, "--", "fibres"],
+        "files": ["--input", many, held, "--", "files"],
+        "stopping": ["--input", many, held, "--", "files"],
+        "mpi": ["-n", 3, cut],
+        "sdk": [build_with_old_sdk(HERE / "family.rs")],
+    }
+
+
+def start_until_barrier(cluster: Cluster, tenant: str, words: list[object]) -> str:
+    cluster.call("tenant", "add", tenant, "--weight", 2.5, "--max-threads", 50, "--max-memory", CLOSED)
+    job = cluster.detach("--tenant", tenant, "--checkpoint-every", "never", *words)
+    ranks = words[1] if words[0] == "-n" else 1
+    if not until(lambda: cluster.call("logs", job)[1].count("at the barrier") == ranks, 90):
+        cannot_tell(f"{tenant} did not reach its barrier: {[text[-300:] for text in cluster.call('logs', job)[1:]]}")
+    return job
+
+
+def let_through(cluster: Cluster, tenant: str, job: str) -> Result:
+    if not tenant.startswith("stopping"):
+        cluster.call("tenant", "set", tenant, "--max-memory", OPEN)
+    return result_of(cluster, job)
+
+
+def stop(cluster: Cluster, names: list[str], how: signal.Signals) -> None:
+    cluster.signal(how, *names)
+    until(lambda: all(cluster.running[name].poll() is not None for name in names), 30)
+    cluster.kill(*names)
+
+
+def tenants_of(cluster: Cluster) -> list[list[object]]:
+    return [[tenant[key] for key in ["name", "weight", "max_threads", "max_memory_bytes"]] for tenant in cluster.listing("tenant", "list")]
+
+
+def check_upgrade(heads: int, how: signal.Signals) -> None:
+    if not first_release.prepare():
+        print(f"SKIPPED  the case {Path(sys.argv[0]).name}, because {first_release.NO_HISTORY}")
+        return
+    if NEW.with_name("etcd").exists():
+        os.environ.setdefault("TIDEWATER_ETCD", str(NEW.with_name("etcd")))
+    rig.BIN = first_release.BINARY
+    runs = workloads()
+    with Cluster(nodes=3, heads=heads, cpus=1) as cluster, ThreadPoolExecutor(len(runs)) as pool:
+        early = dict(zip(runs, pool.map(lambda name: start_until_barrier(cluster, f"{name}-early", runs[name]), runs)))
+        late = dict(zip(runs, pool.map(lambda name: start_until_barrier(cluster, f"{name}-late", runs[name]), runs)))
+        cluster.call("cancel", early["stopping"])
+        wanted = dict(zip(runs, pool.map(lambda name: let_through(cluster, f"{name}-early", early[name]), runs)))
+        for name, result in wanted.items():
+            if result.status != (CANCELLED if name == "stopping" else 0) or ("files" in runs[name] and not result.files):
+                cannot_tell(f"under the old release, {name} ended with status {result.status}: {result.lines[-3:]}")
+        tenants, config = tenants_of(cluster), SCRATCH / "tenant.toml"
+        config.write_text(cluster.call("tenant", "token", "files-early", "--config")[1])
+
+        stop(cluster, cluster.nodes, how)
+        cluster.call("cancel", late["stopping"], limit=2)
+        stop(cluster, list(cluster.running), how)
+        rig.BIN = NEW
+        for command in cluster.commands.values():
+            command[0] = NEW
+        cluster.start(*cluster.commands)
+        if not until(lambda: [node["state"] for node in cluster.listing("nodes")] == ["up"] * 3, 90):
+            verdict(False, f"the cluster did not come up: {[cluster.log(name)[-300:] for name in ['head0', 'node0']]}")
+
+        wrong = [] if tenants_of(cluster) == tenants and len(tenants) > len(runs) else ["the tenants have changed"]
+        for name, found in zip(runs, pool.map(lambda name: let_through(cluster, f"{name}-late", late[name]), runs)):
+            wrong += difference(f"the running job {name}", found, wanted[name])
+            wrong += difference(f"the ended job {name}", result_of(cluster, early[name]), wanted[name])
+        wrong += difference("what an old token reads", result_of(cluster, early["files"], config), wanted["files"])
+        if cluster.call("logs", early["mail"], config=config)[0] != 125:
+            wrong.append("an old token reads another tenant's job")
+        for name in ["files", "mpi", "sdk"]:
+            again = start_until_barrier(cluster, f"{name}-again", runs[name])
+            wrong += difference(f"a new job of the old program {name}", let_through(cluster, f"{name}-again", again), wanted[name])
+        print(*(f"{job['tenant']}: {job['reason']}" for job in cluster.listing("jobs") if job["state"] == "failed"), *wrong, sep="\n")
+        verdict(not wrong, wrong[0] if wrong else f"{len(runs)} running jobs and {len(runs)} ended ones came through the upgrade whole")
