@@ -5,7 +5,7 @@ use crate::{
     faults::{self, Witnesses},
     figures::{self, Figures},
     micro, model, places, report, run,
-    scenario::{Budget, Mix, Scenario, draw},
+    scenario::{Budget, Cpus, Mix, Scenario, draw},
     testbed::Subject,
     trace::{Conditions, Trace},
 };
@@ -36,6 +36,8 @@ pub struct Args {
     /// What `random` may use of this machine. By default, most of its cores and a quarter of its memory.
     #[arg(long, value_name = "CPUS,GIB")]
     fit: Option<Budget>,
+    #[command(flatten)]
+    cpus: Cpus,
     // This shows when a share was missed, and by whom. It is off because it is long. Turn it on to
     // trace a miss. Nothing was measured, and no journal entry covers it.
     /// Also prints each tenant's service and entitlement, second by second.
@@ -63,6 +65,10 @@ pub struct Args {
 
 pub fn main(args: Args) -> Result<()> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    ensure!(
+        !args.cpus.whole_cores || Mix::named(&args.scenario).is_some(),
+        "--whole-cores is for `random` and `random-farms`; in a file, give the nodes `pin = true`"
+    );
     if let Some(parts) = micro::parts_named(&args.scenario) {
         let figures = micro::run(&parts, seed, &args.subject)?;
         return args.json.map_or(Ok(()), |path| write_json(&path, &figures));
@@ -77,12 +83,14 @@ pub fn main(args: Args) -> Result<()> {
     let mut notes = Vec::new();
     let (path, text) = if let Some(mix) = Mix::named(&args.scenario) {
         let budget = args.fit.unwrap_or_else(Budget::of_this_machine);
+        args.cpus.check(Some(budget))?;
         notes.push(format!(
-            "drawn with --fit {},{}",
+            "drawn with --fit {},{}{}",
             budget.cpus,
-            budget.memory_mib as f64 / 1024.0
+            budget.memory_mib as f64 / 1024.0,
+            if args.cpus.whole_cores { " --whole-cores" } else { "" }
         ));
-        (places::scenarios().join(&args.scenario), draw(seed, mix, Some(budget)))
+        (places::scenarios().join(&args.scenario), draw(seed, mix, args.cpus, Some(budget)))
     } else {
         let path = find(&args.scenario)?;
         (path.clone(), fs::read_to_string(path)?)

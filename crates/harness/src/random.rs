@@ -4,7 +4,7 @@ use crate::{
     faults::ALLOWED_ERROR,
     figures::{self, Figures, percentile},
     model, places,
-    scenario::{Budget, Mix, Scenario, draw},
+    scenario::{Budget, Cpus, Mix, Scenario, draw},
     trace::{Conditions, Trace},
 };
 use anyhow::{Context, Result, anyhow, ensure};
@@ -20,7 +20,7 @@ use std::{
 };
 use tidewater_fluid::Hardware;
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct Args {
     /// One seed, or a range such as `0..300`. By default, a hundred that are new.
     #[arg(value_parser = parse_seeds)]
@@ -39,6 +39,8 @@ pub struct Args {
     /// Draws scenarios that fit so many CPUs and GiB, as `bench random` does: `6,8`, say.
     #[arg(long, value_name = "CPUS,GIB")]
     fit: Option<Budget>,
+    #[command(flatten)]
+    cpus: Cpus,
     /// The model's hardware.
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
@@ -48,7 +50,9 @@ pub struct Args {
 struct Played {
     figures: Figures,
     tenants: usize,
-    /// The kinds of job of the tenant with the worst error.
+    /// The error by which P4 is judged.
+    error: Option<f64>,
+    /// The kinds of job of the tenant with that error, and when it was.
     culprit: String,
     explanation: String,
 }
@@ -63,8 +67,9 @@ fn parse_seeds(text: &str) -> Result<Range<u64>> {
 pub fn main(args: Args) -> Result<()> {
     let first = u64::from(rand::random::<u32>());
     let seeds = args.seeds.clone().unwrap_or(first..first + 100);
+    args.cpus.check(args.fit)?;
     if args.toml {
-        seeds.for_each(|seed| print!("{}", draw(seed, Mix::Plain, args.fit)));
+        seeds.for_each(|seed| print!("{}", draw(seed, Mix::Plain, args.cpus, args.fit)));
         return Ok(());
     }
     let file = args.model.clone().unwrap_or(places::scenarios().join("hardware/machines.toml"));
@@ -72,7 +77,7 @@ pub fn main(args: Args) -> Result<()> {
     let (sender, results) = mpsc::channel();
     let mut all = BTreeMap::new();
     println!(
-        "      seed nodes tenants threads faults   fair  share   idle handover  short  moves      GB  worst"
+        "      seed nodes tenants threads faults    net   fair  share   idle handover  short  moves      GB  worst"
     );
     thread::scope(|scope| {
         for sender in vec![sender; crate::observe::host::cores()] {
@@ -101,14 +106,25 @@ pub fn main(args: Args) -> Result<()> {
 }
 
 fn play(seed: u64, args: &Args, hardware: &Hardware) -> Result<Played> {
-    let scenario =
-        Scenario::parse(&draw(seed, Mix::Plain, args.fit)).context("the draw is faulty")?;
+    let scenario = Scenario::parse(&draw(seed, Mix::Plain, args.cpus, args.fit))
+        .context("the draw is faulty")?;
     let conditions = Conditions { scenario: "random".into(), seed, ..Conditions::default() };
     let trace = model::run(&scenario, hardware.clone(), conditions)?;
     let figures = Figures::of(&trace);
+    let (it, net) = (&figures, &figures.net);
+    let (tenant, is_excess, at_s) = match trace.is_pinned() {
+        true => (&net.net_error_tenant, net.net_error_is_excess, net.net_error_at_s),
+        false => (&it.fair_error_tenant, it.fair_error_is_excess, it.fair_error_at_s),
+    };
     Ok(Played {
+        error: figures.judged_error(&trace).1,
         tenants: trace.tenants.len(),
-        culprit: kinds_of(&trace, figures.fair_error_tenant.as_deref().unwrap_or_default()),
+        culprit: format!(
+            "{} {} in the minute to {} s",
+            kinds_of(&trace, tenant.as_deref().unwrap_or_default()),
+            if is_excess { "over" } else { "under" },
+            figures::shown(at_s, 0)
+        ),
         explanation: if args.explain { figures::explain(&trace) } else { String::new() },
         figures,
     })
@@ -122,7 +138,7 @@ fn kinds_of(trace: &Trace, tenant: &str) -> String {
 
 impl Played {
     fn is_fair(&self) -> bool {
-        self.figures.fair_error.is_some_and(|error| error <= ALLOWED_ERROR)
+        self.error.is_some_and(|error| error <= ALLOWED_ERROR)
     }
 }
 
@@ -131,11 +147,12 @@ impl std::fmt::Display for Played {
         let (it, shown) = (&self.figures, figures::shown);
         write!(
             f,
-            "{:>5} {:>7} {:>7} {:>6} {:>6} {:>6} {:>6} {:>8} {:>6} {:>6} {:>7.2}  {}{} {} in the minute to {} s",
+            "{:>5} {:>7} {:>7} {:>6} {:>6} {:>6} {:>6} {:>6} {:>8} {:>6} {:>6} {:>7.2}  {}{}",
             it.nodes,
             self.tenants,
             it.threads,
             it.recovery_s.len(),
+            shown(it.net.net_error, 3),
             shown(it.fair_error, 3),
             shown(it.share_error, 3),
             shown(it.idle, 3),
@@ -145,19 +162,19 @@ impl std::fmt::Display for Played {
             it.bytes_moved as f64 / 1e9,
             if self.is_fair() { "" } else { "MISS " },
             self.culprit,
-            if it.fair_error_is_excess { "over" } else { "under" },
-            shown(it.fair_error_at_s, 0),
         )
     }
 }
 
 fn summarise(all: &[Result<Played>]) -> Result<()> {
     type Figure = fn(&Figures) -> Option<f64>;
-    let rows: [(&str, Figure); 7] = [
+    let rows: [(&str, Figure); 9] = [
+        ("net_error", |it| it.net.net_error),
         ("fair_error", |it| it.fair_error),
         ("share_error", |it| it.share_error),
         ("idle", |it| it.idle),
         ("handover_s", |it| it.spike.handover_s),
+        ("net_handover_s", |it| it.net.net_handover_s),
         ("short_job_delay_p99_s", |it| it.short_job_delay_p99_s),
         ("moves_per_thread", |it| it.moves_per_thread),
         ("GB moved", |it| Some(it.bytes_moved as f64 / 1e9)),
@@ -184,7 +201,7 @@ mod tests {
     #[test]
     fn loads_that_nobody_has_seen_are_shared_nearly_fairly() {
         let first = u64::from(rand::random::<u32>());
-        let args = Args { seeds: None, toml: false, explain: false, fit: None, model: None };
+        let args = Args::default();
         let hardware =
             model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
         let error = |seed| play(seed, &args, &hardware).unwrap().figures.fair_error.unwrap_or(1.0);
@@ -197,11 +214,23 @@ mod tests {
         assert!(errors[10] <= 0.25, "seeds from {first} had these errors: {errors:.3?}");
     }
 
+    #[test]
+    fn a_load_on_whole_cores_is_played_and_judged_by_its_net_error() {
+        let args =
+            Args { cpus: Cpus { whole_cores: true }, fit: "12,8".parse().ok(), ..Args::default() };
+        let has_a_fault =
+            |&seed: &u64| draw(seed, Mix::Plain, args.cpus, args.fit).contains("crash");
+        let hardware =
+            model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
+        let played = play((0..).find(has_a_fault).unwrap(), &args, &hardware).unwrap();
+        assert_eq!(played.error.unwrap(), played.figures.net.net_error.unwrap());
+    }
+
     /// Seeds 1, 5, 9, 10, 12, 17, 18 and 20 miss. `cargo xtask random SEED --explain` shows one.
     #[test]
     #[ignore = "expected to fail"]
     fn known_issue_every_random_load_is_shared_fairly() {
-        let args = Args { seeds: None, toml: false, explain: false, fit: None, model: None };
+        let args = Args::default();
         let hardware =
             model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
         let is_missed = |&seed: &u64| !play(seed, &args, &hardware).unwrap().is_fair();
@@ -214,7 +243,7 @@ mod tests {
     #[ignore = "expected to fail"]
     fn known_issue_shares_are_kept_while_nodes_with_slow_links_crash_and_return() {
         let fit = Some("6,8".parse().unwrap());
-        let args = Args { seeds: None, toml: false, explain: false, fit, model: None };
+        let args = Args { fit, ..Args::default() };
         let hardware =
             model::hardware(&places::scenarios().join("hardware/machines.toml")).unwrap();
         let played = play(61003, &args, &hardware).unwrap();

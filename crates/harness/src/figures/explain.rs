@@ -1,6 +1,6 @@
-//! Each tenant's service beside its entitlement, for a person who is looking into a miss.
+//! Each tenant's service beside its net entitlement, for a person who is looking into a miss.
 
-use super::{fairness, ledger::Ledger, share::recoveries};
+use super::{fairness, ledger::Ledger};
 use crate::trace::{Span, Trace};
 use std::fmt::Write;
 
@@ -8,7 +8,7 @@ use std::fmt::Write;
 const MOST_COLUMNS: usize = 8;
 
 pub fn explain(trace: &Trace) -> String {
-    let ledger = Ledger::measured(trace, &recoveries(trace));
+    let ledger = Ledger::net(trace);
     let tenants = 0..trace.tenants.len();
     let mut worst = Vec::from_iter(tenants.filter_map(|it| fairness::worst_of(trace, &ledger, it)));
     worst.sort_by(|a, b| b.error.abs().total_cmp(&a.error.abs()));

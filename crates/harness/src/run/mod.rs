@@ -74,9 +74,17 @@ impl Stage<'_> {
 pub fn run(plan: &Plan) -> Result<Trace> {
     let scenario = &plan.scenario;
     eprintln!("{}, seed {}", plan.name, plan.seed);
+    let cpus: f64 = scenario.nodes.iter().map(|group| group.cpus * group.count as f64).sum();
+    if plan.cluster.is_none() && scenario.nodes.iter().any(|group| group.pin) {
+        let cores = tidewater_local::cores::allowed()?.len();
+        ensure!(
+            cpus < cores as f64,
+            "the pinned nodes need {cpus} cores, and the controller and the harness one more, \
+             but only {cores} can be used here"
+        );
+    }
     let workshop = Workshop::new(&plan.folder, &scenario.build, plan.seed)?;
     scenario.prepare.iter().try_for_each(|command| workshop.prepare(command))?;
-    let cpus: f64 = scenario.nodes.iter().map(|group| group.cpus * group.count as f64).sum();
     let native_cpus = (cpus.ceil() as usize).min(observe::host::cores());
     let kinds = scenario
         .jobs

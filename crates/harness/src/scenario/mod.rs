@@ -8,7 +8,7 @@ mod random;
 mod schedule;
 
 pub use pattern::{Coupling, Pattern, value_of};
-pub use random::{Budget, Mix, draw};
+pub use random::{Budget, Cpus, Mix, draw};
 pub use schedule::{Action, Schedule};
 
 use anyhow::{Context, Result, bail, ensure};

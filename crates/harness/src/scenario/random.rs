@@ -1,7 +1,7 @@
 //! Draws a scenario from a seed, and writes it as an ordinary scenario file.
 //!
-//! Invariant: a seed, a [`Mix`] and a [`Budget`] always give the same text. Every job's memory fits the nodes
-//! that no fault strikes, so nothing that is drawn has to wait for another job to end.
+//! Invariant: a seed, a [`Mix`], [`Cpus`] and a [`Budget`] always give the same text. Every job's memory fits
+//! the nodes that no fault strikes, so nothing that is drawn has to wait for another job to end.
 //!
 //! The first tenant borrows, and the second has the spike that `handover_s` is about. The others
 //! run steadily, have spikes of their own, or submit short jobs.
@@ -11,7 +11,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::fmt::Write;
 
 const NODE_CPUS: [f64; 9] = [0.25, 0.5, 1.0, 1.0, 1.5, 2.0, 2.0, 4.0, 8.0];
+const NODE_CORES: [f64; 7] = [2.0, 2.0, 3.0, 4.0, 4.0, 6.0, 8.0];
 const LINKS_MBIT: [u64; 6] = [100, 300, 1000, 1000, 2500, 10_000];
+const MIB_PER_CPU: [f64; 3] = [512.0, 1024.0, 2048.0];
 const FEWEST_NODES: usize = 4;
 const MOST_RANKS: f64 = 32.0;
 /// A spike may be too short to hand anything over, and no long job has a native run.
@@ -37,6 +39,29 @@ impl Mix {
             "random-farms" => Some(Self::Farms),
             _ => None,
         }
+    }
+}
+
+/// What the nodes' CPUs are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::Args)]
+pub struct Cpus {
+    // This makes nodes pay for their own work, as real ones do. It is off so that a seed keeps its
+    // scenario, and because it needs nine cores. Turn it on for half the seeds by which you judge a
+    // change. See journal/net-figures.md.
+    /// Draws random scenarios whose nodes each own 2 to 8 whole cores.
+    #[arg(long)]
+    pub whole_cores: bool,
+}
+
+impl Cpus {
+    pub fn check(self, budget: Option<Budget>) -> anyhow::Result<()> {
+        let least = FEWEST_NODES as f64 * NODE_CORES[0];
+        let cpus = budget.map_or(least, |budget| budget.cpus);
+        anyhow::ensure!(
+            !self.whole_cores || cpus >= least,
+            "--whole-cores needs {least} CPUs for the nodes, and has {cpus}; raise --fit"
+        );
+        Ok(())
     }
 }
 
@@ -121,9 +146,12 @@ struct Draw {
 }
 
 /// Without a budget, the scenario has the full range of sizes, and suits only the model.
-pub fn draw(seed: u64, mix: Mix, budget: Option<Budget>) -> String {
+pub fn draw(seed: u64, mix: Mix, cpus: Cpus, budget: Option<Budget>) -> String {
     let mut draw = Draw { random: StdRng::seed_from_u64(seed), mix, nodes: Vec::new(), end_s: 0.0 };
-    draw.nodes = draw.nodes(budget);
+    draw.nodes = if cpus.whole_cores { draw.pinned_nodes(budget) } else { draw.nodes(budget) };
+    let memory_mib: u64 = draw.nodes.iter().map(|node| node.memory_mib).sum();
+    let room_mib = budget.map_or(memory_mib, |budget| budget.memory_mib.min(memory_mib));
+    draw.nodes.iter_mut().for_each(|it| it.memory_mib = it.memory_mib * room_mib / memory_mib);
     let most_tenants = budget.map_or(50.0, |it| (2.5 * it.cpus).clamp(2.0, 50.0));
     let tenants = draw.scale(2.0, most_tenants + 1.0) as usize;
     let weights = Vec::from_iter((0..tenants).map(|_| draw.pick(&[1.0, 1.0, 1.0, 2.0, 3.0, 4.0])));
@@ -140,8 +168,9 @@ pub fn draw(seed: u64, mix: Mix, budget: Option<Budget>) -> String {
         "# Drawn from seed {seed}.\nlimit_s = {}\nmargin_s = {margin_s}\n{PREAMBLE}\n",
         (draw.end_s + 90.0).ceil()
     );
+    let pin = if cpus.whole_cores { ", pin = true" } else { "" };
     let nodes = draw.nodes.iter().map(|Node { cpus, delivers, memory_mib, link_mbit }| {
-        format!("cpus = {cpus}, delivers = {delivers}, memory_mib = {memory_mib}, link_mbit = {link_mbit}")
+        format!("cpus = {cpus}{pin}, delivers = {delivers}, memory_mib = {memory_mib}, link_mbit = {link_mbit}")
     });
     list(&mut text, "nodes", nodes);
     let tenants = weights.iter().enumerate();
@@ -175,9 +204,8 @@ impl Draw {
     fn nodes(&mut self, budget: Option<Budget>) -> Vec<Node> {
         let most = budget.map_or(50.0, |it| (2.0 * it.cpus).clamp(FEWEST_NODES as f64, 50.0));
         let count = self.scale(FEWEST_NODES as f64, most + 1.0) as usize;
-        let kinds = if self.random.random_bool(0.5) { 1 } else { self.random.random_range(2..=4) };
-        let (mib_per_cpu, fall_short) =
-            (self.pick(&[512.0, 1024.0, 2048.0]), self.random.random_bool(0.6));
+        let kinds = self.kinds_of_node();
+        let (mib_per_cpu, fall_short) = (self.pick(&MIB_PER_CPU), self.random.random_bool(0.6));
         let kinds =
             Vec::from_iter((0..kinds).map(|_| (self.pick(&NODE_CPUS), self.pick(&LINKS_MBIT))));
         let mut nodes = Vec::from_iter((0..count).map(|_| {
@@ -191,13 +219,36 @@ impl Draw {
             while part > 0.01 && nodes.iter().map(|it| cpus(it, part)).sum::<f64>() > budget.cpus {
                 part *= 0.98;
             }
-            let memory_mib: u64 = nodes.iter().map(|node| node.memory_mib).sum();
-            for node in &mut nodes {
-                node.cpus = cpus(node, part);
-                node.memory_mib = node.memory_mib * budget.memory_mib.min(memory_mib) / memory_mib;
-            }
+            nodes.iter_mut().for_each(|node| node.cpus = cpus(node, part));
         }
         nodes
+    }
+
+    /// To fit a budget they become fewer before they become smaller, or nearly all would have two cores.
+    fn pinned_nodes(&mut self, budget: Option<Budget>) -> Vec<Node> {
+        let (count, kinds) = (self.scale(FEWEST_NODES as f64, 51.0) as usize, self.kinds_of_node());
+        let kinds =
+            Vec::from_iter((0..kinds).map(|_| (self.pick(&NODE_CORES), self.pick(&LINKS_MBIT))));
+        let mut drawn = Vec::from_iter((0..count).map(|_| self.pick(&kinds)));
+        let most = budget.map_or(f64::INFINITY, |budget| budget.cpus);
+        while drawn.iter().map(|(cores, _)| cores).sum::<f64>() > most {
+            if drawn.len() > FEWEST_NODES {
+                drawn.pop();
+            } else if let Some((cores, _)) = drawn.iter_mut().max_by(|a, b| a.0.total_cmp(&b.0)) {
+                *cores -= 1.0;
+            }
+        }
+        let mib_per_cpu = self.pick(&MIB_PER_CPU);
+        Vec::from_iter(drawn.into_iter().map(|(cpus, link_mbit)| Node {
+            cpus,
+            delivers: 1.0,
+            memory_mib: (mib_per_cpu * cpus) as u64,
+            link_mbit,
+        }))
+    }
+
+    fn kinds_of_node(&mut self) -> i32 {
+        if self.random.random_bool(0.5) { 1 } else { self.random.random_range(2..=4) }
     }
 
     fn jobs(&mut self, weights: &[f64], spike: Timing) -> Vec<Job> {
@@ -419,6 +470,7 @@ mod tests {
     #[test]
     fn every_draw_parses_repeats_and_keeps_to_its_budget() {
         let budget = Budget { cpus: 6.0, memory_mib: 8192 };
+        let draw = |seed, mix, budget| draw(seed, mix, Cpus::default(), budget);
         for (seed, mix) in (0..500).flat_map(|seed| [(seed, Mix::Plain), (seed, Mix::Farms)]) {
             assert_eq!(draw(seed, mix, None), draw(seed, mix, None));
             let full = Scenario::parse(&draw(seed, mix, None)).unwrap();
@@ -427,5 +479,21 @@ mod tests {
             assert!(nodes.iter().map(|node| node.cpus).sum::<f64>() <= budget.cpus);
             assert!(nodes.iter().map(|node| node.memory_mib).sum::<u64>() <= budget.memory_mib);
         }
+    }
+
+    #[test]
+    fn whole_cores_are_pinned_in_every_size_and_keep_to_their_budget() {
+        let (whole, mut sizes) = (Cpus { whole_cores: true }, std::collections::BTreeSet::new());
+        let budget = |cpus| Some(Budget { cpus, memory_mib: 8192 });
+        assert!(whole.check(budget(7.5)).is_err() && whole.check(budget(8.0)).is_ok());
+        for (seed, cpus) in (0..200).flat_map(|seed| [8.0, 12.75, 24.0].map(|it| (seed, it))) {
+            let nodes =
+                Scenario::parse(&draw(seed, Mix::Farms, whole, budget(cpus))).unwrap().nodes;
+            assert!(nodes.len() >= 4 && nodes.iter().all(|node| node.pin));
+            assert!(nodes.iter().map(|node| node.cpus).sum::<f64>() <= cpus);
+            assert!(nodes.iter().map(|node| node.memory_mib).sum::<u64>() <= 8192);
+            sizes.extend(nodes.iter().map(|node| node.cpus as u32));
+        }
+        assert!(sizes.into_iter().eq(2..=8));
     }
 }

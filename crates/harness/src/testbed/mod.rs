@@ -11,7 +11,7 @@ use crate::{
     places,
     scenario::{Fault, Label, NodeGroup},
 };
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use firewall::Firewall;
 use network::Network;
 use quota::Quota;
@@ -51,10 +51,6 @@ impl Testbed {
         (layout.nodes, layout.controllers) = (nodes(groups), controllers);
         if groups.iter().any(|group| group.pin) {
             layout.pin()?;
-            ensure!(
-                !layout.spare_cores.is_empty(),
-                "the pinned nodes take every core; one more is needed for the controller and the harness"
-            );
         }
         let links: Vec<_> = layout.nodes.iter().map(|node| node.link_bits_per_s).collect();
         let (network, unshaped_because) =
