@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One client of a tenant sends an input slowly, for minutes. Another, on a fast link, starts a job with the same input, and must succeed.
+"""One client of a tenant sends an input slowly, for minutes. Another, on a fast link, starts a job with the same input, and must succeed long before the first.
 With the argument `control` the tenant has no limit on storage."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 import select, threading
@@ -40,4 +40,4 @@ with Cluster(nodes=2) as cluster:
     until(lambda: stored() >= 30 << 20, 20) or cannot_tell("the first upload did not begin")
     began = time.time()
     status, _, err = cluster.call(*words, config=fast, limit=330)
-    verdict(status == 0, f"the second run had status {status} after {time.time() - began:.0f} s. {err.strip()}")
+    verdict(status == 0 and time.time() - began < 100, f"the second run had status {status} after {time.time() - began:.0f} s. {err.strip()}")

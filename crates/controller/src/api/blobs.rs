@@ -3,7 +3,7 @@
 use super::Caller;
 use crate::error::{Error, Result};
 use crate::state::State;
-use crate::store::{Item, PIECE_BYTES, Store};
+use crate::store::{DraftKey, Item, PIECE_BYTES, Store};
 use axum::body::{Body, HttpBody};
 use axum::extract::Path;
 use axum::http::StatusCode;
@@ -12,12 +12,11 @@ use std::io::{self, BufWriter, ErrorKind, Write};
 use std::time::Duration;
 use tidewater_model::{Digest, INPUT_SPACE, TenantId};
 use tokio::task::block_in_place;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 const SILENCE: Duration = Duration::from_secs(120);
 /// No larger file could be mapped by a job.
 const MOST_BYTES: u64 = INPUT_SPACE.end - INPUT_SPACE.start;
-const ASK_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn has(caller: Caller, Path(digest): Path<String>) -> Result<()> {
     match keep_again(&caller, caller.scope.tenant(), &[parse(&digest)?]).await {
@@ -79,16 +78,9 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
     let room = if is_here { Ok(None) } else { caller.decide(reserve).await?.map(Some) };
     let room = match room {
         Ok(room) => room,
-        Err(refusal) => {
-            let found = Digest(receive(body, blake3::Hasher::new()).await?.finalize().into());
-            if found != digest || !wait_for_twin(&caller, digest).await? {
-                return Err(refusal);
-            }
-            return keep(&caller, caller.scope.tenant(), &[digest])
-                .await
-                .map(|_| StatusCode::NO_CONTENT);
-        }
+        Err(refusal) => return receive(body, io::sink()).await.and(Err(refusal)),
     };
+    let draft = DraftKey { owner: caller.scope.tenant(), digest, declared_bytes: declared };
     let arrival = block_in_place(|| store.expect(declared.filter(|_| !is_here).unwrap_or(0)));
     if is_here {
         let found = Digest(receive(body, blake3::Hasher::new()).await?.finalize().into());
@@ -96,7 +88,7 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
             let text = format!("the bytes hash to {found}, not {digest}; send the file again");
             return Err(Error::Invalid(text));
         }
-    } else if let Err(error) = write(store, digest, body).await {
+    } else if let Err(error) = write(store, draft, body).await {
         // Only a full disk refuses here.
         if let (Error::Refused(_), Some(bytes)) = (&error, declared.and(arrival.lacked_bytes))
             && store.others_have_room(bytes, is_theirs.then_some(digest)).await
@@ -119,26 +111,9 @@ pub async fn upload(caller: Caller, Path(digest): Path<String>, body: Body) -> R
 }
 
 /// Puts the body on this controller's disk.
-async fn write(store: &Store, digest: Digest, body: Body) -> Result<()> {
-    let writer = match block_in_place(|| store.blob_writer(digest)) {
-        Ok(writer) => receive(body, writer).await?,
-        Err(error) => return receive(body, io::sink()).await.and(Err(store_error(error))),
-    };
+async fn write(store: &Store, draft: DraftKey, body: Body) -> Result<()> {
+    let writer = receive(body, store.draft_writer(draft)).await?;
     block_in_place(|| writer.finish()).map_err(store_error)
-}
-
-/// Waits for the caller's other uploads of this file, of which one has the room for it.
-/// Returns whether the caller has the file now. A client that tires of the wait hangs up, and asks again.
-async fn wait_for_twin(caller: &Caller, digest: Digest) -> Result<bool> {
-    let scope = caller.scope;
-    loop {
-        let ask =
-            |state: &mut State| (state.may_name(scope, digest), state.is_arriving(scope, digest));
-        match caller.decide(ask).await? {
-            (false, true) => sleep(ASK_EVERY).await,
-            (has_it, _) => return Ok(has_it),
-        }
-    }
 }
 
 /// Copies the body into `writer`. After a failure the rest is still read, or the client would never

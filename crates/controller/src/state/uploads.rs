@@ -88,6 +88,13 @@ impl Uploads {
         self.arriving.get(&tenant)?.iter().position(|it| it.upgrade().is_some_and(is_its))
     }
 
+    /// The file is charged in another way now, though slower uploads of it may still hold the reservation.
+    fn end_reservation(&mut self, tenant: TenantId, digest: Digest, bytes: u64) {
+        if let Some(index) = self.find_reservation(tenant, digest, bytes) {
+            self.arriving.entry(tenant).or_default().swap_remove(index);
+        }
+    }
+
     /// Whether the tenant is charged for this very file, although it is not kept yet.
     fn has_room_for(&self, tenant: TenantId, digest: Digest, bytes: u64) -> bool {
         let unconfirmed = self.unconfirmed.get(&tenant).and_then(|theirs| theirs.get(&digest));
@@ -131,12 +138,8 @@ impl State {
         {
             let upload = Upload { bytes: room.bytes, idle: Duration::ZERO };
             self.uploads.unconfirmed.entry(tenant).or_default().insert(digest, upload);
+            self.uploads.end_reservation(tenant, digest, room.bytes);
         }
-    }
-
-    /// Whether the caller has room set aside for this file.
-    pub fn is_arriving(&self, scope: Scope, digest: Digest) -> bool {
-        scope.tenant().is_some_and(|it| self.uploads.arriving(it).any(|it| it.digest == digest))
     }
 
     pub fn begin_sending(&mut self, scope: Scope) -> Sending {
@@ -165,11 +168,10 @@ impl State {
         if declared_bytes.is_none() && self.storage_limit(tenant).is_some() {
             return Err(Error::Invalid("an upload needs a Content-Length".into()));
         }
-        // Each would take room of its own, and together they could leave none for running jobs.
-        if self.storage_limit(tenant).is_some() && self.is_arriving(scope, digest) {
-            return Err(Error::Unavailable(
-                "this file is being uploaded already; try again".into(),
-            ));
+        // Uploads of the same file write one draft, so they need the room only once.
+        let is_same = |it: &Arc<Reservation>| (it.digest, it.bytes) == (digest, bytes);
+        if let Some(shared) = self.uploads.arriving(tenant).find(is_same) {
+            return Ok(shared);
         }
         self.check_storage(tenant, bytes)?;
         self.check_records(tenant, 1, 0)?;
@@ -202,10 +204,8 @@ impl State {
         if let Some(theirs) = owner.and_then(|tenant| self.uploads.unconfirmed.get_mut(&tenant)) {
             theirs.remove(&digest);
         }
-        if let Some(tenant) = owner.filter(|_| before.is_none())
-            && let Some(index) = self.uploads.find_reservation(tenant, digest, bytes)
-        {
-            self.uploads.arriving.entry(tenant).or_default().swap_remove(index);
+        if let Some(tenant) = owner.filter(|_| before.is_none()) {
+            self.uploads.end_reservation(tenant, digest, bytes);
         }
         if before != Some(upload) {
             self.writes.put(Key::Upload(owner, digest), &upload);

@@ -8,6 +8,7 @@
 //! it answers, so one with an old or empty disk catches up first, or says that it cannot.
 
 mod disk;
+mod drafts;
 pub mod frames;
 mod outage;
 mod room;
@@ -16,6 +17,7 @@ mod survey;
 mod tests;
 
 pub use disk::Upload;
+pub use drafts::DraftKey;
 pub use survey::{Standing, Survey};
 
 use crate::identity::Identity;
@@ -47,6 +49,7 @@ const COPY_PATIENCE: Duration = Duration::from_secs(3600);
 pub struct Store {
     pub identity: Identity,
     disk: Disk,
+    drafts: drafts::Drafts,
     endpoint: Endpoint,
     address: String,
     others: Vec<String>,
@@ -140,6 +143,7 @@ impl Store {
         Ok(Self {
             identity,
             disk: Disk::open(dir)?,
+            drafts: Default::default(),
             endpoint,
             address,
             others,

@@ -215,3 +215,40 @@ fn what_a_failed_sync_left_in_the_cache_is_never_counted_as_a_copy() {
         len += bytes.len() as u64;
     }
 }
+
+fn draft_of(bytes: &[u8]) -> DraftKey {
+    let digest = Digest(*blake3::hash(bytes).as_bytes());
+    DraftKey { owner: None, digest, declared_bytes: Some(bytes.len() as u64) }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fast_upload_overtakes_a_slow_one_and_one_that_broke_off_in_a_single_file() {
+    let ([peer, ..], key) = (three_peers().await, draft_of(b"abcdef"));
+    let [mut slow, mut broken, mut fast] = [key; 3].map(|key| peer.store.draft_writer(key));
+    slow.write_all(b"ab").unwrap();
+    broken.write_all(b"abc").unwrap();
+    drop(broken);
+    fast.write_all(b"abcdef").unwrap();
+    let path = peer.store.blobs().path(key.digest);
+    assert_eq!(fs::read_dir(path.parent().unwrap()).unwrap().count(), 1);
+    fast.finish().unwrap();
+    assert_eq!(fs::read(&path).unwrap(), b"abcdef");
+
+    slow.write_all(b"cdef").unwrap();
+    slow.finish().unwrap();
+    assert_eq!(fs::read(&path).unwrap(), b"abcdef");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_is_not_blamed_for_anothers_wrong_bytes_and_can_be_repeated() {
+    let ([peer, ..], key) = (three_peers().await, draft_of(b"abcdef"));
+    let [mut wrong, mut right, mut again] = [key; 3].map(|key| peer.store.draft_writer(key));
+    wrong.write_all(b"xy").unwrap();
+    right.write_all(b"abcdef").unwrap();
+    assert_eq!(right.finish().unwrap_err().kind(), io::ErrorKind::Other);
+    assert!(wrong.write_all(b"z").is_err() && !peer.store.blobs().path(key.digest).exists());
+
+    again.write_all(b"abcdef").unwrap();
+    again.finish().unwrap();
+    assert!(peer.store.has_sound_blob(key.digest).unwrap());
+}
