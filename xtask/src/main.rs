@@ -1,13 +1,17 @@
-//! The repository's own chores. It depends on next to nothing, so that it starts at once.
+//! The repository's own chores. It depends on no crate of Tidewater's, so that it starts at once.
 
-mod excerpt;
-mod skips;
-mod test;
+mod builds;
+mod cores;
+mod suite;
 mod tools;
 
 use anyhow::{Context, Result, ensure};
+use builds::Build;
+use clap::Parser;
+use cores::Cores;
 use std::{
     env,
+    ffi::OsStr,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, ExitCode},
@@ -17,7 +21,7 @@ const USAGE: &str = "\
 Usage: cargo xtask COMMAND
 
   demo                                 Run the spike on a local cluster, and write an HTML report
-  test [--strict]                      Check formatting and lints, and run every test; if strict, most skips fail
+  test [AREA]...                       Check formatting and lints, and run every test, or those of some areas
   bench SCENARIO [--json FILE]         Run a scenario, by name or path
   random [SEEDS] [--explain]           Play drawn scenarios on the model, and judge their shares
   pack FOLDER                          Make a folder in which scenarios run without a compiler
@@ -25,7 +29,10 @@ Usage: cargo xtask COMMAND
   soak [--minutes M]                   Repeat spikes, spawns and faults, and check that nothing grows
   growth FIGURES.json... --svg FILE    Plot how costs grow with the number of nodes
 
-All but `test` have a --help of their own.";
+Each has a --help of its own.";
+
+/// A fault campaign judges shares, so it has these to itself.
+const CAMPAIGN_CORES: usize = 4;
 
 fn main() -> ExitCode {
     let outcome = dispatch(&Vec::from_iter(env::args().skip(1)));
@@ -35,18 +42,18 @@ fn main() -> ExitCode {
 }
 
 fn dispatch(args: &[String]) -> Result<()> {
-    match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["test"] => test::run_all(false),
-        ["test", "--strict"] => test::run_all(true),
-        ["faults", ref options @ ..] => {
-            tools::ensure_etcd().and_then(|()| Err(faults(options)?.exec().into()))
+    match args.first().map(String::as_str) {
+        Some("test") => suite::main(suite::Options::parse_from(args)),
+        Some("faults") => {
+            tools::ensure_etcd()?;
+            harness(Build::Sabotage, args, Some(CAMPAIGN_CORES))
         }
-        ["demo" | "bench" | "random" | "pack" | "soak" | "growth", ..] => {
+        Some(command @ ("demo" | "bench" | "random" | "pack" | "soak" | "growth")) => {
             // Only scenarios with several controllers need it, and they say so if it is missing.
             tools::ensure_etcd().unwrap_or_else(|error| eprintln!("xtask: {error:#}"));
-            harness(args)
+            harness(Build::Release, args, (command == "bench").then_some(usize::MAX))
         }
-        [] | ["help" | "--help" | "-h"] => {
+        None | Some("help" | "--help" | "-h") => {
             println!("{USAGE}");
             Ok(())
         }
@@ -55,20 +62,16 @@ fn dispatch(args: &[String]) -> Result<()> {
 }
 
 /// Becomes the harness, which finds the `tidewater` binary beside its own.
-fn harness(args: &[String]) -> Result<()> {
-    let packages = ["--package", "tidewater-cli", "--package", "tidewater-harness"];
-    run(cargo(root()).args(["build", "--release"]).args(packages))?;
-    let harness = target_dir().join("release/tidewater-harness");
-    Err(Command::new(&harness).args(args).exec()).with_context(|| harness.display().to_string())
-}
-
-/// Builds with crash points, so never for release. Overflow checks and debug assertions come too.
-fn faults(options: &[&str]) -> Result<Command> {
-    let packages = ["--package", "tidewater-cli", "--package", "tidewater-harness"];
-    run(cargo(root()).args(["build", "--features", "tidewater-cli/sabotage"]).args(packages))?;
-    let mut harness = Command::new(target_dir().join("debug/tidewater-harness"));
-    harness.arg("faults").args(options);
-    Ok(harness)
+fn harness(build: Build, args: &[String], own_cores: Option<usize>) -> Result<()> {
+    run(&mut build.command())?;
+    let mut harness = outside_cargo(build.harness());
+    let count = own_cores.filter(|_| !args.iter().any(|it| it == "--help" || it == "-h"));
+    let hold = count.map(|count| Cores::of_this_process()?.wait_for(count)).transpose()?;
+    if let Some(hold) = &hold {
+        hold.lend_to(&mut harness)?;
+        hold.keep_across_exec()?;
+    }
+    Err(harness.args(args).exec()).with_context(|| build.harness().display().to_string())
 }
 
 fn root() -> &'static Path {
@@ -83,16 +86,21 @@ fn target_dir() -> PathBuf {
 }
 
 fn cargo(dir: &Path) -> Command {
-    let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    let mut cargo = outside_cargo(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
     cargo.current_dir(dir);
-    // `cargo run` sets these for xtask itself. Build scripts that watch them would run again.
+    cargo
+}
+
+/// Without the variables that `cargo run` sets for xtask. Build scripts that watch them would run again.
+fn outside_cargo(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new(program);
     let names = env::vars_os().filter_map(|(name, _)| name.into_string().ok());
     for name in names {
         if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
-            cargo.env_remove(name);
+            command.env_remove(name);
         }
     }
-    cargo
+    command
 }
 
 fn run(command: &mut Command) -> Result<()> {
@@ -100,4 +108,14 @@ fn run(command: &mut Command) -> Result<()> {
     let status = command.status().with_context(|| format!("cannot run {program}"))?;
     ensure!(status.success(), "{program} failed ({status})");
     Ok(())
+}
+
+fn stdout(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(
+        output.status.success(),
+        "{command:?} said: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(String::from_utf8(output.stdout)?)
 }

@@ -5,7 +5,7 @@ No worker may be given more threads than it can map: the rest must wait, and the
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 if Path("/proc/sys/vm/max_map_count").read_text().strip() != "65530":
-    cannot_tell("this is sized for the default vm.max_map_count of 65530")
+    skip("this kernel is not set to the vm.max_map_count of 65530 that the case is sized for")
 swarm = subprocess.check_output([BIN, "build", "--bin", "swarm", "--locked", "--quiet"], cwd="scenarios/programs", text=True,
                                 env=os.environ | {"CARGO_TARGET_DIR": str(SCRATCH / "target")}).strip()
 most = 0

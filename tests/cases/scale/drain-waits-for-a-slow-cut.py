@@ -4,7 +4,7 @@ The drain must say why it waits, and end. Neither rank may go back to before the
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 if Path("/proc/sys/vm/max_map_count").read_text().strip() != "65530":
-    cannot_tell("this is sized for the default vm.max_map_count of 65530")
+    skip("this kernel is not set to the vm.max_map_count of 65530 that the case is sized for")
 program = build(Path(__file__).with_name("slow-cut.c"))
 cluster = Cluster(nodes=2, cpus=1, memory="1GiB")
 for node in cluster.nodes:

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 RANKS, SECONDS = 1200, 35
 if Path("/proc/sys/vm/max_map_count").read_text().strip() != "65530":
-    cannot_tell("this is sized for the default vm.max_map_count of 65530")
+    skip("this kernel is not set to the vm.max_map_count of 65530 that the case is sized for")
 program = build(Path(__file__).with_name("team.c"))
 
 

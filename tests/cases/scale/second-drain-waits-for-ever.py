@@ -4,7 +4,7 @@ The drain of a second node must still end."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 if Path("/proc/sys/vm/max_map_count").read_text().strip() != "65530":
-    cannot_tell("this is sized for the default vm.max_map_count of 65530")
+    skip("this kernel is not set to the vm.max_map_count of 65530 that the case is sized for")
 program = build(Path(__file__).with_name("slow-cut.c"))
 with Cluster(nodes=3, cpus=1, memory="1GiB") as cluster:
     def nodes():

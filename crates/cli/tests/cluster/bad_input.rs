@@ -142,7 +142,7 @@ fn garbage_on_every_port_disturbs_nothing() {
         let ports: Vec<_> = processes.into_iter().flat_map(system::listening).collect();
         assert_eq!(ports.len(), 4);
         let mut noise = vec![0; 1 << 20];
-        rand::rng().fill_bytes(&mut noise);
+        tidewater_seed::rng().fill_bytes(&mut noise);
         let like_tls = [&[0x16, 3, 1, 0x3f, 0xff, 1], &noise[..9000]].concat();
         let garbage = [&b""[..], b"GET / HTTP/1.1\r\n\r\n", &[0xff; 64], &like_tls, &noise];
 

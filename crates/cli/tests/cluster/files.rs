@@ -14,7 +14,7 @@ use tidewater_client::{CONFIG_VARIABLE, Launch};
 
 fn random_bytes(len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
-    rand::rng().fill_bytes(&mut bytes);
+    tidewater_seed::rng().fill_bytes(&mut bytes);
     bytes
 }
 

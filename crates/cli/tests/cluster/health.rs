@@ -44,7 +44,7 @@ fn results_and_unused_uploads_outlive_every_head_and_etcd_member_replaced_as_hea
     let jobs = [(); 4].map(|()| finished_job(&cluster, 2_000_000));
     let expected = result_of(&cluster, jobs[0]);
     let mut input = vec![0; 4 << 20];
-    rand::rng().fill_bytes(&mut input);
+    tidewater_seed::rng().fill_bytes(&mut input);
     fs::write(cluster.path("input"), &input).unwrap();
     let copy =
         Launch { inputs: vec![cluster.path("input")], ..launch(&behave(), 1, &["copy", "input"]) };

@@ -43,7 +43,7 @@ fn crash_hosts(cluster: &TestCluster, job: JobId, count: usize) -> bool {
         hosts = threads.into_iter().filter_map(|thread| thread.node).collect();
         !hosts.is_empty() || cluster.client().job(job).unwrap().state.has_ended()
     });
-    let victims = hosts.iter().choose_multiple(&mut rand::rng(), count);
+    let victims = hosts.iter().choose_multiple(&mut tidewater_seed::rng(), count);
     victims.iter().for_each(|node| cluster.kill(node).unwrap());
     victims.iter().for_each(|node| cluster.restart(node).unwrap());
     cluster.wait_until_up().unwrap();

@@ -2,6 +2,7 @@
 
 use crate::support::programs::{c, compile, native, rust};
 use crate::support::{FIRST, Pages, Plan};
+use rand::Rng;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tidewater_model::CpuNeed;
@@ -104,12 +105,13 @@ fn assert_unbroken(chain: &str, steps: usize) {
 
 #[tokio::test]
 async fn a_restored_thread_repeats_its_clocks_addresses_and_randomness() {
+    let mut rng = tidewater_seed::rng();
     let mut rig = Plan::new(c("edges"), &["chain", "2000"]).start();
     let mut pages = Pages::default();
     while !rig.has_finished() {
-        rig.roll_back_after(FIRST, Duration::from_millis(rand::random_range(0..20)), &mut pages)
+        rig.roll_back_after(FIRST, Duration::from_millis(rng.random_range(0..20)), &mut pages)
             .await;
-        rig.pass(Duration::from_millis(rand::random_range(0..4))).await;
+        rig.pass(Duration::from_millis(rng.random_range(0..4))).await;
     }
     assert_unbroken(&rig.succeed().await, 2000);
 }

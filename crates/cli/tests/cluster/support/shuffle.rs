@@ -1,7 +1,7 @@
 //! Forces moves at random instants.
 
 use super::{DEADLINE, TestCluster};
-use rand::seq::IndexedRandom;
+use rand::{Rng, seq::IndexedRandom};
 use std::{
     thread,
     time::{Duration, Instant},
@@ -20,13 +20,14 @@ impl TestCluster {
             for mover in 0..movers {
                 // No two movers share a rank, or they would fight over where it goes.
                 let ranks: Vec<_> = (mover..ranks).step_by(movers as usize).collect();
-                scope.spawn(move || self.keep_moving(job, &ranks));
+                let rng = tidewater_seed::rng();
+                scope.spawn(move || self.keep_moving(job, &ranks, rng));
             }
         });
         self.ended(job)
     }
 
-    fn keep_moving(&self, job: JobId, ranks: &[u64]) {
+    fn keep_moving(&self, job: JobId, ranks: &[u64], mut rng: impl Rng) {
         let (client, deadline) = (self.client(), Instant::now() + DEADLINE);
         let has_ended = || client.job(job).unwrap().state.has_ended();
         while !has_ended() {
@@ -35,9 +36,9 @@ impl TestCluster {
                 "job {job} has not ended: {:?}",
                 client.threads(job)
             );
-            thread::sleep(Duration::from_micros(rand::random_range(0..3000)));
-            let rank = *ranks.choose(&mut rand::rng()).unwrap();
-            let to = &self.layout().nodes.choose(&mut rand::rng()).unwrap().name;
+            thread::sleep(Duration::from_micros(rng.random_range(0..3000)));
+            let rank = *ranks.choose(&mut rng).unwrap();
+            let to = &self.layout().nodes.choose(&mut rng).unwrap().name;
             if let Err(error) = client.move_threads(job, to, Some(vec![rank])) {
                 assert!(has_ended(), "cannot move rank {rank} to {to}: {error}");
             }

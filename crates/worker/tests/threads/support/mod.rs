@@ -3,7 +3,7 @@
 pub mod programs;
 
 use bytes::Bytes;
-use rand::seq::IteratorRandom;
+use rand::{Rng, seq::IteratorRandom};
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -46,7 +46,7 @@ impl Plan {
             id: JobId(1),
             tenant: TenantId(1),
             spec,
-            seed: rand::random(),
+            seed: tidewater_seed::rng().random(),
             cpu: CpuNeed::Kind(tidewater_worker::probe().cpu.kind),
             birth_bytes: footprint.birth_bytes,
             home_bytes: footprint.home_bytes,
@@ -441,7 +441,7 @@ impl Rig {
             while self.seen(id).fault.is_none() && self.hear(deadline).await {}
             let next = match self.seen(id).fault.take() {
                 Some(wanted) => missing.intersection(&PageSet::from_iter([wanted])),
-                None => missing.chunks(64 * PAGE_BYTES).choose(&mut rand::rng()).unwrap(),
+                None => missing.chunks(64 * PAGE_BYTES).choose(&mut tidewater_seed::rng()).unwrap(),
             };
             self.fill(to, &next, &pages);
             missing = missing.difference(&next);
@@ -515,18 +515,17 @@ impl Rig {
 
     /// Moves threads at random instants until all have ended, and returns how many moves that took.
     pub async fn shuffle(&mut self) -> u64 {
-        let mut moves = 0;
+        let (mut moves, mut rng) = (0, tidewater_seed::rng());
         while !self.has_finished() {
-            let id = ThreadId(rand::random_range(0..self.plan.job.spec.ranks));
+            let id = ThreadId(rng.random_range(0..self.plan.job.spec.ranks));
             let runs = self.seen(id).exit.is_none();
-            if self.plan.tracked && tidewater_worker::probe().post_copy && rand::random_ratio(1, 8)
-            {
+            if self.plan.tracked && tidewater_worker::probe().post_copy && rng.random_ratio(1, 8) {
                 self.move_ahead_of_pages(id).await;
             } else {
-                self.move_thread(id, rand::random_range(0..3)).await;
+                self.move_thread(id, rng.random_range(0..3)).await;
             }
             moves += u64::from(runs);
-            std::thread::sleep(Duration::from_micros(rand::random_range(0..500)));
+            std::thread::sleep(Duration::from_micros(rng.random_range(0..500)));
         }
         moves
     }
