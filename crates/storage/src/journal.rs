@@ -1,13 +1,15 @@
 //! The journal's file. It is written to its full length before use, so appending a batch
 //! allocates nothing, and its sync has no metadata to write.
 //!
-//! Invariant: the last sector is always blank, and after a failed write or sync the file is never
-//! written again.
+//! Invariant: the last page never holds a batch, no page is written again once it is confirmed, and after
+//! a failed write or sync the file is not written at all.
 
 use crate::{
-    folder,
-    sectors::{self, Header, SECTOR, Unreadable},
+    PAGE, folder,
+    sectors::{self, Header, PAGE_SECTORS, SECTOR, Unreadable},
 };
+use rustix::fs::{Advice, fadvise};
+use rustix::io::Errno;
 use std::{
     fs::{self, File},
     io,
@@ -34,13 +36,18 @@ impl Journal {
     pub fn open(dir: &Path) -> io::Result<Option<(Self, Vec<Vec<u8>>)>> {
         Self::discard_draft(dir);
         let path = dir.join(NAME);
-        let bytes = match fs::read(&path) {
+        let file = match File::options().read(true).write(true).open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            bytes => bytes?,
+            file => file?,
         };
-        let sectors::Contents { header, batches, end } = match sectors::decode(&bytes) {
+        let (bytes, read_error) = read_from_disk(&file)?;
+        let sectors::Contents { version, header, batches, end } = match sectors::decode(&bytes) {
             Ok(contents) => contents,
             Err(Unreadable::Damaged { sector }) => {
+                // That error may pass, so it is no reason to give the store up.
+                if let Some(error) = read_error {
+                    return Err(error);
+                }
                 let path = path.display();
                 tracing::error!(%path, sector, "the journal is damaged; starting as a new disk");
                 return Ok(None);
@@ -48,16 +55,16 @@ impl Journal {
             Err(Unreadable::Version(version)) => {
                 let (path, known) = (path.display(), sectors::VERSION);
                 return Err(io::Error::other(format!(
-                    "{path} has format {version}, but this release reads format {known}; \
+                    "{path} has format {version}, but this release reads up to {known}; \
                      run the release that wrote it, or start this node on an empty folder"
                 )));
             }
         };
-        let file = File::options().write(true).open(&path)?;
-        let journal = Self { file, header, end, capacity: bytes.len() / SECTOR };
-        // What was just read may be only in the page cache, even marked clean by a sync that
-        // failed. Writing it again settles that, and clears away a torn batch.
-        journal.fill(&bytes[..end * SECTOR])?;
+        // One of an earlier version has no room, so the first change replaces it.
+        let capacity =
+            if version == sectors::VERSION { bytes.len() / PAGE * PAGE_SECTORS } else { end };
+        let journal = Self { file, header, end, capacity };
+        journal.clear_torn_batch(&bytes)?;
         folder::sync(dir)?;
         Ok(Some((journal, batches)))
     }
@@ -66,12 +73,13 @@ impl Journal {
     /// the folder's journal only at [`Journal::install`].
     pub fn draft(dir: &Path, disk_id: u64, first_batch: &[u8], room: usize) -> io::Result<Self> {
         let header = Header { disk_id, salt: rand::random() };
-        let start = [header.encode(), header.batch(1, first_batch)].concat();
+        let start = [header.encode(), header.batch(PAGE_SECTORS, first_batch)].concat();
         let end = start.len() / SECTOR;
         Self::discard_draft(dir);
         let mut options = File::options();
         let file = options.write(true).create_new(true).mode(0o600).open(dir.join(DRAFT_NAME))?;
-        let journal = Self { file, header, end, capacity: end + room + 1 };
+        let capacity = end + room.next_multiple_of(PAGE_SECTORS) + PAGE_SECTORS;
+        let journal = Self { file, header, end, capacity };
         journal.fill(&start).inspect_err(|_| Self::discard_draft(dir))?;
         Ok(journal)
     }
@@ -88,7 +96,7 @@ impl Journal {
 
     /// How many more sectors can be appended.
     pub fn room(&self) -> usize {
-        self.capacity - 1 - self.end
+        self.capacity.saturating_sub(self.end + PAGE_SECTORS)
     }
 
     /// Appends and syncs. Only a journal that has lost nothing is handed back.
@@ -100,8 +108,23 @@ impl Journal {
         if count > 0 {
             self.write(self.end, &self.header.batch(self.end, batch))?;
             self.end += count;
+            self.file.write_all_at(&self.header.mark(self.end), (self.end * SECTOR) as u64)?;
         }
         Ok(self)
+    }
+
+    /// Leaves a mark and then blanks after the last batch, where the file now has `bytes`.
+    fn clear_torn_batch(&self, bytes: &[u8]) -> io::Result<()> {
+        for first in (self.end..self.capacity).step_by(PAGE_SECTORS) {
+            let page = match first == self.end {
+                true => self.header.mark(first),
+                false => self.header.blanks(first..first + PAGE_SECTORS),
+            };
+            if !bytes[first * SECTOR..].starts_with(&page) {
+                self.file.write_all_at(&page, (first * SECTOR) as u64)?;
+            }
+        }
+        self.file.sync_data()
     }
 
     /// Writes the whole file: `start`, then blanks.
@@ -132,4 +155,22 @@ impl Journal {
     pub fn sabotage(&mut self) {
         self.file = File::create("/dev/null").unwrap();
     }
+}
+
+/// Reads what the disk has. The page cache may have more, even marked clean by a sync that failed.
+///
+/// A disk may refuse to read a torn sector. Such a page is left as zeros, and the error is returned too.
+fn read_from_disk(file: &File) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+    file.sync_data()?;
+    fadvise(file, 0, None, Advice::DontNeed)?;
+    let (mut bytes, mut read_error) = (vec![0; file.metadata()?.len() as usize], None);
+    for (at, page) in (0..).step_by(PAGE).zip(bytes.chunks_mut(PAGE)) {
+        match file.read_exact_at(page, at) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                read_error = Some(error)
+            }
+            outcome => outcome?,
+        }
+    }
+    Ok((bytes, read_error))
 }

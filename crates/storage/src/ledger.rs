@@ -24,12 +24,12 @@ use std::{
 use tidewater_protocol::chain::Refusal;
 
 /// A store that is never used stays this small.
-const FIRST_ROOM: usize = (96 << 10) / SECTOR;
+const FIRST_ROOM: usize = (224 << 10) / SECTOR;
 const LEAST_ROOM: usize = (2 << 20) / SECTOR;
 
 /// Closed to appends and saves, so that on a full disk threads can still be recovered. Its last
 /// half is closed to seals too, so that threads can still be forgotten and their space freed.
-const RESERVE: usize = (32 << 10) / SECTOR;
+const RESERVE: usize = (128 << 10) / SECTOR;
 
 /// A full or failing disk is tried no more often than this.
 pub const RETRY_AFTER: Duration = Duration::from_millis(100);

@@ -1,29 +1,39 @@
 //! The journal's format, which can tell a torn write from damage.
 //!
 //! ```text
-//! file     header │ batch │ batch │ … │ blank │ blank        each a whole number of sectors
+//! file     header │ batch │ batch │ … │ mark │ blank │ blank    each a whole number of pages
 //! header   magic: 8 │ version: u32 │ disk id: u64 │ salt: u64 │ zeros │ checksum: u64
 //! sector   payload: 496 │ batch's first sector: u32 │ length: u16 │ kind: u16 │ checksum: u64
 //! ```
 //!
-//! A disk writes each sector whole or not at all. The file is filled with checksummed blanks
-//! before it is used, so a loss of power leaves every sector valid: new, or still blank. A batch
-//! with a blank in it was never synced. A sector that is neither has been damaged, even if it is
-//! the last. Checksums are seeded with the file's salt and the sector's position.
+//! A loss of power may leave garbage in the whole 4 KiB page that the disk was writing. So the header and
+//! each batch have pages of their own, filled up with blanks, and no confirmed page is written again.
+//!
+//! The file is filled with checksummed blanks before it is used, and a batch with a blank in it was never
+//! synced. Once a batch is synced, a mark is written in the page after it, until the next batch takes its
+//! place. So one page of garbage in the last batch is a torn write if no mark follows, and any other is
+//! damage. The mark has no sync of its own. If power fails before it is written and that batch rots too, the
+//! disk is one write old, and no holder that has restarted is believed alone.
+//!
+//! Checksums are seeded with the file's salt and the sector's position.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const SECTOR: usize = 512;
+pub const PAGE_SECTORS: usize = crate::PAGE / SECTOR;
 const PAYLOAD: usize = 496;
 const CHECKSUM_AT: usize = SECTOR - 8;
 const MAGIC: &[u8; 8] = b"TWCHAINS";
 
 /// Covers the heap's layout and the encoding of the table and its changes too.
-pub const VERSION: u32 = 8;
+pub const VERSION: u32 = 9;
+/// It differs only in that its batches share pages, and have no marks.
+pub const OLDEST_VERSION: u32 = 8;
 
 const BLANK: u16 = 0;
 const MORE: u16 = 1;
 const LAST: u16 = 2;
+const MARK: u16 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -34,6 +44,7 @@ pub struct Header {
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Contents {
+    pub version: u32,
     pub header: Header,
     /// At least one, since a file gets its name only when its first batch is synced.
     pub batches: Vec<Vec<u8>>,
@@ -49,7 +60,7 @@ pub enum Unreadable {
 
 /// How many sectors a batch takes.
 pub fn count(batch_bytes: usize) -> usize {
-    batch_bytes.div_ceil(PAYLOAD)
+    batch_bytes.div_ceil(PAYLOAD).next_multiple_of(PAGE_SECTORS)
 }
 
 impl Header {
@@ -58,18 +69,24 @@ impl Header {
         let mut sector = [&MAGIC[..], &VERSION.to_le_bytes(), &disk_id, &salt].concat();
         sector.resize(SECTOR, 0);
         sign(&mut sector, 0);
-        sector
+        [sector, self.blanks(1..PAGE_SECTORS)].concat()
     }
 
     /// The sectors of a batch that starts at sector `first`.
     pub fn batch(self, first: usize, bytes: &[u8]) -> Vec<u8> {
-        let end = first + count(bytes.len());
-        let mut sectors = Vec::with_capacity((end - first) * SECTOR);
+        let end = first + bytes.len().div_ceil(PAYLOAD);
+        let mut sectors = Vec::with_capacity(count(bytes.len()) * SECTOR);
         for (position, payload) in (first..).zip(bytes.chunks(PAYLOAD)) {
             let kind = if position + 1 == end { LAST } else { MORE };
             sectors.extend_from_slice(&self.sector(position, first, kind, payload));
         }
+        sectors.extend(self.blanks(end..first + count(bytes.len())));
         sectors
+    }
+
+    /// A page that says that all before the sector `first` has been synced.
+    pub fn mark(self, first: usize) -> Vec<u8> {
+        (first..first + PAGE_SECTORS).flat_map(|at| self.sector(at, first, MARK, &[])).collect()
     }
 
     pub fn blanks(self, positions: std::ops::Range<usize>) -> Vec<u8> {
@@ -104,33 +121,42 @@ pub fn decode(file: &[u8]) -> Result<Contents, Unreadable> {
     let first = sectors.first().filter(|first| first.starts_with(MAGIC) && is_signed(first, 0));
     let first = first.ok_or(Unreadable::Damaged { sector: 0 })?;
     let version = word(first, 8) as u32;
-    if version != VERSION {
+    if !(OLDEST_VERSION..=VERSION).contains(&version) {
         return Err(Unreadable::Version(version));
     }
     let header = Header { disk_id: word(first, 12), salt: word(first, 20) };
     let parse = |position| header.parse(position, sectors.get(position)?);
 
-    let (mut batches, mut batch, mut end, mut position) = (Vec::new(), Vec::new(), 1, 1);
+    let alignment = if version == OLDEST_VERSION { 1 } else { PAGE_SECTORS };
+    // A file that is cut short, or whose end is damaged, may have lost its mark.
+    let may_be_torn = |position: usize| {
+        let mut later = (position + 1).next_multiple_of(PAGE_SECTORS)..sectors.len();
+        version > OLDEST_VERSION && !later.is_empty() && later.all(|at| parse(at).is_some())
+    };
+
+    let (mut batches, mut batch) = (Vec::new(), Vec::new());
+    let (mut end, mut position) = (alignment, alignment);
     loop {
         match parse(position) {
-            Some((_, BLANK, _)) if !batches.is_empty() => break,
-            Some((first, kind, payload)) if first == end => {
+            Some((_, BLANK | MARK, _)) if !batches.is_empty() => break,
+            None if !batches.is_empty() && may_be_torn(position) => break,
+            Some((first, kind @ (MORE | LAST), payload)) if first == end => {
                 batch.extend_from_slice(payload);
                 if kind == LAST {
                     batches.push(std::mem::take(&mut batch));
-                    end = position + 1;
+                    end = (position + 1).next_multiple_of(alignment);
                 }
             }
             _ => return Err(Unreadable::Damaged { sector: position }),
         }
-        position += 1;
+        position = end.max(position + 1);
     }
-    // Batches are synced one at a time, so a later one proves that the blank is a lost write.
+    // Batches are synced one at a time, so a later one, or its mark, proves that this one was confirmed.
     let is_later = |(first, kind, _): (usize, u16, &[u8])| kind != BLANK && first != end;
     if (position..sectors.len()).filter_map(parse).any(is_later) {
         return Err(Unreadable::Damaged { sector: position });
     }
-    Ok(Contents { header, batches, end })
+    Ok(Contents { version, header, batches, end })
 }
 
 fn sign(sector: &mut [u8], seed: u64) {
@@ -152,14 +178,14 @@ mod tests {
 
     const HEADER: Header = Header { disk_id: 7, salt: 0x5eed };
 
-    /// Batches in sectors 1, 2 to 3, and 4 to 7, then two blanks.
+    /// Batches in sectors 8, 16 to 17, and 24 to 27, then the mark and a page of blanks.
     fn sample() -> (Vec<u8>, Vec<Vec<u8>>) {
         let batches = vec![vec![1; 10], vec![2; 600], vec![3; 4 * PAYLOAD]];
         let mut file = HEADER.encode();
         for batch in &batches {
             file.extend(HEADER.batch(file.len() / SECTOR, batch));
         }
-        file.extend(HEADER.blanks(8..10));
+        file.extend([HEADER.mark(32), HEADER.blanks(40..48)].concat());
         (file, batches)
     }
 
@@ -171,7 +197,8 @@ mod tests {
     fn a_batch_torn_in_any_way_is_dropped_whole() {
         for missing in 0..16 {
             let (mut file, batches) = sample();
-            (0..4).filter(|n| missing >> n & 1 == 1).for_each(|n| blank_out(&mut file, 4 + n));
+            (32..40).for_each(|mark| blank_out(&mut file, mark));
+            (0..4).filter(|n| missing >> n & 1 == 1).for_each(|n| blank_out(&mut file, 24 + n));
             let whole = if missing == 0 { 3 } else { 2 };
             assert_eq!(decode(&file).unwrap().batches, batches[..whole]);
         }
@@ -195,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_write_that_the_disk_lost_is_damage() {
-        for sector in 1..4 {
+        for sector in [8, 16, 17, 24, 27] {
             let (mut file, _) = sample();
             blank_out(&mut file, sector);
             assert_eq!(decode(&file), Err(Unreadable::Damaged { sector }));
@@ -205,8 +232,8 @@ mod tests {
     #[test]
     fn another_version_is_not_mistaken_for_damage() {
         let (mut file, _) = sample();
-        file[8] = 9;
+        file[8] = VERSION as u8 + 1;
         sign(&mut file[..SECTOR], 0);
-        assert_eq!(decode(&file), Err(Unreadable::Version(9)));
+        assert_eq!(decode(&file), Err(Unreadable::Version(VERSION + 1)));
     }
 }

@@ -109,9 +109,9 @@ fn a_heap_that_is_cut_short_loses_the_thread() {
 #[test]
 fn damage_to_any_confirmed_sector_of_the_journal_loses_the_disk() {
     let sample = Sample::new();
-    // The header, the empty table, two saves and two appends.
-    let confirmed = 6 * 512;
-    for at in (0..confirmed).step_by(97) {
+    // The header, the empty table, two saves and two appends. Each has the first sector of a page.
+    let confirmed = 6 * 4096;
+    for at in (0..6 * 512).step_by(97).map(|at| at / 512 * 4096 + at % 512) {
         assert_eq!(sample.judge(&sample.heap, &flipped(&sample.journal, at)), Verdict::DiskLost);
         assert_eq!(sample.judge(&sample.heap, &sample.journal[..at]), Verdict::DiskLost);
     }
@@ -145,9 +145,11 @@ fn a_torn_append_is_dropped_and_leaves_nothing_to_confuse_later_ones() {
     let chains = Sample::open(dir.path(), &sample.heap, &sample.journal);
     append(&chains, KEY, log(14, &[7; 1800])).unwrap();
     drop(chains);
-    let whole = fs::read(dir.path().join("journal")).unwrap();
+    let mut whole = fs::read(dir.path().join("journal")).unwrap();
+    // Its sync never ended, so no mark follows it.
+    whole[7 * 4096..].copy_from_slice(&sample.journal[7 * 4096..]);
 
-    for lost in 6..10 {
+    for lost in 48..52 {
         let mut torn = whole.clone();
         torn[lost * 512..][..512].copy_from_slice(&sample.journal[lost * 512..][..512]);
         append(&Sample::open(dir.path(), &sample.heap, &torn), KEY, log(14, b"!")).unwrap();
@@ -181,11 +183,11 @@ fn a_large_record_that_came_in_parts_is_whole_and_its_rot_is_found() {
 
 /// If this fails, the format has changed: raise its version, and say how old stores are handled.
 #[test]
-fn the_format_is_still_version_8() {
+fn the_format_is_still_version_9() {
     let Sample { heap, journal, .. } = Sample::new();
-    let payloads = journal[512..6 * 512].chunks(512).flat_map(|sector| &sector[..504]);
+    let payloads = journal[512..7 * 4096].chunks(512).flat_map(|sector| &sector[..504]);
     let bytes: Vec<u8> = payloads.chain(&heap).copied().collect();
-    assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (8, 9804339733767402125));
+    assert_eq!((journal[8], xxhash_rust::xxh3::xxh3_64(&bytes)), (9, 11689493593048802933));
 }
 
 proptest::proptest! {
@@ -197,7 +199,7 @@ proptest::proptest! {
         static SAMPLE: LazyLock<Sample> = LazyLock::new(Sample::new);
         let (mut heap, mut journal) = (SAMPLE.heap.clone(), SAMPLE.journal.clone());
         for (in_heap, at, source, byte, offset) in wounds {
-            let (file, block) = if in_heap { (&mut heap[..], 4096) } else { (&mut journal[..8 * 512], 512) };
+            let (file, block) = if in_heap { (&mut heap[..], 4096) } else { (&mut journal[..8 * 4096], [512, 4096][usize::from(byte % 2)]) };
             let start = |index: Index| index.index(file.len() / block) * block;
             match (start(at), source.map(start)) {
                 (at, Some(source)) => file.copy_within(source..source + block, at),

@@ -6,5 +6,7 @@ mod kept;
 mod kit;
 mod offload;
 mod power_loss;
+mod released;
 mod rules;
 mod space;
+mod torn;
