@@ -21,3 +21,18 @@ pub enum Request {
 
 /// A reply for each question.
 pub type Passed = Vec<Reply>;
+
+#[test]
+fn released_format_on_the_wire() {
+    use tidewater_protocol::wire::{cell, control};
+    tidewater_schema::Format::default()
+        .root::<Request>("Request")
+        .root::<crate::store::Reply>("crate::store::Reply")
+        .root::<control::Request>("control::Request")
+        .root::<control::Reply>("control::Reply")
+        .root::<cell::Question>("cell::Question")
+        .root::<cell::Notice>("cell::Notice")
+        .root::<cell::Round>("cell::Round")
+        .root::<cell::RoundAnswer>("cell::RoundAnswer")
+        .assert_speaks_released("wire-controllers", tidewater_transport::WIRE_VERSION);
+}

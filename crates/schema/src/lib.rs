@@ -73,6 +73,22 @@ impl Format {
         self.save_if_releasing(name);
     }
 
+    /// Panics if `version` of the wire has been released, and these types differ from what it sent.
+    /// Until a version is released it may change freely.
+    pub fn assert_speaks_released(mut self, name: &str, version: u32) {
+        let label = format!("version {version}");
+        self = self.root::<()>(&label);
+        if let Some(released) = read(name).filter(|it| it.roots.contains_key(&label)) {
+            let directions = [(&released, &self.schema), (&self.schema, &released)];
+            let faults = directions.map(|(from, to)| compare::faults(from, to, |_| false)).concat();
+            assert!(
+                faults.is_empty(),
+                "wire {label} is released, so raise WIRE_VERSION: {faults:#?}"
+            );
+        }
+        self.save_if_releasing(name);
+    }
+
     fn faults(&self, released: &Schema) -> Vec<String> {
         let mut faults =
             compare::faults(released, &self.schema, |root| self.extensible.contains_key(root));

@@ -116,3 +116,10 @@ fn tally(items: &[Item], answers: &[(&str, Option<Inventory>)]) -> Survey {
     };
     Survey { controllers, troubles, short: items.iter().enumerate().filter_map(judge).collect() }
 }
+
+#[test]
+fn released_format_on_the_wire() {
+    tidewater_schema::Format::default()
+        .root::<Inventory>("Inventory")
+        .assert_speaks_released("wire-inventory", tidewater_transport::WIRE_VERSION);
+}

@@ -164,3 +164,19 @@ pub fn read_pages<'a>(
     reader.read_exact(bytes)?;
     Ok(bytes)
 }
+
+#[test]
+fn released_format_on_the_wire() {
+    use tidewater_protocol::wire::{mail, peer};
+    tidewater_schema::Format::default()
+        .root::<Opening>("Opening")
+        .root::<Shipment>("Shipment")
+        .root::<Receipt>("Receipt")
+        .root::<Deposit>("Deposit")
+        .root::<Head>("Head")
+        .root::<mail::Head>("mail::Head")
+        .root::<peer::Notice>("peer::Notice")
+        .root::<peer::Request>("peer::Request")
+        .root::<peer::Reply>("peer::Reply")
+        .assert_speaks_released("wire-nodes", tidewater_transport::WIRE_VERSION);
+}

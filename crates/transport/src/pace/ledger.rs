@@ -231,3 +231,11 @@ mod tests {
         }
     }
 }
+
+#[test]
+fn released_format_on_the_wire() {
+    tidewater_schema::Format::default()
+        .root::<Signal>("Signal")
+        .root::<crate::Flow>("crate::Flow")
+        .assert_speaks_released("wire-pacing", crate::WIRE_VERSION);
+}

@@ -233,3 +233,10 @@ mod tests {
         assert!(text.contains(&format!("version {WIRE_VERSION} and we speak 999")), "{text}");
     }
 }
+
+#[test]
+fn released_format_on_the_wire() {
+    tidewater_schema::Format::default()
+        .root::<Purpose>("Purpose")
+        .assert_speaks_released("wire-greeting", crate::WIRE_VERSION);
+}

@@ -187,3 +187,10 @@ impl Session {
         }
     }
 }
+
+#[test]
+fn released_format_on_the_wire() {
+    tidewater_schema::Format::default()
+        .root::<Replay>("Replay")
+        .assert_speaks_released("wire-replay", tidewater_transport::WIRE_VERSION);
+}

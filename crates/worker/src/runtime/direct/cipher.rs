@@ -146,3 +146,10 @@ mod tests {
         }
     }
 }
+
+#[test]
+fn released_format_on_the_wire() {
+    tidewater_schema::Format::default()
+        .root::<Frame>("Frame")
+        .assert_speaks_released("wire-workers", tidewater_transport::WIRE_VERSION);
+}
