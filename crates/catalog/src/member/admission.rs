@@ -8,6 +8,7 @@
 //! - If too few have it, everyone stops, and the cluster is [rebuilt](super::rebuild) from the best
 //!   log. The rest are replaced through that member.
 
+use super::quota::Turn;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -44,6 +45,7 @@ pub(super) struct Report {
     pub rebuilding_port: Option<u16>,
     /// What it has added to its log in a rebuild does not count yet, so nobody may vote with it.
     pub alone: bool,
+    pub turn: Turn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,7 +131,13 @@ mod tests {
     use super::*;
 
     fn holding(holding: Holding) -> Option<Report> {
-        Some(Report { holding, running: false, rebuilding_port: None, alone: false })
+        Some(Report {
+            holding,
+            running: false,
+            rebuilding_port: None,
+            alone: false,
+            turn: Turn::Unwanted,
+        })
     }
 
     fn stopped(index: u64) -> Option<Report> {

@@ -11,7 +11,7 @@
 use super::admission::{Holding, Report};
 use super::process::{self, Cluster};
 use super::supervisor::{POLL, Supervisor, members, write};
-use super::{quota, wal};
+use super::wal;
 use crate::Error;
 use crate::etcd::api::{MISJUDGED, Range};
 use crate::etcd::{self, Client};
@@ -90,7 +90,7 @@ impl Supervisor {
         };
         let outcome = tokio::select! {
             outcome = rebuild => outcome,
-            never = quota::keep_room(&etcd) => match never {},
+            never = self.keep_room(&etcd) => match never {},
             status = child.wait() => {
                 let status = status?;
                 let rebuilt = matches!(self.disk.holding()?, Holding::Log(_));

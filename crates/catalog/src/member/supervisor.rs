@@ -3,7 +3,7 @@
 use super::admission::{Admission, Holding, Report, decide, needs_rebuilding};
 use super::process::{self, Cluster};
 use super::scrub::BadCopy;
-use super::{Args, disk::Disk, quota};
+use super::{Args, disk::Disk, quota::Turn};
 use crate::etcd::Client;
 use crate::etcd::api::{
     AddMember, ListMembers, Member, Op, PromoteMember, Range, RemoveMember, Txn,
@@ -34,6 +34,7 @@ pub(super) struct Supervisor {
     pub args: Args,
     pub disk: Disk,
     pub rebuilding_port: Mutex<Option<u16>>,
+    pub turn: Mutex<Turn>,
     credentials: Credentials,
     endpoint: Endpoint,
     /// Every member. This one does not answer while it is stopped or learning.
@@ -58,9 +59,18 @@ pub async fn supervise(args: Args) -> Result<()> {
     let bind = async || Ok(Endpoint::bind(listen, credentials.clone(), Options::default()).await?);
     let (endpoint, incoming) = once_free(bind).await?;
 
-    let (running, rebuilding_port) = Default::default();
-    let supervisor =
-        Supervisor { args, disk, rebuilding_port, credentials, endpoint, etcd, own_etcd, running };
+    let (running, rebuilding_port, turn) = Default::default();
+    let supervisor = Supervisor {
+        args,
+        disk,
+        rebuilding_port,
+        turn,
+        credentials,
+        endpoint,
+        etcd,
+        own_etcd,
+        running,
+    };
     tokio::join!(supervisor.answer(incoming), supervisor.keep_running());
     Ok(())
 }
@@ -106,7 +116,7 @@ impl Supervisor {
         let holding = tokio::task::spawn_blocking(move || disk.holding()).await??;
         let rebuilding_port = *self.rebuilding_port.lock();
         let (running, alone) = (was_running || self.running.load(SeqCst), self.disk.is_alone()?);
-        Ok(Report { holding, running, rebuilding_port, alone })
+        Ok(Report { holding, running, rebuilding_port, alone, turn: *self.turn.lock() })
     }
 
     /// One for each member: `None` if it could not be heard.
@@ -131,6 +141,7 @@ impl Supervisor {
                 tracing::warn!("{error:#}");
             }
             self.running.store(false, SeqCst);
+            *self.turn.lock() = Turn::Unwanted;
             // The note is only for onlookers.
             let _ = self.disk.note_voting(false);
             sleep(AFTER_FAILURE).await;
@@ -224,12 +235,14 @@ impl Supervisor {
             }
             self.own_etcd.call(&Range::key(QUORUM)).await;
             self.disk.note_voting(true)?;
-            self.keep_checking().await
+            tokio::select! {
+                failure = self.keep_checking() => failure,
+                never = self.keep_room(&self.own_etcd) => match never {},
+            }
         };
         tokio::select! {
             failure = come_to_vote => failure,
             failure = self.watch_for_a_dead_end(others) => failure,
-            never = quota::keep_room(&self.own_etcd) => match never {},
             status = child.wait() => {
                 let status = status?;
                 // It was not killed, so its data may be corrupt, or a former member's.
@@ -354,4 +367,11 @@ pub(super) async fn write(etcd: &Client) {
 
 pub(super) async fn members(etcd: &Client) -> Vec<Member> {
     etcd.call(&ListMembers { linearizable: true }).await.members
+}
+
+#[test]
+fn released_format_on_the_wire() {
+    tidewater_schema::Format::default()
+        .root::<Report>("Report")
+        .assert_speaks_released("wire-supervisors", tidewater_transport::WIRE_VERSION);
 }
