@@ -23,7 +23,7 @@ pub struct Args {
     // This holds a script until the copies are whole, which took 14.6 to 16.2 s after a head with
     // 1,280 MiB of results was wiped. It is off so that a plain question gets its answer at once.
     // Turn it on between the steps of a rolling restart. See journal/health.md.
-    /// Return only once one may, or something is found to be lost
+    /// Return only once one may, something is found to be lost, or no wait can help
     #[arg(long)]
     wait: bool,
     // This lets maintenance go on after a loss, which shows for as long as its job is on record.
@@ -62,7 +62,8 @@ impl Args {
         let mut said = None;
         loop {
             let health = client.health()?;
-            if self.status(&health) != STATUS_AT_RISK {
+            let is_for_good = health.single_machine && health.threads.at_risk > 0;
+            if self.status(&health) != STATUS_AT_RISK || is_for_good {
                 return Ok(health);
             }
             let risk = health.parts().iter().find_map(|(_, part)| part.risks.first().cloned());
@@ -77,6 +78,10 @@ impl Args {
 
 fn describe(health: &Health) -> String {
     let verdict = match (health.safe, health.single_controller) {
+        (false, _) if health.single_machine => {
+            "The nodes' one machine may not be lost, and with --single-machine no wait changes that. \
+ It may be restarted, if it keeps its disk."
+        }
         (false, _) => "No machine may be lost yet.",
         (true, false) => "Any one machine may be lost now.",
         (true, true) => {

@@ -26,7 +26,8 @@ pub async fn check(leader: &Leader, catalog: &Catalog) -> Result<Health> {
     let (threads, (output, uploads)) = leader.decide(judge).await?;
     let (catalog, single_controller) = (catalog_health(members), survey.controllers == 1);
     let safe = [&threads, &output, &uploads, &catalog].iter().all(|part| part.risks.is_empty());
-    Ok(Health { safe, single_controller, threads, output, uploads, catalog })
+    let single_machine = leader.decide_at_once(|state| state.is_single_machine());
+    Ok(Health { safe, single_controller, single_machine, threads, output, uploads, catalog })
 }
 
 /// Counts the copies of all that is stored, and has the jobs show what turns out to be lost.

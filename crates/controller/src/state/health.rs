@@ -38,6 +38,12 @@ impl State {
         (node.reports < node.reports_before_move + 2).then_some(node.member.id)
     }
 
+    /// Whether the cluster is one machine, and is meant to be.
+    pub fn is_single_machine(&self) -> bool {
+        let machines = BTreeSet::from_iter(self.nodes.values().map(|it| &it.member.spec.machine));
+        machines.len() == 1 && self.nodes.values().any(|it| it.report.replicas.accepts_one_copy)
+    }
+
     pub fn thread_health(&self, silent: &BTreeSet<NodeId>) -> PartHealth {
         let is_sound = |holder: &Holder| {
             let member = self.nodes.get(&holder.node).map(|node| &node.member);

@@ -10,6 +10,9 @@ pub struct Health {
     pub safe: bool,
     /// One controller keeps the only copy of the catalog, the uploads and the output.
     pub single_controller: bool,
+    /// All nodes are on one machine and were started with `--single-machine`, so no checkpoint will get a second copy.
+    #[serde(default)]
+    pub single_machine: bool,
     pub threads: PartHealth,
     /// Counted in jobs.
     pub output: PartHealth,

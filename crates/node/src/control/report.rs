@@ -45,6 +45,7 @@ impl Session {
                 exposed_threads: exposed.into_iter().sum(),
                 is_disk_hung: self.node.disk.is_hung(),
                 is_disk_failing: self.node.is_disk_failing.load(Relaxed),
+                accepts_one_copy: self.node.single_machine,
             },
             unfit_for: self.unfit.report(),
             control: ControlReport {
