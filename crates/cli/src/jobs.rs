@@ -144,6 +144,32 @@ impl Cancel {
     }
 }
 
+/// Delete ended jobs, with their output and files, and free their storage
+#[derive(clap::Args)]
+pub struct Remove {
+    /// Each job's id, or enough of its start to be unique
+    #[arg(required = true, value_name = "JOB")]
+    jobs: Vec<String>,
+}
+
+impl Remove {
+    /// As with files, one that is refused does not save the others.
+    pub fn run(self) -> Result<()> {
+        let (client, mut refused) = (connect()?, Vec::new());
+        for job in &self.jobs {
+            match client.remove_job(job) {
+                Err(tidewater_client::Error::Refused { reason, .. }) => {
+                    show::note(reason);
+                    refused.push(job.as_str());
+                }
+                outcome => outcome?,
+            }
+        }
+        anyhow::ensure!(refused.is_empty(), "not removed: {}", refused.join(", "));
+        Ok(())
+    }
+}
+
 /// List a job's threads and where they are
 #[derive(clap::Args)]
 pub struct Threads {

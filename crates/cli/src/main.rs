@@ -79,6 +79,8 @@ Examples:
     Fetch(jobs::Fetch),
     #[command(after_help = "Example: tidewater cancel 3f2a")]
     Cancel(jobs::Cancel),
+    #[command(after_help = "Example: tidewater fetch 3f2a && tidewater rm 3f2a")]
+    Rm(jobs::Remove),
     /// List jobs, and say why any of them waits
     #[command(after_help = "Example: tidewater jobs --json | jq -r '.[].id'")]
     Jobs(show::Format),
@@ -199,6 +201,7 @@ impl Command {
             Self::Logs(args) => args.run(),
             Self::Fetch(args) => args.run(),
             Self::Cancel(args) => args.run(),
+            Self::Rm(args) => args.run(),
             Self::Jobs(format) => jobs::list(format),
             Self::Threads(args) => args.run(),
             Self::Move(args) => args.run(),

@@ -70,6 +70,16 @@ impl Client {
         parse(&self.bytes(Method::POST, &format!("jobs/{job}/cancel?force={force}&key={key}"))?)
     }
 
+    /// Deletes an ended job, with its output and files.
+    pub fn remove_job(&self, job: impl Display) -> Result<(), Error> {
+        // If the reply is lost, the repeat must not find another job by the same prefix.
+        let id = self.job(job)?.id;
+        match self.bytes(Method::DELETE, &format!("jobs/{id}")) {
+            Err(error) if error.is_not_found() => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
     /// The output after `offset`, waiting up to `at_most` if there is none yet.
     pub fn log(&self, job: impl Display, offset: u64, at_most: Duration) -> Result<LogPage, Error> {
         let path = format!("jobs/{}/log?offset={offset}&{}", escape(job), wait(at_most));

@@ -228,9 +228,22 @@ impl Leader {
         }
     }
 
+    /// A controller that is down or fails is asked again at the next sweep.
+    async fn delete_removed_output(&self, controller: &Option<String>) {
+        // This waits until the tombstones are durable.
+        let due = self.decide(|state| state.segments_to_delete(controller)).await;
+        if let Some(segments) = due.ok().filter(|due| !due.is_empty())
+            && self.store.delete_output(controller.as_deref(), &segments).await.is_ok()
+        {
+            let controllers = self.store.others().count() + 1;
+            _ = self.decide(|state| state.note_deleted(controller, &segments, controllers)).await;
+        }
+    }
+
     /// Rebuilds lost copies and clears garbage on one controller, or with `None` on this one.
     async fn sweep(self: Arc<Self>, controller: Option<String>) {
         loop {
+            self.delete_removed_output(&controller).await;
             if let Ok(items) = self.decide(|state| state.stored_items()).await {
                 self.store.sweep(controller.as_deref(), items).await;
             }

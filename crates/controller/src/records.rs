@@ -49,6 +49,8 @@ pub enum Key {
     Term(u64),
     /// `Amount`: the most that the tenant has leased and is owed.
     LeaseBound(TenantId),
+    /// `Duration`: the uptime at which the segment of output with this id was removed.
+    Tombstone(u64),
 }
 
 /// Ids are never used twice, even after what they named is gone.
@@ -166,6 +168,7 @@ fn released_format() {
         .extensible::<tidewater_protocol::lineage::ClusterId>("Cluster")
         .extensible::<tidewater_protocol::lineage::Position>("Term")
         .extensible::<Amount>("LeaseBound")
+        .extensible::<Duration>("Tombstone")
         .keys::<Key>("key")
         .assert_reads_released("catalog");
 }

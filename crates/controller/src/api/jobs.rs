@@ -4,6 +4,7 @@ use super::{Caller, Patience};
 use crate::error::Result;
 use axum::Json;
 use axum::extract::{Path, Query};
+use axum::http::StatusCode;
 use futures::future::join_all;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -53,6 +54,11 @@ pub async fn cancel(
         state.job(job)
     });
     cancelled.await.map(Json)
+}
+
+pub async fn remove(caller: Caller, Path(job): Path<String>) -> Result<StatusCode> {
+    caller.with_job(&job, |state, job| state.remove_job(job)).await??;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// The directory says where each thread is, and its node says what it is doing.

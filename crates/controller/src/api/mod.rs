@@ -43,7 +43,7 @@ fn router(controller: Arc<Controller>) -> Router {
     let routes = Router::new()
         .route("/blobs/{digest}", head(blobs::has).put(blobs::upload))
         .route("/jobs", get(jobs::list).post(submit::submit))
-        .route("/jobs/{job}", get(jobs::wait))
+        .route("/jobs/{job}", get(jobs::wait).delete(jobs::remove))
         .route("/jobs/{job}/cancel", post(jobs::cancel))
         .route("/jobs/{job}/threads", get(jobs::threads))
         .route("/jobs/{job}/log", get(output::log))

@@ -34,6 +34,7 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("post /v1/jobs", "Submit", "JobInfo", "Start a job; a repeat of its key returns the same job"),
     ("get /v1/jobs", "-", "[JobInfo]", "List jobs, oldest first"),
     ("get /v1/jobs/{job}?wait_s", "-", "JobInfo", "Show a job, or wait for it to end"),
+    ("delete /v1/jobs/{job}", "-", "-", "Delete an ended job, with its output and files"),
     ("post /v1/jobs/{job}/cancel", "-", "JobInfo", "Cancel a job"),
     ("get /v1/jobs/{job}/log?offset&wait_s", "-", "bytes", "A page of output, in binary"),
     ("get /v1/jobs/{job}/files", "-", "[OutputFile]", "List the files that a job wrote"),

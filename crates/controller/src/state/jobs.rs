@@ -15,7 +15,7 @@ use tokio::sync::watch;
 const MOST_QUOTAS_OF_THREADS: u64 = 4;
 
 /// A job's record and output are kept until the cluster has been up for this long after its end.
-const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
+pub(super) const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
 
 pub(super) struct JobState {
     pub submission: Submission,
@@ -165,7 +165,13 @@ impl State {
         let is_old = |JobState { history, .. }: &JobState| {
             history.end.is_some() && history.ended_at_uptime + kept_for < uptime
         };
-        for (id, job) in self.jobs.extract_if(.., |_, job| is_old(job)) {
+        let old = self.jobs.iter().filter(|(_, job)| is_old(job)).map(|(&id, _)| id);
+        Vec::from_iter(old).into_iter().for_each(|id| self.forget_job(id));
+    }
+
+    /// The job must have ended.
+    pub(super) fn forget_job(&mut self, id: JobId) {
+        if let Some(job) = self.jobs.remove(&id) {
             self.job_keys.remove(&(job.submission.job.tenant, job.submission.key));
             self.writes.delete(Key::Submission(id));
             self.writes.delete(Key::History(id));

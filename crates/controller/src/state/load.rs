@@ -1,6 +1,7 @@
 //! Rebuilds the state from the catalog, at the start of a term.
 
 use super::published::Batch;
+use super::removal::Tombstone;
 use super::rounds::Route;
 use super::{FIRST_UPTIME_SAVE, HOUSEKEEPING_EVERY, Node, Settings, State};
 use crate::records::{FORMAT, Key, LastIds, Membership, OLDEST_FORMAT, find};
@@ -110,6 +111,7 @@ impl State {
             }
             Key::Upload(owner, digest) => self.uploads.insert(owner, digest, decode(value)?),
             Key::LeaseBound(id) => self.ledger.inherit_bound(id, decode(value)?),
+            Key::Tombstone(id) => _ = self.tombstones.insert(id, Tombstone::new(decode(value)?)),
             Key::Lags => self.planner.inherit_lags(&decode::<Vec<_>>(value)?),
             Key::Thread(key) => {
                 entries.entry(key.job).or_default().push((key.thread, decode(value)?));
@@ -150,6 +152,7 @@ impl State {
             stopping: Default::default(),
             held_successes: Default::default(),
             job_keys: Default::default(),
+            tombstones: Default::default(),
             gauges: Default::default(),
             gather_until: now,
             newly_waiting: Default::default(),

@@ -20,6 +20,7 @@ mod members;
 mod moves;
 mod placement;
 mod published;
+mod removal;
 mod rounds;
 mod sessions;
 mod setbacks;
@@ -107,6 +108,8 @@ pub struct State {
     jobs: BTreeMap<JobId, JobState>,
     /// Each of `jobs`, by the key that its client gave it.
     job_keys: BTreeMap<(TenantId, String), JobId>,
+    /// By the id of a removed segment of output.
+    tombstones: BTreeMap<u64, removal::Tombstone>,
     uploads: uploads::Uploads,
     /// What no controller held when all of them last answered.
     lost: BTreeSet<Item>,

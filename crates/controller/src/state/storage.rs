@@ -120,7 +120,8 @@ impl State {
         let name = self.tenant_name(tenant);
         Err(Error::Refused(format!(
             "tenant {name} stores {} of output and uploads, and {} more would pass its limit of \
-             {}; raise it with `tidewater tenant set {name} --max-storage`",
+             {}; delete ended jobs with `tidewater rm`, or \
+             raise it with `tidewater tenant set {name} --max-storage`",
             Size(used),
             Size(more_bytes),
             Size(limit)
@@ -144,7 +145,7 @@ impl State {
         }
         Err(Error::Refused(format!(
             "tenant {}'s jobs and uploads fill its {} of the catalog; pass long arguments in a file \
-             with --input, do more work in each job, or wait for jobs to end and be forgotten",
+             with --input, do more work in each job, or delete ended jobs with `tidewater rm`",
             self.tenant_name(tenant),
             Size(limit)
         )))

@@ -269,6 +269,14 @@ impl Disk {
         Err(frames.err().unwrap_or_else(|| io::Error::new(ErrorKind::InvalidData, text)))
     }
 
+    pub fn delete_segment(&self, id: u64) -> io::Result<()> {
+        let slot = self.slot(Name::Output(id));
+        let _busy = slot.busy.lock();
+        *slot.sound_bytes.lock() = None;
+        folder::remove(&self.path(id))?;
+        folder::sync(&self.output_dir)
+    }
+
     /// Ends a sweep, and removes what has not been wanted for many.
     pub fn collect_garbage(&self) -> io::Result<()> {
         let mut names = Vec::from_iter(self.blobs.list()?.into_iter().map(Name::Blob));

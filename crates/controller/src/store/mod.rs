@@ -99,6 +99,8 @@ pub enum Request {
     TryWriting,
     /// Answer if your disk takes writes, and holds this blob or has room for so many bytes.
     CheckRoom { bytes: u64, digest: Option<Digest> },
+    /// Answer once these segments are gone for good. Their job has been removed.
+    DeleteOutput { segments: Vec<u64> },
 }
 
 pub type Reply = Result<Bytes, Refusal>;
@@ -264,6 +266,25 @@ impl Store {
         }
     }
 
+    /// Deletes one controller's copies of these segments, or with `None` this one's.
+    pub async fn delete_output(
+        &self,
+        controller: Option<&str>,
+        segments: &[u64],
+    ) -> io::Result<()> {
+        if let Some(other) = controller {
+            let delete = Request::DeleteOutput { segments: segments.into() };
+            return self.ask(other, delete, COPY_PATIENCE).await.map(drop);
+        }
+        for &id in segments {
+            // A fetch that is under way would make the file again.
+            let slot = self.disk.slot(Name::Output(id));
+            let _no_fetch = slot.fetching.lock().await;
+            block_in_place(|| self.disk.delete_segment(id))?;
+        }
+        Ok(())
+    }
+
     pub async fn answer(self: &Arc<Self>, asker: Option<ClusterId>, request: Request) -> Reply {
         let refuse = |why| Refusal::Failed(format!("{}: {why}", self.address));
         self.identity.accept(asker).map_err(refuse)?;
@@ -279,6 +300,9 @@ impl Store {
             Request::TryWriting => self.try_writing().await.map(|()| Bytes::new()),
             Request::CheckRoom { bytes, digest } => {
                 self.check_room(bytes, digest).await.map(|()| Bytes::new())
+            }
+            Request::DeleteOutput { segments } => {
+                self.delete_output(None, &segments).await.map(|()| Bytes::new())
             }
             Request::Survey { items } => {
                 let inventory = block_in_place(|| self.inventory(&items));
