@@ -21,6 +21,10 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Ownership](ownership.md) | A move's intent is recorded before the pause and its commit after, so no frozen thread waits for consensus. |
 | [Holders](holders.md) | Checkpoints lie on two nodes that do not change when the thread moves. One that has restarted is not believed alone. |
 | [The checkpoint store](checkpoint-store.md) | Pages go by direct I/O into one copy-on-write file, and logs into a small journal. |
+| [Torn sectors](torn-sectors.md) | Each batch of the store's journal has pages of its own, and a mark after its sync tells rot from a torn write. |
+| [Stored formats](stored-formats.md) | Stored values grow only at their ends, a traced schema guards them, and a job keeps the answers that it was admitted under. |
+| [Removing jobs](removing-jobs.md) | A tombstone in the catalog lasts until every controller has deleted its copy. |
+| [Defragmenting etcd](defragmenting-etcd.md) | Only a voter that has caught up is defragmented, and the supervisors take turns without writing to etcd. |
 | [Mail](mail.md) | Reliability is end to end, between mailboxes that move and roll back with their threads. |
 | [Logging](logging.md) | Logging is synchronous and messages stay with their senders. Two faster designs were built, and lost. |
 | [Recovering a job as a whole](job-recovery.md) | A small MPI job keeps no messages and waits for no log, and all its ranks roll back together. |
