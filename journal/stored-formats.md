@@ -40,7 +40,17 @@ are private. `postcard-schema` needs another derive on every type. Neither was b
 It compares with the *released* schema, and not with the last commit's. So nothing is edited between releases, and branches cannot conflict. Structs and tuples are flattened first, as postcard does.
 Shape alone is not enough, though: a new first variant in an enum of bare names looks like a new last one. So a name that survives must keep its position.
 
-MUTATIONS
+Each of the review's changes was tried in reverse, by taking it out of the released schemas. The tests of these formats then failed, and no others:
+
+| change | formats |
+|---|---|
+| a field in `OutputChunk` | output |
+| a field in `Mark`; a first variant in `Need` | record |
+| a field in `Watermark` | record, catalog |
+| a field in `Progress` or `NodeSpec`; a signed `NodeId` | catalog |
+| a field in `lineage::Position` | catalog, checkpoints, a node's `cluster` file |
+
+The wire is compared only while its version is a released one, and must then be equal both ways. Version 27 was not traced, since nothing speaks it any more.
 
 ## The upgrade test
 

@@ -109,8 +109,7 @@ def tenants_of(cluster: Cluster) -> list[list[object]]:
 
 def check_upgrade(heads: int, how: signal.Signals) -> None:
     if not first_release.prepare():
-        print(f"SKIPPED  the case {Path(sys.argv[0]).name}, because {first_release.NO_HISTORY}")
-        return
+        rig.skip(first_release.NO_HISTORY)
     if NEW.with_name("etcd").exists():
         os.environ.setdefault("TIDEWATER_ETCD", str(NEW.with_name("etcd")))
     rig.BIN = first_release.BINARY
