@@ -90,6 +90,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | entry | what was decided |
 |---|---|
 | [The judge](the-judge.md) | Shares are judged against measured capacity and demand, on scenarios that are drawn from a seed. |
+| [The net figures](net-figures.md) | A job that mostly sleeps demands what it used, no time is left out, and nodes can own their cores. The first release, by those figures. |
 | [Faults](faults.md) | Real processes are attacked, and judged from outside. What that found. |
 | [Faults at scale](faults-at-scale.md) | A few witnesses are moved into each fault's way; and the storm of moves was not the faults'. |
 | [The audits](audit.md) | What independent auditors found, by testing the promises from outside. |
