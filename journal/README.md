@@ -46,6 +46,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Limits on the API](api-limits.md) | A tenant is charged for the time that its requests took, and a flood displaces only its own connections. |
 | [The user's side](the-users-side.md) | Every request is short and safe to repeat, so a client outlives its controller. |
 | [The SDK's encoding](sdk-encoding.md) | Fields and variants go by name, in CBOR. No ready-made bridge from serde kept every value. |
+| [The time-stamp counter](time-stamp-counter.md) | `rdtsc` faults and is logged, but only in programs that have it, since the switch alone is dear. |
 | [Scale](scale.md) | What broke on the way to 1,000 nodes, in order, and how each was mended. |
 | [Separate machines](fleet.md) | What 16 and 100 VMs showed that one machine had not, and a checkpoint carried from Intel to AMD. |
 | [Cells](cells.md) | Other controllers renew the leases of a large cluster, under warrants from the leader. |
@@ -133,6 +134,11 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A false exit held up every tenant's quota, and blocked a drain](bugs/false-exit.md)
 - [A few seconds of short sleeps left a pthread's turn at five minutes](bugs/ticks-leave-a-long-turn.md)
 - [A field that was skipped on one side still changed a value](bugs/one-sided-field-changes-a-value.md)
+- [Replicates drew the same random numbers](bugs/replicates-share-a-seed.md)
+- [Files lost their modes, and dot files their names](bugs/modes-and-dot-files.md)
+- [A 32-bit call ended a job early, with status 0](bugs/32-bit-call-ends-a-job.md)
+- [After a join, the values of early descendants were missed](bugs/first-of-many-grandchildren-is-missed.md)
+- [Slow MPI polls missed a message](bugs/slow-polls-miss-a-message.md)
 - [A file was refused with a fifth of the memory still free](bugs/file-grows-by-too-much.md)
 - [A finished job waited for ever for a child that it did not need](bugs/lost-child-holds-up-success.md)
 - [A folder of a few thousand files could not be an input](bugs/folder-of-many-inputs.md)

@@ -1,14 +1,12 @@
-# Slow MPI polls can miss a message after many quick ones
+# Slow MPI polls missed a message
 
-This bug is open.
+**How it showed.** A rank polled quickly, and then twice a second. It did not see a message for minutes.
 
-**How it shows.** A rank polled 20,000 times at full speed, and then twice a second. For 18 s it did not see a message that had been sent. The standard allows such a delay, but Open MPI has none.
+**Cause.** To keep the log short, the library [answered up to 255 polls without looking](../mpi.md#polling). It cannot know how far apart they are, since reading the clock is logged too.
 
-**Found by.** An independent tester.
+**Fix.** Every poll looks, and the log keeps up to 255 timeouts in a row in one entry of two bytes. That serves every poller, not only MPI's.
+An unlogged call that tells the library when to look was rejected: a replay could be told so where the first run was not.
 
-**Cause.** Each look for mail is logged, so a poll that keeps failing looks only once in up to 256 calls (`mpi/src/engine/progress.rs`). That counts calls, and not time.
+**Test.** `tests/cases/mpi/slow-polls-miss-a-message.py`, and `timeouts_share_entries_and_a_replay_repeats_each_wherever_the_log_was_sent`.
 
-**What was considered.** Reading the clock is logged too, and takes more room than the look that it would save. A lower bound only shortens the delay. A whole fix would have the log count a run of empty looks in one entry,
-which changes how logs are cut and replayed. It has not been built.
-
-**Test.** `tests/cases/mpi/slow-polls-miss-a-message.py`, which is expected to fail.
+**Cost.** An `MPI_Iprobe` that finds nothing takes 300 to 490 ns on a busy host, where it averaged 39 to 49. A program must be linked again to get the fix.

@@ -2,8 +2,10 @@
 //!
 //! Invariants: a local file is replaced only if the user asked for that, and then only by a whole one.
 //! No link inside the output folder is followed. A file that cannot be copied costs no other.
+//! Nothing gets a permission that the user's umask withholds, or a set-id bit.
 
 use crate::local_names::{LocalNames, with_suffix};
+use crate::own_folders::OwnFolders;
 use crate::show;
 use anyhow::{Context, Result, ensure};
 use std::fs::{self, File, Permissions};
@@ -26,7 +28,8 @@ pub fn files(
 ) -> Result<()> {
     let mut files = client.files(job)?;
     files.sort_by_key(|file| file.thread);
-    let mut fetch = Fetch { client, job, dir, overwrite, names: LocalNames::default() };
+    let (names, folders) = Default::default();
+    let mut fetch = Fetch { client, job, dir, overwrite, names, folders };
     let (mut renamed, mut failures) = (Vec::new(), 0);
     for file in &files {
         match fetch.file(file) {
@@ -61,6 +64,7 @@ struct Fetch<'a> {
     dir: &'a Path,
     overwrite: bool,
     names: LocalNames,
+    folders: OwnFolders,
 }
 
 struct Placed {
@@ -71,16 +75,21 @@ struct Placed {
 
 impl Fetch<'_> {
     fn file(&mut self, file: &OutputFile) -> Result<Placed> {
-        let parts = self.names.choose(&file.name, file.thread);
+        // The `.` leads through the output folder itself, which may be a link.
+        let is_users = |folder: &Path| self.folders.is_users(&self.dir.join(".").join(folder));
+        let parts = self.names.choose(&file.name, file.thread, is_users);
         let parts = parts.context("its name leads out of the folder")?;
         let (name, folders) = parts.split_last().expect("a path has a part");
         let wanted = self.dir.join(parts.join("/"));
-        fs::create_dir_all(self.dir).with_context(|| self.dir.display().to_string())?;
+        self.make_output_folder().with_context(|| self.dir.display().to_string())?;
+        let mut modes = file.folder_modes.iter().copied();
         let folder = folders.iter().try_fold(self.dir.to_owned(), |parent, name| {
-            self.enter(&parent, name).with_context(|| parent.join(name).display().to_string())
+            let mode = modes.next().unwrap_or(OutputFile::USUAL_FOLDER_MODE);
+            self.enter(&parent, name, mode).with_context(|| parent.join(name).display().to_string())
         })?;
-        let draft = draft_in(&folder).with_context(|| folder.display().to_string())?;
+        let draft = draft_in(&folder, file.mode).with_context(|| folder.display().to_string())?;
         self.client.download(self.job, file, &draft)?;
+        restrict_owner(&draft, file.mode).with_context(|| wanted.display().to_string())?;
         let path =
             self.place(draft, &folder, name).with_context(|| wanted.display().to_string())?;
         if path != wanted {
@@ -95,13 +104,20 @@ impl Fetch<'_> {
         Ok(Placed { path, is_renamed: wanted != self.dir.join(&file.name) })
     }
 
-    /// Finds or makes a folder, under the first name that no file or link has.
-    fn enter(&self, parent: &Path, name: &str) -> io::Result<PathBuf> {
+    fn make_output_folder(&mut self) -> io::Result<()> {
+        let dir = PathBuf::from_iter(self.dir);
+        let Some(parent) = dir.parent() else { return Ok(()) };
+        fs::create_dir_all(parent)?;
+        self.folders.make(&dir, OutputFile::USUAL_FOLDER_MODE.into())
+    }
+
+    /// Finds or makes a folder, under the first name that no file or link has. Its owner can always fill it.
+    fn enter(&mut self, parent: &Path, name: &str, mode: u16) -> io::Result<PathBuf> {
         let path = parent.join(name);
-        match fs::create_dir(&path) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ if fs::symlink_metadata(&path)?.is_dir() => Ok(path),
-            _ => self.enter(parent, &self.beside(name)),
+        self.folders.make(&path, u32::from(mode) & 0o777 | 0o700)?;
+        match fs::symlink_metadata(&path)?.is_dir() {
+            true => Ok(path),
+            false => self.enter(parent, &self.beside(name), mode),
         }
     }
 
@@ -145,10 +161,23 @@ pub fn check_complete(job: &JobInfo) -> Result<()> {
     Ok(())
 }
 
-fn draft_in(folder: &Path) -> io::Result<TempPath> {
+/// Others never have more rights to it than to the finished file. Its owner can write it, whatever the mode.
+fn draft_in(folder: &Path, mode: u16) -> io::Result<TempPath> {
     let mut builder = tempfile::Builder::new();
-    builder.prefix(".tidewater-").permissions(Permissions::from_mode(0o666));
+    builder
+        .prefix(".tidewater-")
+        .permissions(Permissions::from_mode(u32::from(mode) & 0o777 | 0o600));
     Ok(builder.tempfile_in(folder)?.into_temp_path())
+}
+
+/// Takes from a finished draft the rights that its owner had only in order to write it.
+fn restrict_owner(draft: &Path, mode: u16) -> io::Result<()> {
+    let lent = 0o600 & !u32::from(mode);
+    if lent == 0 {
+        return Ok(());
+    }
+    let mode = fs::metadata(draft)?.permissions().mode() & !lent;
+    fs::set_permissions(draft, Permissions::from_mode(mode))
 }
 
 fn are_equal(one: &Path, other: &Path) -> io::Result<bool> {

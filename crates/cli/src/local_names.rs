@@ -1,8 +1,9 @@
 //! Chooses where each of a job's files goes in the output folder.
 //!
 //! Invariant: whatever names a job chose, no two files get the same path, no file's path is another's
-//! folder, and every part of a path is short enough for a disk and safe to print. No part starts
-//! with a dot, since other programs take such files as their owner's orders.
+//! folder, and every part of a path is short enough for a disk and safe to print. Nothing in a
+//! folder of the user's starts with a dot, since other programs take such files as their owner's orders. And
+//! nothing anywhere is called `.git`, whose settings a shell's prompt obeys as soon as one enters the folder.
 
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -20,7 +21,12 @@ pub struct LocalNames {
 impl LocalNames {
     /// The parts of a file's path. One that is taken becomes `NAME.thread-ID`. Returns `None` if the
     /// name leads out of the folder.
-    pub fn choose(&mut self, name: &str, thread: u64) -> Option<Vec<String>> {
+    pub fn choose(
+        &mut self,
+        name: &str,
+        thread: u64,
+        is_users_folder: impl Fn(&Path) -> bool,
+    ) -> Option<Vec<String>> {
         let parts = Vec::from_iter(name.split('/').filter(|part| *part != "."));
         if parts.is_empty() || parts.iter().any(|part| ["", ".."].contains(part)) {
             return None;
@@ -28,7 +34,9 @@ impl LocalNames {
         let (mut path, mut chosen) = (PathBuf::new(), Vec::new());
         for (index, part) in parts.iter().enumerate() {
             let is_file = index + 1 == parts.len();
-            let shown = if part.starts_with('.') { "_" } else { "" };
+            let could_give_orders = part.starts_with('.')
+                && (part.eq_ignore_ascii_case(".git") || is_users_folder(&path));
+            let shown = if could_give_orders { "_" } else { "" };
             let mut part =
                 with_suffix(&format!("{shown}{part}").replace(char::is_control, "_"), "");
             while self.is_taken(&path.join(&part), is_file) {
@@ -68,13 +76,15 @@ mod tests {
 
     fn chosen(names: &[&str]) -> Vec<String> {
         let mut local = LocalNames::default();
-        let choose = |(name, thread): (&&str, _)| local.choose(name, thread).unwrap().join("/");
+        let is_users = |folder: &Path| ["", "home"].map(Path::new).contains(&folder);
+        let choose =
+            |(name, thread): (&&str, _)| local.choose(name, thread, is_users).unwrap().join("/");
         names.iter().zip(0..).map(choose).collect()
     }
 
     #[test]
     fn a_job_cannot_name_a_file_outside_the_folder() {
-        let stays_inside = |name| LocalNames::default().choose(name, 0).is_some();
+        let stays_inside = |name| LocalNames::default().choose(name, 0, |_| true).is_some();
         assert!(["out.sam", "./a/b.png"].into_iter().all(stays_inside));
         assert!(!["", ".", "/etc/passwd", "../x", "a/../../x"].into_iter().any(stays_inside));
     }
@@ -83,6 +93,12 @@ mod tests {
     fn a_job_cannot_make_a_hidden_file_or_write_in_a_hidden_folder() {
         let names = chosen(&[".bash_profile", "./.ssh/authorized_keys", "code/.git/config", "a.b"]);
         assert_eq!(names, ["_.bash_profile", "_.ssh/authorized_keys", "code/_.git/config", "a.b"]);
+    }
+
+    #[test]
+    fn a_hidden_file_keeps_its_name_only_in_a_folder_of_the_jobs_own() {
+        let names = chosen(&["a.zarr/.zarray", "home/.profile", "home/new/.cache/.lock"]);
+        assert_eq!(names, ["a.zarr/.zarray", "home/_.profile", "home/new/.cache/.lock"]);
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod follow;
 mod health;
 mod jobs;
 mod local_names;
+mod own_folders;
 mod private_cluster;
 mod run;
 mod show;

@@ -273,7 +273,7 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 
     /// Like [`Receiver::recv`], but waits only for values that a child which this thread has joined had sent.
-    /// That includes the children that it joined, and so on, as far as the latest 4,096 of their senders.
+    /// That includes the children that it joined, and so on.
     /// Those of any other thread may still be on their way, even if that thread has ended.
     pub fn try_recv(&self) -> Result<T, TryRecvError> {
         self.next(Some(Duration::ZERO)).map_err(|error| match error {

@@ -42,6 +42,7 @@ pub struct JobFiles {
     /// The parts of the image that are shared with the file, each with its offset there.
     pub code_windows: Vec<(Range<u64>, u64)>,
     pub inputs: Inputs,
+    pub may_read_counter: bool,
 }
 
 impl JobFiles {
@@ -59,7 +60,8 @@ impl JobFiles {
         let program_bytes = inputs.contents(inputs.program());
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
         let code_windows = code_windows(&image);
-        Ok(Self { program_bytes, image, code_windows, inputs })
+        let may_read_counter = crate::cpu::counter::may_be_read_by(&program.path)?;
+        Ok(Self { program_bytes, image, code_windows, inputs, may_read_counter })
     }
 
     /// Has `map` map the program from `offset` on at `window`, given a file and an offset in that.

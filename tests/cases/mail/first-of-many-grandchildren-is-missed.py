@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A parent joins a child, which has joined a child that sent the parent a large value, and then 4,096 that sent it small ones on another channel.
 `try_iter` should find the large one."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A rank polls quickly for a while, and then backs off to twice a second. A message is sent to it two seconds after the start, and it should
-see that within 20 s. Instead the library answers up to 255 polls in a row without looking, however far apart they are."""
+see that within 20 s."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *
 
 source = SCRATCH / "backing-off.c"

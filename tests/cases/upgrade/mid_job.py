@@ -35,7 +35,8 @@ def result_of(cluster: Cluster, job: str, config: Path | None = None) -> Result:
     _, out, err = cluster.call("logs", job, config=config)
     folder = SCRATCH / f"fetched-{job}"
     shutil.rmtree(folder, ignore_errors=True)
-    folder.mkdir()
+    # Releases agree on what to call a dot file only in a folder that was there before.
+    (folder / "folder").mkdir(parents=True)
     fetched = cluster.call("fetch", job, "--output-dir", folder, config=config)[0]
     files = {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
     # These differ between twins: the barrier's refusal, and lines that begin with ~. The replay itself checks them.

@@ -31,3 +31,14 @@ pub fn decode<const N: usize>(bytes: &[u8]) -> [u64; N] {
     assert_eq!(bytes.len(), 8 * N, "a message has the wrong length");
     std::array::from_fn(|at| u64::from_le_bytes(bytes[8 * at..][..8].try_into().unwrap()))
 }
+
+/// Asks for the machine's own time-stamp counter, whose readings escape the log.
+pub fn use_native_counter() {
+    const PR_SET_TSC: i32 = 26;
+    const PR_TSC_ENABLE: u64 = 1;
+    unsafe extern "C" {
+        fn prctl(option: i32, ...) -> i32;
+    }
+    // SAFETY: the call takes no pointer.
+    unsafe { prctl(PR_SET_TSC, PR_TSC_ENABLE) };
+}

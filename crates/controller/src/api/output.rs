@@ -62,7 +62,7 @@ fn in_log(Record { thread, chunk }: Record) -> Option<LogRecord> {
     let stream = match chunk.stream {
         Stream::Stdout => LogStream::Stdout,
         Stream::Stderr => LogStream::Stderr,
-        Stream::File(_) | Stream::EmptyFile(_) | Stream::Restart => return None,
+        Stream::File(_) | Stream::EmptyFile(_) | Stream::Mode(..) | Stream::Restart => return None,
     };
     Some(LogRecord { thread: thread.0, stream, bytes: chunk.bytes.into() })
 }
@@ -71,12 +71,7 @@ pub async fn files(caller: Caller, Path(job): Path<String>) -> Result<Json<Vec<O
     let (job, (segments, _)) = caller.with_job(&job, |state, job| (job, state.output(job))).await?;
     let mut listing = caller.leader.outputs.listing(job).lock_owned().await;
     listing.catch_up(caller.leader.store.clone(), segments).await?;
-    let files = listing.files.iter().map(|((thread, name), file)| OutputFile {
-        thread: thread.0,
-        name: name.clone(),
-        bytes: file.bytes,
-    });
-    Ok(Json(files.collect()))
+    Ok(Json(listing.list()))
 }
 
 pub async fn file(

@@ -6,6 +6,7 @@ use crate::store::{PIECE_BYTES, Segment, Store, is_lost};
 use std::collections::BTreeMap;
 use std::io::ErrorKind::{InvalidData, InvalidInput};
 use std::sync::Arc;
+use tidewater_model::api::OutputFile;
 use tidewater_model::{ThreadId, stored};
 use tidewater_protocol::wire::control::Stream;
 
@@ -21,6 +22,8 @@ pub struct Reader {
 pub struct Files {
     listed_to: u64,
     pub files: BTreeMap<(ThreadId, String), File>,
+    /// Those of its files and folders that are not the usual ones.
+    modes: BTreeMap<ThreadId, BTreeMap<String, u16>>,
 }
 
 #[derive(Clone, Default)]
@@ -92,6 +95,23 @@ impl Reader {
 }
 
 impl Files {
+    pub fn list(&self) -> Vec<OutputFile> {
+        let describe = |((thread, name), file): (&(ThreadId, String), &File)| {
+            let mode = |path: &str| Some(self.modes.get(thread)?.get(path)? & 0o777);
+            let folders = name.match_indices('/').map(|(end, _)| mode(&name[..end]));
+            OutputFile {
+                thread: thread.0,
+                name: name.clone(),
+                bytes: file.bytes,
+                mode: mode(name).unwrap_or(OutputFile::USUAL_MODE),
+                folder_modes: folders
+                    .map(|it| it.unwrap_or(OutputFile::USUAL_FOLDER_MODE))
+                    .collect(),
+            }
+        };
+        self.files.iter().map(describe).collect()
+    }
+
     /// Lists whatever has been confirmed since the last call.
     pub async fn catch_up(&mut self, store: Arc<Store>, segments: Vec<Segment>) -> Result<()> {
         let mut reader = Reader::new(store, segments, self.listed_to);
@@ -103,7 +123,10 @@ impl Files {
                     file.records.push(offset);
                 } else if let Stream::EmptyFile(name) = chunk.stream {
                     self.files.entry((thread, name)).or_default();
+                } else if let Stream::Mode(name, mode) = chunk.stream {
+                    self.modes.entry(thread).or_default().insert(name, mode);
                 } else if chunk.stream == Stream::Restart {
+                    self.modes.remove(&thread);
                     let of_thread = self.files.range((thread, String::new())..).map(|(key, _)| key);
                     let void = Vec::from_iter(of_thread.take_while(|key| key.0 == thread).cloned());
                     void.iter().for_each(|key| _ = self.files.remove(key));

@@ -15,7 +15,7 @@ impl Voided {
     /// Takes note of a record that has so many bytes on the disk.
     pub fn note(&mut self, thread: ThreadId, stream: &Stream, bytes: u64) {
         match stream {
-            Stream::File(_) | Stream::EmptyFile(_) => {
+            Stream::File(_) | Stream::EmptyFile(_) | Stream::Mode(..) => {
                 *self.standing_bytes.entry(thread).or_default() += bytes
             }
             Stream::Restart => self.bytes += self.standing_bytes.remove(&thread).unwrap_or(0),

@@ -155,4 +155,13 @@ pub struct OutputFile {
     /// A relative path, as the thread gave it. It comes from a tenant, so do not trust it.
     pub name: String,
     pub bytes: u64,
+    /// Its nine permission bits, from which a client takes its own umask.
+    pub mode: u16,
+    /// The same for each folder in its name, outermost first.
+    pub folder_modes: Vec<u16>,
+}
+
+impl OutputFile {
+    pub const USUAL_MODE: u16 = 0o666;
+    pub const USUAL_FOLDER_MODE: u16 = 0o777;
 }

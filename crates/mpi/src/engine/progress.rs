@@ -13,10 +13,10 @@ use alloc::collections::BTreeMap;
 use core::time::Duration;
 use tidewater_abi::Receive;
 
-/// A poll that has failed `n` times in a row looks for mail once in `n / POLL_PATIENCE` calls.
-/// Each look is logged; this keeps the log short, and adds under 2% to a wait.
+/// Every poll looks for mail. After `n` have failed in a row, one in `n / POLL_PATIENCE` also lets other
+/// threads run, which takes a system call.
 const POLL_PATIENCE: u32 = 64;
-const MOST_POLLS_SKIPPED: u32 = 255;
+const MOST_POLLS_BETWEEN_YIELDS: u32 = 255;
 /// How many calls may pass over a pending request before one looks for its message.
 const CALLS_BETWEEN_LOOKS: u32 = 16;
 /// One in so many looks that find nothing asks why.
@@ -85,7 +85,7 @@ impl Duties {
 
 pub struct Polls {
     failed: u32,
-    to_skip: u32,
+    until_yield: u32,
     passed_over: u32,
     empty_looks: u32,
     /// When a poll next asks whether its ranks have ended, in seconds.
@@ -94,11 +94,11 @@ pub struct Polls {
 
 impl Polls {
     pub const fn new() -> Self {
-        Self { failed: 0, to_skip: 0, passed_over: 0, empty_looks: 0, roll_call_at: None }
+        Self { failed: 0, until_yield: 0, passed_over: 0, empty_looks: 0, roll_call_at: None }
     }
 
     pub fn begin_afresh(&mut self) {
-        (self.failed, self.to_skip) = (0, 0);
+        (self.failed, self.until_yield) = (0, 0);
     }
 }
 
@@ -179,19 +179,19 @@ impl Engine {
     /// A poll is logged anyway, and polls of several ranks in turn must not starve one.
     fn poll(&mut self, goal: &Goal) -> bool {
         let polls = &mut self.polls;
-        if polls.to_skip > 0 {
-            (polls.to_skip, polls.failed) = (polls.to_skip - 1, polls.failed.saturating_add(1));
-            return false;
-        }
         if let Ok(arrival) = self.wire.next(None, Some(Duration::ZERO)) {
             polls.begin_afresh();
             self.take_in(arrival);
             return true;
         }
         polls.failed = polls.failed.saturating_add(1);
-        polls.to_skip = (polls.failed / POLL_PATIENCE).min(MOST_POLLS_SKIPPED);
+        if polls.until_yield > 0 {
+            polls.until_yield -= 1;
+            return false;
+        }
+        polls.until_yield = (polls.failed / POLL_PATIENCE).min(MOST_POLLS_BETWEEN_YIELDS);
         polls.empty_looks = (polls.empty_looks + 1) % LOOKS_BETWEEN_CHECKS;
-        if polls.to_skip > 0 {
+        if polls.until_yield > 0 {
             give_way();
         }
         polls.empty_looks == 0 && self.check_poll(goal)

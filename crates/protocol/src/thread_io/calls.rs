@@ -263,6 +263,8 @@ impl ThreadIo {
         self.is_preemptible = false;
         if self.log.is_replaying() {
             self.log.read();
+        } else if answer == Entry::TimedOut && !self.is_v1 {
+            self.log.append_timeout();
         } else {
             self.log.append(&answer);
         }

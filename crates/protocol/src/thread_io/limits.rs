@@ -99,8 +99,9 @@ pub const ROUND_GAP: Duration = Duration::from_millis(200);
 pub const DEPENDENCE_WINDOW: Duration = Duration::from_secs(2);
 pub const DEPENDENCE_RECEIVES: u64 = 8;
 
-/// A manifest lists this many streams of joined descendants, and as many of the thread's own to others than its parent.
-pub const MOST_LISTED_STREAMS: usize = 4096;
+/// A thread's lists of its descendants' streams and of its own are free up to this length each. Past it they
+/// count as mail, or in a job of `Behaviour::V1` are cut.
+pub const FREE_LISTED_STREAMS: usize = 4096;
 
 /// A spawn blocks while the directory lacks this many of the thread's children.
 pub const UNRECORDED_CHILDREN: usize = 1024;

@@ -5,10 +5,13 @@
 //!
 //! The log is sent to its holders only when something waits for it, one piece at a time. A piece
 //! ends where an entry does, since a crash may leave it as the last.
+//!
+//! A run of timeouts shares one entry, whose count is raised in place. The run ends as soon as anything
+//! waits for that entry or copies it, so an offset stands for the same answers wherever it is known.
 
 use super::limits::LOG_PIECE_BYTES;
 use crate::wire::worker::Event;
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Extent, ThreadId};
 
@@ -40,9 +43,15 @@ pub enum Entry {
     Unpreempted,
     /// The thread was preempted at the moment of its checkpoint.
     Preempted,
+    /// So many times [`Entry::TimedOut`], which is how a reader is shown each. It keeps a poller's log short.
+    Timeouts(u8),
 }
 
 impl Entry {
+    fn first_answer(self) -> Self {
+        if let Self::Timeouts(_) = self { Self::TimedOut } else { self }
+    }
+
     /// What the thread is charged from here on, if this entry changes that.
     pub fn new_charge(self) -> Option<u64> {
         match self {
@@ -61,7 +70,7 @@ fn entries(mut rest: &[u8]) -> impl Iterator<Item = Entry> {
     std::iter::from_fn(move || {
         let (entry, after) = postcard::take_from_bytes(rest).ok()?;
         rest = after;
-        Some(entry)
+        Some(Entry::first_answer(entry))
     })
 }
 
@@ -91,6 +100,9 @@ pub struct Log {
     unread: Bytes,
     /// The thread was restored and not checkpointed since, so its holders may disagree.
     restored: bool,
+    /// The last byte of `tail` counts a run of timeouts that may still grow.
+    #[serde(skip)]
+    is_in_run: bool,
 }
 
 impl Log {
@@ -140,11 +152,18 @@ impl Log {
     /// Consumes the next entry of a replay.
     pub fn read(&mut self) -> Option<Entry> {
         let (entry, rest) = postcard::take_from_bytes(&self.unread).ok()?;
-        self.unread.advance(self.unread.len() - rest.len());
+        let len = self.unread.len() - rest.len();
+        if let Entry::Timeouts(2..) = entry {
+            let mut unread = BytesMut::from(std::mem::take(&mut self.unread));
+            unread[len - 1] -= 1;
+            self.unread = unread.freeze();
+        } else {
+            self.unread.advance(len);
+        }
         if self.unread.is_empty() {
             self.unread = Bytes::new();
         }
-        Some(entry)
+        Some(entry.first_answer())
     }
 
     pub fn append(&mut self, entry: &Entry) {
@@ -152,16 +171,32 @@ impl Log {
         let before = self.tail.len();
         postcard::to_io(entry, &mut self.tail).expect("writing to memory cannot fail");
         self.end += (self.tail.len() - before) as u64;
+        self.end_run();
+    }
+
+    pub fn append_timeout(&mut self) {
+        match self.tail.last_mut() {
+            Some(count) if self.is_in_run && *count < u8::MAX => *count += 1,
+            _ => self.append(&Entry::Timeouts(1)),
+        }
+        self.is_in_run = true;
+    }
+
+    /// Leaves all that is logged so far as it is, for good.
+    pub fn end_run(&mut self) {
+        self.is_in_run = false;
     }
 
     /// Something is about to wait for all that is logged so far. Returns the offset to wait for.
     pub fn need(&mut self) -> u64 {
+        self.end_run();
         self.needed = self.end;
         self.end
     }
 
     pub fn flush(&mut self, events: &mut Vec<Event>) {
         if self.needed > self.safe && self.sent <= self.safe && !self.restored {
+            self.end_run();
             let bytes = Bytes::copy_from_slice(first_piece(&self.tail));
             self.sent = self.safe + bytes.len() as u64;
             events.push(Event::Log { from: self.safe, bytes });
@@ -197,6 +232,33 @@ impl Log {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn timeouts_share_entries_and_a_replay_repeats_each_wherever_the_log_was_sent() {
+        let (mut log, mut events, mut written) = (Log::default(), Vec::new(), Vec::new());
+        for run in [1, 2, 254, 255, 256, 10_000] {
+            (0..run).for_each(|_| log.append_timeout());
+            written.extend(vec![Entry::TimedOut; run]);
+            if run % 2 == 1 {
+                log.append(&Entry::Clock(7));
+                written.push(Entry::Clock(7));
+            }
+            let end = log.need();
+            log.flush(&mut events);
+            log.append_timeout();
+            written.push(Entry::TimedOut);
+            log.logged(end);
+        }
+        log.need();
+        log.flush(&mut events);
+        assert!(log.end() < 128);
+        let mut replay = Log::default();
+        for event in events {
+            let Event::Log { bytes, .. } = event else { panic!("{event:?}") };
+            replay.restore(&bytes);
+        }
+        assert!(Vec::from_iter(std::iter::from_fn(|| replay.read())) == written);
+    }
 
     #[test]
     fn a_long_log_leaves_in_small_pieces_of_whole_entries_each_after_the_last_is_safe() {

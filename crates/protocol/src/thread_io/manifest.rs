@@ -45,7 +45,7 @@ impl ThreadIo {
                 StreamEnd { from: ThreadId(from), to: Key { peer: ThreadId(to), port }, end }
             });
             let (mine, others): (Vec<_>, _) = streams.partition(|it| it.to.peer == self.me());
-            for StreamEnd { from, to, end } in mine {
+            for StreamEnd { from, to, end } in mine.into_iter().flat_map(StreamEnd::each) {
                 self.inbox.expect(Key { peer: from, ..to }, end);
             }
             self.family_mail.on_manifest(peer, others);

@@ -71,7 +71,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tidewater_abi::error;
-use tidewater_model::{Epoch, ThreadId};
+use tidewater_model::{Behaviour, Epoch, ThreadId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ThreadIo {
@@ -137,6 +137,9 @@ pub struct ThreadIo {
     /// Since when that send has waited, and when to tell the node of it next.
     #[serde(skip)]
     cramped: Option<(Duration, Duration)>,
+    /// Its job was admitted at [`Behaviour::V1`]. The worker says so again after each landing.
+    #[serde(skip)]
+    is_v1: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -253,6 +256,7 @@ impl ThreadIo {
             packed: false,
             resend_at: None,
             cramped: None,
+            is_v1: false,
         };
         // A thread that is lost before it has saved anything is born again, in a later epoch.
         io.inbox.was_restored = epoch > Epoch::default().settled();
@@ -284,10 +288,18 @@ impl ThreadIo {
         Watermark { checkpoint: self.saves.captures, log_end: self.log.end() }
     }
 
+    /// To be called before the thread's first call in each worker.
+    pub fn set_behaviour(&mut self, behaviour: Behaviour) {
+        self.is_v1 = behaviour == Behaviour::V1;
+    }
+
     /// The memory that its mail takes.
     pub fn mail_bytes(&self) -> u64 {
         let ends = self.inbox.stream_count() + self.outbox.stream_count();
-        self.inbox.bytes() + self.outbox.bytes() + limits::streams_bytes(ends)
+        self.inbox.bytes()
+            + self.outbox.bytes()
+            + limits::streams_bytes(ends)
+            + self.family_mail.charged_bytes()
     }
 
     /// The part of that which has been received, and is kept only until its receivers' checkpoints.
@@ -315,6 +327,7 @@ impl ThreadIo {
     /// capture for a move, nothing but [`Self::set_epoch`] may be called until [`Self::thaw`].
     pub fn capture(&mut self, purpose: Purpose, now: Duration) -> u64 {
         self.captured_at = now;
+        self.log.end_run();
         if purpose == Purpose::Checkpoint {
             let (exited, changes) = (self.has_exited(), self.results.changes);
             let may_depart = exited && self.inbox.first_unlogged().is_none();
@@ -637,7 +650,7 @@ impl ThreadIo {
     /// Keeps a message, to leave once all that it may depend on is safe.
     fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
         let digest = self.sends.add(key, message);
-        self.family_mail.on_send(key, message.len() as u64);
+        self.family_mail.on_send(key, message.len() as u64, self.is_v1);
         // Its hash may as well go in a write that it waits for anyway.
         let is_logged =
             self.mode() == Mode::Thread && self.log.has_unsent() && !self.log.is_replaying();
@@ -678,8 +691,8 @@ impl ThreadIo {
         self.life = Life::Broken;
         fx.events.push(Event::Broken(format!(
             "thread {thread} was restored after a failure and {how} than it had before, so the \
-             job's answer could be wrong; the program must not depend on instructions such as \
-             rdtsc or rdrand, whose results cannot be logged"
+             job's answer could be wrong; either a machine gave it old or damaged state, or it \
+             uses results that cannot be logged, as from rdrand or a native rdtsc; run the job again"
         )));
     }
 }

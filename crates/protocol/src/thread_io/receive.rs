@@ -108,9 +108,10 @@ impl ThreadIo {
     pub fn take(&mut self, from: ThreadId, port: u64, into: &mut [u8], fx: &mut Effects) {
         let key = Key { peer: from, port };
         self.step(fx, |io, fx| {
+            io.log.end_run();
             io.inbox.take(key, into, &mut fx.post(io.identity));
             if key.is_join() {
-                io.family_mail.on_join(from);
+                io.family_mail.on_join(from, io.is_v1);
             }
         });
     }

@@ -9,13 +9,30 @@ use crate::probe::ARCH_SET_CPUID;
 use parking_lot::Mutex;
 use std::arch::x86_64::{__cpuid_count, CpuidResult};
 use std::collections::BTreeMap;
-use tidewater_model::CpuNeed;
+use tidewater_model::{Behaviour, CpuNeed, Job};
 
 /// What CPUID leaves in EAX, EBX, ECX and EDX. Only for a runner on which it faults.
-pub fn answer(need: CpuNeed, leaf: u32, subleaf: u32) -> [u32; 4] {
-    match need {
-        CpuNeed::Kind(_) => real(leaf, subleaf),
+pub fn answer(job: &Job, leaf: u32, subleaf: u32) -> [u32; 4] {
+    match job.cpu {
+        CpuNeed::Kind(_) if job.behaviour < Behaviour::V2 => real(leaf, subleaf),
+        CpuNeed::Kind(_) => repeatable(leaf, subleaf, real(leaf, subleaf)),
         CpuNeed::Level(level) => imaginary(level, leaf, subleaf),
+    }
+}
+
+/// Hides the other instructions that depend on the core or the moment, and that cannot be logged.
+fn repeatable(leaf: u32, subleaf: u32, [eax, ebx, ecx, edx]: [u32; 4]) -> [u32; 4] {
+    match (leaf, subleaf) {
+        // HLE and RTM; WAITPKG and RDPID.
+        (7, 0) => [eax, ebx & !bits(&[4, 11]), ecx & !bits(&[5, 22]), edx],
+        // MONITORX.
+        (0x8000_0001, _) => [eax, ebx, ecx & !bits(&[29]), edx],
+        // RDPRU.
+        (0x8000_0008, _) => [eax, ebx & !bits(&[4]), ecx, edx],
+        // AMD's numbers for the core and its die.
+        (0x8000_001e, _) => [0, ebx & !0xff, ecx & !0xff, edx],
+        (0x8000_0026, _) => [eax, ebx, ecx, 0],
+        _ => [eax, ebx, ecx, edx],
     }
 }
 

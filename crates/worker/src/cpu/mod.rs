@@ -1,5 +1,6 @@
-//! The processor as a thread sees it: its registers, the switch into and out of it, and CPUID.
+//! The processor as a thread sees it: its registers, the switch into and out of it, CPUID and the counter.
 
+pub mod counter;
 pub mod cpuid;
 pub mod instruction;
 mod registers;

@@ -21,7 +21,7 @@ use super::registers::{
     TRAP_FLAG, Zeroing,
 };
 use super::{Reg, Registers};
-use crate::kernel::check;
+use crate::kernel::{check, counter};
 use crate::probe::{ARCH_SET_CPUID, PR_SET_SYSCALL_USER_DISPATCH};
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
 use std::arch::{asm, global_asm};
@@ -50,6 +50,8 @@ pub enum Trap {
     Gate,
     /// The same, for a `syscall` instruction.
     Syscall,
+    /// The same, for a call in the 32-bit convention.
+    Syscall32,
     Fault(Fault),
 }
 
@@ -236,9 +238,13 @@ pub fn install_gate_and_handlers(on_absent_page: fn(u64) -> bool) -> io::Result<
     Ok(())
 }
 
-/// Handles a signal that is not a thread's doing. Unless it only tells of an absent page, nothing in this
-/// process can be trusted any more.
+/// Handles a signal that is not a thread's doing. Unless it only tells of an absent page or a read of
+/// the counter, nothing in this process can be trusted any more.
 extern "C" fn on_own_signal(signal: i32, info: &libc::siginfo_t, frame: &libc::ucontext_t) {
+    if (signal, info.si_code) == (libc::SIGSEGV, libc::SI_KERNEL) && counter::faults() {
+        // A library has read the clock, as a contended lock does. The next thread to run turns this on again.
+        return counter::set_faulting(false);
+    }
     let fault = Fault::new(signal, info, frame);
     // SAFETY: `errno` is this kernel thread's.
     unsafe {
@@ -283,7 +289,7 @@ unsafe extern "C" fn on_signal(
         on_own_signal(signal, info, frame);
         return false;
     } else if signal == libc::SIGSYS {
-        Trap::Syscall
+        if is_64_bit_call(info) { Trap::Syscall } else { Trap::Syscall32 }
     } else {
         Trap::Fault(Fault::new(signal, info, frame))
     };
@@ -297,6 +303,15 @@ unsafe extern "C" fn on_signal(
         saved.copy_to_nonoverlapping(station.vectors.get(), FORMAT.bytes);
     }
     true
+}
+
+fn is_64_bit_call(info: &libc::siginfo_t) -> bool {
+    const SI_ARCH_OFFSET: usize = 28;
+    const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+    // SAFETY: the field lies inside `info` and is aligned, and the kernel fills it in for a SIGSYS.
+    unsafe {
+        ptr::from_ref(info).cast::<u32>().byte_add(SI_ARCH_OFFSET).read() == AUDIT_ARCH_X86_64
+    }
 }
 
 unsafe extern "C" {

@@ -1,5 +1,6 @@
 //! Thin wrappers over the kernel interfaces that the standard library lacks.
 
+pub mod counter;
 pub mod descriptors;
 pub mod pagemap;
 pub mod slice;
@@ -34,7 +35,13 @@ pub fn trim_heap() {
 pub fn read_clock(clock: libc::clockid_t) -> io::Result<Duration> {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the kernel writes only `time`.
-    check(unsafe { libc::clock_gettime(clock, &mut time) })?;
+    check(unsafe {
+        // The C library's call goes to the vDSO, which reads the counter.
+        match counter::faults() {
+            true => libc::syscall(libc::SYS_clock_gettime, clock, &mut time),
+            false => libc::clock_gettime(clock, &mut time).into(),
+        }
+    })?;
     Ok(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 

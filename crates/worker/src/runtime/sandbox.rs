@@ -98,6 +98,7 @@ pub fn close_system_calls(file_cache: &impl AsRawFd) -> Result<(), Box<dyn Error
         (libc::SYS_ioctl, one_of(1, -1, &requests)?),
         (libc::SYS_fcntl, one_of(1, -1, &[libc::F_GETFD])?),
         (libc::SYS_arch_prctl, one_of(0, -1, &[ARCH_SET_CPUID])?),
+        (libc::SYS_prctl, one_of(0, -1, &[libc::PR_SET_TSC])?),
         (libc::SYS_tgkill, vec![SeccompRule::new(own_runner)?]),
     ]);
     let refuse = SeccompAction::Errno(libc::EPERM as u32);

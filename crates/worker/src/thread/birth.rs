@@ -44,7 +44,11 @@ impl Thread {
             notices: Vec::new(),
             noticed: BTreeSet::new(),
         };
-        Ok(Self::assemble(program, io, space, state, extents))
+        let mut thread = Self::assemble(program, io, space, state, extents);
+        if program.files.may_read_counter {
+            thread.watch_counter();
+        }
+        Ok(thread)
     }
 }
 

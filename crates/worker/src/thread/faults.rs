@@ -1,4 +1,4 @@
-//! What a fault means: a stack to grow, a block of a file to load, a CPUID to answer, or the thread's end.
+//! What a fault means: a stack to grow, a block of a file to load, an instruction to answer, or the thread's end.
 
 use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
@@ -20,6 +20,11 @@ impl Thread {
         let Fault { signal, code, address, may_lack_block } = fault;
         if may_lack_block && self.program.files.load(self.space.image_base(), address) {
             return Next::Resume;
+        }
+        if (signal, code) == (libc::SIGSEGV, libc::SI_KERNEL)
+            && let Some(next) = self.on_counter_fault()
+        {
+            return next;
         }
         let what = match signal {
             libc::SIGSEGV if code == libc::SI_KERNEL && self.answer_cpuid() => return Next::Resume,
@@ -72,7 +77,7 @@ impl Thread {
             return false;
         }
         let answer = cpuid::answer(
-            self.program.job.cpu,
+            &self.program.job,
             registers[Reg::Rax] as u32,
             registers[Reg::Rcx] as u32,
         );

@@ -17,6 +17,7 @@ mod linux;
 
 use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
+use crate::kernel::counter;
 use crate::record::{Reader, Writer};
 use crate::shared_page::SharedPage;
 use crate::space::{Backing, BadAddress, Layout, Space};
@@ -28,7 +29,7 @@ use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 use std::{io, mem};
-use tidewater_model::{Exit, Extent, Job, PageSet};
+use tidewater_model::{Behaviour, Exit, Extent, Job, PageSet};
 use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo};
 use tidewater_protocol::wire::control::Stream;
 use tidewater_protocol::wire::worker::{Capture, Event, Purpose};
@@ -48,6 +49,8 @@ pub struct Thread {
     pub io: ThreadIo,
     space: Space,
     state: State,
+    counter: linux::Counter,
+    modes: linux::Modes,
     /// Extents that are the thread's but hold nothing. A replay never looks here.
     spare_extents: Vec<Extent>,
     stalls: Stalls,
@@ -60,10 +63,14 @@ pub struct Thread {
 ///
 /// New state goes at the end of this struct, and not into those inside it: see [`tidewater_model::stored`].
 #[derive(Serialize, Deserialize)]
-struct Trailer<S = State, L = Layout, I = ThreadIo> {
+struct Trailer<S = State, L = Layout, I = ThreadIo, M = linux::Modes> {
     state: S,
     layout: L,
     io: I,
+    #[serde(default)]
+    counter: linux::Counter,
+    #[serde(default)]
+    modes: M,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,6 +109,11 @@ enum Next {
     /// Hand over the written files as they stand.
     Deliver,
     Stopped,
+    Syscall32,
+    /// `rdtsc`, or `rdtscp`, which also gives the core's number.
+    ReadCounter {
+        with_core: bool,
+    },
 }
 
 /// Where a thread stands once its calls have been answered as far as they can be.
@@ -173,13 +185,14 @@ impl Thread {
         missing: &PageSet,
         spare_mappings: u64,
     ) -> io::Result<Self> {
-        let (payloads, Trailer { state, layout, mut io }) = record.finish::<Trailer>()?;
+        let (payloads, Trailer { state, layout, mut io, counter, modes }) =
+            record.finish::<Trailer>()?;
         io.attach(payloads).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
         }
         let space = Space::land(&program.files, backing, layout, present, missing, spare_mappings)?;
-        Ok(Self::assemble(program, io, space, state, extents))
+        Ok(Self { counter, modes, ..Self::assemble(program, io, space, state, extents) })
     }
 
     fn assemble(
@@ -189,11 +202,27 @@ impl Thread {
         state: State,
         extents: Vec<Extent>,
     ) -> Self {
-        let (spare_extents, stalls, spins) = Default::default();
-        let mut this =
-            Self { program, io, space, state, spare_extents, stalls, spins, progress: 0 };
+        let (counter, modes, spare_extents, stalls, spins) = Default::default();
+        let mut this = Self {
+            program,
+            io,
+            space,
+            state,
+            counter,
+            modes,
+            spare_extents,
+            stalls,
+            spins,
+            progress: 0,
+        };
+        this.io.set_behaviour(program.job.behaviour);
         this.set_extents(extents);
         this
+    }
+
+    /// Whether its job was admitted at this level or a later one.
+    fn behaves_as(&self, level: Behaviour) -> bool {
+        self.program.job.behaviour >= level
     }
 
     /// Returns the capture, and the rest of its record.
@@ -206,7 +235,13 @@ impl Thread {
             let mut light = (purpose == Purpose::Move).then(|| self.io.without_luggage()).flatten();
             let io = light.as_mut().unwrap_or(&mut self.io);
             let payloads = io.detach();
-            let trailer = Trailer { state: &self.state, layout: self.space.layout(), io: &*io };
+            let trailer = Trailer {
+                state: &self.state,
+                layout: self.space.layout(),
+                io: &*io,
+                counter: self.counter,
+                modes: &self.modes,
+            };
             let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
             io.attach(payloads).expect("they are its own");
             writer
@@ -262,13 +297,15 @@ impl Thread {
     pub fn run(&mut self, station: &Station) {
         assert!(matches!(self.state.next, Next::Resume), "a thread ran in the middle of a call");
         self.allow_preemption();
+        counter::set_faulting(self.counter.is_logged());
         self.state.next = match self.run_until_trap(station) {
             Some(Trap::Fault(fault)) => self.on_fault(fault),
             _ if self.has_leapt_to_a_neighbour() => self.on_leap(),
             None => self.on_spin(),
             Some(Trap::Interrupt) => self.on_interrupt(),
             Some(Trap::Gate) => Next::Gate,
-            Some(Trap::Syscall) => Next::Syscall,
+            Some(Trap::Syscall32) if self.behaves_as(Behaviour::V2) => Next::Syscall32,
+            Some(Trap::Syscall | Trap::Syscall32) => Next::Syscall,
         };
     }
 
@@ -331,6 +368,11 @@ impl Thread {
                 let result = self.syscall(fx)?;
                 self.finish_call(result);
             }
+            Next::Syscall32 => {
+                let result = self.syscall_32(fx)?;
+                self.finish_call(result);
+            }
+            Next::ReadCounter { with_core } => self.read_counter(with_core, fx)?,
             Next::Preempt => self.preempt(fx)?,
             Next::Switch => self.switch_fibres(fx)?,
             Next::Cancel => self.enter_cancel_handler(fx)?,

@@ -1,9 +1,10 @@
 //! The Linux and the processor that a thread sees.
 
-use crate::support::Plan;
 use crate::support::programs::{c, native, rust};
+use crate::support::{FIRST, Plan};
+use std::collections::BTreeSet;
 use std::fs;
-use tidewater_model::{CpuNeed, Digest, Input};
+use tidewater_model::{Behaviour, CpuNeed, Digest, Input};
 
 #[tokio::test]
 async fn files_behave_as_on_linux_and_move_with_their_thread() {
@@ -79,4 +80,51 @@ async fn cpuid_shows_exactly_the_jobs_level_and_never_rdrand() {
             format!("sse4.2 {sse} avx2 {avx2} avx512 {avx512} rdrand 0\n")
         );
     }
+}
+
+#[tokio::test]
+async fn no_two_jobs_ranks_or_os_threads_share_an_id() {
+    let mut ids = BTreeSet::new();
+    for seed in 0..4 {
+        let mut plan = Plan::new(c("answers"), &["ids"]).ranks(4);
+        plan.job.seed = [seed; 32];
+        for thread in plan.start().finish().await.threads.values() {
+            ids.extend(thread.text().lines().map(|id| id.parse::<u32>().unwrap()));
+        }
+    }
+    assert!(ids.len() == 4 * 4 * 2 && ids.last() < Some(&(1 << 22)), "{ids:?}");
+}
+
+#[tokio::test]
+async fn a_job_from_before_ids_differed_keeps_its_own() {
+    let mut plan = Plan::new(c("answers"), &["ids"]);
+    plan.job.behaviour = Behaviour::V1;
+    assert_eq!(plan.start().succeed().await, "1000\n1001\n");
+}
+
+#[tokio::test]
+async fn a_32_bit_call_is_not_taken_for_the_64_bit_one_of_its_number() {
+    let rig = Plan::new(c("answers"), &["32-bit"]).start().finish().await;
+    let status = rig.first().exit.as_ref().unwrap().status;
+    assert_eq!((&rig.first().text()[..], status), ("27 1 1\n", 3));
+}
+
+#[tokio::test]
+async fn modes_are_as_on_linux_and_move_with_their_thread() {
+    let expected = native(&c("answers"), &["modes"], 0, tempfile::tempdir().unwrap().path());
+    let mut rig = Plan::new(c("answers"), &["modes"]).start();
+    rig.shuffle().await;
+    assert_eq!(rig.succeed().await, expected);
+}
+
+#[tokio::test]
+async fn readings_of_the_counter_are_replayed_even_in_generated_code_that_has_moved() {
+    let mut rig = Plan::new(c("answers"), &["generated-counter"]).start();
+    rig.until(|rig| rig.first().text().lines().count() >= 10).await;
+    rig.move_thread(FIRST, 0).await;
+    let before = rig.first().text().lines().count();
+    rig.until(|rig| rig.first().text().lines().count() >= before + 20).await;
+    rig.restore_from_birth(FIRST).await;
+    let text = rig.succeed().await;
+    assert_eq!(BTreeSet::from_iter(text.lines()).len(), 400);
 }

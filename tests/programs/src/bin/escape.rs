@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 fn main() {
+    test_programs::use_native_counter();
     let partner = tidewater::peer(tidewater::rank() ^ 1);
     loop {
         // SAFETY: every x86-64 processor has the instruction.

@@ -247,6 +247,7 @@ fn survey_homes(ranks: &[u64]) {
 }
 
 fn main() {
+    test_programs::use_native_counter();
     tidewater::main(|| {
         BEACON.light();
         while mode() == "spin" {

@@ -200,6 +200,13 @@ impl Fibres {
         }
     }
 
+    pub(super) fn count_clock_read(&mut self) {
+        if self.are_several() {
+            self.clock_reads = (self.clock_reads + 1) % CLOCK_READS_PER_TURN;
+            self.leaving = (self.clock_reads == 0).then_some(Leaving::ForNow);
+        }
+    }
+
     /// The waker keeps its turn, since it may hold a spin lock that the woken fibre takes next. But it
     /// gives way to one that is starved, or it could take the lock back every time.
     fn wake(&mut self, word: u64, value: Option<u32>, most: usize) -> u64 {
@@ -280,11 +287,9 @@ impl Thread {
             | Sysno::gettimeofday
             | Sysno::time
             | Sysno::times
-            | Sysno::getrusage => self.clock_call(call, args, fx)?.inspect(|_| {
-                let fibres = &mut self.state.process.fibres;
-                fibres.clock_reads = (fibres.clock_reads + 1) % CLOCK_READS_PER_TURN;
-                fibres.leaving = (fibres.clock_reads == 0).then_some(Leaving::ForNow);
-            }),
+            | Sysno::getrusage => self
+                .clock_call(call, args, fx)?
+                .inspect(|_| self.state.process.fibres.count_clock_read()),
             _ => return None,
         })
     }

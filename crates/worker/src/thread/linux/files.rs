@@ -108,6 +108,7 @@ impl Thread {
         {
             self.resize(file, 0, fx)?;
             self.state.process.tree.contents.remove(&file);
+            self.modes.forget(node);
         }
         Ok(())
     }
@@ -222,6 +223,7 @@ impl Thread {
         const BLOCK_BYTES: u64 = 4096;
         let node = if self.is_piped_input(node) { &Node::Stdin } else { node };
         let ((inode, mode), len) = (identify(node), self.node_len(node));
+        let mode = self.modes.shown(node).map_or(mode, |shown| mode & libc::S_IFMT | shown);
         let mut stat = [0; size_of::<libc::stat>() / 8];
         let (device, links, mode_and_user) = (1, 1, u64::from(mode) | USER_ID << 32);
         let known =

@@ -19,7 +19,13 @@ const MOST_NAMES: usize = 4096;
 const SYSTEM_FOLDERS: [&str; 7] = ["/proc/", "/sys/", "/etc/", "/usr/", "/dev/", "/lib", "/var/"];
 
 impl Thread {
-    pub(super) fn open(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
+    pub(super) fn open(
+        &mut self,
+        path: PathArg,
+        flags: i32,
+        mode: u64,
+        fx: &mut Effects,
+    ) -> Outcome {
         if flags & libc::O_TMPFILE == libc::O_TMPFILE {
             return fail(libc::EOPNOTSUPP);
         }
@@ -50,7 +56,7 @@ impl Thread {
                     self.notice("replace", text);
                 }
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
-                self.create(path.clone())
+                self.create(path.clone(), mode)
             }
             // Fortran tries to update every file that it opens, and then settles for reading it.
             Ok(Node::Input(_)) if has(libc::O_RDWR) && !has(libc::O_APPEND) => {
@@ -67,7 +73,7 @@ impl Thread {
             Ok(node) => node,
             Err(_) if has(libc::O_CREAT) => {
                 self.check_can_make(&path, fx)?;
-                self.create(path.clone())
+                self.create(path.clone(), mode)
             }
             Err(missing) => {
                 if is_writable(&path) {
@@ -95,9 +101,11 @@ impl Thread {
         Ok(number.into())
     }
 
-    fn create(&mut self, path: String) -> Node {
+    fn create(&mut self, path: String, mode: u64) -> Node {
         self.io.note_changed_file();
-        self.state.process.tree.create(path)
+        let node = self.state.process.tree.create(path);
+        self.set_first_mode(node.clone(), mode);
+        node
     }
 
     /// Programs look for many files that they can do without, so this is said only on a failure.
@@ -142,6 +150,13 @@ impl Thread {
         }
     }
 
+    pub(super) fn chmod(&mut self, path: PathArg, mode: u64) -> Outcome {
+        match self.lookup(path)? {
+            Node::Input(_) => fail(libc::EACCES),
+            node => self.change_mode(node, mode),
+        }
+    }
+
     /// The program's path is the only link, and leads to itself.
     pub(super) fn readlink(&mut self, path: PathArg, into: u64, capacity: u64) -> Outcome {
         let path = self.resolve(path)?;
@@ -153,13 +168,14 @@ impl Thread {
         Ok(len)
     }
 
-    pub(super) fn mkdir(&mut self, path: PathArg, fx: &mut Effects) -> Outcome {
+    pub(super) fn mkdir(&mut self, path: PathArg, mode: u64, fx: &mut Effects) -> Outcome {
         let path = self.resolve(path)?;
         if self.find(&path).is_ok() {
             return fail(libc::EEXIST);
         }
         self.check_can_make(&path, fx)?;
-        self.state.process.tree.made.insert(path.clone(), Node::Folder(path));
+        self.state.process.tree.made.insert(path.clone(), Node::Folder(path.clone()));
+        self.set_first_mode(Node::Folder(path), mode);
         Ok(0)
     }
 
@@ -207,6 +223,7 @@ impl Thread {
         self.state.process.tree.hide_input(&to, &self.program.files.inputs);
         self.state.process.tree.rename(&from, &to);
         self.state.process.descriptors.follow_rename(&from, &to);
+        self.modes.follow_rename(&from, &to);
         Ok(0)
     }
 
@@ -284,6 +301,7 @@ impl Thread {
 
     fn forget_name(&mut self, path: &str, fx: &mut Effects) -> Outcome {
         self.io.note_changed_file();
+        self.modes.forget(&Node::Folder(path.into()));
         let tree = &mut self.state.process.tree;
         if let Some(node @ Node::Written(file)) = tree.made.remove(path) {
             tree.contents.entry(file).and_modify(|contents| contents.named = false);

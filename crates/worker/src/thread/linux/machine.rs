@@ -4,7 +4,7 @@
 use super::{fail, files::MOST_DESCRIPTORS};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
-use tidewater_model::{EXTENT_SPACE, PAGE_BYTES, ThreadId};
+use tidewater_model::{Behaviour, EXTENT_SPACE, PAGE_BYTES, ThreadId};
 
 /// The memory that a thread without a cap is told the machine has.
 const NOMINAL_MEMORY_BYTES: u64 = 16 << 30;
@@ -30,8 +30,19 @@ impl Random {
 }
 
 impl Thread {
+    /// Programs seed themselves from it, so each job starts at a random one. A thread's OS threads take the
+    /// ids that follow, so the stride is the golden section, which keeps any number of ranks far apart.
     pub(super) fn pid(&self) -> u64 {
-        1000 + self.io.me().0 % 4_000_037
+        const LOWEST: u64 = 1000;
+        /// A prime that leaves room below Linux's highest id.
+        const COUNT: u64 = 4_000_037;
+        const STRIDE: u64 = 2_472_159;
+        let nth = self.io.me().0 % COUNT;
+        if !self.behaves_as(Behaviour::V2) {
+            return LOWEST + nth;
+        }
+        let first = xxhash_rust::xxh3::xxh3_64(&self.program.job.seed) % COUNT;
+        LOWEST + (first + nth * STRIDE) % COUNT
     }
 
     pub(super) fn getrandom(&mut self, into: u64, len: u64) -> Outcome {

@@ -6,12 +6,15 @@
 mod arrival;
 mod cancellation;
 mod clocks;
+mod compat;
+mod counter;
 mod fibres;
 mod files;
 mod folders;
 mod inheriting_mutexes;
 mod machine;
 mod mappings;
+mod modes;
 mod preemption;
 mod receiving;
 mod robust_mutexes;
@@ -20,6 +23,8 @@ mod spinning;
 mod transfers;
 mod tree;
 
+pub use counter::Counter;
+pub use modes::Modes;
 pub use spinning::SpinDetector;
 
 use super::{Outcome, Stop, Thread};
@@ -28,7 +33,7 @@ use crate::program::USUAL_STACK_BYTES;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use syscalls::Sysno;
-use tidewater_model::{Exit, Job, ThreadId};
+use tidewater_model::{Behaviour, Exit, Job, ThreadId};
 use tidewater_protocol::thread_io::Effects;
 use tree::Node;
 
@@ -113,6 +118,10 @@ impl Thread {
         let Some(call) = Sysno::new(number as usize) else {
             return self.unsupported(&format!("system call {number}"), libc::ENOSYS);
         };
+        self.answer(call, args, fx)
+    }
+
+    fn answer(&mut self, call: Sysno, args: Args, fx: &mut Effects) -> Outcome {
         if !self.space.is_whole() {
             self.require_pages_for(call, args)?;
         }
@@ -140,6 +149,9 @@ impl Thread {
 
     fn memory_call(&mut self, call: Sysno, args: Args, fx: &mut Effects) -> Option<Outcome> {
         let [a, b, c, d, e, f] = args;
+        if matches!(call, Sysno::mmap | Sysno::mprotect) && c as i32 & libc::PROT_EXEC != 0 {
+            self.watch_counter();
+        }
         Some(match call {
             Sysno::brk => self.brk(a, fx),
             Sysno::mmap => self.mmap(a, b, c as i32, d as i32, (e, f), fx),
@@ -179,7 +191,11 @@ impl Thread {
                 self.open_file(a).and(Ok(0))
             }
             Sysno::flock => self.flock(a, b as i32),
-            Sysno::fchmod | Sysno::fchown => self.open_file(a).and(Ok(0)),
+            Sysno::fchmod => self
+                .open_file(a)
+                .map(|it| it.node.clone())
+                .and_then(|node| self.change_mode(node, b)),
+            Sysno::fchown => self.open_file(a).and(Ok(0)),
             Sysno::fallocate if b == 0 => self.fallocate(a, c.saturating_add(d), fx),
             Sysno::fstatfs => self.open_file(a).map(drop).and_then(|()| self.statfs(b)),
             Sysno::fchdir => self.fchdir(a),
@@ -197,23 +213,23 @@ impl Thread {
         const CREATE: i32 = libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC;
         let [a, b, c, d, ..] = args;
         Some(match call {
-            Sysno::open => self.open((HERE, a), b as i32, fx),
-            Sysno::openat => self.open((a, b), c as i32, fx),
-            Sysno::creat => self.open((HERE, a), CREATE, fx),
+            Sysno::open => self.open((HERE, a), b as i32, c, fx),
+            Sysno::openat => self.open((a, b), c as i32, d, fx),
+            Sysno::creat => self.open((HERE, a), CREATE, b, fx),
             Sysno::stat | Sysno::lstat => self.stat((HERE, a), b, 0),
             Sysno::newfstatat => self.stat((a, b), c, d as i32),
             Sysno::access => self.access((HERE, a), b as i32),
             Sysno::faccessat | Sysno::faccessat2 => self.access((a, b), c as i32),
-            Sysno::chmod => self.access((HERE, a), libc::W_OK),
-            Sysno::fchmodat => self.access((a, b), libc::W_OK),
+            Sysno::chmod => self.chmod((HERE, a), b),
+            Sysno::fchmodat => self.chmod((a, b), c),
             Sysno::utimensat if b == 0 => self.open_file(a).and(Ok(0)),
             Sysno::utimensat => self.access((a, b), libc::W_OK),
             Sysno::statfs => self.access((HERE, a), libc::F_OK).and_then(|_| self.statfs(b)),
             Sysno::truncate => self.truncate((HERE, a), b, fx),
             Sysno::readlink => self.readlink((HERE, a), b, c),
             Sysno::readlinkat => self.readlink((a, b), c, d),
-            Sysno::mkdir => self.mkdir((HERE, a), fx),
-            Sysno::mkdirat => self.mkdir((a, b), fx),
+            Sysno::mkdir => self.mkdir((HERE, a), b, fx),
+            Sysno::mkdirat => self.mkdir((a, b), c, fx),
             Sysno::unlink => self.unlink((HERE, a), 0, fx),
             Sysno::rmdir => self.unlink((HERE, a), libc::AT_REMOVEDIR, fx),
             Sysno::unlinkat => self.unlink((a, b), c as i32, fx),
@@ -260,7 +276,7 @@ impl Thread {
             Sysno::getpid => Ok(self.pid()),
             Sysno::getppid => Ok(1),
             Sysno::getuid | Sysno::geteuid | Sysno::getgid | Sysno::getegid => Ok(USER_ID),
-            Sysno::umask => Ok(0o022),
+            Sysno::umask => self.umask(a),
             Sysno::uname => self.uname(a),
             Sysno::sysinfo => self.sysinfo(a),
             Sysno::getrlimit => self.prlimit(a, 0, b),
@@ -280,6 +296,13 @@ impl Thread {
             Sysno::getpriority => Ok(20),
             Sysno::setpriority | Sysno::sched_getscheduler => Ok(0),
             Sysno::prctl if a as i32 == libc::PR_SET_NAME => Ok(0),
+            Sysno::prctl
+                if (a as i32, b as i32) == (libc::PR_SET_TSC, libc::PR_TSC_ENABLE)
+                    && self.behaves_as(Behaviour::V2) =>
+            {
+                self.counter = Counter::Native;
+                Ok(0)
+            }
             // Runtimes try these and do without, so they are not worth a line.
             Sysno::rseq | Sysno::statx | Sysno::clone3 | Sysno::membarrier => fail(libc::ENOSYS),
             Sysno::copy_file_range | Sysno::sendfile | Sysno::splice => fail(libc::ENOSYS),

@@ -236,8 +236,10 @@ impl Thread {
 
     /// Sends out what the thread leaves in the job's folder, file after file.
     pub(in crate::thread) fn hand_over_files(&mut self, fx: &mut Effects) -> Outcome<()> {
-        let tree = &mut self.state.process.tree;
-        while let Some((path, node)) = tree.made.first_key_value() {
+        loop {
+            self.hand_over_mode(fx)?;
+            let tree = &mut self.state.process.tree;
+            let Some((path, node)) = tree.made.first_key_value() else { return Ok(()) };
             if let (Some(name), Node::Written(file)) = (path.strip_prefix(JOB_FOLDER), node) {
                 let (stream, contents) = (Stream::File(name.into()), &tree.contents[file]);
                 if contents.len == 0 {
@@ -254,7 +256,6 @@ impl Thread {
             tree.made.pop_first();
             tree.handed_over_bytes = 0;
         }
-        Ok(())
     }
 
     pub(super) fn contents(&mut self, file: u64) -> &mut Contents {

@@ -21,7 +21,7 @@ pub const JOB_FOLDER: &str = "/job/";
 pub const PROGRAM_PATH: &str = "/proc/self/exe";
 pub const SCRATCH_FOLDER: &str = "/tmp/";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Node {
     Stdin,
     Stdout,
@@ -187,7 +187,7 @@ pub fn renamed(path: &str, from: &str, to: &str) -> Option<String> {
 }
 
 /// Every path inside a folder, since `0` is the character after `/`.
-fn inside(folder: &str) -> Range<String> {
+pub fn inside(folder: &str) -> Range<String> {
     format!("{folder}/")..format!("{folder}0")
 }
 

@@ -308,6 +308,7 @@ impl Rig {
                     Stream::Stderr => seen.stderr.extend(new),
                     Stream::EmptyFile(name) => drop(seen.files.insert(name, Vec::new())),
                     Stream::File(name) => seen.files.entry(name).or_default().extend(new),
+                    Stream::Mode(..) => {}
                     Stream::Restart => panic!("no thread is stopped here"),
                 }
                 vec![Command::Stored(Mark::default().after(&seen.output))]

@@ -1,0 +1,98 @@
+//! The permissions of the files and folders that a thread makes. They are shown and delivered, but refuse it nothing.
+
+use super::tree::{self, JOB_FOLDER, Node};
+use crate::thread::{Outcome, Thread, ready};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_model::Behaviour;
+use tidewater_model::api::OutputFile;
+use tidewater_protocol::thread_io::Effects;
+use tidewater_protocol::wire::control::Stream;
+
+const USUAL_UMASK: u16 = 0o022;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Modes {
+    /// `None` until the program sets one.
+    umask: Option<u16>,
+    by_node: BTreeMap<Node, Mode>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Mode {
+    shown: u16,
+    /// [`USUAL_UMASK`] is left out of this, since it only stands in for that of the user who fetches.
+    delivered: u16,
+}
+
+impl Modes {
+    pub(super) fn shown(&self, node: &Node) -> Option<u32> {
+        self.by_node.get(node).map(|mode| mode.shown.into())
+    }
+
+    pub(super) fn forget(&mut self, node: &Node) {
+        self.by_node.remove(node);
+    }
+
+    pub(super) fn follow_rename(&mut self, from: &str, to: &str) {
+        let near = Node::Folder(from.into())..Node::Folder(tree::inside(from).end);
+        for (mut node, mode) in Vec::from_iter(self.by_node.extract_if(near, |_, _| true)) {
+            if let Node::Folder(path) = &mut node
+                && let Some(renamed) = tree::renamed(path, from, to)
+            {
+                *path = renamed;
+            }
+            self.by_node.insert(node, mode);
+        }
+    }
+}
+
+impl Thread {
+    pub(super) fn umask(&mut self, mask: u64) -> Outcome {
+        let old = self.modes.umask.unwrap_or(USUAL_UMASK);
+        self.modes.umask = self.behaves_as(Behaviour::V2).then_some(mask as u16 & 0o777);
+        Ok(old.into())
+    }
+
+    pub(super) fn set_first_mode(&mut self, node: Node, wanted: u64) {
+        let without = |mask: u16| wanted as u16 & 0o7777 & !self.modes.umask.unwrap_or(mask);
+        self.set_mode(node, Mode { shown: without(USUAL_UMASK), delivered: without(0) });
+    }
+
+    pub(super) fn change_mode(&mut self, node: Node, wanted: u64) -> Outcome {
+        let bits = wanted as u16 & 0o7777;
+        self.set_mode(node, Mode { shown: bits, delivered: bits });
+        if self.behaves_as(Behaviour::V2) {
+            self.io.note_changed_file();
+        }
+        Ok(0)
+    }
+
+    fn set_mode(&mut self, node: Node, mode: Mode) {
+        let is_own = match &node {
+            Node::Folder(path) => self.state.process.tree.made.contains_key(path),
+            other => matches!(other, Node::Written(_)),
+        };
+        if is_own && self.behaves_as(Behaviour::V2) {
+            self.modes.by_node.insert(node, mode);
+        }
+    }
+
+    /// Sends out the mode of the first file or folder that is left, if it is not the usual one. It goes
+    /// before the contents, so that even a part of a private file is private.
+    pub(super) fn hand_over_mode(&mut self, fx: &mut Effects) -> Outcome<()> {
+        let Some((path, node)) = self.state.process.tree.made.first_key_value() else {
+            return Ok(());
+        };
+        let usual = match node {
+            Node::Folder(_) => OutputFile::USUAL_FOLDER_MODE,
+            _ => OutputFile::USUAL_MODE,
+        };
+        let mode = self.modes.by_node.get(node).map_or(usual, |mode| mode.delivered);
+        if let Some(name) = path.strip_prefix(JOB_FOLDER).filter(|_| mode != usual) {
+            ready(self.io.try_write(&Stream::Mode(name.into(), mode), &[0], fx))?;
+        }
+        self.modes.forget(node);
+        Ok(())
+    }
+}
