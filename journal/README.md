@@ -94,6 +94,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [The net figures](net-figures.md) | A job that mostly sleeps demands what it used, no time is left out, and nodes can own their cores. The first release, by those figures. |
 | [Faults](faults.md) | Real processes are attacked, and judged from outside. What that found. |
 | [Faults at scale](faults-at-scale.md) | A few witnesses are moved into each fault's way; and the storm of moves was not the faults'. |
+| [The test suite](test-suite.md) | All tests share one queue, and those that judge shares lock their cores. |
 | [The audits](audit.md) | What independent auditors found, by testing the promises from outside. |
 | [Past results](past-results.md) | Every run of the spike, the shares and the peers up to `7a560f1`, and what the fixes for correctness cost. |
 | [Past runs at scale](past-scale-runs.md) | Every run of 10 to 1,000 nodes, the soak and the model up to `7a560f1`. |

@@ -65,7 +65,8 @@ fn campaign((name, options): (&str, &str)) -> Step {
 /// A small spike on real processes, whose answers are checked.
 fn demo() -> Step {
     let mut harness = outside_cargo(Build::Release.harness());
-    harness.arg("demo");
+    // The tests build the same examples with other features, and each build would replace the other's.
+    harness.arg("demo").env("CARGO_TARGET_DIR", target_dir().join("demo-programs"));
     Step::new("demo", harness)
 }
 

@@ -91,12 +91,17 @@ impl Queue {
         if self.waiting_needs().all(|it| it.exclusive) {
             return self.cores.len();
         }
-        let exclusive =
-            || self.waiting_needs().chain(self.running_needs()).filter(|it| it.exclusive);
+        // While busy writers have yet to start, a quiet disk is too far off to keep cores idle for it.
+        let is_far_off = self.waiting_needs().any(|it| it.disk == Disk::Busy);
+        let exclusive = || {
+            let all = self.running_needs().chain(self.waiting_needs());
+            all.filter(|it| it.exclusive && !(it.disk == Disk::Quiet && is_far_off))
+        };
         // One that waits for the writers must leave them some cores.
         let widest = exclusive().filter(|it| self.disk_allows(it)).map(Needs::whole_cores).max();
         let most = widest.unwrap_or(0).max(self.cores.len() / 2);
-        most.min(exclusive().map(Needs::whole_cores).sum())
+        let add_if_it_fits = |sum, cores| if sum + cores <= most { sum + cores } else { sum };
+        exclusive().map(Needs::whole_cores).fold(0, add_if_it_fits)
     }
 
     fn disk_allows(&self, needs: &Needs) -> bool {
