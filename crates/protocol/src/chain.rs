@@ -74,6 +74,8 @@ pub enum Refusal {
     Disk(String),
     #[error("the holder has no room for so long a log, and needs a checkpoint instead")]
     LongLog,
+    #[error("the holder's disk has no space left")]
+    Full,
 }
 
 /// All of a chain but its pages and record. The default is a chain that was never written.

@@ -6,6 +6,7 @@
 //! Every [`Op`] is idempotent and has no result: the node is shown the entry as it stands
 //! afterwards, and acts on that. An op whose conditions fail changes nothing.
 
+use crate::ending::{FileState, Obstacle};
 use crate::job_recovery::{Member, Point, Report};
 use crate::recovery::Watermark;
 use serde::{Deserialize, Serialize};
@@ -66,18 +67,6 @@ impl Entry {
         self.must_stop && self.files != Files::Held && self.restored_from().is_empty()
     }
 
-    /// Whether its job waits for it to catch up.
-    pub fn must_catch_up(&self) -> bool {
-        let is_asked = matches!(self.catch_up, CatchUp::Asked { .. }) && !self.must_stop;
-        is_asked && !self.exited && self.files == Files::Held
-    }
-
-    /// Whether the directory would take [`Op::CaughtUp`]. A thread that was not waited for may send it too.
-    pub fn may_report_catch_up(&self) -> bool {
-        let is_open = matches!(self.catch_up, CatchUp::NotAsked | CatchUp::Asked { .. });
-        self.must_catch_up() || (is_open && self.must_stop && self.files == Files::Held)
-    }
-
     /// Whether its job's end waits for it.
     pub fn is_awaited(&self) -> bool {
         let is_blank = self.owner.is_none() && self.has_nothing_to_restore();
@@ -119,18 +108,24 @@ pub enum Files {
 }
 
 /// A stopped thread cannot replay. So before a job stops, each thread with files *catches up*: it
-/// finishes any replay, and then has its files as others knew them.
+/// finishes any replay, and then has its files as others knew them. See [`crate::ending::files`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CatchUp {
     #[default]
     NotAsked,
-    /// It then takes a checkpoint, so that no later crash can change the results. Only a success
-    /// waits for that without limit.
+    /// It then takes a checkpoint, so that no later crash can change the results. The flag is only a
+    /// part of the stored format.
     Asked { must_save: bool },
-    /// It is safe if a checkpoint has the thread's files as of all that it sends or prints.
+    /// [`FileState::Saved`] if it is safe, and otherwise [`FileState::Unsaved`].
     Done { is_safe: bool },
-    /// It was not safe, and was lost after the stop. Its log may not show what is missing.
+    /// Its files may lack changes that were shown, and its log may not say so.
     Undone,
+    /// [`FileState::ShownSaved`].
+    ShownSaved,
+}
+
+impl CatchUp {
+    pub const ASKED: Self = Self::Asked { must_save: true };
 }
 
 impl Entry {
@@ -207,8 +202,11 @@ pub enum Op {
     FailJob { reason: String },
     /// The thread is about to make its first file.
     HoldFiles,
-    /// The thread has done what `catch_up` asked.
-    CaughtUp { is_safe: bool },
+    /// The thread has got this far with what `catch_up` asked.
+    CaughtUp(FileState),
+    /// What keeps the checkpoint from coming that its job's end waits for. Like `Finish`, it is repeated
+    /// to each new leader.
+    Obstructed(Option<Obstacle>),
     /// The thread has obeyed `must_stop`, and its output and files are stored. It is behind if a
     /// replay had yet to change those files again.
     Stopped { is_behind: bool },

@@ -6,6 +6,7 @@
 //! One copy stays with the owner and the other goes where the thread would retreat to, so that a
 //! move there, and the move back, need send only what has changed.
 
+use crate::ending::Obstacle;
 use crate::entry::Holder;
 use std::collections::BTreeMap;
 use tidewater_model::{Member, NodeId, ThreadKey};
@@ -67,14 +68,34 @@ impl Roster {
         if self.may_be_alone && !self.several_machines { 1 } else { 2 }
     }
 
-    /// Whether there are enough of these holders, all up and none restarted. A holder that this
-    /// node has not heard of yet gets the benefit of the doubt.
+    /// Whether it is up and has not restarted. A holder that this node has not heard of yet gets the
+    /// benefit of the doubt.
+    pub fn is_sound(&self, holder: &Holder) -> bool {
+        self.get(holder.node)
+            .is_none_or(|member| member.session.is_some() && as_holder(member) == *holder)
+    }
+
+    /// Whether there are enough of these holders, and all are sound.
     pub fn are_sound(&self, holders: &[Holder]) -> bool {
-        let sound = |holder: &Holder| {
-            self.get(holder.node)
-                .is_none_or(|member| member.session.is_some() && as_holder(member) == *holder)
+        holders.len() >= self.copies() && holders.iter().all(|holder| self.is_sound(holder))
+    }
+
+    /// Why a checkpoint cannot be written, if too few machines that are up may have room for it.
+    pub fn obstacle(&self, may_have_room: impl Fn(NodeId) -> bool) -> Option<Obstacle> {
+        let are_enough = |counts: &dyn Fn(&Member) -> bool| {
+            let members = self.members.values().filter(|it| !it.forgotten && counts(it));
+            let mut machines = members.map(|member| &member.spec.machine);
+            machines
+                .next()
+                .is_some_and(|first| self.copies() == 1 || machines.any(|it| it != first))
         };
-        holders.len() >= self.copies() && holders.iter().all(sound)
+        if are_enough(&|it| it.session.is_some() && may_have_room(it.id)) {
+            None
+        } else if are_enough(&|it| it.session.is_none() || may_have_room(it.id)) {
+            Some(Obstacle::Temporary)
+        } else {
+            Some(Obstacle::Permanent)
+        }
     }
 
     /// The best holders for a thread owned by `here`, in order of node. `None` if too few are up.

@@ -13,6 +13,7 @@
 //! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
 //! | What is a lost thread restored from? | [`recovery`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
+//! | How does a job end, and what becomes of its files? | [`ending`] |
 //! | How much may a tenant hold? | [`ledger`] at the leader, [`purse`] at a node |
 //! | What goes over the network? | [`wire`] |
 //!
@@ -26,6 +27,7 @@ pub mod deal;
 pub mod directory;
 pub mod dispatch;
 pub mod durability;
+pub mod ending;
 pub mod entry;
 pub mod holders;
 pub mod job_recovery;

@@ -48,7 +48,10 @@ use tidewater_protocol::chain::Refusal;
 const PAGE: usize = tidewater_model::PAGE_BYTES as usize;
 
 fn disk_failed(error: std::io::Error) -> Refusal {
-    Refusal::Disk(error.to_string())
+    match error.kind() {
+        std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Refusal::Full,
+        _ => Refusal::Disk(error.to_string()),
+    }
 }
 
 #[test]

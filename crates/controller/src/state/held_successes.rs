@@ -9,6 +9,7 @@
 use super::State;
 use tidewater_model::{JobId, NodeId};
 use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::ending::Event;
 
 impl State {
     pub(super) fn hold_success(&mut self, job: JobId) {
@@ -20,7 +21,7 @@ impl State {
     pub(super) fn release_successes(&mut self) {
         let is_let_go = |job: &&JobId| self.possible_hosts(**job).next().is_none();
         for job in Vec::from_iter(self.held_successes.iter().filter(is_let_go).copied()) {
-            self.record_end(job, Outcome::Succeeded);
+            self.step_ending(job, &Event::Released);
         }
     }
 

@@ -80,11 +80,6 @@ impl State {
 
     fn try_to_place(&mut self, job: JobId) {
         let wait = self.place_job_somewhere(job).err();
-        if matches!(wait, Some(Wait::NoMemory { .. }))
-            && self.planner.lacks_only_memory(self.now, job)
-        {
-            self.note_no_room(job);
-        }
         self.jobs.entry(job).and_modify(|job| job.unplaceable = wait.map(|it| it.to_string()));
     }
 
@@ -137,7 +132,17 @@ impl State {
     pub(super) fn place_job(&mut self, job: JobId) -> Result<(), Wait> {
         let key = |thread| ThreadKey { job, thread };
         let all = key(ThreadId(0))..=key(ThreadId(u64::MAX));
-        while let Some(&first) = self.directory.unplaced().range(all.clone()).next() {
+        // They go first, or the threads that have made way for them would take the room again.
+        let awaited = Vec::from_iter(self.directory.awaited_unhoused(job));
+        for &(key, bytes) in &awaited {
+            if self.directory.unplaced().contains(&key) {
+                let node = self.planner.place_unhoused(self.now, key, bytes)?;
+                self.give(key, node);
+            }
+        }
+        while awaited.is_empty()
+            && let Some(&first) = self.directory.unplaced().range(all.clone()).next()
+        {
             let entry = self.directory.entry(first).expect("the index lists only entries");
             let unborn = entry.epoch == Epoch::default();
             let parent = entry.parent.and_then(|parent| self.directory.entry(key(parent))?.owner);

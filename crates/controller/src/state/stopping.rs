@@ -1,17 +1,19 @@
 //! A job that is ending, while its threads deliver their output and files.
 //!
-//! Invariant: files are given up only when a person says so.
+//! [`tidewater_protocol::ending`] decides. This gives it events, makes room for the replays that it waits
+//! for, and says what those are.
 
-use super::State;
+use super::{Node, State};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::JobId;
+use tidewater_model::{JobId, NodeId};
 use tidewater_protocol::directory::Outcome;
+use tidewater_protocol::ending::{Action, Ending, Event, Phase};
 
 /// A job may stop waiting for its threads' last output when none has come for this long.
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(10);
-/// It waits this long for room for its lost threads, so that they can be tried on other nodes, and room be made.
-const ROOM_PATIENCE: Duration = Duration::from_secs(20);
+/// The nodes that could make room for a lost thread take turns, since one may be unable to.
+const TURN_TO_MAKE_WAY: Duration = Duration::from_secs(5);
 /// A longer gap between ticks was the leader's own pause, in which no thread could have been heard.
 const LONGEST_TICK: Duration = Duration::from_millis(250);
 
@@ -20,8 +22,8 @@ const LONGEST_TICK: Duration = Duration::from_millis(250);
 pub(super) struct Stops {
     /// For how long the leader has been awake since each last stored anything.
     quiet_for: BTreeMap<JobId, Duration>,
-    /// The same since a lost thread first found no room, for those that still have lost threads.
-    cramped_for: BTreeMap<JobId, Duration>,
+    /// The node on which a job's threads are to make way for a lost one.
+    making_way: BTreeMap<JobId, NodeId>,
     ticked_at: Duration,
 }
 
@@ -34,12 +36,15 @@ impl Stops {
         self.quiet_for.remove(&job);
     }
 
+    pub fn must_make_way(&self, job: JobId, node: NodeId) -> bool {
+        self.making_way.get(&job) == Some(&node)
+    }
+
     /// Returns the jobs that have timed out.
     fn tick(&mut self, now: Duration) -> Vec<JobId> {
         let awake = now.saturating_sub(self.ticked_at).min(LONGEST_TICK);
         self.ticked_at = now;
-        let timers = self.quiet_for.values_mut().chain(self.cramped_for.values_mut());
-        timers.for_each(|timer| *timer += awake);
+        self.quiet_for.values_mut().for_each(|timer| *timer += awake);
         let late = self.quiet_for.iter().filter(|(_, quiet_for)| **quiet_for > OUTPUT_TIMEOUT);
         late.map(|(job, _)| *job).collect()
     }
@@ -51,17 +56,55 @@ impl State {
     pub fn cancel(&mut self, job: JobId, force: bool, key: Option<u64>) {
         let history = self.jobs.get(&job).map(|it| &it.history).filter(|it| it.end.is_none());
         let Some(history) = history else { return };
-        if force && self.held_successes.contains(&job) {
-            self.record_end(job, Outcome::Cancelled);
-        } else if force {
-            self.directory.end_job(job, Outcome::Cancelled);
+        if force {
+            self.step_ending(job, &Event::Discard(Outcome::Cancelled));
         } else if history.stopping.is_none() {
             self.change_history(job, |history| history.cancel_key = key);
-            self.directory.stop_job(job, Outcome::Cancelled);
+            self.step_ending(job, &Event::Stop(Outcome::Cancelled));
         } else if key.is_some() && key != history.cancel_key {
-            self.directory.stop_job(job, Outcome::Cancelled);
+            self.step_ending(job, &Event::Hurry);
         }
+    }
+
+    fn ending(&self, job: JobId) -> Ending<'_> {
+        let history = &self.jobs[&job].history;
+        let (outcome, is_end_recorded) = (history.stopping.as_ref(), history.end.is_some());
+        self.directory.ending(job).unwrap_or(Ending { outcome, threads: None, is_end_recorded })
+    }
+
+    /// The directory takes the steps of a job that has threads.
+    pub(super) fn step_ending(&mut self, job: JobId, event: &Event) {
+        self.directory.step_ending(job, event);
         self.absorb_directory();
+        if let Some(Action::RecordEnd(outcome)) = self.ending(job).step(event) {
+            self.record_end(job, outcome);
+        }
+    }
+
+    /// What a job that is ending waits for, and how to give that up. Of any other job, `cause` is all.
+    pub(super) fn explain_wait(&self, job: JobId, cause: Option<String>) -> Option<String> {
+        let tally = self.directory.tally(job).unwrap_or_default();
+        let aside = cause.as_ref().map_or(String::new(), |cause| format!(" ({cause})"));
+        match self.ending(job).phase() {
+            Phase::Running | Phase::Ended => cause,
+            Phase::Finishing => Some(format!(
+                "its ranks have finished, and {} threads have yet to save their files{aside}; \
+                 `tidewater cancel`, given twice, takes the files as they are",
+                tally.catching_up
+            )),
+            Phase::CatchingUp => Some(format!(
+                "it is ending, and {} threads have yet to bring their files up to date and save \
+                 them{aside}; `tidewater cancel` takes the files as they are, and with `--force` \
+                 gives them up",
+                tally.catching_up
+            )),
+            Phase::Delivering => Some(format!(
+                "it is ending, and {} threads have yet to deliver their output and files{aside}; \
+                 `tidewater cancel --force` gives them up",
+                tally.awaited
+            )),
+            Phase::Releasing => self.why_success_is_held(job),
+        }
     }
 
     pub(super) fn record_stop(&mut self, job: JobId, outcome: Outcome) {
@@ -69,20 +112,29 @@ impl State {
         self.change_history(job, |history| history.stopping = Some(outcome));
     }
 
-    /// A lost thread of the job has found no room. If that lasts, the job's other threads may be what has the
-    /// room, and they free it only when they stop.
-    pub(super) fn note_no_room(&mut self, job: JobId) {
-        if self.stopping.quiet_for.contains_key(&job)
-            && *self.stopping.cramped_for.entry(job).or_default() > ROOM_PATIENCE
-        {
-            self.directory.give_up_on_catching_up(job);
+    /// Where the job's own threads have the room for a lost one that its end waits for, if none is free.
+    fn node_to_make_way(&self, job: JobId) -> Option<NodeId> {
+        let needed = self.directory.awaited_unhoused(job).map(|(_, bytes)| bytes).min()?;
+        let free = |node: &Node| {
+            node.member.spec.memory_bytes.saturating_sub(node.report.memory.used_bytes)
+        };
+        let would_do = |node: &&Node| {
+            let load = node.report.jobs.iter().find(|load| load.job == job);
+            load.is_some_and(|load| free(node).saturating_add(load.memory_bytes) >= needed)
+        };
+        let usable = self.nodes.values().filter(|node| node.is_usable());
+        if usable.clone().any(|node| free(node) >= needed) {
+            return None;
         }
+        let nodes = Vec::from_iter(usable.filter(would_do));
+        let turn = (self.now.as_secs() / TURN_TO_MAKE_WAY.as_secs()) as usize;
+        Some(nodes[turn.checked_rem(nodes.len())?].member.id)
     }
 
     pub(super) fn end_stalled_stops(&mut self) {
-        let has_lost_threads =
-            |job| self.directory.tally(job).is_some_and(|it| it.restoring + it.unplaced > 0);
-        self.stopping.cramped_for.retain(|&job, _| has_lost_threads(job));
+        let jobs = self.stopping.quiet_for.keys();
+        self.stopping.making_way =
+            jobs.filter_map(|&job| Some((job, self.node_to_make_way(job)?))).collect();
         for job in self.stopping.tick(self.now) {
             self.directory.give_up_on_output(job);
             self.absorb_directory();

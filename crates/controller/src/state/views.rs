@@ -213,8 +213,9 @@ impl State {
             memory_bytes: load.memory_bytes,
             progress: history.progress,
             moves: history.moves,
-            waiting: tally
-                .and_then(|tally| {
+            waiting: self.explain_wait(
+                id,
+                tally.and_then(|tally| {
                     let awaited = (tally.restoring + tally.exited > 0)
                         .then(|| self.awaited_nodes(id).or_else(|| self.awaited_disk(id)))
                         .flatten();
@@ -231,8 +232,8 @@ impl State {
                             let is_past = self.ledger.has_too_many_remains(submission.job.tenant);
                             (is_past && tally.exited > 0).then(|| TOO_MANY_REMAINS.into())
                         })
-                })
-                .or_else(|| self.why_success_is_held(id)),
+                }),
+            ),
             exit_status,
             reason,
             undelivered_threads: history.undelivered.files,
@@ -337,22 +338,13 @@ pub(super) const TOO_MANY_REMAINS: &str = "threads that have exited and keep mai
 
 fn why_waiting(
     job: &JobState,
-    Tally { unplaced, restoring, awaited, catching_up, .. }: Tally,
+    Tally { unplaced, restoring, .. }: Tally,
     unsaved: u64,
 ) -> Option<String> {
-    if job.history.stopping.is_some() && catching_up > 0 {
-        return Some(format!(
-            "it is ending, and {catching_up} threads have yet to bring their files up to date; \
-             `tidewater cancel` takes the files as they are, and with `--force` gives them up"
-        ));
-    } else if job.history.stopping.is_some() {
-        let trouble = job.output_trouble.as_ref().map_or(String::new(), |why| format!(" ({why})"));
-        return Some(format!(
-            "it is ending, and {awaited} threads have yet to deliver their output and files{trouble}; \
-             `tidewater cancel --force` gives them up"
-        ));
-    }
-    if unplaced > 0 {
+    let is_ending = job.history.stopping.is_some();
+    if is_ending && job.output_trouble.is_some() {
+        job.output_trouble.clone()
+    } else if unplaced > 0 && (!is_ending || job.unplaceable.is_some()) {
         let why = job.unplaceable.as_deref().unwrap_or("most nodes are down, and expected back");
         Some(format!("{unplaced} threads have no node: {why}"))
     } else if restoring > 0 {

@@ -185,6 +185,7 @@ impl Session {
             is_set_back,
             is_shut_out,
             has_unplaced_thread,
+            must_make_way,
             outgrown,
             retreat,
         } = advice;
@@ -199,6 +200,9 @@ impl Session {
         outgrown.into_iter().for_each(|thread| self.suspend_outgrown(ThreadKey { job, thread }));
         if is_stalled {
             self.on_job_stalled(job);
+        }
+        if must_make_way {
+            self.make_way_for_replay(job);
         }
     }
 

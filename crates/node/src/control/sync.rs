@@ -144,7 +144,7 @@ impl Session {
             let shown: HashSet<_> = synced.entries.iter().map(|(key, _)| *key).collect();
             let unshown = self.threads.keys().filter(|key| !shown.contains(key));
             self.sync.ops.extend(unshown.map(|key| (*key, Epoch(0), Op::Ask)));
-            self.threads.values_mut().for_each(|thread| thread.copy.wishes.repeat_finish());
+            self.threads.values_mut().for_each(|thread| thread.copy.wishes.repeat_unsaved_ops());
         }
         let jobs: BTreeMap<_, _> = synced.jobs.into_iter().map(|job| (job.id, job)).collect();
         for (key, entry) in synced.entries {

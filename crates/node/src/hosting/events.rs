@@ -110,10 +110,10 @@ impl Session {
             Event::Vote if may_change_recovery => copy.wishes.agent.on_vote(),
             Event::Vote => {}
             Event::Veto(veto) => copy.wishes.agent.on_veto(veto),
-            Event::CaughtUp { is_safe } => copy.wishes.caught_up = Some(is_safe),
+            Event::CaughtUp(files) => copy.wishes.ending.on_caught_up(files),
             Event::Stopped { is_behind } => {
-                copy.wishes.is_behind = is_behind;
-                (copy.wishes.stopped, copy.wishes.need) = (true, None);
+                copy.wishes.ending.on_stopped(is_behind);
+                copy.wishes.need = None;
                 self.end_replay(key);
             }
             Event::Mail { bytes } => copy.mail_bytes = bytes,

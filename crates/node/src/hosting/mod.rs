@@ -4,10 +4,11 @@
 //! |---|---|
 //! | a job | [`jobs`], [`blobs`], [`unfit`] |
 //! | its worker | [`workers`], [`claims`], [`stop`]; [`events`] checks what it says |
-//! | a thread | [`resident`], [`wishes`] |
+//! | a thread | [`resident`], [`wishes`], [`ending`] |
 
 pub mod blobs;
 pub mod claims;
+pub mod ending;
 pub mod events;
 pub mod jobs;
 pub mod resident;

@@ -12,7 +12,7 @@ use tidewater_model::{Amount, Epoch, Extent, Job, NodeId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::custody::{Custody, Phase, Verdict};
 use tidewater_protocol::durability::{History, Keeper};
-use tidewater_protocol::entry::Entry;
+use tidewater_protocol::entry::{CatchUp, Entry};
 use tidewater_protocol::peak::Peak;
 use tidewater_protocol::wire::worker::{Command, Packet, Purpose};
 
@@ -217,6 +217,11 @@ impl Session {
         let safe = thread.copy.keeper.observe(&entry);
         let extents =
             (thread.copy.in_worker && thread.custody.is_live()).then(|| entry.extents.clone());
+        // A job's end acts only on refusals that are fresh.
+        let is_asked = |entry: &Entry| entry.catch_up != CatchUp::NotAsked;
+        if is_asked(&entry) && !thread.entry.as_ref().is_some_and(is_asked) {
+            thread.copy.saving.forget_refusals();
+        }
         thread.entry = Some(entry);
         if let Some(extents) = extents {
             self.claim_extents(key, extents);

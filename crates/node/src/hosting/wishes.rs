@@ -10,10 +10,11 @@ use crate::session::Session;
 use std::mem::replace;
 use std::time::{Duration, Instant};
 use tidewater_model::{Exit, Extent, ThreadId, ThreadKey};
-use tidewater_protocol::entry::{CatchUp, Entry, Files, Op};
+use tidewater_protocol::ending;
+use tidewater_protocol::entry::{Entry, Files, Op};
 use tidewater_protocol::job_recovery::Agent;
 use tidewater_protocol::recovery::Watermark;
-use tidewater_protocol::wire::worker::{Command, Need, Stop};
+use tidewater_protocol::wire::worker::{Command, Need};
 
 /// For a child that has run longer than this, the wait for the directory is a small part of its life.
 const SHORT_REPLAY: Duration = Duration::from_millis(500);
@@ -45,20 +46,11 @@ pub struct Wishes {
     pub drained: bool,
     /// What it knew to be saved of its peers when it was drained.
     pub watermarks: Vec<(ThreadId, Watermark)>,
-    /// The worker has been told to stop the thread, and has delivered its output and files.
-    stop_told: bool,
-    pub stopped: bool,
-    /// It was stopped before a replay had changed its files again.
-    pub is_behind: bool,
-    /// What the worker has been told about catching up, and once the thread has, whether that is safe.
-    catch_up_told: CatchUp,
-    pub caught_up: Option<bool>,
+    pub ending: ending::Agent,
     pub broken: Option<String>,
     end_sent: End,
     restored_sent: bool,
     files_sent: bool,
-    caught_up_sent: bool,
-    stopped_sent: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
@@ -96,15 +88,17 @@ impl Extents {
 impl Wishes {
     /// The worker will say again whatever it still wants.
     pub fn forget_requests(&mut self) {
-        (self.need, self.stop_told, self.catch_up_told) = (None, false, CatchUp::NotAsked);
+        self.need = None;
+        self.ending.tell_again();
         self.agent = Agent::default();
         self.children.clear();
         self.children_sent = 0;
         self.output = Backlog::default();
     }
 
-    /// The directory may be a new leader's, and `Op::Finish` is the one op that is not saved.
-    pub fn repeat_finish(&mut self) {
+    /// The directory may be a new leader's, and `Op::Finish` and `Op::Obstructed` are not saved.
+    pub fn repeat_unsaved_ops(&mut self) {
+        self.ending.send_again();
         if self.end_sent == End::Finish {
             self.end_sent = End::Nothing;
         }
@@ -114,21 +108,14 @@ impl Wishes {
     pub fn forget_petitions(&mut self) {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
         self.agent.repeat();
-        (self.restored_sent, self.files_sent, self.stopped_sent) = (false, false, false);
-        self.caught_up_sent = false;
+        self.ending.send_again();
+        (self.restored_sent, self.files_sent) = (false, false);
     }
 }
 
 impl Resident {
-    /// What to tell its worker, if its job is ending.
-    pub fn stop_order(&self) -> Option<Stop> {
-        self.entry().must_stop.then(|| Stop { deliver: self.entry().files == Files::Held })
-    }
-
-    /// Whether its output must wait until the directory knows that a crash would leave its files older.
     pub fn must_warn_before_output(&self) -> bool {
-        self.copy.wishes.caught_up == Some(false)
-            && self.entry.as_ref().is_some_and(Entry::may_report_catch_up)
+        self.entry.as_ref().is_some_and(|entry| self.copy.wishes.ending.holds_back_output(entry))
     }
 
     /// Whether it is a child that a crash could bring back, after its exit, at next to no cost.
@@ -155,9 +142,10 @@ impl Session {
             self.record_restored(key);
             self.record_children(key);
             self.adjust_extents(key);
-            self.record_catch_up(key);
-            self.record_files(key);
             self.record_end(key);
+            // A thread that makes its first file as its job ends must hear of that end before it may.
+            self.serve_ending(key);
+            self.record_files(key);
         }
     }
 
@@ -174,57 +162,16 @@ impl Session {
         }
     }
 
-    /// Records that the thread has files, and stops it if its job is ending.
     fn record_files(&mut self, key: ThreadKey) {
         let thread = self.thread(key);
-        let (files, stop) = (thread.entry().files, thread.stop_order());
-        let (started, wishes) = (thread.copy.started, &mut thread.copy.wishes);
-        let is_asking = matches!(wishes.need, Some((Need::Files, _)));
-        if let Some(stop) = stop {
-            let cannot_start = !started && wishes.broken.is_some();
-            if wishes.stopped || (cannot_start && !stop.deliver) {
-                self.record_stopped(key);
-            } else if started && !replace(&mut wishes.stop_told, true) {
-                self.command(key, Command::Stop(stop));
-            }
-        } else if is_asking && files != Files::None {
+        let (Entry { files, must_stop, .. }, wishes) =
+            (thread.entry.as_ref().expect("custody is settled"), &mut thread.copy.wishes);
+        let is_asking = matches!(wishes.need, Some((Need::Files, _))) && !must_stop;
+        if is_asking && *files != Files::None {
             wishes.need = None;
             self.command(key, Command::FilesRecorded);
         } else if is_asking && !replace(&mut wishes.files_sent, true) {
             self.petition_now(key, Op::HoldFiles);
-        }
-    }
-
-    /// A thread that makes its first file as its job ends must hear of that end before it may.
-    fn record_catch_up(&mut self, key: ThreadKey) {
-        let thread = self.thread(key);
-        let Entry { catch_up, must_stop, files, .. } = *thread.entry();
-        let is_ending = catch_up != CatchUp::NotAsked && files == Files::Held;
-        let must_hear = is_ending && thread.copy.started && !must_stop;
-        // A thread gives up on its checkpoint after a while. It is asked again if that is only slow.
-        let copy = &mut thread.copy;
-        let has_given_up = copy.wishes.caught_up == Some(false) && !copy.wishes.caught_up_sent;
-        if must_hear && has_given_up && copy.extend_wait_for_save() {
-            (copy.wishes.caught_up, copy.wishes.catch_up_told) = (None, CatchUp::NotAsked);
-        }
-        let (is_news, wishes) = (thread.entry().may_report_catch_up(), &mut thread.copy.wishes);
-        match wishes.caught_up {
-            Some(is_safe) if is_news && !replace(&mut wishes.caught_up_sent, true) => {
-                self.petition_now(key, Op::CaughtUp { is_safe })
-            }
-            None if must_hear && replace(&mut wishes.catch_up_told, catch_up) != catch_up => {
-                let must_save = catch_up == CatchUp::Asked { must_save: true };
-                self.command(key, Command::CatchUp { must_save })
-            }
-            _ => {}
-        }
-    }
-
-    pub fn record_stopped(&mut self, key: ThreadKey) {
-        let wishes = &mut self.thread(key).copy.wishes;
-        if !replace(&mut wishes.stopped_sent, true) {
-            let is_behind = wishes.is_behind;
-            self.petition_now(key, Op::Stopped { is_behind });
         }
     }
 

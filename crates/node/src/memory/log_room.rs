@@ -135,7 +135,10 @@ impl Session {
         for &key in keys {
             let Some(thread) = self.threads.get_mut(&key) else { continue };
             let is_named = thread.copy.keeper.holders().iter().any(|it| it.node == holder);
-            if is_named && !thread.copy.saving.is_captured() && !thread.copy.wishes.stopped {
+            if is_named
+                && !thread.copy.saving.is_captured()
+                && !thread.copy.wishes.ending.has_stopped()
+            {
                 thread.copy.saving.want(true);
                 self.stir(key);
             }

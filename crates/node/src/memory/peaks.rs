@@ -67,7 +67,7 @@ impl Session {
         let is_pressed = self.is_pressed(key) && !self.thread(key).entry().must_stop;
         let thread = self.thread(key);
         let held_bytes = thread.copy.quota_bytes();
-        if thread.entry().exited || thread.copy.wishes.stopped {
+        if thread.entry().exited || thread.copy.wishes.ending.has_stopped() {
             thread.copy.peak = Peak::default();
         } else if thread.is_checkpoint_committed() {
             thread.copy.peak.commit();

@@ -31,14 +31,19 @@ fn check(node: &Node, holder: Holder) -> Result<(), Refusal> {
     }
 }
 
-/// Cached files give way, so that the write may succeed when it is tried again.
+/// Cached files give way, so that the write may succeed when it is tried again. The disk is called full
+/// only once there are none.
 fn make_room_if_refused<'a>(
     node: &Node,
-    answers: impl IntoIterator<Item = &'a Result<(), Refusal>>,
+    answers: impl IntoIterator<Item = &'a mut Result<(), Refusal>>,
 ) {
-    let is_refused = answers.into_iter().any(|answer| matches!(answer, Err(Refusal::Disk(_))));
-    if is_refused && !node.disk.is_hung() {
-        node.library.make_room();
+    let refusals = answers.into_iter().filter_map(|answer| answer.as_mut().err());
+    let refusals =
+        Vec::from_iter(refusals.filter(|it| matches!(it, Refusal::Disk(_) | Refusal::Full)));
+    if !refusals.is_empty() && !node.disk.is_hung() && node.library.make_room() {
+        for refusal in refusals.into_iter().filter(|it| **it == Refusal::Full) {
+            *refusal = Refusal::Disk("cached files had taken its space".into());
+        }
     }
 }
 
@@ -64,7 +69,7 @@ pub fn append(
     appends: Vec<(ThreadKey, Append)>,
     seen: Position,
 ) -> Reply {
-    let answers = match check(node, holder) {
+    let mut answers = match check(node, holder) {
         Ok(()) => {
             let chains = Vec::from_iter(appends.iter().map(|(key, _)| *key));
             let allowed = access::allow(node, sender, &chains);
@@ -75,7 +80,7 @@ pub fn append(
         }
         Err(refusal) => vec![Err(refusal); appends.len()],
     };
-    make_room_if_refused(node, &answers);
+    make_room_if_refused(node, &mut answers);
     reach(Step::HolderAppended);
     Reply::Appended(answers)
 }
@@ -175,8 +180,8 @@ impl<'a> Intake<'a> {
         let commit = |finished| node.disk.time(|| node.chains.commit(finished));
         let answers = act_on_allowed(finished, allowed, Refusal::Fenced, commit);
         let committed = keys.into_iter().zip(answers).chain(self.refused);
-        let committed = Committed::from_iter(committed);
-        make_room_if_refused(node, committed.iter().map(|(_, answer)| answer));
+        let mut committed = Committed::from_iter(committed);
+        make_room_if_refused(node, committed.iter_mut().map(|(_, answer)| answer));
         committed
     }
 }

@@ -16,7 +16,8 @@ mod tests;
 
 pub use stopping::Undelivered;
 
-use crate::entry::{Entry, Files, Op, Seat};
+use crate::ending::{Event, Obstacle};
+use crate::entry::{CatchUp, Entry, Op, Seat};
 use crate::wire::control::Location;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,8 +55,10 @@ struct Threads {
     finished: BTreeSet<ThreadId>,
     /// How the job will end, once its output and files are delivered.
     stopping: Option<Outcome>,
-    /// Its entries say `must_stop`. Until then a job that is stopping waits for threads to catch up.
-    are_told_to_stop: bool,
+    /// What threads' present copies have said in [`Op::Obstructed`].
+    obstacles: BTreeMap<ThreadId, Obstacle>,
+    /// That has failed the job, so no thread may live to take a checkpoint.
+    do_workers_keep_dying: bool,
 }
 
 /// A job's counts. All but `recoveries` follow from its entries.
@@ -71,8 +74,10 @@ pub struct Tally {
     pub unplaced: u64,
     /// Living threads that hold files.
     pub with_files: u64,
-    /// Threads that must catch up before the job stops.
+    /// Those of them that have not been asked to catch up, and those that are at it.
+    pub unasked: u64,
     pub catching_up: u64,
+    pub told_to_stop: u64,
     /// Threads that the job's end waits for, once it is stopping.
     pub awaited: u64,
     pub recoveries: u64,
@@ -179,7 +184,9 @@ impl Directory {
             self.give_up(key, seat);
             self.roll_back(key.job);
         }
-        keys.iter().for_each(|key| self.end_if_stopped(key.job));
+        for job in BTreeSet::from_iter(keys.iter().map(|key| key.job)) {
+            self.step_ending(job, &Event::Changed);
+        }
         self.sessions.remove(&seat);
         self.news.remove(&seat);
     }
@@ -299,8 +306,8 @@ impl Directory {
 
     /// False if the job has no addresses left for a home. The thread will be one of `among`.
     fn give_birth(&mut self, key: ThreadKey, parent: Option<ThreadId>, among: u64) -> bool {
-        let Threads { addresses, home_bytes, are_told_to_stop, .. } = self.threads(key.job);
-        let must_stop = *are_told_to_stop;
+        let Threads { addresses, home_bytes, tally, .. } = self.threads(key.job);
+        let must_stop = tally.told_to_stop > 0;
         let roomy = addresses.reserve(home_class(*home_bytes, among));
         let Some(home) = roomy.or_else(|| addresses.reserve(*home_bytes)) else { return false };
         self.put(key, Some(Entry { extents: vec![home], parent, must_stop, ..Entry::default() }));
@@ -318,6 +325,7 @@ impl Directory {
             epoch: entry.epoch.settled(),
             intent: None,
             unbroken_since: None,
+            catch_up: entry.catch_up_after_loss(),
             cut_short: entry.cut_short || (entry.must_stop && entry.may_have_more()),
             restoring: !entry.exited && (owner.is_some() || !entry.restored_from().is_empty()),
             ..entry
@@ -325,7 +333,6 @@ impl Directory {
         self.threads(key.job).tally.recoveries += 1;
         self.put(key, Some(entry));
         self.changed_jobs.insert(key.job);
-        self.catch_up_again(key);
     }
 
     /// Writes or removes an entry, and brings every index up to date.
@@ -338,6 +345,7 @@ impl Directory {
             let copy = |entry: &Entry| (entry.owner, entry.epoch, entry.exited);
             if new.as_ref().map(copy) != Some(copy(&old)) {
                 threads.finished.remove(&key.thread);
+                threads.obstacles.remove(&key.thread);
             }
             self.unplaced.remove(&key);
             for seat in seats(&old) {
@@ -380,8 +388,10 @@ impl Tally {
             (&mut self.exited, entry.exited),
             (&mut self.living_ranks, living && thread.rank().is_some()),
             (&mut self.restoring, entry.restoring),
-            (&mut self.with_files, living && entry.files == Files::Held),
-            (&mut self.catching_up, entry.must_catch_up()),
+            (&mut self.with_files, entry.holds_files()),
+            (&mut self.unasked, entry.holds_files() && entry.catch_up == CatchUp::NotAsked),
+            (&mut self.catching_up, entry.is_catching_up()),
+            (&mut self.told_to_stop, entry.must_stop),
             (&mut self.awaited, entry.is_awaited()),
             (&mut self.unplaced, living && entry.owner.is_none()),
         ] {

@@ -1,6 +1,7 @@
 //! What each [`Op`] does to an entry.
 
 use super::{Directory, Outcome};
+use crate::ending::Event;
 use crate::entry::{CatchUp, Entry, Files, MOST_EXTENTS, Op, Seat};
 use tidewater_model::{Epoch, Exit, ThreadId, ThreadKey};
 
@@ -24,8 +25,7 @@ impl Directory {
         };
         if entitled {
             self.carry_out(asker, key, entry.clone(), op);
-            self.stop_if_caught_up(key.job);
-            self.end_if_stopped(key.job);
+            self.step_ending(key.job, &Event::Changed);
         }
     }
 
@@ -96,6 +96,10 @@ impl Directory {
             }
             Op::Unhoused { bytes } => {
                 self.sizes.insert(key, *bytes);
+                // This copy has never run, so it has shown nothing.
+                if entry.catch_up == (CatchUp::Done { is_safe: false }) {
+                    self.put(key, Some(Entry { catch_up: CatchUp::ASKED, ..entry }));
+                }
                 return self.give_up(key, asker);
             }
             Op::RaiseWatermarks(peers) => {
@@ -112,15 +116,17 @@ impl Directory {
             Op::FailJob { reason } => {
                 if entry.restoring {
                     self.write_off(key);
+                } else if entry.holds_files() {
+                    // It may have strayed from what it had shown.
+                    self.put(key, Some(Entry { catch_up: CatchUp::Undone, ..entry }));
                 }
-                return self.stop_job(key.job, Outcome::Broken(reason.clone()));
+                return self.step_ending(key.job, &Event::Abort(Outcome::Broken(reason.clone())));
             }
             Op::Report(report) => return self.hear(key, report),
             Op::RollBack if entry.member.is_some() && entry.intent.is_none() => {
                 (entry.epoch, entry.unbroken_since) = (entry.epoch.settled(), None);
                 entry.restoring = !entry.exited;
-                self.put(key, Some(entry));
-                return self.catch_up_again(key);
+                entry.catch_up = entry.catch_up_after_loss();
             }
             Op::HoldFiles if entry.files == Files::None && !entry.must_stop && !entry.stopped => {
                 entry.files = Files::Held;
@@ -129,15 +135,16 @@ impl Directory {
                     entry.catch_up = CatchUp::Done { is_safe: true };
                 }
             }
-            &Op::CaughtUp { is_safe } if entry.may_report_catch_up() => {
-                entry.catch_up = CatchUp::Done { is_safe }
+            &Op::CaughtUp(files) if let Some(catch_up) = entry.catch_up_after(files) => {
+                entry.catch_up = catch_up;
             }
-            Op::Stopped { is_behind } if entry.must_stop && !entry.stopped => {
-                entry.stopped = true;
-                if entry.files == Files::Held {
-                    let is_old = *is_behind || entry.catch_up == CatchUp::Undone;
-                    entry.files = if is_old { Files::Lost } else { Files::Delivered };
-                }
+            &Op::Obstructed(obstacle) => {
+                let obstacles = &mut self.threads(key.job).obstacles;
+                obstacles.remove(&key.thread);
+                return obstacles.extend(obstacle.map(|it| (key.thread, it)));
+            }
+            &Op::Stopped { is_behind } if entry.must_stop && !entry.stopped => {
+                (entry.stopped, entry.files) = (true, entry.files_after_delivery(is_behind));
             }
             // A repeat, or one that was overtaken.
             _ => return,
@@ -163,17 +170,17 @@ impl Directory {
 
     fn finish(&mut self, key: ThreadKey, entry: Entry) {
         if entry.files == Files::Held {
-            self.put(key, Some(Entry { files: Files::Delivered, cut_short: false, ..entry }));
+            let files = entry.files_after_delivery(false);
+            self.put(key, Some(Entry { files, cut_short: false, ..entry }));
         }
         if key.thread.rank().is_some() {
             self.threads(key.job).finished.insert(key.thread);
-            self.prepare_to_succeed(key.job);
         }
     }
 
     fn fail(&mut self, key: ThreadKey, entry: Entry, exit: &Exit) {
         let Some(rank) = key.thread.rank() else { return };
-        let files = if entry.files == Files::Held { Files::Delivered } else { entry.files };
+        let files = entry.files_after_delivery(false);
         self.put(key, Some(Entry { files, stopped: true, cut_short: false, ..entry }));
         self.call_off_joining(key.job);
         self.stop_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
@@ -187,8 +194,6 @@ impl Directory {
         let Some(rank) = key.thread.rank() else { return };
         if exit.status != 0 {
             self.stop_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });
-        } else {
-            self.prepare_to_succeed(key.job);
         }
     }
 
@@ -205,10 +210,11 @@ impl Directory {
         if losses < MOST_LOSSES {
             return;
         }
-        // It gets one more worker, in which it is stopped for its output and files.
-        if losses > MOST_LOSSES {
+        // It gets one more worker for its output, and as many as its files take.
+        if losses > MOST_LOSSES && self.entry(key).is_some_and(|entry| !entry.holds_files()) {
             self.write_off(key);
         }
+        self.threads(key.job).do_workers_keep_dying = true;
         let reason = format!(
             "the worker that ran thread {} has died {MOST_LOSSES} times; the program may be \
              writing over memory that is not its own, or holding more mail than its quota allows, \

@@ -1,10 +1,10 @@
-//! However a job ends, it keeps its entries until its threads have delivered their output and files.
+//! Carries out what [`crate::ending`] decides, for as long as a job has entries.
 //!
-//! Invariant: a thread makes no file before its entry says [`Files::Held`], and a job succeeds only
-//! if all such files were delivered. A thread that has been told to stop does not run again, even if it
-//! is lost and restored. So threads are told only once those with files have caught up: see [`CatchUp`].
+//! Invariant: a thread makes no file before its entry says [`Files::Held`]. One that has been told to
+//! stop does not run again, even if it is lost and restored.
 
 use super::{Directory, Outcome, Threads};
+use crate::ending::{self, Action, Ending, Event, Obstacle, Phase, files};
 use crate::entry::{CatchUp, Entry, Files};
 use crate::job_recovery::coordinator;
 use serde::{Deserialize, Serialize};
@@ -20,131 +20,86 @@ pub struct Undelivered {
 }
 
 impl Directory {
-    /// Ends a running job as soon as its threads have delivered. Its first outcome stands.
-    pub fn stop_job(&mut self, job: JobId, outcome: Outcome) {
-        let Some(threads) = self.jobs.get_mut(&job).filter(|it| !it.are_told_to_stop) else {
-            return;
-        };
-        if !threads.told_to_stop().any(|(_, entry)| entry.is_awaited()) {
-            return self.end_job(job, outcome);
-        }
-        let may_catch_up = threads.may_catch_up_after(&outcome);
-        if threads.stopping.is_none() {
-            threads.stopping = Some(outcome.clone());
-            self.stopping.push((job, outcome));
-        }
-        if may_catch_up {
-            self.ask_to_catch_up(job, false);
-            self.stop_if_caught_up(job);
-        } else {
-            self.tell_to_stop(job);
+    /// `None` once the job's threads are removed.
+    pub fn ending(&self, job: JobId) -> Option<Ending<'_>> {
+        self.jobs.get(&job).map(Threads::ending)
+    }
+
+    /// Takes the job as far towards its end as it can go after this event.
+    pub fn step_ending(&mut self, job: JobId, event: &Event) {
+        while let Some(action) = self.ending(job).and_then(|ending| ending.step(event)) {
+            match action {
+                Action::RecordOutcome(outcome) => {
+                    self.threads(job).stopping = Some(outcome.clone());
+                    self.stopping.push((job, outcome));
+                }
+                Action::AskToCatchUp => self.ask_to_catch_up(job),
+                Action::TellToStop => self.tell_to_stop(job),
+                Action::RemoveThreads(outcome) => self.remove_job(job, outcome),
+                Action::RecordEnd(_) => unreachable!("job {job} still has threads"),
+            }
         }
     }
 
-    /// Does nothing unless the job is stopping, and waits for threads to catch up.
-    pub fn give_up_on_catching_up(&mut self, job: JobId) {
-        if self.jobs.get(&job).is_some_and(Threads::is_catching_up) {
-            self.tell_to_stop(job);
+    /// See [`Event::Stop`].
+    pub fn stop_job(&mut self, job: JobId, outcome: Outcome) {
+        self.step_ending(job, &Event::Stop(outcome));
+    }
+
+    /// See [`Event::Discard`].
+    pub fn end_job(&mut self, job: JobId, outcome: Outcome) {
+        self.step_ending(job, &Event::Discard(outcome));
+    }
+
+    /// See [`Event::Silence`].
+    pub fn give_up_on_output(&mut self, job: JobId) {
+        let is_coming = |it: &Entry| it.is_awaited() && it.owner.is_some() && !it.restoring;
+        let is_output_coming = self.entries(job).any(|(_, entry)| is_coming(entry));
+        self.step_ending(job, &Event::Silence { is_output_coming });
+    }
+
+    /// The lost threads that the job's end waits for and that have found no room, with what each needs.
+    pub fn awaited_unhoused(&self, job: JobId) -> impl Iterator<Item = (ThreadKey, u64)> {
+        let threads = self.jobs.get(&job).filter(|threads| threads.tally.catching_up > 0);
+        threads.into_iter().flat_map(move |threads| {
+            self.unhoused(job).filter(|(key, _)| {
+                let entry = &threads.entries[&key.thread];
+                entry.restoring && !files::may_stop(entry, threads.common_obstacle())
+            })
+        })
+    }
+
+    /// Ranks without files hear of it too if they take part in cuts, since any of them can obstruct one.
+    fn ask_to_catch_up(&mut self, job: JobId) {
+        let is_due = |(_, entry): &(_, &Entry)| {
+            entry.catch_up == CatchUp::NotAsked && (entry.holds_files() || entry.member.is_some())
+        };
+        let due = self.entries(job).filter(is_due);
+        for (thread, entry) in Vec::from_iter(due.map(|(thread, it)| (thread, it.clone()))) {
+            self.put(ThreadKey { job, thread }, Some(Entry { catch_up: CatchUp::ASKED, ..entry }));
         }
     }
 
     fn tell_to_stop(&mut self, job: JobId) {
         self.call_off_joining(job);
-        let threads = self.threads(job);
-        threads.are_told_to_stop = true;
-        for (thread, mut entry) in Vec::from_iter(threads.told_to_stop()) {
+        for (thread, mut entry) in Vec::from_iter(self.threads(job).told_to_stop()) {
+            entry.catch_up = entry.catch_up_after_stop();
             entry.member.iter_mut().for_each(|member| coordinator::stand_alone(member));
             self.put(ThreadKey { job, thread }, Some(entry));
         }
     }
 
-    /// Removes all of a running job at once, with whatever its threads still hold. If it was
-    /// stopping, that outcome stands, unless it is a success that has lost its results.
-    pub fn end_job(&mut self, job: JobId, outcome: Outcome) {
-        let Some(threads) = self.jobs.get(&job) else { return };
-        let first = threads.stopping.as_ref().unwrap_or(&outcome);
-        let undelivered = threads.undelivered();
-        let outcome = match first {
-            Outcome::Succeeded if outcome != Outcome::Succeeded => outcome,
-            Outcome::Succeeded if undelivered.files > 0 => Outcome::Broken(format!(
-                "{} spawned threads with files could not be restored; run the job again",
-                undelivered.files
-            )),
-            first => first.clone(),
-        };
+    fn remove_job(&mut self, job: JobId, outcome: Outcome) {
+        let undelivered = self.threads(job).undelivered();
         if undelivered != Undelivered::default() {
             self.undelivered.push((job, undelivered));
         }
-        for thread in Vec::from_iter(threads.entries.keys().copied()) {
+        for thread in Vec::from_iter(self.threads(job).entries.keys().copied()) {
             self.put(ThreadKey { job, thread }, None);
         }
         self.jobs.remove(&job);
         self.changed_jobs.remove(&job);
-        self.ended.push((job, outcome));
-    }
-
-    /// Ends a job that is stopping, unless files are still to come. A success also goes on waiting
-    /// for the output of threads that were not lost.
-    pub fn give_up_on_output(&mut self, job: JobId) {
-        let Some(threads) = self.jobs.get(&job).filter(|it| it.tally.with_files == 0) else {
-            return;
-        };
-        let is_coming = |entry: &Entry| entry.is_awaited() && !entry.cut_short;
-        match threads.stopping.clone() {
-            Some(Outcome::Succeeded) if threads.entries.values().any(is_coming) => {}
-            Some(outcome) => self.end_job(job, outcome),
-            None => {}
-        }
-    }
-
-    /// Does nothing until every rank has finished.
-    pub(super) fn prepare_to_succeed(&mut self, job: JobId) {
-        if self.jobs.get(&job).is_some_and(Threads::have_ranks_finished) {
-            self.ask_to_catch_up(job, true);
-        }
-    }
-
-    fn ask_to_catch_up(&mut self, job: JobId, must_save: bool) {
-        let catch_up = CatchUp::Asked { must_save };
-        let is_due = |(_, entry): &(_, &Entry)| {
-            let is_news =
-                entry.catch_up != catch_up && !matches!(entry.catch_up, CatchUp::Done { .. });
-            is_news && !entry.exited && entry.files == Files::Held
-        };
-        let due = self.threads(job).entries.iter().filter(is_due);
-        for (thread, entry) in Vec::from_iter(due.map(|(&thread, it)| (thread, it.clone()))) {
-            self.put(ThreadKey { job, thread }, Some(Entry { catch_up, ..entry }));
-        }
-    }
-
-    /// The thread's copy is gone, and the next may be from before it caught up.
-    pub(super) fn catch_up_again(&mut self, key: ThreadKey) {
-        let must_save = self.threads(key.job).stopping.is_none();
-        let entry = self.entry(key).expect("a thread that is lost has an entry");
-        let catch_up = match entry.catch_up {
-            CatchUp::Done { .. } if !entry.must_stop => CatchUp::Asked { must_save },
-            CatchUp::Done { is_safe: false } => CatchUp::Undone,
-            _ => return,
-        };
-        self.put(key, Some(Entry { catch_up, ..entry.clone() }));
-    }
-
-    pub(super) fn stop_if_caught_up(&mut self, job: JobId) {
-        match self.jobs.get(&job).filter(|it| it.tally.catching_up == 0) {
-            Some(threads) if threads.is_catching_up() => self.tell_to_stop(job),
-            Some(threads) if threads.have_ranks_finished() => {
-                self.stop_job(job, Outcome::Succeeded)
-            }
-            _ => {}
-        }
-    }
-
-    pub(super) fn end_if_stopped(&mut self, job: JobId) {
-        let delivered =
-            self.jobs.get(&job).filter(|it| it.are_told_to_stop && it.tally.awaited == 0);
-        if let Some(outcome) = delivered.and_then(|threads| threads.stopping.clone()) {
-            self.end_job(job, outcome);
-        }
+        self.ended.push((job, ending::last_outcome(outcome, undelivered.files)));
     }
 
     /// The thread cannot be restored, so its job's end must not wait for it.
@@ -157,28 +112,49 @@ impl Directory {
 }
 
 impl Threads {
-    fn is_catching_up(&self) -> bool {
-        self.stopping.is_some() && !self.are_told_to_stop
+    fn ending(&self) -> Ending<'_> {
+        let (tally, finished) = (&self.tally, self.finished.len() as u64);
+        let threads = ending::Threads {
+            have_ranks_finished: tally.living_ranks == finished,
+            have_all_finished: tally.living == finished,
+            are_asked: tally.unasked == 0,
+            may_stop: self.may_stop(),
+            // All are told at once. A success that is loaded while it is being released has none to tell.
+            are_told_to_stop: tally.told_to_stop > 0
+                || (self.entries.is_empty() && self.stopping.is_some()),
+            have_delivered: tally.awaited == 0,
+            hold_files: tally.with_files > 0,
+        };
+        Ending { outcome: self.stopping.as_ref(), threads: Some(threads), is_end_recorded: false }
     }
 
-    /// If its ranks have only finished, a crash may yet revive one.
     pub(super) fn is_ending(&self) -> bool {
-        self.stopping.is_some() || self.have_ranks_finished()
+        self.ending().phase() != Phase::Running
     }
 
-    fn may_catch_up_after(&self, outcome: &Outcome) -> bool {
-        // An earlier leader may have told them already.
-        !self.entries.values().any(|entry| entry.must_stop)
-            && match outcome {
-                // Whoever cancels a job that is already ending will wait for no replay.
-                Outcome::Cancelled => self.stopping.is_none(),
-                Outcome::RankFailed { .. } => true,
-                Outcome::Succeeded | Outcome::Broken(_) => false,
-            }
+    fn may_stop(&self) -> bool {
+        if self.tally.catching_up == 0 {
+            return true;
+        }
+        // This is asked after every op, so the entries are read only if the answer could be yes.
+        let common = self.common_obstacle();
+        if common.is_none() && (self.obstacles.len() as u64) < self.tally.catching_up {
+            return false;
+        }
+        // A crash in the delivery must not fail a job that was right, so a success takes no risk.
+        let worst = if self.stopping.is_some() { Obstacle::Permanent } else { Obstacle::Temporary };
+        self.entries.iter().all(|(thread, entry)| {
+            let obstacle = common.max(self.obstacles.get(thread).copied());
+            files::may_stop(entry, obstacle.min(Some(worst)))
+        })
     }
 
-    fn have_ranks_finished(&self) -> bool {
-        self.stopping.is_none() && self.tally.living_ranks == self.finished.len() as u64
+    /// What obstructs the checkpoints of every thread. A cut needs all ranks.
+    fn common_obstacle(&self) -> Option<Obstacle> {
+        let takes_cuts = self.entries.values().next().and_then(Entry::member_in_cuts).is_some();
+        let lacks_a_rank = takes_cuts && self.tally.restoring + self.tally.unplaced > 0;
+        let of_ranks = takes_cuts.then(|| self.obstacles.values().copied().max()).flatten();
+        of_ranks.or((lacks_a_rank || self.do_workers_keep_dying).then_some(Obstacle::Temporary))
     }
 
     /// The entries as they are once the job is stopping.

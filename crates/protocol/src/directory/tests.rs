@@ -1,7 +1,8 @@
 //! Who owns a thread after each order of requests and deaths.
 
 use super::*;
-use crate::entry::Holder;
+use crate::ending::FileState;
+use crate::entry::{Files, Holder};
 use crate::job_recovery::{Point, Report};
 use tidewater_model::{MIN_EXTENT_BYTES, NodeId, SessionId};
 
@@ -141,7 +142,7 @@ fn ending_with_a_child() -> (Directory, ThreadKey) {
     directory.apply(B, child, BORN, &Op::HoldFiles);
     directory.apply(A, KEY, BORN, &Op::Finish);
     assert_eq!(directory.take_changes().stopping, []);
-    directory.apply(B, child, BORN, &Op::CaughtUp { is_safe: true });
+    directory.apply(B, child, BORN, &Op::CaughtUp(FileState::Saved));
     assert_eq!(directory.take_changes().stopping, [(JOB, Outcome::Succeeded)]);
     (directory, child)
 }
@@ -212,10 +213,10 @@ fn a_cancelled_job_stops_only_once_a_lost_thread_has_its_files_again() {
     say(&mut directory, KEY, Op::Restored);
     assert!(!is_told_to_stop(&directory));
     let mut impatient = directory.clone();
-    say(&mut directory, KEY, Op::CaughtUp { is_safe: true });
+    say(&mut directory, KEY, Op::CaughtUp(FileState::Saved));
     assert!(is_told_to_stop(&directory));
 
-    impatient.stop_job(JOB, Outcome::Cancelled);
+    impatient.step_ending(JOB, &Event::Hurry);
     say(&mut impatient, KEY, Op::Stopped { is_behind: true });
     say(&mut impatient, ThreadKey { thread: ThreadId(1), ..KEY }, Op::Stopped { is_behind: false });
     assert_eq!(impatient.take_changes().undelivered[0].1.files, 1);
@@ -226,7 +227,9 @@ fn files_that_were_never_saved_are_not_whole_after_a_crash() {
     for is_safe in [false, true] {
         let mut directory = with_files_on_b();
         directory.stop_job(JOB, Outcome::Cancelled);
-        say(&mut directory, KEY, Op::CaughtUp { is_safe });
+        let files = if is_safe { FileState::Saved } else { FileState::Unsaved };
+        say(&mut directory, KEY, Op::CaughtUp(files));
+        say(&mut directory, KEY, Op::Obstructed(Some(Obstacle::Permanent)));
         directory.end_session(B);
         directory.place(KEY, C);
         say(&mut directory, KEY, Op::Stopped { is_behind: false });
@@ -244,7 +247,7 @@ fn a_stopped_rank_of_a_coupled_job_commits_without_the_others() {
     report(&mut directory, Report::WantRound { after: 0 });
     report(&mut directory, Report::Reached { round: 1, point: point(5) });
     assert_eq!(committed(&directory), Some(point(0)));
-    directory.stop_job(JOB, Outcome::Broken("it is over".into()));
+    directory.step_ending(JOB, &Event::Abort(Outcome::Broken("it is over".into())));
     assert_eq!(committed(&directory), Some(point(5)));
 
     // Nor does the loss of the other rank take it back.
@@ -263,7 +266,7 @@ fn a_failed_rank_is_restored_for_its_mail_while_others_catch_up() {
     directory.end_session(A);
     assert!(!is_told_to_stop(&directory) && !directory.entry(failed).unwrap().exited);
 
-    say(&mut directory, KEY, Op::CaughtUp { is_safe: true });
+    say(&mut directory, KEY, Op::CaughtUp(FileState::Saved));
     say(&mut directory, KEY, Op::Stopped { is_behind: false });
     let changes = directory.take_changes();
     assert_eq!(changes.ended, [(JOB, Outcome::RankFailed { rank: 1, exit })]);

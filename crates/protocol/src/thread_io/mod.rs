@@ -352,6 +352,7 @@ impl ThreadIo {
         }
         if let Some(replay) = replay {
             self.log.restore(&replay);
+            self.results.restore();
             self.inbox.was_restored = true;
             self.coupling.iter_mut().for_each(Coupling::restore);
             // The log may hold this answer already, or the node that gave it may be gone.
@@ -383,10 +384,10 @@ impl ThreadIo {
 
     /// Takes the node's answers and confirmations, and ignores its other commands.
     pub fn command(&mut self, command: Command, fx: &mut Effects) {
-        if let Command::Stored(mark) = command
-            && self.is_stopped()
-        {
-            return self.stored_after_stop(mark, fx);
+        match command {
+            Command::Stored(mark) if self.is_stopped() => return self.stored_after_stop(mark, fx),
+            Command::Saved if self.is_stopped() => return self.saved_after_stop(fx),
+            _ => {}
         }
         self.step(fx, |io, fx| {
             match (command, io.need) {
@@ -394,7 +395,6 @@ impl ThreadIo {
                 (Command::Cut(cut), _) => {
                     io.coupling.iter_mut().for_each(|it| it.set_next_cut(cut))
                 }
-                (Command::CatchUp { must_save }, _) => io.results.begin_catching_up(must_save),
                 (Command::TellParent, _) => io.tell_parent_of_exit(fx),
                 (Command::FilesRecorded, Some(Need::Files)) => {
                     (io.need, io.results.are_recorded, fx.wake) = (None, true, true);
@@ -539,7 +539,6 @@ impl ThreadIo {
             .flatten()
             .chain(self.gather_until)
             .chain(self.call_off_at)
-            .chain(self.results.timer())
             .min()
             .filter(|_| !self.life.is_silent())
     }

@@ -9,13 +9,10 @@
 use super::coupling::Coupling;
 use super::log::Entry;
 use super::{Effects, ThreadIo};
+use crate::ending::FileState;
 use crate::wire::worker::{Event, Need};
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
-use std::time::Duration;
-
-/// A job is often cancelled just because it cannot be checkpointed, and its files are still in memory.
-const SAVE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Results {
@@ -33,26 +30,25 @@ pub struct Results {
     /// Set while its job waits for it. The node says so again after a move.
     #[serde(skip)]
     catching_up: Option<CatchingUp>,
+    /// The changes in the checkpoint that it was restored from, until it moves.
+    #[serde(skip)]
+    restored_changes: u64,
 }
 
-/// The thread finishes any replay, and then takes a checkpoint in case a crash interrupts its delivery.
+/// The thread makes again all the changes that were shown, and then takes a checkpoint in case a crash
+/// interrupts its delivery. It never gives up: whether to wait for it is the directory's decision.
 #[derive(Clone, Copy, Debug)]
 struct CatchingUp {
-    /// The changes that are marked are waited for without limit. All else waits only until `give_up_at`.
-    must_save: bool,
-    give_up_at: Option<Duration>,
-    /// How many changes it had made when its replay was over.
+    /// The last mark when it began. Any later one waits for a checkpoint.
+    shown_changes: u64,
+    /// How many changes it had made when it was first seen to have those.
     changes: Option<u64>,
+    told: Option<FileState>,
 }
 
 impl Results {
-    pub fn begin_catching_up(&mut self, must_save: bool) {
-        self.is_job_ending = true;
-        self.catching_up = Some(CatchingUp { must_save, give_up_at: None, changes: None });
-    }
-
-    pub fn timer(&self) -> Option<Duration> {
-        self.catching_up?.give_up_at
+    pub fn restore(&mut self) {
+        self.restored_changes = self.changes;
     }
 
     fn has_unmarked_changes(&self) -> bool {
@@ -132,36 +128,63 @@ impl ThreadIo {
         self.results.is_job_ending
     }
 
+    /// How many changes others may have heard of.
+    fn shown_changes(&self) -> u64 {
+        let mark = |entry| if let Entry::Results(changes) = entry { Some(changes) } else { None };
+        self.log.unread().filter_map(mark).fold(self.results.marked_changes, u64::max)
+    }
+
     /// Whether others may have heard of results that this copy has yet to make again.
     pub(super) fn is_behind(&self) -> bool {
-        let is_later = |entry| matches!(entry, Entry::Results(it) if it > self.results.changes);
-        self.log.unread().any(is_later)
+        self.shown_changes() > self.results.changes
+    }
+
+    fn is_in_a_checkpoint(&self, changes: u64) -> bool {
+        changes <= self.results.restored_changes || self.has_saved(changes)
     }
 
     /// To be called before a stop lets out all that is held. The node then tells the directory first.
-    pub(super) fn warn_of_unsaved_results(&mut self, fx: &mut Effects) {
-        let is_holding = self.output.first_held().is_some();
-        self.results.shows_unsaved |= is_holding && !self.has_saved(self.results.marked_changes);
+    pub(super) fn report_results_at_stop(&mut self, fx: &mut Effects) {
+        if self.is_in_a_checkpoint(self.shown_changes()) {
+            return fx.events.push(Event::CaughtUp(FileState::ShownSaved));
+        }
+        self.results.shows_unsaved |= self.output.first_held().is_some();
         if self.results.shows_unsaved {
-            fx.events.push(Event::CaughtUp { is_safe: false });
+            fx.events.push(Event::CaughtUp(FileState::Unsaved));
         }
     }
 
-    pub(super) fn catch_up(&mut self, fx: &mut Effects) {
-        let Some(mut state) = self.results.catching_up.filter(|_| !self.log.is_replaying()) else {
-            return;
-        };
-        let changes = *state.changes.get_or_insert(self.results.changes);
-        let is_safe = self.has_saved(self.results.marked_changes);
-        let may_give_up = is_safe || !state.must_save;
-        state.give_up_at = may_give_up.then(|| state.give_up_at.unwrap_or(fx.now + SAVE_PATIENCE));
-        let is_late = state.give_up_at.is_some_and(|at| at <= fx.now);
-        if is_late || self.save_results(changes, fx).is_ready() {
-            self.results.catching_up = None;
-            fx.events.push(Event::CaughtUp { is_safe });
-        } else {
-            self.results.catching_up = Some(state);
+    pub(super) fn saved_after_stop(&mut self, fx: &mut Effects) {
+        if self.saves.confirm().is_some_and(|captured| captured.changes >= self.shown_changes()) {
+            fx.events.push(Event::CaughtUp(FileState::ShownSaved));
         }
+    }
+
+    /// Obeys [`Stop::Soon`](crate::wire::worker::Stop::Soon).
+    pub fn begin_catching_up(&mut self, fx: &mut Effects) {
+        self.step(fx, |io, _| {
+            let shown_changes = io.shown_changes();
+            io.results.is_job_ending = true;
+            io.results.catching_up = Some(CatchingUp { shown_changes, changes: None, told: None });
+        });
+    }
+
+    pub(super) fn catch_up(&mut self, fx: &mut Effects) {
+        let has_all = |state: &CatchingUp| self.results.changes >= state.shown_changes;
+        let Some(mut state) = self.results.catching_up.filter(has_all) else { return };
+        let changes = *state.changes.get_or_insert(self.results.changes);
+        let files = if self.save_results(changes, fx).is_ready() {
+            FileState::Saved
+        } else if self.is_in_a_checkpoint(state.shown_changes) {
+            FileState::ShownSaved
+        } else {
+            FileState::Unsaved
+        };
+        if Some(files) > state.told {
+            state.told = Some(files);
+            fx.events.push(Event::CaughtUp(files));
+        }
+        self.results.catching_up = (files != FileState::Saved).then_some(state);
     }
 }
 
@@ -179,11 +202,11 @@ mod tests {
         io.note_changed_file();
         assert!(io.try_mark_files(fx).is_ready());
 
-        io.command(Command::CatchUp { must_save: false }, fx);
+        io.begin_catching_up(fx);
         io.capture(Purpose::Checkpoint, fx.now);
         io.note_changed_file();
         io.command(Command::Saved, fx);
-        assert!(fx.events.drain(..).any(|it| matches!(it, Event::CaughtUp { is_safe: true })));
+        assert!(fx.events.drain(..).any(|it| matches!(it, Event::CaughtUp(FileState::Saved))));
         assert!(io.try_mark_files(fx).is_pending());
         assert!(matches!(fx.events[..], [Event::WantSave { urgent: true }]));
 

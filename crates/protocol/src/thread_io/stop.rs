@@ -30,7 +30,7 @@ impl ThreadIo {
             // It does not follow on from what has been shown.
             self.output = Output::default();
         }
-        self.warn_of_unsaved_results(fx);
+        self.report_results_at_stop(fx);
         if !self.is_stopped() {
             self.life = if self.has_exited() { Life::Stopped } else { Life::Stopping };
         }

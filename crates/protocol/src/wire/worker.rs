@@ -7,6 +7,7 @@
 
 use super::control::{Mark, OutputChunk};
 use super::mail::Head;
+use crate::ending::FileState;
 use crate::job_recovery::{Progress, Veto};
 use crate::recovery::Watermark;
 use bytes::Bytes;
@@ -131,23 +132,20 @@ pub enum Command {
     /// Answers `Need::Files`.
     FilesRecorded,
     Stop(Stop),
-    /// Its job is about to stop. It says `CaughtUp` once any replay is over and a checkpoint has its files.
-    /// It waits only a while for that, unless it must save and has sent or printed since it changed them.
-    CatchUp {
-        must_save: bool,
-    },
     /// The recovery of the thread's whole job has got this far. One follows each `Birth` or `Land`.
     Progress(Progress),
     /// The next capture for a checkpoint is for this cut.
     Cut(u64),
 }
 
-/// The job is ending, so the thread never runs again. It sends out what it has printed, and then
-/// says `Stopped`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stop {
-    /// It sends its files too, as they are.
-    pub deliver: bool,
+/// The thread's job is ending. Either may be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stop {
+    /// It runs on, has its files saved, and says `CaughtUp` at each step of that.
+    Soon,
+    /// It never runs again. It sends out what it has printed, with `deliver` its files too, as they
+    /// are, and then says `Stopped`.
+    Now { deliver: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -260,11 +258,8 @@ pub enum Event {
     Stopped {
         is_behind: bool,
     },
-    /// Answers `CatchUp`. It is safe if a checkpoint has its files as of all that it sends or prints.
-    /// One that is not may also say so when it is stopped.
-    CaughtUp {
-        is_safe: bool,
-    },
+    /// Answers [`Stop::Soon`], and tells of any change after [`Stop::Now`].
+    CaughtUp(FileState),
     /// The log is safe up to `log_end`, which is where it was when the thread heard of this round.
     Reached {
         round: u64,

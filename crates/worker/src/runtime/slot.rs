@@ -288,9 +288,9 @@ impl Seat {
                     thread.io.set_epoch(epoch);
                 }
             }
-            Command::Stop(Stop { deliver }) => {
+            Command::Stop(stop) => {
                 if let Some(thread) = self.thread() {
-                    thread.stop(deliver, fx);
+                    obey_stop(thread, stop, fx);
                 }
             }
             Command::Delivered(pages) => {
@@ -327,8 +327,8 @@ impl Seat {
         match thread {
             Ok(mut thread) => {
                 thread.io.recoveries(world.recoveries.load(SeqCst), fx);
-                if let Some(Stop { deliver }) = stop {
-                    thread.stop(deliver, fx);
+                if let Some(stop) = stop {
+                    obey_stop(&mut thread, stop, fx);
                 }
                 // The node must hear of the thread before it hears what the thread wants.
                 let (charge_bytes, children) =
@@ -342,5 +342,12 @@ impl Seat {
             }
             Err(error) => fx.events = vec![broken("start it", &error)],
         }
+    }
+}
+
+fn obey_stop(thread: &mut Thread, stop: Stop, fx: &mut Effects) {
+    match stop {
+        Stop::Soon => thread.io.begin_catching_up(fx),
+        Stop::Now { deliver } => thread.stop(deliver, fx),
     }
 }

@@ -315,7 +315,7 @@ impl Plan {
                 missing = present.clone();
                 session.leave_unloaded(key, checkpoint, present.clone());
             }
-            let (replay, stop) = (Some(log), session.thread(key).stop_order());
+            let (replay, stop) = (Some(log), session.thread(key).entry().stop_order());
             session.command(
                 key,
                 Command::Land { epoch, extents, record, present, missing, replay, stop },

@@ -104,7 +104,8 @@ type Addresses = BTreeMap<NodeId, Option<String>>;
 impl Session {
     pub fn start(&mut self, key: ThreadKey) {
         if self.thread(key).entry().has_nothing_to_restore() {
-            return self.record_stopped(key);
+            self.thread(key).copy.wishes.ending.on_stopped(false);
+            return self.serve_ending(key);
         }
         let hosted = self.hosted(key.job);
         let (flow, birth_bytes, has_files) =
@@ -169,7 +170,7 @@ impl Session {
             parent: entry.parent,
             progress: entry.member.as_ref().map(|member| member.job),
             replay,
-            stop: self.thread(key).stop_order(),
+            stop: entry.stop_order(),
         };
         if self.enter_worker(key, entry.extents, birth) {
             self.begin_life(key, history);

@@ -125,7 +125,7 @@ impl Session {
             if answer == Some(&Err(Refusal::LongLog)) {
                 self.thread(key).copy.keeper.stop_logging();
             }
-            if matches!(answer, None | Some(Err(Refusal::Disk(_)))) {
+            if matches!(answer, None | Some(Err(Refusal::Disk(_) | Refusal::Full))) {
                 self.shun(holder.node);
             }
         }

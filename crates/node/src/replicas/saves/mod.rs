@@ -19,12 +19,14 @@ use crate::session::Session;
 use crate::transfers::errand::Kind;
 use line::Line;
 use rest::Rest;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::{NodeId, TenantId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
 use tidewater_protocol::durability::{Next, Safe};
+use tidewater_protocol::ending::Obstacle;
 use tidewater_protocol::entry::{Entry, Holder};
+use tidewater_protocol::holders::Roster;
 use tidewater_protocol::wire::peer::Notice;
 use tidewater_protocol::wire::worker::{Capture, Command};
 use tidewater_sabotage::{Step, reach};
@@ -39,8 +41,6 @@ const BATCH_BYTES: u64 = 32 << 20;
 /// How far down the queue to look for threads with the same holders.
 const LOOK_AHEAD: usize = 256;
 const RETRY: Duration = Duration::from_millis(100);
-/// One slow try may have begun before its job's end did, and a fault may break off another.
-const MOST_AWAITED_TRIES: usize = 3;
 /// How long a holder that has failed us is passed over, though the controller thinks it well.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
@@ -72,8 +72,8 @@ pub struct Schedule {
     hurry: Hurry,
     /// Its last write failed, or had nowhere to go.
     pub is_stuck: bool,
-    /// The tickets of the tries that its job's end has waited for.
-    awaited_tries: Vec<u64>,
+    /// The holders that have had no room for it since its last checkpoint.
+    too_full: BTreeSet<NodeId>,
 }
 
 /// A capture that is being written.
@@ -105,6 +105,14 @@ impl Schedule {
         self.wanted.max(self.captured.and_then(|captured| captured.wanted)) == Some(true)
     }
 
+    pub fn obstacle(&self, roster: &Roster) -> Option<Obstacle> {
+        roster.obstacle(|node| !self.too_full.contains(&node))
+    }
+
+    pub fn forget_refusals(&mut self) {
+        self.too_full.clear();
+    }
+
     pub fn is_captured(&self) -> bool {
         self.captured.is_some()
     }
@@ -131,20 +139,6 @@ impl Resident {
 }
 
 impl LocalCopy {
-    /// The job's end has waited a while for this thread's checkpoint. Returns whether it should wait on,
-    /// as it does for one that is being written or waits its turn, unless earlier tries have come to nothing.
-    pub fn extend_wait_for_save(&mut self) -> bool {
-        let saving = &mut self.saving;
-        let Some(duty) = self.duty.as_ref().filter(|it| matches!(it.kind, Kind::Save { .. }))
-        else {
-            return saving.queued.contains(&true) && !saving.is_stuck;
-        };
-        if !saving.awaited_tries.contains(&duty.ticket) {
-            saving.awaited_tries.push(duty.ticket);
-        }
-        saving.awaited_tries.len() <= MOST_AWAITED_TRIES
-    }
-
     fn may_write(&self) -> bool {
         self.not_before.is_none() && self.started && !self.wishes.drained
     }
@@ -247,8 +241,11 @@ impl Session {
         let choose = |usable: &dyn Fn(NodeId) -> bool| {
             self.roster.choose(key, self.seat.node, current, billet, retreat, usable)
         };
-        let holders =
-            choose(&|node| !self.saves.shunned.contains_key(&node)).or_else(|| choose(&|_| true));
+        let too_full = &self.threads[&key].copy.saving.too_full;
+        let is_well = |node| !self.saves.shunned.contains_key(&node);
+        let holders = choose(&|node| is_well(node) && !too_full.contains(&node))
+            .or_else(|| choose(&is_well))
+            .or_else(|| choose(&|_| true));
         if holders.is_none() {
             self.hold_back(key);
         }
@@ -356,19 +353,23 @@ impl Session {
                 outcome.at_fault.into_iter().for_each(|node| session.shun(node));
             });
             for (errand, fate) in errands.iter().zip(outcome.fates) {
-                errand.post(move |session, key| session.on_written(key, fate));
+                let full = outcome.full.iter().filter(|(key, _)| *key == errand.key);
+                let full = Vec::from_iter(full.map(|&(_, node)| node));
+                errand.post(move |session, key| session.on_written(key, fate, full));
             }
         });
     }
 
-    fn on_written(&mut self, key: ThreadKey, fate: write::Fate) {
+    fn on_written(&mut self, key: ThreadKey, fate: write::Fate, full: Vec<NodeId>) {
         let copy = &mut self.thread(key).copy;
         if fate == write::Fate::Synced {
+            copy.saving.forget_refusals();
             let captured =
                 copy.saving.captured.expect("a checkpoint is captured before it is written");
             let next = copy.keeper.saved(captured.log_end);
             return self.follow(key, next);
         }
+        copy.saving.too_full.extend(full);
         copy.saving.in_full |= fate == write::Fate::NeedsAllPages;
         self.call_off_save(key);
         self.hold_back(key);

@@ -37,6 +37,8 @@ pub struct Outcome {
     pub fates: Vec<Fate>,
     /// Holders that could not be reached, or whose disks failed.
     pub at_fault: Vec<NodeId>,
+    /// Those that had no room for a thread.
+    pub full: Vec<(ThreadKey, NodeId)>,
     pub sent_bytes: u64,
     /// Counted once for each holder, this node too.
     pub written_bytes: u64,
@@ -44,7 +46,8 @@ pub struct Outcome {
 
 impl Outcome {
     pub fn failed(threads: usize, at_fault: Vec<NodeId>) -> Self {
-        Self { fates: vec![Fate::Failed; threads], at_fault, sent_bytes: 0, written_bytes: 0 }
+        let fates = vec![Fate::Failed; threads];
+        Self { fates, at_fault, full: Vec::new(), sent_bytes: 0, written_bytes: 0 }
     }
 }
 
@@ -92,12 +95,18 @@ pub fn write(
                 {
                     Some((_, Ok(()))) => Fate::Synced,
                     Some((_, Err(Refusal::Gap | Refusal::Corrupt))) => Fate::NeedsAllPages,
-                    Some((_, Err(refusal @ (Refusal::Disk(_) | Refusal::Restarted)))) => {
+                    Some((
+                        _,
+                        Err(refusal @ (Refusal::Disk(_) | Refusal::Full | Refusal::Restarted)),
+                    )) => {
                         tracing::warn!(
                             "{holder} refused a checkpoint of {}: {refusal}",
                             errand.key
                         );
                         outcome.at_fault.push(*holder);
+                        if *refusal == Refusal::Full {
+                            outcome.full.push((errand.key, *holder));
+                        }
                         Fate::Failed
                     }
                     // The thread was called off, has moved on, or belongs to a job that has ended.
