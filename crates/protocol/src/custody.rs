@@ -17,8 +17,8 @@ pub struct Custody {
     here: Seat,
     epoch: Epoch,
     phase: Phase,
-    /// The epoch at which this node last sent [`Op::Lost`].
-    lost_at: Option<Epoch>,
+    /// The epoch at which this node last lost a copy, and how it said so.
+    loss: Option<Petition>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,7 +57,7 @@ pub type Petition = (Epoch, Op);
 
 impl Custody {
     pub fn new(here: Seat) -> Self {
-        Self { here, epoch: Epoch(0), phase: Phase::Absent, lost_at: None }
+        Self { here, epoch: Epoch(0), phase: Phase::Absent, loss: None }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -88,13 +88,14 @@ impl Custody {
         )
     }
 
-    /// Whether a node that is to start the thread under this entry must say [`Op::Lost`] instead.
+    /// Whether a node that is to start the thread under this entry must [repeat a loss](Self::repeat_loss) instead.
     ///
     /// The epoch can change under a move, and the directory ignores a `Lost` that such a change has
     /// overtaken. It has then not told the thread's senders, nor rolled its job back. A `Lost` that was
     /// heard takes the thread away, so it cannot be this node's at the very next epoch.
     pub fn hides_a_loss(&self, entry: &Entry) -> bool {
-        entry.unbroken_since.is_some() || self.lost_at.is_some_and(|at| entry.epoch <= at.settled())
+        entry.unbroken_since.is_some()
+            || self.loss.as_ref().is_some_and(|(at, _)| entry.epoch <= at.settled())
     }
 
     /// Takes the directory's word. Entries must come in the order that the directory made them.
@@ -196,20 +197,30 @@ impl Custody {
 
     /// As [`Custody::lose_copy`], when the job is not at fault.
     pub fn give_back(&mut self) -> Option<Petition> {
-        let (epoch, op) = self.lose_copy()?;
-        Some((epoch, if matches!(op, Op::Lost) { Op::Unstarted } else { op }))
+        self.lose_copy_as(Op::Unstarted)
+    }
+
+    /// With the cause that it had at first. A released copy that was thrown away has none.
+    pub fn repeat_loss(&mut self) -> Option<Petition> {
+        let loss = self.loss.clone().filter(|(at, _)| self.epoch <= at.settled());
+        self.lose_copy_as(loss.map_or(Op::Killed, |(_, op)| op))
     }
 
     /// Whatever was here is gone, or is being thrown away: the worker died, an arrival broke off,
     /// or a released copy is no longer needed.
     pub fn lose_copy(&mut self) -> Option<Petition> {
+        self.lose_copy_as(Op::Lost)
+    }
+
+    /// `loss` is sent if the copy was the thread.
+    pub fn lose_copy_as(&mut self, loss: Op) -> Option<Petition> {
         let op = match self.phase {
             Phase::Absent | Phase::Awaiting => return None,
             Phase::Released => None,
             Phase::Arriving { .. } => Some(Op::Decline),
             Phase::Starting | Phase::Settled | Phase::Unsettled { .. } | Phase::Leaving { .. } => {
-                self.lost_at = Some(self.epoch);
-                Some(Op::Lost)
+                self.loss = Some((self.epoch, loss.clone()));
+                Some(loss)
             }
         };
         self.phase = Phase::Awaiting;

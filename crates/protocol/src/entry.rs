@@ -169,11 +169,14 @@ pub enum Op {
     /// The owner's worker died with the thread in it, and the thread is not restored anywhere.
     /// The directory treats the thread as it would if the owner's lease had ended.
     Lost,
+    /// The same, if the machine killed the worker or gave it damaged files, or the node needed a replay's
+    /// memory. It is not held against the job.
+    Killed,
     /// The owner has found no room to restore a thread that needs this much. Like `Lost`, but it
     /// is not held against the job, and the thread's next node is chosen for its size.
     Unhoused { bytes: u64 },
     /// The owner could not store the job's files or start its worker, has suspended the thread, or has lost
-    /// the source of its pages. Like `Lost`, but it is not held against the job.
+    /// the disk or the node that had its pages. Like `Lost`, but it is not held against the job.
     Unstarted,
     /// The owner has the restored thread in memory, and its charge in `Sync::leased`.
     Restored,

@@ -18,6 +18,7 @@ pub struct Roster {
     several_machines: bool,
     may_be_alone: bool,
     is_any_away: bool,
+    bad_disks: Vec<NodeId>,
 }
 
 impl Roster {
@@ -34,6 +35,23 @@ impl Roster {
         let first = machines.next();
         self.several_machines = machines.any(|machine| Some(machine) != first);
         self.is_any_away = self.members.values().any(Member::is_away);
+    }
+
+    /// Says whether they have changed.
+    pub fn set_bad_disks(&mut self, nodes: Vec<NodeId>) -> bool {
+        std::mem::replace(&mut self.bad_disks, nodes) != self.bad_disks
+    }
+
+    /// Whether its disk is bad, and there are enough machines without it.
+    fn is_passed_over(&self, node: NodeId) -> bool {
+        let is_good = |it: &Member| it.session.is_some() && !self.bad_disks.contains(&it.id);
+        self.bad_disks.contains(&node) && self.are_enough_machines(is_good)
+    }
+
+    fn are_enough_machines(&self, counts: impl Fn(&Member) -> bool) -> bool {
+        let members = self.members.values().filter(|it| !it.forgotten && counts(it));
+        let mut machines = members.map(|member| &member.spec.machine);
+        machines.next().is_some_and(|first| self.copies() == 1 || machines.any(|it| it != first))
     }
 
     pub fn is_any_away(&self) -> bool {
@@ -75,23 +93,17 @@ impl Roster {
             .is_none_or(|member| member.session.is_some() && as_holder(member) == *holder)
     }
 
-    /// Whether there are enough of these holders, and all are sound.
+    /// Whether there are enough of these holders, all are sound, and none should be passed over.
     pub fn are_sound(&self, holders: &[Holder]) -> bool {
-        holders.len() >= self.copies() && holders.iter().all(|holder| self.is_sound(holder))
+        let will_do = |holder: &Holder| self.is_sound(holder) && !self.is_passed_over(holder.node);
+        holders.len() >= self.copies() && holders.iter().all(will_do)
     }
 
     /// Why a checkpoint cannot be written, if too few machines that are up may have room for it.
     pub fn obstacle(&self, may_have_room: impl Fn(NodeId) -> bool) -> Option<Obstacle> {
-        let are_enough = |counts: &dyn Fn(&Member) -> bool| {
-            let members = self.members.values().filter(|it| !it.forgotten && counts(it));
-            let mut machines = members.map(|member| &member.spec.machine);
-            machines
-                .next()
-                .is_some_and(|first| self.copies() == 1 || machines.any(|it| it != first))
-        };
-        if are_enough(&|it| it.session.is_some() && may_have_room(it.id)) {
+        if self.are_enough_machines(|it| it.session.is_some() && may_have_room(it.id)) {
             None
-        } else if are_enough(&|it| it.session.is_none() || may_have_room(it.id)) {
+        } else if self.are_enough_machines(|it| it.session.is_none() || may_have_room(it.id)) {
             Some(Obstacle::Temporary)
         } else {
             Some(Obstacle::Permanent)
@@ -121,6 +133,7 @@ impl Roster {
         let fits = |member: &Member, chosen: &[&Member]| {
             member.session.is_some()
                 && usable(member.id)
+                && !self.is_passed_over(member.id)
                 && chosen.iter().all(|other| other.spec.machine != member.spec.machine)
         };
         for member in preferred.filter_map(|node| self.get(node)) {

@@ -11,6 +11,7 @@
 //! | What time is it? | [`time`] |
 //! | Which threads move, and which pages when? | [`deal`], [`lanes`], [`migration`], [`precopy`], [`postcopy`], [`readahead`] |
 //! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
+//! | When is the next one due? | [`checkpoint_interval`] |
 //! | What is a lost thread restored from? | [`recovery`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
 //! | How does a job end, and what becomes of its files? | [`ending`] |
@@ -22,6 +23,7 @@
 pub mod billets;
 pub mod cells;
 pub mod chain;
+pub mod checkpoint_interval;
 pub mod custody;
 pub mod deal;
 pub mod directory;

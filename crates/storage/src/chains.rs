@@ -46,6 +46,11 @@ impl Chains {
         self.store().ledger.disk_id()
     }
 
+    /// Whether copies that were written afresh have lately been found corrupt, again and again.
+    pub fn keeps_losing_copies(&self) -> bool {
+        self.store().losses.lock().keep_coming(std::time::Instant::now())
+    }
+
     /// Notes that these jobs' next changes rest on the catalog up to `basis`. It is synced with them.
     pub fn advance(&self, jobs: impl IntoIterator<Item = JobId>, basis: Basis) {
         let (ledger, mut jobs) = (&self.store().ledger, BTreeSet::from_iter(jobs));

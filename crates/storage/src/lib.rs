@@ -23,6 +23,7 @@ mod heap;
 mod image;
 mod journal;
 mod ledger;
+mod losses;
 mod merge;
 mod offload;
 mod saving;

@@ -8,6 +8,7 @@ use crate::{
     heap::Heap,
     image::{Image, Piece},
     ledger::{Entry, Ledger, State},
+    losses::Losses,
     merge,
     table::Change,
 };
@@ -30,6 +31,7 @@ const READ_LULL: Duration = Duration::from_millis(250);
 pub struct Store {
     pub heap: Arc<Heap>,
     pub ledger: Ledger,
+    pub losses: Mutex<Losses>,
     journal_chore: Chore,
     heap_chore: Chore,
     to_merge: Mutex<BTreeSet<ThreadKey>>,
@@ -53,6 +55,7 @@ impl Store {
         let store = Arc::new(Self {
             heap,
             ledger,
+            losses: Mutex::default(),
             journal_chore: Chore::default(),
             heap_chore: Chore::default(),
             to_merge: Mutex::default(),
@@ -124,6 +127,7 @@ impl Store {
         {
             drop(state);
             tracing::error!(thread = %key, ?stamp, "a checkpoint on this disk is corrupt");
+            self.losses.lock().note(key, Instant::now());
             self.tend_journal();
         }
         why

@@ -144,6 +144,7 @@ impl State {
         self.nodes.get_mut(&id).expect("it was just found").member.forgotten = true;
         self.save_member(id);
         self.nodes.remove(&id);
+        self.disks.forget(id);
         self.node_names.remove(name);
         self.check_capacity();
         Ok(())

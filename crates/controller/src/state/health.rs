@@ -46,7 +46,9 @@ impl State {
 
     pub fn thread_health(&self, silent: &BTreeSet<NodeId>) -> PartHealth {
         let is_sound = |holder: &Holder| {
-            let member = self.nodes.get(&holder.node).map(|node| &node.member);
+            let node = self.nodes.get(&holder.node);
+            let member =
+                node.filter(|it| !it.report.replicas.keeps_losing_copies).map(|it| &it.member);
             !silent.contains(&holder.node)
                 && member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
         };
@@ -92,6 +94,10 @@ impl State {
                 "{} threads do not have their checkpoint on two machines that are up",
                 part.at_risk
             ));
+            let lossy = self.nodes.values().filter(|it| it.report.replicas.keeps_losing_copies);
+            part.risks.extend(lossy.take(MOST_NAMED).map(|node| {
+                format!("the disk of {} keeps losing checkpoints", node.member.spec.name)
+            }));
         }
         part
     }

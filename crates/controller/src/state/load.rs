@@ -151,6 +151,7 @@ impl State {
             lost: Default::default(),
             stopping: Default::default(),
             held_successes: Default::default(),
+            disks: Default::default(),
             job_keys: Default::default(),
             tombstones: Default::default(),
             gauges: Default::default(),

@@ -10,6 +10,7 @@ mod absent;
 mod admission;
 mod backlog;
 mod clocks;
+mod disks;
 mod gauges;
 mod health;
 mod held_successes;
@@ -118,6 +119,7 @@ pub struct State {
     setbacks: setbacks::Setbacks,
     /// Jobs that have succeeded, unless a node finds their files damaged.
     held_successes: BTreeSet<JobId>,
+    disks: disks::Disks,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,

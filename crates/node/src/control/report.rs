@@ -46,6 +46,7 @@ impl Session {
                 is_disk_hung: self.node.disk.is_hung(),
                 is_disk_failing: self.node.is_disk_failing.load(Relaxed),
                 accepts_one_copy: self.node.single_machine,
+                keeps_losing_copies: self.node.chains.keeps_losing_copies(),
             },
             unfit_for: self.unfit.report(),
             control: ControlReport {
@@ -158,7 +159,7 @@ impl Session {
         self.on_time_advice(advice.agreed_time, advice.clock_is_in_doubt);
         self.quota.is_any_cut_off = advice.memory.is_any_cut_off;
         self.members_version = advice.members_version;
-        if !advice.members.is_empty() {
+        if self.roster.set_bad_disks(advice.bad_disks) || !advice.members.is_empty() {
             self.roster.update(advice.members);
             self.check_holders();
         }

@@ -35,6 +35,8 @@ const SOURCE_BYTES_PER_S: u64 = 4 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// How fast the blobs in use are read back, on average.
 const SCRUB_BYTES_PER_S: u64 = 16 << 20;
+/// A disk that has damaged a blob is suspected of more for as long as a loss is held against a thread.
+const SUSPECTED_FOR: Duration = Duration::from_secs(600);
 
 /// It is locked during a check. Whoever holds a clone is using the blob.
 type Loan = Arc<tokio::sync::Mutex<Checked>>;
@@ -51,6 +53,7 @@ pub struct Library {
     disk: Arc<DiskWatch>,
     /// Each blob, and when it was last seen in use.
     loans: Mutex<HashMap<Digest, (Loan, Instant)>>,
+    found_damage_at: Arc<Mutex<Option<Instant>>>,
 }
 
 /// A job's files, which stay on disk for as long as this is held.
@@ -74,7 +77,11 @@ impl Library {
             .unwrap_or_default()
             .into_iter()
             .map(|digest| (digest, (Loan::default(), Instant::now())));
-        Self { loans: Mutex::new(found.collect()), blobs, disk }
+        Self { loans: Mutex::new(found.collect()), blobs, disk, found_damage_at: Arc::default() }
+    }
+
+    pub fn has_found_damage_lately(&self) -> bool {
+        self.found_damage_at.lock().is_some_and(|at| at.elapsed() < SUSPECTED_FOR)
     }
 
     /// Keeps trying until it has them all.
@@ -117,6 +124,7 @@ impl Library {
     /// Says whether the copy is whole. Removes one that has rotted.
     async fn read_back(&self, digest: Digest, checked: &mut Checked) -> bool {
         let (blobs, disk) = (self.blobs.clone(), self.disk.clone());
+        let found_damage_at = self.found_damage_at.clone();
         let check = move |on_progress: &dyn Fn()| {
             let mut checksums = ChecksumsBuilder::default();
             let mut on_read = |bytes: &[u8]| {
@@ -125,6 +133,7 @@ impl Library {
             };
             let is_whole = blobs.verify_with(digest, &mut on_read, &|| {
                 tracing::warn!("the copy of {digest} on this disk is damaged");
+                *found_damage_at.lock() = Some(Instant::now());
             });
             is_whole.ok()?.then(|| checksums.finish())
         };

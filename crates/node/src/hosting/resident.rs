@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_model::{Amount, Epoch, Extent, Job, NodeId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
-use tidewater_protocol::custody::{Custody, Phase, Verdict};
+use tidewater_protocol::custody::{Custody, Petition, Phase, Verdict};
 use tidewater_protocol::durability::{History, Keeper};
 use tidewater_protocol::entry::{CatchUp, Entry};
 use tidewater_protocol::peak::Peak;
@@ -245,16 +245,16 @@ impl Session {
 
     /// Throws away the copy, and tells the directory if it must know.
     pub fn lose(&mut self, key: ThreadKey) {
-        let petition = self.thread(key).custody.lose_copy();
-        self.evict(key);
-        if let Some(petition) = petition {
-            self.petition(key, petition);
-        }
+        self.lose_by(key, Custody::lose_copy);
     }
 
     /// As [`Session::lose`], for a cause that is not held against the job.
     pub fn abandon(&mut self, key: ThreadKey) {
-        let petition = self.thread(key).custody.give_back();
+        self.lose_by(key, Custody::give_back);
+    }
+
+    pub fn lose_by(&mut self, key: ThreadKey, how: impl FnOnce(&mut Custody) -> Option<Petition>) {
+        let petition = how(&mut self.thread(key).custody);
         self.evict(key);
         petition.into_iter().for_each(|petition| self.petition(key, petition));
     }

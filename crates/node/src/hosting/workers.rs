@@ -11,6 +11,7 @@ use crate::session::{Handle, Session};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 use tidewater_model::{Extent, JobId, ThreadId, ThreadKey};
+use tidewater_protocol::entry::Op;
 use tidewater_protocol::wire::worker::{Command, ToWorker};
 use tidewater_worker::host::{Receiver, Sender, Setup, Worker};
 
@@ -127,20 +128,26 @@ impl Session {
             let what = "cannot start a worker's kernel threads; raise its `ulimit -u` or TasksMax";
             self.give_job_back(job, what.into());
         } else {
-            // That is how a worker says that it has found damage in one of them.
+            // A worker also dies to say that it has found damage in one of its files.
+            let is_machines_fault = self.node.library.has_found_damage_lately()
+                || self.worker(job).is_some_and(|worker| worker.process.was_killed_from_outside());
             self.end_worker(job);
             self.fetch_files_again(job);
-            self.kill_worker(job, "died");
+            self.lose_worker(job, "died", if is_machines_fault { Op::Killed } else { Op::Lost });
         }
     }
 
     /// Ends a worker that has failed. Its threads are recovered like a dead node's.
     pub fn kill_worker(&mut self, job: JobId, what: &str) {
+        self.lose_worker(job, what, Op::Lost);
+    }
+
+    fn lose_worker(&mut self, job: JobId, what: &str, loss: Op) {
         tracing::warn!(%job, "the worker of job {job} {what}; its threads will be restored");
         self.end_worker(job);
         for key in self.keys_of(job) {
             if self.thread(key).copy.in_worker {
-                self.lose(key);
+                self.lose_by(key, |custody| custody.lose_copy_as(loss.clone()));
             }
         }
     }

@@ -90,6 +90,7 @@ pub struct Effects {
     pub history: History,
     pub unsaved: PageSet,
     pub checkpoint_age: Duration,
+    pub since_restore: Option<Duration>,
     pub charge_bytes: u64,
     pub peak: tidewater_protocol::peak::Peak,
     pub replay: Option<crate::replicas::restore::Replay>,

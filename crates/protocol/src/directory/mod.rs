@@ -31,7 +31,7 @@ pub struct Directory {
     sessions: BTreeMap<Seat, Session>,
     /// Entries with no owner.
     unplaced: BTreeSet<ThreadKey>,
-    /// How often each thread's worker has died lately.
+    /// The threads whose workers have died lately, and how often that is held against each.
     losses: BTreeMap<ThreadKey, u32>,
     /// What each thread needs that a node has found no room to restore. It need not be saved.
     sizes: BTreeMap<ThreadKey, u64>,

@@ -32,7 +32,7 @@ impl Directory {
     /// Forgets one death of each thread's worker, so that only a run of them fails a long job.
     pub fn forgive_losses(&mut self) {
         self.losses.retain(|_, losses| {
-            *losses -= 1;
+            *losses = losses.saturating_sub(1);
             *losses > 0
         });
     }
@@ -89,7 +89,7 @@ impl Directory {
                 self.exit(key, entry, exit);
                 return self.call_off_joining(key.job);
             }
-            Op::Lost => return self.lose(key, asker),
+            Op::Lost | Op::Killed => return self.lose(key, asker, *op == Op::Lost),
             Op::Unstarted => {
                 self.give_up(key, asker);
                 return self.roll_back(key.job);
@@ -197,14 +197,15 @@ impl Directory {
         }
     }
 
-    fn lose(&mut self, key: ThreadKey, owner: Seat) {
+    fn lose(&mut self, key: ThreadKey, owner: Seat, counts: bool) {
+        let is_first = !self.losses.contains_key(&key);
         let losses = self.losses.entry(key).or_default();
-        *losses += 1;
+        *losses += u32::from(counts);
         let losses = *losses;
         self.give_up(key, owner);
         self.roll_back(key.job);
         // Its node lives, and anywhere else it would slow a rank that all the others wait for.
-        if losses == 1 && self.entry(key).is_some_and(|entry| entry.committed().is_some()) {
+        if is_first && self.entry(key).is_some_and(|entry| entry.committed().is_some()) {
             self.place(key, owner);
         }
         if losses < MOST_LOSSES {

@@ -182,6 +182,16 @@ impl Worker {
         self.page.lacks_runners.load(Relaxed)
     }
 
+    /// Whether it has died of a signal that its sandbox does not let it send. The kernel shows that as soon
+    /// as the socket closes, which is before the process can be waited for.
+    pub fn was_killed_from_outside(&self) -> bool {
+        let stat =
+            std::fs::read_to_string(format!("/proc/{}/stat", self.pid())).unwrap_or_default();
+        let exit_code = stat.rsplit_once(") ").and_then(|(_, it)| it.split_whitespace().nth(49));
+        let is_sent = |code| [libc::SIGKILL, libc::SIGTERM, libc::SIGHUP].contains(&code);
+        exit_code.is_some_and(|code| code.parse().is_ok_and(is_sent))
+    }
+
     /// Says which machine this is, for threads that ask where they are.
     pub fn set_machine(&self, name: &str) {
         let hash = blake3::hash(name.as_bytes());

@@ -92,6 +92,7 @@ fn empty_release(id: OfferId) -> Release {
         history: History::newborn(id.epoch),
         unsaved: PageSet::default(),
         checkpoint_age: Duration::ZERO,
+        since_restore: None,
         charge_bytes: 0,
         peak: Default::default(),
         replay: None,

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::{Epoch, Extent, NodeId, TenantId, ThreadKey};
+use tidewater_protocol::custody::Custody;
 use tidewater_protocol::durability::{History, Keeper};
 use tidewater_protocol::entry::Holder;
 use tidewater_protocol::job_recovery::Point;
@@ -115,7 +116,7 @@ impl Session {
         }
         let entry = self.thread(key).entry().clone();
         if self.thread(key).custody.hides_a_loss(&entry) {
-            return self.lose(key);
+            return self.lose_by(key, Custody::repeat_loss);
         }
         if entry.restored_from().is_empty() {
             if self.hosted(key.job).program_awaits_quota() {
@@ -186,6 +187,8 @@ impl Session {
         thread.copy.keeper = keeper;
         thread.copy.wishes.extents.told.clone_from(&thread.copy.extents);
         thread.copy.saving.begin(Duration::ZERO);
+        let was_lost = thread.entry().epoch > Epoch::default().settled();
+        thread.copy.saving.note_restore(was_lost.then_some(Duration::ZERO));
         self.counters.threads_restored += u64::from(history != History::newborn(history.lineage));
         self.end_errand(key);
         self.serve_job_recovery(key);

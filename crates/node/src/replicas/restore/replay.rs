@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::{JobId, ThreadKey};
+use tidewater_protocol::entry::Op;
 use tidewater_protocol::peak::Peak;
 use tidewater_protocol::wire::worker::{Command, Need};
 
@@ -183,7 +184,7 @@ impl Session {
             backoffs.retain(|key, _| jobs.contains_key(&key.job));
             let held_bytes = self.threads[&key].copy.charge_bytes;
             backoffs.insert(key, Backoff::after(backoffs.get(&key).copied(), held_bytes));
-            self.lose(key);
+            self.lose_by(key, |custody| custody.lose_copy_as(Op::Killed));
         }
     }
 }

@@ -23,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::{NodeId, TenantId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
+use tidewater_protocol::checkpoint_interval::checkpoint_interval;
 use tidewater_protocol::durability::{Next, Safe};
 use tidewater_protocol::ending::Obstacle;
 use tidewater_protocol::entry::{Entry, Holder};
@@ -61,6 +62,8 @@ pub struct Schedule {
     queued: [bool; 2],
     /// When the last confirmed checkpoint was captured, or the thread was born.
     last: Option<Instant>,
+    /// When the thread was last started after a loss, and how long ago that was at `begin`.
+    restored: Option<(Instant, Duration)>,
     /// The part of the period that it waits, so that threads born together spread out.
     patience: f64,
     captured: Option<Captured>,
@@ -90,6 +93,20 @@ impl Schedule {
     pub fn begin(&mut self, age: Duration) {
         self.last = Instant::now().checked_sub(age);
         self.patience = rand::random_range(0.7..1.0);
+        self.note_restore(self.since_restore());
+    }
+
+    pub fn note_restore(&mut self, ago: Option<Duration>) {
+        self.restored = ago.and_then(|ago| Some((Instant::now().checked_sub(ago)?, ago)));
+    }
+
+    pub fn since_restore(&self) -> Option<Duration> {
+        self.restored.map(|(at, _)| at.elapsed())
+    }
+
+    fn due(&self, period: Duration) -> Option<Instant> {
+        let interval = checkpoint_interval(period, self.restored.map(|(_, ago)| ago));
+        self.last?.checked_add(interval.mul_f64(self.patience))
     }
 
     pub fn age(&self) -> Option<Duration> {
@@ -195,9 +212,7 @@ impl Session {
         {
             copy.saving.want(member.job.is_urgent);
         }
-        let due = period
-            .zip(copy.saving.last)
-            .and_then(|(period, last)| last.checked_add(period.mul_f64(copy.saving.patience)));
+        let due = period.and_then(|period| copy.saving.due(period));
         match due.filter(|_| copy.wishes.exit.is_none()) {
             Some(due) if due <= now => copy.saving.want(false),
             Some(due) if copy.saving.wanted.is_none() => self.stir_at(key, due),

@@ -114,7 +114,7 @@ impl Target {
             let copy = session.threads.get(&key).map(|thread| &thread.copy);
             if copy.is_some_and(|copy| Arc::as_ptr(&copy.tracker) == tracker.as_ptr()) {
                 tracing::warn!("cannot load pages of thread {key}, which will be restored");
-                session.lose(key);
+                session.abandon(key);
             }
         });
     }

@@ -181,6 +181,7 @@ impl Session {
         copy.keeper = Keeper::new(effects.history);
         copy.tracker.lock().unsaved = effects.unsaved;
         copy.saving.begin(effects.checkpoint_age);
+        copy.saving.note_restore(effects.since_restore);
         let is_far_from_its_checkpoint =
             copy.warm_nodes().count() > 0 && copy.warm_nodes().all(|it| it != here);
         if may_retreat && is_far_from_its_checkpoint && present.bytes() >= LARGE_BYTES {

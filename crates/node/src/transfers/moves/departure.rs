@@ -84,6 +84,7 @@ impl Session {
             history: copy.keeper.history(),
             unsaved: copy.tracker.lock().unsaved.clone(),
             checkpoint_age: copy.saving.age().unwrap_or_default(),
+            since_restore: copy.saving.since_restore(),
             charge_bytes: copy.charge_bytes,
             peak: copy.peak,
             replay: copy.replay,
