@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::{Bound, Range};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -45,6 +45,8 @@ const TRIAL_BYTES: u64 = 4 << 20;
 pub struct Disk {
     pub blobs: Blobs,
     output_dir: PathBuf,
+    /// That folder as it was opened, whatever has its name by now.
+    opened_dir: File,
     sweeps: AtomicU64,
     /// Each file, with the sweep in which it was last wanted.
     files: Mutex<BTreeMap<Name, (Arc<Slot>, u64)>>,
@@ -123,7 +125,14 @@ impl Disk {
         folder::create(&output_dir)?;
         folder::sync(&output_dir)?;
         let (sweeps, files, scrubbed) = Default::default();
-        Ok(Self { blobs, output_dir, sweeps, files, scrubbed, sync: File::sync_data })
+        let opened_dir = File::open(&output_dir)?;
+        Ok(Self { blobs, output_dir, opened_dir, sweeps, files, scrubbed, sync: File::sync_data })
+    }
+
+    /// Whether the folder has been deleted, moved or replaced, so that a restart would not find it.
+    pub fn is_folder_gone(&self) -> bool {
+        let id = |found: io::Result<fs::Metadata>| found.ok().map(|it| (it.dev(), it.ino()));
+        id(fs::metadata(&self.output_dir)) != id(self.opened_dir.metadata())
     }
 
     /// Marks the file as wanted.

@@ -22,6 +22,7 @@ pub(super) enum Replica {
 pub(super) struct Inventory {
     caught_up: bool,
     is_hung: bool,
+    is_folder_gone: bool,
     /// One for each item, in the order asked.
     replicas: Vec<Replica>,
 }
@@ -83,6 +84,7 @@ impl Store {
         Inventory {
             caught_up: self.caught_up.load(Relaxed),
             is_hung: self.is_hung.load(Relaxed),
+            is_folder_gone: self.disk.is_folder_gone(),
             replicas,
         }
     }
@@ -95,6 +97,10 @@ fn tally(items: &[Item], answers: &[(&str, Option<Inventory>)]) -> Survey {
         Some(Inventory { is_hung: true, .. }) => {
             Some(format!("the disk of the controller at {address} does not answer"))
         }
+        Some(Inventory { is_folder_gone: true, .. }) => Some(format!(
+            "the folder of the controller at {address} has been deleted or moved; move it back, or \
+             replace that controller as one that has lost its disk"
+        )),
         Some(Inventory { caught_up: false, .. }) => Some(format!(
             "the controller at {address} has yet to copy and check all files; if this lasts, \
              read its log"

@@ -43,8 +43,8 @@ fn probe(dir: &Path) -> io::Result<()> {
     file.read_exact_at(&mut [0], 0)
 }
 
-/// A disk that is only full still gives its copies back.
+/// A disk that is only full still gives its copies back. A folder that is deleted loses them at a restart.
 fn is_the_disks_fault(error: &io::Error) -> bool {
     let faults = [Errno::IO, Errno::ROFS, Errno::UCLEAN, Errno::NXIO, Errno::NODEV, Errno::STALE];
-    Errno::from_io_error(error).is_some_and(|errno| faults.contains(&errno))
+    Errno::from_io_error(error).is_some_and(|it| faults.contains(&it) || it == Errno::NOENT)
 }
