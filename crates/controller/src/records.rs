@@ -51,6 +51,8 @@ pub enum Key {
     LeaseBound(TenantId),
     /// `Duration`: the uptime at which the segment of output with this id was removed.
     Tombstone(u64),
+    /// `DiskHistory`
+    Disk(NodeId),
 }
 
 /// Ids are never used twice, even after what they named is gone.

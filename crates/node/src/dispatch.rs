@@ -139,7 +139,9 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
             responder.reply(&Reply::Blob(holder.library.lend(digest, offset, len).await))
         })),
         Request::Verify(keys) => drop(spawn_blocking(move || {
-            let corrupt = keys.into_iter().find(|&key| holder.chains.verify(key).is_err());
+            let is_sound =
+                |key, log_end| holder.chains.verify(key).is_ok_and(|it| it.log.end >= log_end);
+            let corrupt = keys.into_iter().find(|&(key, end)| !is_sound(key, end)).map(|it| it.0);
             responder.reply(&Reply::Verified { corrupt })
         })),
         Request::Ping => responder.reply(&Reply::Pong),

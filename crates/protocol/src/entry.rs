@@ -36,7 +36,7 @@ pub struct Entry {
     pub parent: Option<ThreadId>,
     /// How many threads this one has spawned.
     pub spawned: u64,
-    /// What threads that have retired knew to be saved of this one.
+    /// What threads that have retired knew to be saved of this one, and what its own output has shown.
     pub watermark: Watermark,
     pub moves: u64,
     /// An exited thread keeps its entry while it holds mail that a receiver may yet need.

@@ -13,6 +13,7 @@
 //! | Where is a checkpoint, and is it safe? (P2) | [`holders`], [`billets`], [`chain`], [`durability`] |
 //! | When is the next one due? | [`checkpoint_interval`] |
 //! | What is a lost thread restored from? | [`recovery`] |
+//! | Has a node come back with an old disk? | [`disk_history`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
 //! | How does a job end, and what becomes of its files? | [`ending`] |
 //! | How much may a tenant hold? | [`ledger`] at the leader, [`purse`] at a node |
@@ -27,6 +28,7 @@ pub mod checkpoint_interval;
 pub mod custody;
 pub mod deal;
 pub mod directory;
+pub mod disk_history;
 pub mod dispatch;
 pub mod durability;
 pub mod ending;

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use std::{borrow::Cow, collections::BTreeSet, io, ops::Bound, path::Path, sync::Arc};
 use tidewater_model::{Epoch, JobId, ThreadKey};
 use tidewater_protocol::chain::{Append, Chain, Refusal, Save, Stamp, Summary};
+use tidewater_protocol::disk_history::JournalSpan;
 use tidewater_protocol::lineage::Basis;
 
 #[derive(Clone, Debug)]
@@ -44,6 +45,10 @@ impl Chains {
     /// Stays the same for as long as the store has lost nothing that it cannot name.
     pub fn disk_id(&self) -> u64 {
         self.store().ledger.disk_id()
+    }
+
+    pub fn journal_span(&self) -> JournalSpan {
+        self.store().ledger.span()
     }
 
     /// Whether copies that were written afresh have lately been found corrupt, again and again.
@@ -192,13 +197,14 @@ impl Chains {
 
     /// Reads the thread's newest checkpoint and its log back. Holders are recorded only after a write, so a
     /// store that has neither has lost them.
-    pub fn verify(&self, key: ThreadKey) -> Result<(), Refusal> {
+    pub fn verify(&self, key: ThreadKey) -> Result<Summary, Refusal> {
         let chain = self.store().ledger.lock().table.summary(key)?;
         if chain.stamp.is_birth() && chain.log.is_empty() || !offload::verify(self.store(), key) {
             return Err(Refusal::Corrupt);
         }
         let (checkpoint, mut budget_bytes) = (self.open_checkpoint(key)?, u64::MAX);
-        checkpoint.map_or(Ok(()), |found| found.verify(0, &mut budget_bytes).map(drop))
+        checkpoint.map_or(Ok(()), |found| found.verify(0, &mut budget_bytes).map(drop))?;
+        Ok(chain)
     }
 
     /// Checks about `budget_bytes` of checkpoints, going on from where the last call stopped and

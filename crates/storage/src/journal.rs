@@ -16,6 +16,7 @@ use std::{
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
 };
+use tidewater_protocol::disk_history::JournalPosition;
 
 const NAME: &str = "journal";
 const DRAFT_NAME: &str = "journal.new";
@@ -70,9 +71,17 @@ impl Journal {
     }
 
     /// Writes a journal that starts with `first_batch` and has `room` sectors to spare. It replaces
-    /// the folder's journal only at [`Journal::install`].
-    pub fn draft(dir: &Path, disk_id: u64, first_batch: &[u8], room: usize) -> io::Result<Self> {
-        let header = Header { disk_id, salt: rand::random() };
+    /// the folder's journal only at [`Journal::install`]. Its position is past `after`.
+    pub fn draft(
+        dir: &Path,
+        disk_id: u64,
+        after: Option<JournalPosition>,
+        first_batch: &[u8],
+        room: usize,
+    ) -> io::Result<Self> {
+        let last_salt = after.map_or_else(rand::random, |position| position.file);
+        let salt = last_salt.wrapping_add(rand::random_range(1..1 << 32));
+        let header = Header { disk_id, salt };
         let start = [header.encode(), header.batch(PAGE_SECTORS, first_batch)].concat();
         let end = start.len() / SECTOR;
         Self::discard_draft(dir);
@@ -92,6 +101,10 @@ impl Journal {
 
     pub fn disk_id(&self) -> u64 {
         self.header.disk_id
+    }
+
+    pub fn position(&self) -> JournalPosition {
+        JournalPosition { file: self.header.salt, sectors: self.end as u64 }
     }
 
     /// How many more sectors can be appended.

@@ -22,6 +22,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tidewater_protocol::chain::Refusal;
+use tidewater_protocol::disk_history::JournalSpan;
 
 /// A store that is never used stays this small.
 const FIRST_ROOM: usize = (224 << 10) / SECTOR;
@@ -40,6 +41,8 @@ pub struct Ledger {
     disk_id: u64,
     state: Mutex<State>,
     synced: Condvar,
+    /// It has a lock of its own, which is never held for long.
+    span: Mutex<JournalSpan>,
     /// Held while the journal is renewed. Remembers the last attempt, if it failed.
     renewal: Mutex<Option<(Instant, Refusal)>>,
 }
@@ -113,19 +116,25 @@ impl Ledger {
             Some((journal, batches)) => (journal, replay(&batches)?),
             None => {
                 let table = Table::default();
-                let draft = Journal::draft(dir, rand::random(), &encode(&table), FIRST_ROOM)?;
+                let draft = Journal::draft(dir, rand::random(), None, &encode(&table), FIRST_ROOM)?;
                 (draft.install(dir)?, table)
             }
         };
         let (disk_id, room) = (journal.disk_id(), journal.room());
+        let opened_at = journal.position();
+        let span = Mutex::new(JournalSpan { opened_at, synced_to: opened_at });
         let mut state = State { table, journal: Some(journal), ..State::default() };
         state.start_on(room);
         let (state, synced, renewal) = (Mutex::new(state), Condvar::new(), Mutex::default());
-        Ok(Self { dir: dir.into(), disk_id, state, synced, renewal })
+        Ok(Self { dir: dir.into(), disk_id, state, synced, span, renewal })
     }
 
     pub fn disk_id(&self) -> u64 {
         self.disk_id
+    }
+
+    pub fn span(&self) -> JournalSpan {
+        *self.span.lock()
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
@@ -198,7 +207,7 @@ impl Ledger {
         let draft = MutexGuard::unlocked(&mut state, move || {
             let table = encode(&table);
             let room = LEAST_ROOM.max(3 * sectors::count(table.len() + bytes_wanted)) + old_room;
-            Journal::draft(&self.dir, self.disk_id, &table, room)
+            Journal::draft(&self.dir, self.disk_id, Some(self.span().synced_to), &table, room)
         });
         self.synced.wait_while(&mut state, |state| state.is_syncing);
         let carried = state.carried.take().unwrap_or_default();
@@ -227,6 +236,7 @@ impl Ledger {
         self.synced.notify_all();
         match result {
             Ok(journal) => {
+                self.span.lock().synced_to = journal.position();
                 (state.journal, state.durable) = (Some(journal), covered);
                 Ok(())
             }

@@ -79,6 +79,8 @@ pub async fn forget(
     Query(Forget { force }): Query<Forget>,
 ) -> Result<StatusCode> {
     if !force {
+        // A holder that has only just joined has yet to say what its disk has.
+        crate::health::silent_nodes(&leader, None).await;
         check_remaining_copies(&leader, &name).await?;
     }
     leader.decide(|state| state.forget_node(&name, force)).await??;
@@ -93,7 +95,7 @@ async fn check_remaining_copies(leader: &Leader, name: &str) -> Result<()> {
             Ok(Reply::Verified { corrupt: None }) => Ok(()),
             Ok(Reply::Verified { corrupt: Some(key) }) => Err(Error::Refused(format!(
                 "node {name} has the last copy of a checkpoint of job {}, which would fail, since \
-                 the copy on {holder} is corrupt or missing; bring it back, or add --force",
+                 the copy on {holder} is corrupt, old or missing; bring it back, or add --force",
                 key.job
             ))),
             _ => Err(Error::Refused(format!(

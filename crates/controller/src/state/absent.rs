@@ -5,11 +5,12 @@
 
 use super::{Node, State};
 use crate::error::{Error, Result};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tidewater_model::{JobId, NodeId, ThreadKey};
 use tidewater_protocol::entry::{Entry, Holder};
 
-type Copies = BTreeMap<(String, String), Vec<ThreadKey>>;
+/// Each thread, with how much of its log is known to have been saved.
+type Copies = BTreeMap<(String, String), Vec<(ThreadKey, u64)>>;
 
 /// A job's status names no more nodes than this.
 const MOST_NAMED: usize = 3;
@@ -115,7 +116,9 @@ impl State {
                 for other in holders.iter().filter(|it| it.node != gone.id) {
                     if let Some(contact) = self.contact_of(other.node) {
                         let keys = copies.entry((self.name_of(other.node), contact)).or_default();
-                        keys.push(ThreadKey { job, thread });
+                        let log_end =
+                            entry.committed().map_or(entry.watermark.log_end, |it| it.log_end);
+                        keys.push((ThreadKey { job, thread }, log_end));
                     }
                 }
             }
@@ -133,10 +136,15 @@ impl State {
             )));
         }
         let doomed = self.jobs_that_need(id);
-        if let Some(job) = doomed.first().filter(|_| !force) {
+        if let Some((job, doubted)) = doomed.first_key_value().filter(|_| !force) {
+            let why = doubted.map_or(String::new(), |node| {
+                let other = self.name_of(node);
+                format!(", since {other} has restarted with a disk that may be older than it had")
+            });
             return Err(Error::Refused(format!(
                 "node {name} has the last copy of a checkpoint of {} jobs, such as {job}, which \
-                 could then fail; bring it back, wait for `tidewater health --wait`, or add --force",
+                 could then fail{why}; bring it back, wait for `tidewater health --wait`, or add \
+                 --force",
                 doomed.len()
             )));
         }
@@ -144,22 +152,26 @@ impl State {
         self.nodes.get_mut(&id).expect("it was just found").member.forgotten = true;
         self.save_member(id);
         self.nodes.remove(&id);
-        self.disks.forget(id);
+        self.forget_disk(id);
         self.node_names.remove(name);
         self.check_capacity();
         Ok(())
     }
 
-    /// The jobs with a thread whose other holders are known to have lost their copies. One that still runs
-    /// counts too, since any reboot would lose it.
-    fn jobs_that_need(&self, node: NodeId) -> BTreeSet<JobId> {
-        let may_have_it = |holder: &&Holder| {
+    /// The jobs with a thread whose other holders have lost their copies, each with any holder whose copy may
+    /// only be old. A thread that still runs counts too, since any reboot would lose it.
+    fn jobs_that_need(&self, node: NodeId) -> BTreeMap<JobId, Option<NodeId>> {
+        let has_its_disk = |holder: &&Holder| {
             self.nodes.get(&holder.node).is_some_and(|it| it.member.spec.disk == holder.disk)
         };
-        let needs = |entry: &Entry| {
-            entry.restored_from().iter().filter(may_have_it).map(|it| it.node).eq([node])
+        let need = |entry: &Entry| {
+            let holders = entry.restored_from().iter().filter(has_its_disk);
+            holders.clone().find(|it| it.node == node)?;
+            let mut others = holders.filter(|it| it.node != node);
+            let is_last = others.clone().all(|it| self.may_have_old_disk(it));
+            is_last.then(|| others.next().map(|it| it.node))
         };
-        let running = self.jobs.keys().copied().filter(|job| self.is_running(*job));
-        running.filter(|job| self.directory.entries(*job).any(|(_, entry)| needs(entry))).collect()
+        let of_job = |&job| Some((job, self.directory.entries(job).find_map(|(_, it)| need(it))?));
+        self.jobs.keys().filter_map(of_job).collect()
     }
 }

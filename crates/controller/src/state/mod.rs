@@ -161,6 +161,7 @@ impl State {
         self.cells.forget_silent(self.now);
         self.sample_gauges();
         self.save_lags();
+        self.save_disk_histories();
         self.age_uploads();
         self.end_stalled_stops();
         self.check_stalls();

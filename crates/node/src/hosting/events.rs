@@ -110,6 +110,7 @@ impl Session {
             Event::Vote if may_change_recovery => copy.wishes.agent.on_vote(),
             Event::Vote => {}
             Event::Veto(veto) => copy.wishes.agent.on_veto(veto),
+            Event::ShowsFiles { log_end } => copy.wishes.shown_log_end = log_end,
             Event::CaughtUp(files) => copy.wishes.ending.on_caught_up(files),
             Event::Stopped { is_behind } => {
                 copy.wishes.ending.on_stopped(is_behind);

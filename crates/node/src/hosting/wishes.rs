@@ -46,6 +46,9 @@ pub struct Wishes {
     pub drained: bool,
     /// What it knew to be saved of its peers when it was drained.
     pub watermarks: Vec<(ThreadId, Watermark)>,
+    /// The log that its own watermark must cover, and what has been sent of that.
+    pub shown_log_end: u64,
+    sent_log_end: u64,
     pub ending: ending::Agent,
     pub broken: Option<String>,
     end_sent: End,
@@ -109,7 +112,7 @@ impl Wishes {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
         self.agent.repeat();
         self.ending.send_again();
-        (self.restored_sent, self.files_sent) = (false, false);
+        (self.restored_sent, self.files_sent, self.sent_log_end) = (false, false, 0);
     }
 }
 
@@ -142,6 +145,7 @@ impl Session {
             self.record_restored(key);
             self.record_children(key);
             self.adjust_extents(key);
+            self.record_shown_files(key);
             self.record_end(key);
             // A thread that makes its first file as its job ends must hear of that end before it may.
             self.serve_ending(key);
@@ -172,6 +176,17 @@ impl Session {
             self.command(key, Command::FilesRecorded);
         } else if is_asking && !replace(&mut wishes.files_sent, true) {
             self.petition_now(key, Op::HoldFiles);
+        }
+    }
+
+    /// One op is on its way at a time, so a thread that prints much shares each among many lines.
+    fn record_shown_files(&mut self, key: ThreadKey) {
+        let thread = self.thread(key);
+        let (recorded, wishes) = (thread.entry().watermark.log_end, &mut thread.copy.wishes);
+        if wishes.sent_log_end <= recorded && recorded < wishes.shown_log_end {
+            wishes.sent_log_end = wishes.shown_log_end;
+            let watermark = Watermark { checkpoint: 0, log_end: wishes.shown_log_end };
+            self.petition_now(key, Op::RaiseWatermarks(vec![(key.thread, watermark)]));
         }
     }
 

@@ -368,6 +368,7 @@ impl ThreadIo {
         self.output.repeat(fx.now);
         self.children.repeat();
         self.saves.repeat();
+        self.results.repeat(self.log.end());
         self.life.repeat();
         self.coupling.iter_mut().for_each(Coupling::repeat);
         self.inbox.abandon_capture();
@@ -641,8 +642,12 @@ impl ThreadIo {
         while self.output.first_held().is_some_and(|point| self.is_certain(point)) {
             self.output.clear_first_held();
         }
+        let earlier_events = fx.events.len();
         if !self.awaits_fresh_checkpoint() {
             self.output.flush(&mut fx.events);
+        }
+        if fx.events.len() > earlier_events {
+            self.note_output_after_results(fx);
         }
     }
 

@@ -10,6 +10,7 @@ use super::coupling::Coupling;
 use super::log::Entry;
 use super::{Effects, ThreadIo};
 use crate::ending::FileState;
+use crate::job_recovery::Mode;
 use crate::wire::worker::{Event, Need};
 use serde::{Deserialize, Serialize};
 use std::task::{Poll, ready};
@@ -33,6 +34,9 @@ pub struct Results {
     /// The changes in the checkpoint that it was restored from, until it moves.
     #[serde(skip)]
     restored_changes: u64,
+    /// An offset in the log that is past its last mark, until the node knows that output has followed that.
+    #[serde(skip)]
+    unshown_mark: Option<u64>,
 }
 
 /// The thread makes again all the changes that were shown, and then takes a checkpoint in case a crash
@@ -49,6 +53,11 @@ struct CatchingUp {
 impl Results {
     pub fn restore(&mut self) {
         self.restored_changes = self.changes;
+    }
+
+    /// The node may have forgotten what it was told.
+    pub fn repeat(&mut self, log_end: u64) {
+        self.unshown_mark = (self.marked_changes > 0).then_some(log_end);
     }
 
     fn has_unmarked_changes(&self) -> bool {
@@ -102,7 +111,7 @@ impl ThreadIo {
         let Entry::Results(_) = ready!(self.decide(Entry::Results(changes), fx)) else {
             return self.asked_otherwise(fx);
         };
-        self.results.marked_changes = changes;
+        (self.results.marked_changes, self.results.unshown_mark) = (changes, Some(self.log.end()));
         Poll::Ready(())
     }
 
@@ -126,6 +135,16 @@ impl ThreadIo {
             self.results.saved_changes = changes;
         }
         self.results.is_job_ending
+    }
+
+    /// Output has just left. If every copy of the log should turn out old, only the directory can tell that
+    /// files are older than that output. For a job that recovers as a whole, it knows already.
+    pub(super) fn note_output_after_results(&mut self, fx: &mut Effects) {
+        if self.results.unshown_mark.is_some() && self.mode() == Mode::Thread {
+            let log_end = self.log.safe_end();
+            self.results.unshown_mark.take_if(|mark| *mark <= log_end);
+            fx.events.push(Event::ShowsFiles { log_end });
+        }
     }
 
     /// How many changes others may have heard of.

@@ -44,8 +44,8 @@ pub enum Request {
     ReadBlob { digest: Digest, offset: u64, len: u32 },
     /// Answer, to show that you can be reached.
     Ping,
-    /// From a controller: read these threads' checkpoints back.
-    Verify(Vec<ThreadKey>),
+    /// From a controller: read these threads' checkpoints back. Each must have so much log.
+    Verify(Vec<(ThreadKey, u64)>),
 }
 
 impl Notice {
@@ -75,7 +75,7 @@ pub enum Reply {
     /// The bytes asked for and the size of the whole, if the node has it.
     Blob(Option<(bytes::Bytes, u64)>),
     Pong,
-    /// The first of them that is corrupt.
+    /// The first of them that is corrupt or too old.
     Verified {
         corrupt: Option<ThreadKey>,
     },

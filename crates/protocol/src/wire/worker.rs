@@ -260,6 +260,10 @@ pub enum Event {
     },
     /// Answers [`Stop::Soon`], and tells of any change after [`Stop::Now`].
     CaughtUp(FileState),
+    /// Output is leaving that follows a change to a file. No restore may find less log than this.
+    ShowsFiles {
+        log_end: u64,
+    },
     /// The log is safe up to `log_end`, which is where it was when the thread heard of this round.
     Reached {
         round: u64,

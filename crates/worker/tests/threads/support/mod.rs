@@ -283,6 +283,7 @@ impl Rig {
             Event::Reached { .. } | Event::WantRound { .. } | Event::Veto(_) => {
                 panic!("no job is coupled here")
             }
+            Event::ShowsFiles { .. } => Vec::new(),
             Event::Stopped { .. } | Event::CaughtUp { .. } => panic!("no thread is stopped here"),
             Event::Need(Need::Files) => vec![Command::FilesRecorded],
             Event::Spawn { .. } | Event::Need(Need::Child) => panic!("these programs do not spawn"),
