@@ -101,7 +101,9 @@ impl Roster {
 
     /// Why a checkpoint cannot be written, if too few machines that are up may have room for it.
     pub fn obstacle(&self, may_have_room: impl Fn(NodeId) -> bool) -> Option<Obstacle> {
-        if self.are_enough_machines(|it| it.session.is_some() && may_have_room(it.id)) {
+        if self.members.is_empty()
+            || self.are_enough_machines(|it| it.session.is_some() && may_have_room(it.id))
+        {
             None
         } else if self.are_enough_machines(|it| it.session.is_none() || may_have_room(it.id)) {
             Some(Obstacle::Temporary)
@@ -221,6 +223,22 @@ mod tests {
         );
         assert_eq!(choose(&roster(&[("a", true), ("a", true), ("b", false)]), 0, &neighbour), None);
         assert_eq!(choose(&roster(&[("a", true), ("a", true)]), 0, &neighbour), Some(vec![0]));
+    }
+
+    #[test]
+    fn a_bad_disk_holds_copies_only_if_no_other_will_do() {
+        for (third_is_up, holders) in [(true, vec![1, 2]), (false, vec![0, 1])] {
+            let mut roster = roster(&[("a", true), ("b", true), ("c", third_is_up)]);
+            roster.set_bad_disks(vec![NodeId(0)]);
+            assert_eq!(choose(&roster, 0, &[]), Some(holders));
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_is_hopeless_only_if_no_machine_that_is_down_could_take_it() {
+        let roster = roster(&[("a", true), ("b", true), ("c", false)]);
+        let obstacles = [2, 1, 0].map(|with_room| roster.obstacle(|node| node.0 < with_room));
+        assert_eq!(obstacles, [None, Some(Obstacle::Temporary), Some(Obstacle::Permanent)]);
     }
 
     #[test]

@@ -2,8 +2,8 @@
 //!
 //! It accepts what [`Chain`] accepts. What it has confirmed survives a loss of power, or else is
 //! owned up to: a damaged checkpoint makes its thread [`Refusal::Corrupt`], and a damaged journal
-//! makes the whole store a new disk. A write refused with [`Refusal::Disk`] had no effect if the
-//! disk was full, and may have had one if a sync failed.
+//! makes the whole store a new disk. A write refused with [`Refusal::Full`] had no effect. One
+//! refused with [`Refusal::Disk`] may have had one.
 
 use crate::table::{Change, Table};
 use crate::{Checkpoint, Finished, Saving, ledger::Entry, offload, saving, store::Store};

@@ -217,9 +217,9 @@ impl Directory {
         }
         self.threads(key.job).do_workers_keep_dying = true;
         let reason = format!(
-            "the worker that ran thread {} has died {MOST_LOSSES} times; the program may be \
-             writing over memory that is not its own, or holding more mail than its quota allows, \
-             and the nodes' logs say how each one died",
+            "the worker that ran thread {} has died or been ended {MOST_LOSSES} times, and the \
+             nodes' logs say why; that happens if a machine is too slow to answer, or if a program \
+             writes over memory that is not its own or holds more mail than its quota allows",
             key.thread
         );
         self.stop_job(key.job, Outcome::Broken(reason));

@@ -311,6 +311,19 @@ fn a_thread_that_keeps_killing_its_worker_fails_its_job() {
 }
 
 #[test]
+fn no_number_of_losses_gives_up_a_file_and_a_machines_do_not_count() {
+    for (loss, fails_job) in [(Op::Lost, true), (Op::Killed, false), (Op::Unstarted, false)] {
+        let mut directory = with_files_on_b();
+        for _ in 0..4 * ops::MOST_LOSSES {
+            say(&mut directory, KEY, loss.clone());
+            directory.place(KEY, B);
+        }
+        assert_eq!(directory.take_changes().stopping.len(), usize::from(fails_job));
+        assert!(directory.entry(KEY).unwrap().holds_files() && !is_told_to_stop(&directory));
+    }
+}
+
+#[test]
 fn what_was_saved_rebuilds_the_same_addresses_and_indexes_after_any_churn() {
     let mut directory = directory(4);
     let (mut saved, mut seats) = (BTreeMap::new(), vec![A, B, C]);

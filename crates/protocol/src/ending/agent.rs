@@ -13,6 +13,7 @@ pub struct Agent {
     files: Option<FileState>,
     /// Set once its output and files are stored, to whether it was behind.
     stopped: Option<bool>,
+    was_obstructed: bool,
     sent: Vec<Op>,
 }
 
@@ -67,13 +68,14 @@ impl Agent {
             return Duties::default();
         }
         let Saving { obstacle, is_committed } = saving();
+        self.was_obstructed |= obstacle.is_some();
         // A thread that runs waits for the commit itself.
         let is_true = |files| files == FileState::Unsaved || !entry.must_stop || is_committed;
         let files = self.files.filter(|&it| is_true(it) && entry.catch_up_after(it).is_some());
         let mut ops = Vec::from_iter(files.map(Op::CaughtUp));
         ops.extend(match entry.must_stop {
             true => self.stopped.map(|is_behind| Op::Stopped { is_behind }),
-            false => Some(Op::Obstructed(obstacle)),
+            false => self.was_obstructed.then_some(Op::Obstructed(obstacle)),
         });
         let earlier = std::mem::replace(&mut self.sent, ops.clone());
         ops.retain(|op| !earlier.contains(op));

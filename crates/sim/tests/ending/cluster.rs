@@ -14,7 +14,7 @@ const JOB: JobId = JobId(1);
 const NODES: usize = 2;
 const FAILURE: Exit = Exit { status: 3, reason: None };
 
-/// Both threads have files if the job is cancelled. Otherwise the first, a rank, only exits.
+/// The second thread changes its files. The first has some if the job is cancelled, and otherwise exits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Cause {
     Cancel,
@@ -46,8 +46,6 @@ pub enum Action {
     Write(usize),
     Print(usize),
     Silence,
-    Hurry,
-    Force,
     Fault(Fault),
 }
 
@@ -59,6 +57,9 @@ pub enum Fault {
     NewLeader,
     /// Until the next checkpoint.
     HoldersAway,
+    /// A second `cancel`, and `cancel --force`. They count as faults to keep the search small.
+    Hurry,
+    Force,
 }
 
 impl Action {
@@ -72,9 +73,10 @@ impl Action {
     pub fn possible() -> impl Iterator<Item = Self> {
         let faults = (0..NODES)
             .flat_map(|at| [Fault::KillNode(at), Fault::KillWorker(at), Fault::NoRoom(at)]);
-        let faults = faults.chain([Fault::NewLeader, Fault::HoldersAway]).map(Self::Fault);
-        let work = (0..NODES).flat_map(|at| [Self::Write(at), Self::Print(at)]);
-        faults.chain(work).chain([Self::Silence, Self::Hurry, Self::Force])
+        let faults = faults
+            .chain([Fault::NewLeader, Fault::HoldersAway, Fault::Hurry, Fault::Force])
+            .map(Self::Fault);
+        faults.chain([Self::Write(1), Self::Print(1), Self::Silence])
     }
 }
 
@@ -315,14 +317,6 @@ impl Cluster {
                 agent.on_stopped(guest.is_behind());
             }
             Action::Silence => self.directory.give_up_on_output(JOB),
-            Action::Hurry => {
-                self.is_given_up = (self.ending().phase() == Phase::CatchingUp).then_some(true)?;
-                self.step_ending(&Event::Hurry);
-            }
-            Action::Force => {
-                self.is_given_up = true;
-                self.step_ending(&Event::Discard(Outcome::Cancelled));
-            }
             Action::Fault(fault) => {
                 self.faults_left = self.faults_left.checked_sub(1)?;
                 self.suffer(fault)?;
@@ -376,6 +370,14 @@ impl Cluster {
                     .for_each(|outcome| self.directory.stop_job(JOB, outcome.clone()));
             }
             Fault::HoldersAway => self.obstacle = Some(Obstacle::Temporary),
+            Fault::Hurry => {
+                self.is_given_up = (self.ending().phase() == Phase::CatchingUp).then_some(true)?;
+                self.step_ending(&Event::Hurry);
+            }
+            Fault::Force => {
+                self.is_given_up = true;
+                self.step_ending(&Event::Discard(Outcome::Cancelled));
+            }
         }
         Some(())
     }

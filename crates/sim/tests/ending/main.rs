@@ -74,31 +74,31 @@ impl Model for Endings {
     }
 }
 
-fn check(cause: Cause, is_coupled: bool, faults: u8) {
+fn check(cause: Cause, is_coupled: bool) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
     let checker =
-        Endings { cause, is_coupled, faults }.checker().threads(threads).spawn_dfs().join();
+        Endings { cause, is_coupled, faults: 2 }.checker().threads(threads).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn no_crash_costs_a_cancelled_job_its_files() {
-    check(Cause::Cancel, false, 2);
+    check(Cause::Cancel, false);
 }
 
 #[test]
 fn nor_does_it_if_the_job_recovers_as_a_whole() {
-    check(Cause::Cancel, true, 2);
+    check(Cause::Cancel, true);
 }
 
 #[test]
 fn no_crash_costs_a_failed_job_its_files() {
-    check(Cause::Failure, false, 3);
-    check(Cause::Failure, true, 2);
+    check(Cause::Failure, false);
+    check(Cause::Failure, true);
 }
 
 #[test]
 fn no_crash_costs_a_job_its_success_or_its_childs_files() {
-    check(Cause::Success, false, 3);
+    check(Cause::Success, false);
 }

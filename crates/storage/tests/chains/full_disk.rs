@@ -38,7 +38,7 @@ fn fill(disk: &Path) {
 /// Appends until the store refuses, and returns how much it confirmed.
 fn append_until_refused(chains: &Chains) -> u64 {
     let is_refused = |from: &u64| match append(chains, KEY, log(*from, &[9; 4000])) {
-        Err(Refusal::Disk(_)) => true,
+        Err(Refusal::Full) => true,
         result => result.map(|()| false).unwrap(),
     };
     (0..).step_by(4000).find(is_refused).unwrap()
@@ -52,7 +52,7 @@ fn refused_writes_leave_no_trace_and_succeed_once_there_is_room() {
         let second = first.rewritten(50..200);
         first.save(&chains, KEY).unwrap();
         fill(disk);
-        assert!(matches!(second.save(&chains, KEY), Err(Refusal::Disk(_))));
+        assert!(matches!(second.save(&chains, KEY), Err(Refusal::Full)));
         let confirmed = append_until_refused(&chains);
         first.check(&chains, KEY).unwrap();
 
