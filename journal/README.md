@@ -33,6 +33,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Recovery](recovery.md) | A restored thread does not repeat a long sleep, and starts only where all that it will need fits. |
 | [Clocks and absent machines](clocks-and-absence.md) | No one wall clock sets the time, a thread names the machine that it waits for, and a leader that few nodes reach gives way. |
 | [Ending early](ending-early.md) | A job that fails or is cancelled stops its threads and collects their files. A join returns once the exit is recorded. |
+| [How a job ends](job-ending.md) | One state machine decides, from what threads and nodes report. No timer or count gives up a file. |
 
 ## Control
 
@@ -176,6 +177,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [A lost thread never got room that two small moves would have made](bugs/lost-thread-never-gets-room.md)
 - [A lost thread that had no room held up its tenant's other jobs](bugs/lost-thread-holds-up-its-tenant.md)
 - [A lowered quota never bound a running job](bugs/lowered-quota.md)
+- [A machine's faults used up a thread's 25 losses](bugs/bad-disk-fails-a-job.md)
 - [A message that fitted on no node had its receiver moved for ever](bugs/message-fits-nowhere.md)
 - [A message was dropped if its receiver's worker died during a move](bugs/message-lost-in-a-move.md)
 - [A misspelt limit was confirmed and ignored, and bad bodies had unlisted statuses](bugs/bad-bodies.md)
@@ -346,6 +348,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [Two pthreads that computed starved one that slept](bugs/two-workers-starve-a-ticking-pthread.md)
 - [Two uploads at once made one leader after another give way](bugs/two-uploads-unseat-every-leader.md)
 - [Under a `ulimit -f`, a job with many tiny inputs waited for ever](bugs/inputs-pass-ulimit.md)
+- [Under steady faults a job kept none of its work](bugs/steady-faults-stop-a-job.md)
 - [What a lie from a worker does to other tenants](bugs/what-a-worker-can-lie-about.md)
 - [What was piped into a job was one more file in its folder](bugs/piped-input-is-a-file.md)
 - [While one thread waits for a node, ended jobs use up their tenant's quota](bugs/ended-jobs-use-up-a-quota.md)
@@ -363,6 +366,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [`fetch` followed links out of its folder, and printed a job's names raw](bugs/fetch-follows-links.md)
 - [`fetch` of lost output hung if the files had been listed before](bugs/fetch-waits-for-lost-output.md)
 - [`flock` excluded nothing](bugs/flock-excluded-nothing.md)
+- [`forget` and `fetch` trusted an older copy of a checkpoint](bugs/forget-trusts-an-older-copy.md)
 - [`forget` took the last copy of a checkpoint when the other holder had none](bugs/forget-trusts-a-missing-copy.md)
 - [`forget` took the last copy of a running thread's checkpoint](bugs/forget-takes-a-living-threads-last-copy.md)
 - [`forget` took the last copy of an exited thread's mail](bugs/forget-takes-the-last-mail.md)

@@ -76,7 +76,7 @@ impl State {
                 self.last_ids = decode(value)?;
                 self.leases = Leases::new(self.leases.lease(), self.last_ids.session, self.now);
             }
-            Key::Disk(node) => self.disks.inherit(node, from_bytes(value)?),
+            Key::Disk(node) => self.disks.inherit(node, decode(value)?),
             Key::Format | Key::Cluster | Key::Term(_) => {}
             Key::Uptime => {
                 self.uptime = decode(value)?;
