@@ -171,6 +171,7 @@ fn released_format() {
         .extensible::<tidewater_protocol::lineage::Position>("Term")
         .extensible::<Amount>("LeaseBound")
         .extensible::<Duration>("Tombstone")
+        .extensible::<tidewater_protocol::disk_history::DiskHistory>("Disk")
         .keys::<Key>("key")
         .assert_reads_released("catalog");
 }

@@ -74,7 +74,7 @@ pub enum Refusal {
     Disk(String),
     #[error("the holder has no room for so long a log, and needs a checkpoint instead")]
     LongLog,
-    #[error("the holder's disk has no space left")]
+    #[error("the holder's disk is full: No space left on device")]
     Full,
 }
 
