@@ -35,3 +35,4 @@ on a small machine: a step that waited for a quiet disk kept every core from the
 
 **Crowding fails tests.** Under that load the audit's `big_mail` and `hot_heap` passed their limit of 90 s for a job. The other 56 and all the cases held.
 So each step declares a quarter more than it used, and at least half a core.
+Those two have cores to themselves: on idle ones `hot_heap` takes 57 s and 2.3 cores, where the crowded run had shown 0.4.
