@@ -219,3 +219,20 @@ fn forgetting_a_job_leaves_the_others() {
     assert_eq!((chains.jobs(), chains.keys()), (vec![other.job], vec![other]));
     Memory::of(3).check(&chains, other).unwrap();
 }
+
+#[test]
+fn a_journals_position_only_rises_through_renewals_and_restarts() {
+    let dir = tempdir().unwrap();
+    let chains = Chains::open(&dir).unwrap();
+    let first = chains.journal_span().opened_at;
+    let mut last = first;
+    for from in (0..100).map(|nth| nth * 40_000) {
+        append(&chains, KEY, log(from, &[9; 40_000])).unwrap();
+        let next = chains.journal_span().synced_to;
+        assert!(next.covers(last) && !last.covers(next));
+        last = next;
+    }
+    assert_ne!(last.file, first.file);
+    drop(chains);
+    assert!(Chains::open(&dir).unwrap().journal_span().opened_at.covers(last));
+}
