@@ -17,7 +17,7 @@ program = build(SCRATCH / "quiet.c")
 for is_old in True, False:
     with Cluster(nodes=3) as cluster:
         job = cluster.detach(program)
-        back, last = until(lambda: cluster.listing("threads", job)[0]["holders"], 60) or cannot_tell("the job did not start")
+        back, last = until(lambda job=job: cluster.listing("threads", job)[0]["holders"], 60) or cannot_tell("the job did not start")
         cluster.signal(signal.SIGSTOP, back)
         subprocess.run(["cp", "-a", cluster.folder / back, cluster.folder / "old"], check=True)
         cluster.signal(signal.SIGCONT, back)
@@ -28,7 +28,7 @@ for is_old in True, False:
             shutil.move(cluster.folder / "old", cluster.folder / back)
         cluster.start(*(name for name in cluster.commands if name != last))
         pids = {cluster.running[name].pid for name in cluster.nodes if name != last}
-        until(lambda: {it["pid"] for it in cluster.listing("nodes") if it["state"] == "up"} == pids, 60) or cannot_tell("the nodes did not join")
+        until(lambda pids=pids: {it["pid"] for it in cluster.listing("nodes") if it["state"] == "up"} == pids, 60) or cannot_tell("the nodes did not join")
         forgot, _, said = cluster.call("forget", last)
         if is_old:
             cluster.start(last)

@@ -11,7 +11,7 @@ for heads, victim in (1, "head0"), (3, "head1"), (1, "node0"):
     with Cluster(nodes=2, heads=heads) as cluster:
         if victim == "node0":
             job = cluster.detach("--checkpoint-every", "never", program, "--", "file-and-wait", 1)
-            until(lambda: "written" in cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
+            until(lambda job=job: "written" in cluster.call("logs", job)[1], 60) or cannot_tell("the job did not start")
         cluster.call("health", "--wait")[0] == 0 or cannot_tell("the cluster was never healthy")
         cluster.wipe(victim)
         if not until(lambda: cluster.call("health")[0] == 1, 15):

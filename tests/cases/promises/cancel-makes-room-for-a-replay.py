@@ -11,7 +11,7 @@ program = build(Path(__file__).with_name("full-ranks.c"))
 for recovery in "thread", "job":
     with Cluster(nodes=3, memory="320MiB") as cluster:
         job = cluster.detach("-n", 3, "--recovery", recovery, "--checkpoint-every", "never", program)
-        until(lambda: cluster.call("logs", job)[1].count("written") == 3, 60) or cannot_tell("the job did not start")
+        until(lambda job=job: cluster.call("logs", job)[1].count("written") == 3, 60) or cannot_tell("the job did not start")
         cluster.kill("node0")
         cluster.call("cancel", job, limit=35)
         if recovery == "job" and (about := cluster.listing("jobs")[0])["exit_status"] is None:

@@ -19,7 +19,7 @@ with Cluster(nodes=2) as cluster:
         time.time() < deadline or cannot_tell(f"only {deaths} workers were killed")
         for thread in cluster.listing("threads", job):
             for pid in cluster.family(thread["node"])[1:] if thread["state"] == "running" else []:
-                subprocess.run(["kill", "-KILL", str(pid)])
+                subprocess.run(["kill", "-KILL", str(pid)], check=False)
         time.sleep(0.2)
     is_running = until(lambda: [it["state"] for it in cluster.listing("threads", job)] == ["running"], 30)
     verdict(is_running, f"after {deaths} deaths the job is {cluster.listing('jobs')[0]['state']}")
