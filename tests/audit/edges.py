@@ -73,13 +73,13 @@ def statuses():
 
 def bad_input():
     elf = PROBE.read_bytes()
-    for name, content in [("short", elf[:5000]), ("void", b""), ("script", b"#!/bin/sh\n"), ("header", elf[:64] + b"\xff" * 400 + elf[464:])]:
+    for name, content in [("short", elf[:5000]), ("void", b""), ("script", b"#!/missing\n"), ("header", elf[:64] + b"\xff" * 400 + elf[464:])]:
         (FOLDER / name).write_bytes(content)
         gives(125, "run", FOLDER / name)
     for flags in (["-n", 0], ["-n", 10**9], ["--tenant", "nobody"], ["--memory", "1KiB"], ["--memory", "lots"],
                   ["--input", "/missing"], ["--checkpoint-every", "soon"]):
         gives(125, "run", *flags, PROBE, "--", "sleep", 0)
-    for args in (["run", "/bin/true"], ["wait", "ffff0"], ["logs", "zz"], ["cancel", ""], ["drain", "nowhere"], ["undrain", "nowhere"],
+    for args in (["run", "no-such-command"], ["wait", "ffff0"], ["logs", "zz"], ["cancel", ""], ["drain", "nowhere"], ["undrain", "nowhere"],
                  *(["tenant", "add", "w", "--weight", w] for w in (0, "nan", "inf")), ["tenant", "add", "../x"], ["tenant", "remove", "nobody"]):
         gives(125, *args)
 

@@ -5,16 +5,19 @@ use anyhow::{Context, Result};
 use std::{env, ffi::OsString, fs, path::PathBuf, process::Command};
 
 /// A program or a file that some tests are skipped without, and the Debian package that has it.
-const PACKAGES: [(&str, &str); 12] = [
+const PACKAGES: [(&str, &str); 15] = [
+    ("bwa", "bwa"),
     ("curl", "curl"),
     ("g++", "g++"),
     ("gfortran", "gfortran"),
     ("ip", "iproute2"),
+    ("minimap2", "minimap2"),
     ("mkfs.ext4", "e2fsprogs"),
     ("mpicc.openmpi", "openmpi-bin"),
     ("nft", "nftables"),
     ("perl", "perl"),
     ("python3", "python3"),
+    ("samtools", "samtools"),
     ("unshare", "util-linux"),
     ("/usr/include/fftw3.h", "libfftw3-dev"),
     ("/usr/include/x86_64-linux-gnu/openmpi/mpi.h", "libopenmpi-dev"),

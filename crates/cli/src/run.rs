@@ -40,6 +40,7 @@ use tidewater_model::{
 #[command(after_help = "\
 Examples:
   tidewater run -n 64 ./solver -- --steps 1000
+  tidewater run --input in.bam samtools -- view -c in.bam
   tidewater run --input genome.fa --input reads/ --memory 2GiB ./align -- genome.fa reads
   job=$(tidewater run --detach -n 500 ./solver) && tidewater wait $job")]
 pub struct Args {
@@ -56,6 +57,12 @@ pub struct Args {
     /// A file or folder that the job can read by its base name; may be repeated
     #[arg(long = "input", value_name = "PATH")]
     inputs: Vec<PathBuf>,
+    /// Another command to ship, with its libraries, and put on the job's PATH; may be repeated
+    #[arg(long, value_name = "COMMAND")]
+    with: Vec<PathBuf>,
+    /// A folder to ship, read-only at its own path, with its bin on the job's PATH; may be repeated
+    #[arg(long = "image", value_name = "DIR")]
+    images: Vec<PathBuf>,
     /// What rank 0 reads as its standard input, or - to wait for yours [default: what is piped in]
     #[arg(long, value_name = "FILE")]
     stdin: Option<PathBuf>,
@@ -100,7 +107,7 @@ pub struct Args {
     /// Start each line of output with the thread that wrote it
     #[arg(long, conflicts_with = "detach")]
     label: bool,
-    /// A static-PIE x86-64 Linux executable; see `tidewater build --help`
+    /// An x86-64 Linux PIE or a script, by path or on PATH; its interpreter and libraries go with it
     program: PathBuf,
     /// The program's arguments, after `--`
     args: Vec<String>,
@@ -133,6 +140,8 @@ impl Args {
         };
         let launch = Launch {
             program: self.program,
+            with: self.with,
+            images: self.images,
             args: self.args,
             // Of two values for one name, the later counts.
             env: Vec::from_iter(BTreeMap::from_iter(self.env)),

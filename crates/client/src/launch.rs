@@ -1,5 +1,6 @@
 //! From files on this machine to a running job. A file that the cluster has is not sent again.
 
+use crate::image::{self, Files, Image};
 use crate::pack::{Pack, ordinary_file_bytes};
 use crate::{Client, Error, http::LONG_SILENCE};
 use std::{
@@ -12,6 +13,8 @@ use std::{
 use tidewater_model::{
     Digest, STDIN_VARIABLE,
     api::{InputRef, JobInfo, Submit},
+    image::{MANIFEST, is_code},
+    stored,
 };
 use ureq::{
     SendBody,
@@ -25,11 +28,18 @@ const DEEPEST_FOLDER: usize = 32;
 const LONGEST_LIST_BYTES: usize = 32 << 10;
 /// What each input takes of that, apart from its name.
 const LISTED_BYTES: usize = 42;
+/// A folder of an image is sent in packs if it has more files, since each takes a request at every start.
+const MOST_UNPACKED_FILES: usize = 16;
 
 /// A job as its user describes it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Launch {
+    /// A path, or a name on `PATH`. Its interpreter and libraries go with it.
     pub program: PathBuf,
+    /// Other commands, which go in the same way.
+    pub with: Vec<PathBuf>,
+    /// Folders that the job finds at their own paths, with their `bin` on its `PATH`.
+    pub images: Vec<PathBuf>,
     pub args: Vec<String>,
     pub env: Vec<(String, String)>,
     /// Files and folders. The job finds each under its base name.
@@ -56,6 +66,8 @@ impl Launch {
     pub fn new(program: impl Into<PathBuf>) -> Self {
         Self {
             program: program.into(),
+            with: Vec::new(),
+            images: Vec::new(),
             args: Vec::new(),
             env: Vec::new(),
             inputs: Vec::new(),
@@ -90,12 +102,14 @@ impl Launch {
         &self,
         files: &mut BTreeMap<String, PathBuf>,
     ) -> BTreeMap<String, PathBuf> {
-        let list_bytes: usize = files.keys().map(|name| name.len() + LISTED_BYTES).sum();
+        let are_many = are_too_many_to_list(files);
         let stdin = self.env.iter().find(|(name, _)| name == STDIN_VARIABLE).map(|(_, file)| file);
-        files
-            .extract_if(.., |name, _| list_bytes > LONGEST_LIST_BYTES && Some(name) != stdin)
-            .collect()
+        files.extract_if(.., |name, _| are_many && Some(name) != stdin).collect()
     }
+}
+
+fn are_too_many_to_list(files: &Files) -> bool {
+    files.keys().map(|name| name.len() + LISTED_BYTES).sum::<usize>() > LONGEST_LIST_BYTES
 }
 
 /// A key for [`Submit`] that no other submission has.
@@ -124,7 +138,59 @@ impl Client {
     pub fn prepare(&self, launch: &Launch, show: &mut dyn FnMut(Upload)) -> Result<Submit, Error> {
         let mut files = launch.input_files()?;
         let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
-        let program = self.upload(&launch.program, show)?;
+        let (program, image) = image::gather(launch)?;
+        let program = self.upload(&program, show)?;
+        let mut inputs = self.upload_inputs(files, packs, show)?;
+        let env = image.as_ref().map_or(&launch.env, |image| &image.env).clone();
+        if let Some(image) = image {
+            inputs.extend(self.upload_image(image, show)?);
+        }
+        Ok(Submit {
+            key: fresh_key(),
+            tenant: launch.tenant.clone(),
+            name: base_name(&launch.program)?,
+            program,
+            args: launch.args.clone(),
+            env,
+            inputs,
+            ranks: launch.ranks,
+            memory_cap_bytes: launch.memory_cap_bytes,
+            checkpoint_every_s: launch.checkpoint_every.map(|every| every.as_secs_f64()),
+            one_cpu_kind: launch.one_cpu_kind,
+            recovery: launch.recovery,
+        })
+    }
+
+    fn upload_image(
+        &self,
+        image: Image,
+        show: &mut dyn FnMut(Upload),
+    ) -> Result<Vec<InputRef>, Error> {
+        let Image { manifest, folders, mut others, .. } = image;
+        let mut packs = Vec::new();
+        for mut files in folders {
+            match files.len() > MOST_UNPACKED_FILES {
+                true => packs.extend(Pack::all(files)?),
+                false => others.append(&mut files),
+            }
+        }
+        if are_too_many_to_list(&others) {
+            packs.extend(Pack::all(others.extract_if(.., |name, _| is_code(name)).collect())?);
+            packs.extend(Pack::all(std::mem::take(&mut others))?);
+        }
+        let mut inputs = self.upload_inputs(others, packs, show)?;
+        let manifest = stored::encode(&manifest);
+        let digest = self.upload_contents(MANIFEST.as_ref(), || Ok(&manifest[..]), show)?;
+        inputs.push(InputRef { name: MANIFEST.into(), digest, is_pack: false });
+        Ok(inputs)
+    }
+
+    fn upload_inputs(
+        &self,
+        files: Files,
+        packs: Vec<Pack>,
+        show: &mut dyn FnMut(Upload),
+    ) -> Result<Vec<InputRef>, Error> {
         let mut inputs: Vec<_> = files
             .into_iter()
             .map(|(name, path)| {
@@ -140,20 +206,7 @@ impl Client {
             let digest = self.upload_contents(Path::new(&name), || Ok(pack.open()), show)?;
             inputs.push(InputRef { name, digest, is_pack: true });
         }
-        Ok(Submit {
-            key: fresh_key(),
-            tenant: launch.tenant.clone(),
-            name: base_name(&launch.program)?,
-            program,
-            args: launch.args.clone(),
-            env: launch.env.clone(),
-            inputs,
-            ranks: launch.ranks,
-            memory_cap_bytes: launch.memory_cap_bytes,
-            checkpoint_every_s: launch.checkpoint_every.map(|every| every.as_secs_f64()),
-            one_cpu_kind: launch.one_cpu_kind,
-            recovery: launch.recovery,
-        })
+        Ok(inputs)
     }
 
     fn upload(&self, path: &Path, show: &mut dyn FnMut(Upload)) -> Result<Digest, Error> {

@@ -15,6 +15,7 @@
 mod config;
 mod error;
 mod http;
+mod image;
 mod launch;
 mod lines;
 mod pack;

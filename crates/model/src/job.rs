@@ -41,7 +41,7 @@ pub enum Recovery {
     Job,
 }
 
-/// An immutable file that the job's threads can read at the relative path `name`.
+/// An immutable file that the job's threads can read at the relative path `name`, or a part of its [image](crate::image).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Input {
     pub name: String,
@@ -80,6 +80,11 @@ impl JobSpec {
     /// The value of [`STDIN_VARIABLE`].
     pub fn stdin_name(&self) -> Option<&str> {
         self.env.iter().find(|(name, _)| name == STDIN_VARIABLE).map(|(_, file)| file.as_str())
+    }
+
+    /// The sizes of the inputs that hold the executables and libraries of its [image](crate::image).
+    pub fn code_sizes(&self) -> impl Iterator<Item = u64> {
+        self.inputs.iter().filter(|input| crate::image::is_code(&input.name)).map(|it| it.bytes)
     }
 
     /// About how much the arguments, the environment and the list of inputs take in a record.

@@ -1,6 +1,7 @@
 //! The words that every part of Tidewater shares: ids, amounts, page sets and specs.
 
 pub mod api;
+pub mod image;
 pub mod pack;
 pub mod stored;
 pub mod units;

@@ -10,16 +10,17 @@
 //! That takes a userfaultfd. Without one, absent blocks are [protected](crate::protected_blocks) instead.
 
 use crate::cache_layout::Layout;
-use crate::checksums::BLOCK_BYTES;
+use crate::checksums::{BLOCK_BYTES, Checksums};
 use crate::kernel::userfault::Userfault;
 use crate::protected_blocks::ProtectedBlocks;
 use crate::shared_page::SharedPage;
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fallocate};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 use std::collections::VecDeque;
 use std::os::unix::fs::FileExt;
 use std::sync::{Mutex, MutexGuard};
-use std::{fs::File, io, ops::Range};
-use tidewater_model::Input;
+use std::{fs::File, io, ops::Range, ptr};
+use tidewater_model::{Input, JobSpec};
 
 /// A cache has this much room even on a full node.
 pub const LEAST_ROOM_BYTES: u64 = 16 << 20;
@@ -40,6 +41,12 @@ enum Guard {
     /// With the offsets of the blocks that were put in, oldest first. The node may have freed some of them.
     Faults(Userfault, Mutex<VecDeque<u64>>),
     Protection(Mutex<ProtectedBlocks>),
+}
+
+/// The most that a cache with no userfaultfd keeps for good: the program's segments, and all the image's code.
+pub fn most_kept_bytes(spec: &JobSpec, program: &Checksums) -> u64 {
+    let code = spec.code_sizes().map(|bytes| bytes.next_multiple_of(BLOCK_BYTES as u64));
+    program.loaded_bytes() + code.sum::<u64>()
 }
 
 /// Makes the memory of an empty cache for these files.
@@ -72,11 +79,11 @@ impl FileCache {
         Ok(Self { memory, layout, page, guard })
     }
 
-    /// Must follow the mapping of each input.
-    pub fn register_input(&self, mapping: Range<u64>) -> io::Result<()> {
+    /// Must follow the mapping of each input. Blocks of code may be [kept](Self::keep).
+    pub fn register_input(&self, mapping: Range<u64>, is_code: bool) -> io::Result<()> {
         match &self.guard {
             Guard::Faults(faults, _) => faults.fault_on_absent(mapping),
-            Guard::Protection(blocks) => lock(blocks).add_input(mapping),
+            Guard::Protection(blocks) => lock(blocks).add_input(mapping, is_code),
         }
     }
 
@@ -88,7 +95,25 @@ impl FileCache {
         }
     }
 
-    /// If so, each block of the program's segments must be [kept](Self::keep) before anything reads it.
+    /// Maps `len` bytes of the code at `source` among the worker's own addresses, and returns where.
+    pub fn stage_code(&self, source: u64, len: u64) -> io::Result<u64> {
+        let (access, offset) = (ProtFlags::READ | ProtFlags::EXEC, self.layout.offset_of(source));
+        // SAFETY: it replaces nothing.
+        let start = unsafe {
+            mmap(ptr::null_mut(), len as usize, access, MapFlags::PRIVATE, &self.memory, offset)
+        }? as u64;
+        self.register_program(start..start + len).and(Ok(start))
+    }
+
+    /// Some kernel thread must acknowledge on this each move of [staged](Self::stage_code) code.
+    pub fn faults(&self) -> Option<&Userfault> {
+        match &self.guard {
+            Guard::Faults(faults, _) => Some(faults),
+            Guard::Protection(_) => None,
+        }
+    }
+
+    /// If so, each block of code that a thread maps must be [kept](Self::keep) before anything reads it.
     pub fn must_keep_segments(&self) -> bool {
         matches!(self.guard, Guard::Protection(_))
     }

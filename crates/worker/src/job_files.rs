@@ -5,15 +5,18 @@
 
 use crate::checksums::Checksums;
 use crate::file_cache::FileCache;
+use crate::image_files::ImageFiles;
 use crate::mapped_files::{Damaged, Mapped};
 use crate::program::Image;
+use crate::space::Window;
 use serde::{Deserialize, Serialize};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::{fs::File, io, ops::Range};
-use tidewater_model::{Input, JobSpec, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack};
+use tidewater_model::image::{Attributes, CODE, DATA, MANIFEST};
+use tidewater_model::{Input, JobSpec, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack, stored};
 
 /// The node's copy of a program or an input.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +28,8 @@ pub struct JobFile {
 thread_local! {
     /// The files, and the address of the image whose code the worker was last about to read.
     static IMAGE_IN_HAND: Cell<Option<(&'static JobFiles, u64)>> = const { Cell::new(None) };
+    /// The same for a thread's libraries.
+    static WINDOWS_IN_HAND: RefCell<Option<Arc<[Window]>>> = const { RefCell::new(None) };
 }
 
 /// The worker's files, for [`on_absent_page`].
@@ -32,8 +37,12 @@ static MAPPED: OnceLock<Mapped> = OnceLock::new();
 
 /// The worker's own code has touched an absent page. Says whether that was in a file, and is now there.
 pub fn on_absent_page(address: u64) -> bool {
-    MAPPED.get().is_some_and(|mapped| mapped.load(address))
+    let load = |address| MAPPED.get().is_some_and(|mapped| mapped.load(address));
+    load(address)
         || IMAGE_IN_HAND.get().is_some_and(|(files, base)| files.load(base, address))
+        || WINDOWS_IN_HAND
+            .with_borrow(|it| Window::source_of(it.as_ref()?, address))
+            .is_some_and(load)
 }
 
 pub struct JobFiles {
@@ -60,20 +69,28 @@ impl JobFiles {
         let program_bytes = inputs.contents(inputs.program());
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
         let code_windows = code_windows(&image);
-        let may_read_counter = crate::cpu::counter::may_be_read_by(&program.path)?;
+        // `execve` has the counter watched anyway.
+        let may_read_counter =
+            inputs.image.is_none() && crate::cpu::counter::may_be_read_by(&program.path)?;
         Ok(Self { program_bytes, image, code_windows, inputs, may_read_counter })
     }
 
-    /// Has `map` map the program from `offset` on at `window`, given a file and an offset in that.
+    /// Has `map` map the code from `source` on at `window`, given a file and an offset in that.
+    /// The node must not be reading those addresses.
     pub fn map_code(
         &self,
         window: Range<u64>,
-        offset: u64,
+        source: u64,
         map: impl FnOnce(&File, u64) -> io::Result<()>,
     ) -> io::Result<()> {
         let cache = self.cache();
-        map(&cache.memory, cache.layout.offset_of(self.program_address() + offset))?;
+        map(&cache.memory, cache.layout.offset_of(source))?;
         cache.register_program(window)
+    }
+
+    /// Must come before a thread maps this part of a library.
+    pub fn prepare_code(&self, part: Range<u64>) -> io::Result<()> {
+        if self.cache().must_keep_segments() { self.inputs.mapped.keep(part) } else { Ok(()) }
     }
 
     pub fn cache(&self) -> &FileCache {
@@ -89,12 +106,15 @@ impl JobFiles {
         self.inputs.mapped.load(in_file.map_or(address, |offset| self.program_address() + offset))
     }
 
-    /// Must come before the worker itself reads the code of the image at `image_base`.
-    pub fn take_in_hand(&'static self, image_base: u64) {
+    /// Must come before the worker itself reads the code of the image at `image_base`, or in `windows`.
+    pub fn take_in_hand(&'static self, image_base: u64, windows: Option<&Arc<[Window]>>) {
         IMAGE_IN_HAND.set(Some((self, image_base)));
+        if let Some(windows) = windows {
+            WINDOWS_IN_HAND.set(Some(windows.clone()));
+        }
     }
 
-    fn program_address(&self) -> u64 {
+    pub fn program_address(&self) -> u64 {
         self.program_bytes.as_ptr() as u64
     }
 
@@ -133,6 +153,7 @@ pub struct Inputs {
     contents: Vec<&'static [u8]>,
     /// Each one's place in that order, by its relative path.
     pub by_name: BTreeMap<String, usize>,
+    pub image: Option<ImageFiles>,
 }
 
 impl Inputs {
@@ -140,7 +161,7 @@ impl Inputs {
         let contents = mapped.files.iter().map(|file| file.contents).collect();
         let named = specs.iter().enumerate().filter(|(_, spec)| !spec.is_pack);
         let by_name = named.map(|(nth, spec)| (spec.name.clone(), nth)).collect();
-        let mut this = Self { mapped, contents, by_name };
+        let mut this = Self { mapped, contents, by_name, image: None };
         for (nth, spec) in specs.iter().enumerate().filter(|(_, spec)| spec.is_pack) {
             let no_pack = || io::Error::other(format!("{} is not a pack", spec.name));
             let pack = this.contents[nth];
@@ -153,7 +174,43 @@ impl Inputs {
                 this.contents.push(contents);
             }
         }
+        if let Some(nth) = specs.iter().position(|spec| spec.name == MANIFEST) {
+            let mut bytes = vec![0; this.contents[nth].len()];
+            this.copy_checked(this.contents[nth], &mut bytes).map_err(io::Error::other)?;
+            let manifest = stored::decode(&bytes).map_err(|error| {
+                io::Error::other(format!("the image's manifest is bad: {error}"))
+            })?;
+            this.image = Some(ImageFiles::new(manifest, &this.by_name));
+        }
         Ok(this)
+    }
+
+    /// The place of the image's file at this real path.
+    pub fn in_image(&self, path: &str) -> Option<usize> {
+        [CODE, DATA].iter().find_map(|kind| self.by_name.get(&format!("{kind}{path}")).copied())
+    }
+
+    /// `None` unless it is a file of the image.
+    pub fn attributes(&self, nth: usize) -> Option<Attributes> {
+        self.image.as_ref()?.attributes(nth)
+    }
+
+    /// Whether it is one of the image's executables and libraries.
+    pub fn is_code(&self, nth: usize) -> bool {
+        self.mapped.file_from(self.range(nth).start).is_some_and(|file| file.is_code)
+    }
+
+    /// The path and the contents of the one of those that lies at `address`.
+    pub fn code_at(&self, address: u64) -> Option<(&str, &'static [u8])> {
+        let (name, &nth) =
+            self.by_name.iter().find(|(_, nth)| self.range(**nth).contains(&address))?;
+        Some((name.strip_prefix(CODE)?, self.contents[nth]))
+    }
+
+    /// How much of an upload there is from `address` on.
+    pub fn bytes_from(&self, address: u64) -> u64 {
+        let file = self.mapped.file_from(address);
+        file.map_or(0, |it| (it.range.start + it.contents.len() as u64).saturating_sub(address))
     }
 
     /// The place of the program's file, which backtraces read for their names.
@@ -166,8 +223,13 @@ impl Inputs {
     }
 
     /// Copies a part of some [`Self::contents`]. No damaged byte reaches `target`.
-    pub fn copy_checked(&self, part: &[u8], target: &mut [u8]) -> Result<(), Damaged> {
+    fn copy_checked(&self, part: &[u8], target: &mut [u8]) -> Result<(), Damaged> {
         self.mapped.copy_checked(part, target)
+    }
+
+    /// If the part is damaged the worker dies. Its node then fetches the file again, and the threads are restored.
+    pub fn copy_or_die(&self, part: &[u8], target: &mut [u8]) {
+        self.copy_checked(part, target).unwrap_or_else(|damaged| panic!("{damaged}"));
     }
 
     /// The whole pages that the input is mapped at.

@@ -22,6 +22,7 @@ mod cpu;
 mod file_cache;
 mod frame;
 pub mod host;
+mod image_files;
 mod job_files;
 mod kernel;
 mod mapped_files;

@@ -13,7 +13,7 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
 use std::{fs::File, io, ops::Range, slice};
-use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES};
+use tidewater_model::{INPUT_SPACE, Input, PAGE_BYTES, image};
 
 /// One page table maps a *span* of this size.
 const SPAN_BYTES: u64 = 2 << 20;
@@ -35,6 +35,8 @@ pub struct Mapped {
     pub cache: FileCache,
     /// Where blocks have been read since the page tables were last freed.
     spans: Mutex<BTreeSet<u64>>,
+    /// The blocks that the cache holds for good.
+    kept: Mutex<BTreeSet<u64>>,
 }
 
 pub struct MappedFile {
@@ -42,6 +44,8 @@ pub struct MappedFile {
     pub range: Range<u64>,
     /// What threads see: the cache.
     pub contents: &'static [u8],
+    /// It holds executables or libraries of the job's image.
+    pub is_code: bool,
     on_disk: &'static [u8],
     checksums: Checksums,
 }
@@ -73,15 +77,22 @@ impl Mapped {
                 };
             }
             let contents = map(&cache.memory, cache.layout.offset_of(address), len, Some(address))?;
+            let is_code = spec.is_some_and(|spec| image::is_code(&spec.name));
             match spec {
                 _ if len == 0 => {}
-                Some(_) => cache.register_input(range.clone())?,
+                Some(_) => cache.register_input(range.clone(), is_code)?,
                 None => cache.register_program(range.clone())?,
             }
-            files.push(MappedFile { range, contents, on_disk, checksums: checksums.clone() });
+            files.push(MappedFile {
+                range,
+                contents,
+                is_code,
+                on_disk,
+                checksums: checksums.clone(),
+            });
             address = address_after(address, len);
         }
-        let this = Self { files, cache, spans: Mutex::default() };
+        let this = Self { files, cache, spans: Mutex::default(), kept: Mutex::default() };
         if this.cache.must_keep_segments() {
             this.keep_segments()?;
         }
@@ -90,16 +101,32 @@ impl Mapped {
 
     /// What follows them in the program's file, such as debugging information, is loaded as inputs are.
     fn keep_segments(&self) -> io::Result<()> {
-        let (program, mut copy) = (self.files.last().expect("it is there"), vec![0; BLOCK_BYTES]);
+        let program = self.files.last().expect("it is there");
         let Range { start, end } = program.range;
         let kept_end = start + program.checksums.loaded_bytes();
         if kept_end < end {
-            self.cache.register_input(kept_end..end)?;
+            self.cache.register_input(kept_end..end, false)?;
         }
-        (start..kept_end).step_by(BLOCK_BYTES).enumerate().try_for_each(|(nth, address)| {
-            let len = program.copy_block(nth, &mut copy).map_err(io::Error::other)?;
-            self.cache.keep(address, &copy[..len])
-        })
+        self.keep(start..kept_end)
+    }
+
+    /// Puts the blocks that hold a part of one file into the cache for good.
+    ///
+    /// If one is damaged the worker dies, as in [`Self::load`].
+    pub fn keep(&self, part: Range<u64>) -> io::Result<()> {
+        let file = self.file_from(part.start).expect("it is a part of one");
+        let mut kept = self.kept.lock().expect("a panic ends the process");
+        let (first, mut copy) = (part.start - part.start % BLOCK_BYTES as u64, Vec::new());
+        for block in (first..part.end).step_by(BLOCK_BYTES) {
+            if !kept.contains(&block) {
+                copy.resize(BLOCK_BYTES, 0);
+                let nth = (block - file.range.start) as usize / BLOCK_BYTES;
+                let len = file.copy_block(nth, &mut copy).unwrap_or_else(|it| panic!("{it}"));
+                self.cache.keep(block, &copy[..len])?;
+                kept.insert(block);
+            }
+        }
+        Ok(())
     }
 
     /// The last file that begins at or before `address`.

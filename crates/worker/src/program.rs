@@ -28,9 +28,11 @@ const LEAST_HEAP_ROOM_BYTES: u64 = 24 << 20;
 const MAX_IMAGE_BYTES: u64 = 1 << 40;
 const MAX_ALIGN_BYTES: u64 = 2 << 20;
 const MAX_SEGMENTS: usize = 16;
+/// All that is read of a program to check it. Linkers put its headers first.
+pub const HEAD_BYTES: usize = 256 << 10;
 
 const HOW_TO_BUILD: &str = "build Rust with `tidewater build`, and C, C++ or Fortran with \
-                            `-static-pie`, for x86-64 Linux";
+                            `-pie` or `-static-pie`, for x86-64 Linux";
 
 /// What each thread of a program needs from its birth.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +43,8 @@ pub struct Footprint {
     pub home_bytes: u64,
     /// It calls MPI, and has no way to spawn.
     pub uses_mpi_alone: bool,
+    /// It needs a loader and libraries.
+    pub is_dynamic: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,9 +53,7 @@ pub enum BadProgram {
     NotElf,
     #[error("the program is for another processor; {HOW_TO_BUILD}")]
     WrongMachine,
-    #[error("the program is dynamically linked, and must be a static PIE; {HOW_TO_BUILD}")]
-    Dynamic,
-    #[error("the program is linked at a fixed address, and must be a static PIE; {HOW_TO_BUILD}")]
+    #[error("the program is linked at a fixed address, and must be a PIE; {HOW_TO_BUILD}")]
     NotPie,
     #[error("the program is corrupt or truncated ({0}); {HOW_TO_BUILD}")]
     Corrupt(&'static str),
@@ -84,7 +86,9 @@ pub(crate) struct Image {
     /// Pages below this are shared with the file, and the rest are each thread's own.
     pub private_from: u64,
     pub end: u64,
-    align: u64,
+    pub align: u64,
+    /// Where the file names its loader, if it is dynamically linked.
+    pub loader_path: Option<Range<u64>>,
     /// The room that its stack must have, which the linker can raise.
     least_stack_bytes: u64,
     /// Fortran and C need this to pass nested procedures as arguments.
@@ -104,7 +108,7 @@ impl Image {
         Self::parse_head(file, file.len() as u64)
     }
 
-    fn parse_head(head: &[u8], file_bytes: u64) -> Result<Self, BadProgram> {
+    pub fn parse_head(head: &[u8], file_bytes: u64) -> Result<Self, BadProgram> {
         use BadProgram::Corrupt;
         let (header, headers) = read_headers(head)?;
         let loads = || headers.iter().filter(|h| h.p_type(LE) == elf::PT_LOAD && h.p_memsz(LE) > 0);
@@ -128,9 +132,15 @@ impl Image {
             return Err(Corrupt("a segment's alignment is not a power of two up to 2 MiB"));
         }
         let end = last.memory.end.next_multiple_of(PAGE_BYTES);
-        let private = segments.iter().find(|segment| {
-            segment.writable || segment.memory.end - segment.memory.start > segment.file_bytes()
-        });
+        let private = segments.iter().find(|segment| segment.is_private());
+        let loader = headers.iter().find(|h| h.p_type(LE) == elf::PT_INTERP);
+        let loader_path =
+            loader.map(|h| h.file_range(LE)).map(|(at, len)| at..at.saturating_add(len));
+        let is_impossible =
+            |it: &Range<u64>| it.end > file_bytes || it.end - it.start > libc::PATH_MAX as u64;
+        if loader_path.as_ref().is_some_and(is_impossible) {
+            return Err(Corrupt("the path of its loader cannot be read"));
+        }
         let stack = headers.iter().find(|h| h.p_type(LE) == elf::PT_GNU_STACK);
         let stack_bytes = stack.map_or(0, |h| h.p_memsz(LE).min(MAX_IMAGE_BYTES));
         Ok(Self {
@@ -140,6 +150,7 @@ impl Image {
             private_from: private.map_or(end, |segment| segment.memory.start & !(PAGE_BYTES - 1)),
             end,
             align,
+            loader_path,
             least_stack_bytes: stack_bytes.next_multiple_of(PAGE_BYTES).max(USUAL_STACK_BYTES),
             executable_stack: stack.is_some_and(|h| h.p_flags(LE) & elf::PF_X != 0),
             segments,
@@ -165,6 +176,7 @@ impl Image {
                 .find(|&class| self.home_offset(class) + self.end + LEAST_HEAP_ROOM_BYTES <= class);
         Footprint {
             uses_mpi_alone: false,
+            is_dynamic: self.loader_path.is_some(),
             birth_bytes: self.end - self.private_from + FIRST_STACK_BYTES + FIRST_HEAP_BYTES,
             home_bytes: home_bytes.expect("an image's size is bounded"),
         }
@@ -192,6 +204,22 @@ impl Segment {
         })
     }
 
+    /// Whether each thread needs its own copy.
+    pub fn is_private(&self) -> bool {
+        self.writable || self.memory.end - self.memory.start > self.file_bytes()
+    }
+
+    pub fn pages(&self) -> Range<u64> {
+        self.memory.start & !(PAGE_BYTES - 1)..self.memory.end.next_multiple_of(PAGE_BYTES)
+    }
+
+    pub fn protection(&self) -> i32 {
+        let bit = |is_set, bit| if is_set { bit } else { 0 };
+        libc::PROT_READ
+            | bit(self.writable, libc::PROT_WRITE)
+            | bit(self.executable, libc::PROT_EXEC)
+    }
+
     pub fn file_bytes(&self) -> u64 {
         self.file.end - self.file.start
     }
@@ -213,9 +241,6 @@ fn read_headers(file: &[u8]) -> Result<Headers<'_>, BadProgram> {
         return Err(BadProgram::WrongMachine);
     }
     let headers = header.program_headers(LE, file).map_err(unreadable)?;
-    if headers.iter().any(|header| header.p_type(LE) == elf::PT_INTERP) {
-        return Err(BadProgram::Dynamic);
-    }
     match header.e_type(LE) {
         elf::ET_DYN => Ok((header, headers)),
         elf::ET_EXEC => Err(BadProgram::NotPie),

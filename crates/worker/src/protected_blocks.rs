@@ -5,6 +5,7 @@
 //!
 //! Each thread maps the code for itself, which would take many mappings to protect. So the program's
 //! segments are put in before any thread runs, and are never freed. The rest of its file counts as an input.
+//! Nor is a library's block ever freed, and it is put in before a thread maps it.
 
 use crate::cache_layout::Layout;
 use crate::checksums::BLOCK_BYTES;
@@ -26,6 +27,8 @@ pub struct ProtectedBlocks {
     layout: Layout,
     /// In order of address.
     inputs: Vec<Range<u64>>,
+    /// Those of them that are not code.
+    freeable: Vec<Range<u64>>,
     /// The addresses of the readable blocks, and how many edges they make.
     present: BTreeSet<u64>,
     edges: usize,
@@ -35,10 +38,12 @@ pub struct ProtectedBlocks {
 
 impl ProtectedBlocks {
     pub fn new(layout: Layout) -> Self {
-        Self { layout, inputs: Vec::new(), present: BTreeSet::new(), edges: 0, lacks_room: false }
+        let (inputs, freeable, present) = Default::default();
+        Self { layout, inputs, freeable, present, edges: 0, lacks_room: false }
     }
 
-    pub fn add_input(&mut self, mapping: Range<u64>) -> io::Result<()> {
+    pub fn add_input(&mut self, mapping: Range<u64>, is_code: bool) -> io::Result<()> {
+        self.freeable.extend((!is_code).then(|| mapping.clone()));
         self.inputs.push(mapping.clone());
         protect(mapping, MprotectFlags::empty())
     }
@@ -107,8 +112,8 @@ impl ProtectedBlocks {
 
     pub fn clear(&mut self, memory: &File) -> io::Result<()> {
         (self.present, self.edges) = Default::default();
-        self.inputs.iter().try_for_each(|input| {
-            protect(input.clone(), MprotectFlags::empty())?;
+        self.inputs.iter().try_for_each(|input| protect(input.clone(), MprotectFlags::empty()))?;
+        self.freeable.iter().try_for_each(|input| {
             let (offset, len) = (self.layout.offset_of(input.start), input.end - input.start);
             Ok(rustix::fs::fallocate(memory, PUNCH_HOLE, offset, len)?)
         })

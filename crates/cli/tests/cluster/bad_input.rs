@@ -36,11 +36,15 @@ fn run(mode: &str) -> String {
 }
 
 #[test]
-fn a_program_that_is_not_static_pie_is_refused_with_how_to_build_it() {
+fn a_program_that_is_not_a_pie_is_refused_with_how_to_build_it() {
     beside_a_bystander(|cluster| {
-        compile("behave.c", "-pie", &cluster.path("dynamic"));
+        compile("behave.c", "-no-pie", &cluster.path("dynamic"));
         compile("behave.c", "-static", &cluster.path("fixed"));
-        cluster.tidewater("run dynamic").refused(&["dynamic", "tidewater build", "-static-pie"]);
+        cluster.tidewater("run dynamic").refused(&[
+            "fixed address",
+            "tidewater build",
+            "-static-pie",
+        ]);
         cluster.tidewater("run fixed").refused(&["tidewater build", "-static-pie"]);
     });
 }
@@ -50,7 +54,7 @@ fn a_corrupt_or_missing_program_is_refused() {
     beside_a_bystander(|cluster| {
         let good = fs::read(behave()).unwrap();
         let scrambled = [&good[..24], &[0xff; 500], &good[524..]].concat();
-        for bytes in [&b""[..], b"#!/bin/sh\necho hello\n", &good[..5000], &scrambled] {
+        for bytes in [&b""[..], b"echo hello\n", &good[..5000], &scrambled] {
             fs::write(cluster.path("corrupt"), bytes).unwrap();
             cluster.tidewater("run corrupt").refused(&["tidewater build"]);
         }

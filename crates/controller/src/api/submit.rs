@@ -11,10 +11,10 @@ use std::time::Duration;
 use tidewater_model::Recovery;
 use tidewater_model::api::{JobInfo, Submit};
 use tidewater_model::units::Size;
-use tidewater_model::{Extent, INPUT_SPACE, Input, JobSpec};
+use tidewater_model::{Extent, INPUT_SPACE, Input, JobSpec, image};
 use tidewater_protocol::job_recovery::MOST_RANKS;
 use tidewater_sabotage::{Bug, Step, planted, reach};
-use tidewater_worker::program::{self, Footprint};
+use tidewater_worker::program::{self, Footprint, HEAD_BYTES};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -22,8 +22,6 @@ use tokio::time::{Instant, sleep};
 const MOST_DESCRIPTION_BYTES: usize = 256 << 10;
 const LONGEST_NAME_BYTES: usize = 255;
 const MOST_PROGRAM_BYTES: u64 = 2 << 30;
-/// All that is read of a program. Linkers put its headers first.
-const HEAD_BYTES: usize = 256 << 10;
 /// How long to hold a request while the free quota is found out. The client then asks again.
 const PATIENCE: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(5);
@@ -101,6 +99,7 @@ fn check(submit: &Submit) -> Result<(), String> {
     let mut seen = BTreeSet::new();
     for name in submit.inputs.iter().map(|input| &input.name) {
         let path = name.strip_suffix('/').unwrap_or(name);
+        let path = if image::includes(name) { &path[1..] } else { path };
         if path.split('/').any(|part| ["", ".", ".."].contains(&part)) {
             return Err(format!("an input's name must be a plain relative path, not {name:?}"));
         } else if !seen.insert(name) {
@@ -122,6 +121,12 @@ fn inspect(store: &Store, submit: &Submit, bytes: u64) -> Result<Footprint> {
         program::inspect_head(&head, bytes)
             .map_err(|bad| Error::Invalid(format!("cannot run {name}: {bad}")))
     })?;
+    if footprint.is_dynamic && !submit.inputs.iter().any(|input| input.name == image::MANIFEST) {
+        return Err(Error::Invalid(format!(
+            "cannot run {name}: it is dynamically linked, and the job has no image with its \
+             libraries; start it with `tidewater run`"
+        )));
+    }
     if let Some(cap) = submit.memory_cap_bytes.filter(|&cap| cap < footprint.birth_bytes) {
         return Err(Error::Invalid(format!(
             "a thread of {name} needs {} just to start, but is capped at {}; raise --memory",

@@ -74,7 +74,7 @@ impl Session {
                 self.note_refusal(key);
                 self.lose(key);
             }
-            Event::OutOfMappings if copy.started => return Err("landed a thread twice"),
+            Event::OutOfMappings if copy.started => self.on_outgrown_worker(key),
             Event::OutOfMappings => self.on_out_of_mappings(key),
             _ if !live => {}
             Event::Started { .. } if copy.started => return Err("started a thread twice"),

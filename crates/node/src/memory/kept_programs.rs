@@ -6,13 +6,14 @@
 use crate::hosting::jobs::Hosted;
 use crate::session::Session;
 use tidewater_model::JobId;
-use tidewater_worker::host::LEAST_CACHE_ROOM_BYTES;
+use tidewater_worker::host::{LEAST_CACHE_ROOM_BYTES, most_kept_bytes};
 
 impl Hosted {
-    /// What a worker of this job keeps of its program, beyond what it has for nothing.
+    /// What a worker of this job keeps of its program and libraries, beyond what it has for nothing.
     fn program_surplus_bytes(&self) -> u64 {
-        let loaded_bytes = self.files.as_ref().map_or(0, |it| it.program.checksums.loaded_bytes());
-        let surplus_bytes = loaded_bytes.saturating_sub(LEAST_CACHE_ROOM_BYTES);
+        let program = self.files.as_ref().map(|files| &files.program.checksums);
+        let kept_bytes = program.map_or(0, |program| most_kept_bytes(&self.job.spec, program));
+        let surplus_bytes = kept_bytes.saturating_sub(LEAST_CACHE_ROOM_BYTES);
         if surplus_bytes == 0 || tidewater_worker::probe().userfault { 0 } else { surplus_bytes }
     }
 

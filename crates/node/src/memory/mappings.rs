@@ -1,7 +1,7 @@
 //! Keeps a worker from being given more threads than Linux lets it map.
 //!
 //! A process may have `vm.max_map_count` mappings. A thread takes three or four, and two more for each
-//! range that it protects, such as the guard of an OS thread's stack. Its worker counts them.
+//! library and each range that it protects, such as the guard of an OS thread's stack. Its worker counts them.
 //!
 //! The node tells the planner how many such threads a worker holds. The planner's figures are a
 //! moment old, so the node also turns threads away from a worker that is full. A thread that cannot land goes back
@@ -65,6 +65,13 @@ impl Session {
         } else {
             self.lose(key);
         }
+    }
+
+    /// A running thread needs more mappings than its worker has left, so it is restored where there is room.
+    pub fn on_outgrown_worker(&mut self, key: ThreadKey) {
+        tracing::warn!("thread {key} cannot go on here: its worker is near vm.max_map_count");
+        self.become_unfit(key.job, CANNOT_MAP);
+        self.abandon(key);
     }
 
     /// A thread that was to start here goes back to the controller, and one that was to move here

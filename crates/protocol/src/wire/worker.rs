@@ -276,7 +276,7 @@ pub enum Event {
     /// The rank keeps waiting for other ranks.
     Vote,
     Veto(Veto),
-    /// The thread could not land, since the worker has as many mappings as Linux allows.
+    /// The thread could not start, land or go on, since the worker has as many mappings as Linux allows.
     OutOfMappings,
     /// The thread has read the last of its log.
     Replayed,

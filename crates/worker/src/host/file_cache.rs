@@ -4,7 +4,7 @@
 //! if a userfaultfd guards them, since threads would otherwise read zeros there.
 
 use super::Setup;
-use crate::file_cache::{LEAST_ROOM_BYTES, PUNCH_HOLE, create_memory};
+use crate::file_cache::{LEAST_ROOM_BYTES, PUNCH_HOLE, create_memory, most_kept_bytes};
 use parking_lot::Mutex;
 use rustix::fs::{SeekFrom, fallocate, seek};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -34,7 +34,11 @@ impl CacheMemory {
         Ok(Self {
             file: Some(Arc::new(create_memory(&setup.job.spec.inputs, program.most_bytes())?)),
             has_userfault,
-            kept_program_bytes: if has_userfault { 0 } else { program.loaded_bytes() },
+            kept_program_bytes: if has_userfault {
+                0
+            } else {
+                most_kept_bytes(&setup.job.spec, program)
+            },
             room_bytes: Arc::new(LEAST_ROOM_BYTES.into()),
             largest_room_bytes: LEAST_ROOM_BYTES.into(),
             trimming: Mutex::default(),

@@ -10,7 +10,7 @@ mod link_memory;
 mod memory;
 
 pub use crate::checksums::{Checksums, ChecksumsBuilder};
-pub use crate::file_cache::LEAST_ROOM_BYTES as LEAST_CACHE_ROOM_BYTES;
+pub use crate::file_cache::{LEAST_ROOM_BYTES as LEAST_CACHE_ROOM_BYTES, most_kept_bytes};
 pub use crate::job_files::JobFile;
 pub use channel::{Backlogs, Receiver, Sender};
 pub use link_memory::LinkMemory;

@@ -5,6 +5,8 @@
 //! whoever holds it.
 
 use super::check;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
@@ -33,9 +35,22 @@ impl Userfault {
     }
 
     /// For files in memory. It tracks no writes, so scans pass over its ranges, and Linux 5.11 has it.
+    ///
+    /// A mapping stays registered when it is moved, but the move waits for [`Self::acknowledge_move`].
     pub fn for_absent_pages() -> io::Result<Self> {
+        const EVENT_REMAP: u64 = 1 << 2;
         const MISSING_SHMEM: u64 = 1 << 5;
-        Self::open(MISSING_SHMEM)
+        Self::open(MISSING_SHMEM | EVENT_REMAP)
+    }
+
+    /// Waits until a registered mapping has been moved, and lets the kernel thread that did so go on.
+    pub fn acknowledge_move(&self) -> io::Result<()> {
+        const MESSAGE_BYTES: usize = 32;
+        let ready = poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None);
+        match ready.and_then(|_| rustix::io::read(&self.0, &mut [0; MESSAGE_BYTES])) {
+            Ok(_) | Err(Errno::INTR | Errno::AGAIN) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn open(features: u64) -> io::Result<Self> {

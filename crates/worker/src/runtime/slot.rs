@@ -225,6 +225,11 @@ impl Seat {
                     ),
                 );
             }
+            Command::Birth { .. } | Command::Land { .. } if !program.has_room_for_a_thread() => {
+                (self.luggage, self.arriving) = Default::default();
+                drop(self.vacate(world));
+                fx.events = vec![Event::OutOfMappings];
+            }
             Command::Birth { epoch, extents, parent, progress, replay, stop } => {
                 let mut backing = self.vacate(world);
                 backing.keep_only(&[]);

@@ -82,6 +82,7 @@ fn start() -> Result<Infallible> {
     }));
     sandbox::close_file_system()?;
     start_runners(world, greeting.runners)
+        .and_then(|()| start_acknowledger(&world.program.files))
         .inspect_err(|_| page.lacks_runners.store(true, Relaxed))?;
     // Or it could hoard the sockets of links that have been closed.
     let descriptors = Some(4 * MOST_LINKS as u64);
@@ -152,6 +153,22 @@ fn send_handles(hatch: OwnedFd, tracker: Option<&Tracker>) -> Result<()> {
     let mut handles = vec![pagemap.as_fd(), mem.as_fd()];
     handles.extend(tracker.map(|tracker| tracker.faults.0.as_fd()));
     Ok(descriptors::send(hatch, &handles)?)
+}
+
+/// Only threads of a job with an image map code while they run.
+fn start_acknowledger(files: &'static JobFiles) -> Result<()> {
+    let Some(faults) = files.inputs.image.as_ref().and(files.cache().faults()) else {
+        return Ok(());
+    };
+    let (ready, is_ready) = mpsc::channel::<Infallible>();
+    std::thread::Builder::new().name("acknowledger".into()).spawn(move || {
+        drop(ready);
+        loop {
+            faults.acknowledge_move().expect("the worker's own userfaultfd can be read");
+        }
+    })?;
+    let Err(mpsc::RecvError) = is_ready.recv();
+    Ok(())
 }
 
 /// Returns once each has made the system calls that the sandbox will forbid.

@@ -64,7 +64,8 @@ impl Space {
         if !self.missing.is_faulting {
             return Ok(());
         }
-        let mut uncharged = self.layout.regions.within(range).filter(|part| !part.1.charged);
+        let parts = self.layout.regions.within(range);
+        let mut uncharged = parts.filter(|(_, access)| !access.charged && access.window.is_none());
         uncharged.try_for_each(|(part, _)| self.make_zeros(part))
     }
 
@@ -111,9 +112,12 @@ impl Space {
         self.missing = Missing::default();
         let (home, others) = self.layout.extents.split_first().expect("it had pages");
         let heap = self.image_base() + self.files.image.private_from..home.range().end;
-        let mut anonymous =
+        let all =
             [self.stack(), heap].into_iter().chain(others.iter().map(|extent| extent.range()));
-        anonymous.try_for_each(|range| self.backing.stop_faulting(range))
+        // Windows must stay registered with the cache's userfaultfd.
+        let windows = self.windows().iter().map(|window| window.range.clone()).collect();
+        let anonymous = all.collect::<PageSet>().difference(&windows);
+        anonymous.runs().iter().try_for_each(|range| self.backing.stop_faulting(range.clone()))
     }
 }
 

@@ -1,8 +1,8 @@
 //! The kernel's mappings behind one thread's extents.
 //!
-//! Invariants: an extent is one anonymous, writable, tracked mapping, but for the program's pages,
+//! Invariants: an extent is one anonymous, writable, tracked mapping, but for shared code,
 //! the room below the stack, and what the thread itself protects. So `mmap` costs the kernel
-//! nothing, and a thread needs three or four of the process's mappings. A mapping is never moved,
+//! nothing, and a thread needs three or four of the process's mappings. No such mapping is moved,
 //! which would hide a change from the node's scans. Every change is checked to lie in extents that
 //! this value mapped, so none can touch another thread or the worker.
 
@@ -64,6 +64,17 @@ impl Backing {
             (ProtFlags::READ | ProtFlags::EXEC, MapFlags::PRIVATE | MapFlags::FIXED);
         // SAFETY: `own` checked the range.
         unsafe { mm::mmap(start, len, access, flags, file, offset) }?;
+        Ok(())
+    }
+
+    /// Moves the mapping at `from` to `range`, all at once.
+    ///
+    /// # Safety
+    /// It must be as long as `range`, and nothing may point into it.
+    pub unsafe fn adopt(&mut self, from: u64, range: Range<u64>) -> io::Result<()> {
+        let (start, len) = self.own(&range);
+        // SAFETY: `own` checked the range, and the caller the mapping.
+        unsafe { mm::mremap_fixed(from as _, len, len, mm::MremapFlags::MAYMOVE, start) }?;
         Ok(())
     }
 

@@ -57,7 +57,7 @@ impl Space {
             return Ok(&[]);
         }
         self.check(address, len, libc::PROT_READ)?;
-        self.files.take_in_hand(self.image_base());
+        self.files.take_in_hand(self.image_base(), self.windows.as_ref());
         // SAFETY: it is mapped and readable, and the thread cannot run while `self` is borrowed.
         Ok(unsafe { slice::from_raw_parts(address as *const u8, len as usize) })
     }

@@ -9,10 +9,12 @@ mod bytes;
 mod gaps;
 mod regions;
 mod tables;
+mod windows;
 
 pub use backing::Backing;
 pub use bytes::BadAddress;
 pub use regions::Access;
+pub use windows::Window;
 
 use crate::job_files::JobFiles;
 use crate::program::USUAL_STACK_BYTES;
@@ -20,11 +22,11 @@ use arrival::Missing;
 use gaps::Gaps;
 use regions::Regions;
 use serde::{Deserialize, Serialize};
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 use tables::Tables;
 use tidewater_model::{Extent, PageSet};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
     /// Those in use. The first is the thread's home.
     extents: Vec<Extent>,
@@ -34,6 +36,9 @@ pub struct Layout {
     stack: Range<u64>,
     /// The stack, the charged regions, and the blocks that hold written files.
     used_bytes: u64,
+    /// A library has asked for that, or a program that the thread has executed.
+    #[serde(skip)]
+    pub executable_stack: bool,
 }
 
 /// Addresses that hold part of a file. The thread has not mapped them, so it cannot unmap or
@@ -53,11 +58,13 @@ pub struct Space {
     backing: Backing,
     missing: Missing,
     tables: Tables,
+    /// A list of the regions that are windows, if there are any.
+    windows: Option<Arc<[Window]>>,
 }
 
 impl Space {
-    /// Loads the program into `home`, under a stack of `stack_bytes`.
-    pub fn load(
+    /// Maps the program's code into `home`, under a stack of `stack_bytes`.
+    pub fn new(
         files: &'static JobFiles,
         mut backing: Backing,
         home: Extent,
@@ -70,18 +77,30 @@ impl Space {
         let base = home.base + image.home_offset(home.len);
         let mut gaps = Gaps::default();
         gaps.give(base + image.private_from..home.range().end);
-        let (stack, regions) = (base - stack_bytes..base, Regions::default());
-        let layout = Layout { extents: vec![home], gaps, regions, stack, used_bytes: stack_bytes };
+        let (extents, stack) = (vec![home], base - stack_bytes..base);
+        let layout = Layout { extents, gaps, stack, used_bytes: stack_bytes, ..Layout::default() };
         backing.add(home)?;
-        let mut this =
-            Self { files, layout, backing, missing: Missing::default(), tables: Tables::default() };
+        let mut this = Self::assemble(files, layout, backing);
         this.shape_home()?;
-        this.map(base + image.private_from..base + image.end, Access::PLAIN)?;
-        for (at, contents) in files.private_data() {
-            let target = this.bytes_mut(base + at, contents.len() as u64);
+        Ok(this)
+    }
+
+    fn assemble(files: &'static JobFiles, layout: Layout, backing: Backing) -> Self {
+        let (missing, tables, windows) = Default::default();
+        let mut this = Self { files, layout, backing, missing, tables, windows };
+        this.list_windows();
+        this
+    }
+
+    /// Gives a new thread its copy of the program's data.
+    pub fn load_data(&mut self) -> io::Result<()> {
+        let (base, image) = (self.image_base(), &self.files.image);
+        self.map(base + image.private_from..base + image.end, Access::PLAIN)?;
+        for (at, contents) in self.files.private_data() {
+            let target = self.bytes_mut(base + at, contents.len() as u64);
             target.expect("it was mapped just now").copy_from_slice(contents);
         }
-        Ok(this)
+        Ok(())
     }
 
     /// Takes over pages that the node has put into `backing`, keeping only those in `present`.
@@ -103,13 +122,14 @@ impl Space {
         let all: PageSet = layout.extents.iter().map(|extent| extent.range()).collect();
         let stale = all.difference(&present.difference(missing));
         stale.runs().iter().try_for_each(|run| backing.discard(run.clone()))?;
-        let mut this =
-            Self { files, layout, backing, missing: Missing::default(), tables: Tables::default() };
+        let mut this = Self::assemble(files, layout, backing);
         if !missing.is_empty() {
             this.expect(present, missing)?;
         }
-        for (range, access) in this.layout.regions.within(0..u64::MAX) {
-            if !access.is_plain() {
+        for (range, access) in Vec::from_iter(this.layout.regions.within(0..u64::MAX)) {
+            if access.window.is_some() {
+                this.reopen_window(range, access)?;
+            } else if !access.is_plain() {
                 this.backing.protect(range, access.protection)?;
             }
         }
@@ -122,21 +142,22 @@ impl Space {
     fn shape_home(&mut self) -> io::Result<()> {
         let (base, stack) = (self.image_base(), self.layout.stack.clone());
         self.backing.punch(self.layout.extents[0].base..stack.start)?;
-        if self.files.image.executable_stack {
+        if self.has_executable_stack() {
             self.backing.protect(stack, Access::PLAIN.protection | libc::PROT_EXEC)?;
         }
         self.files.code_windows.iter().try_for_each(|(at, offset)| {
             let window = base + at.start..base + at.end;
-            self.files.map_code(window.clone(), *offset, |file, offset| {
-                self.backing.map_code(window, file, offset)
-            })
+            self.files.map_code(
+                window.clone(),
+                self.files.program_address() + offset,
+                |file, offset| self.backing.map_code(window, file, offset),
+            )
         })
     }
 
     /// Frees everything, for good.
     pub fn clear(&mut self) {
-        let (gaps, regions) = Default::default();
-        self.layout = Layout { extents: Vec::new(), gaps, regions, stack: 0..0, used_bytes: 0 };
+        (self.layout, self.windows) = Default::default();
         self.backing.keep_only(&[]);
     }
 
@@ -167,11 +188,32 @@ impl Space {
     }
 
     pub fn grow_stack(&mut self, down_to: u64) -> io::Result<()> {
+        self.backing.mend(down_to..self.layout.stack.start, self.has_executable_stack())?;
         let stack = &mut self.layout.stack;
-        self.backing.mend(down_to..stack.start, self.files.image.executable_stack)?;
         self.layout.used_bytes += stack.start - down_to;
         stack.start = down_to;
         Ok(())
+    }
+
+    fn has_executable_stack(&self) -> bool {
+        self.files.image.executable_stack || self.layout.executable_stack
+    }
+
+    pub fn make_stack_executable(&mut self) -> io::Result<()> {
+        self.layout.executable_stack = true;
+        self.backing.protect(self.stack(), Access::PLAIN.protection | libc::PROT_EXEC)
+    }
+
+    /// Frees all that a program had, and leaves an empty stack that reaches at least to `stack_start`.
+    pub fn start_afresh(&mut self, stack_start: u64, executable_stack: bool) -> io::Result<()> {
+        self.unmap(0..u64::MAX)?;
+        // The program may have strayed onto free addresses.
+        self.layout.gaps.all().try_for_each(|gap| self.backing.discard(gap))?;
+        self.backing.discard(self.stack())?;
+        if stack_start < self.layout.stack.start {
+            self.grow_stack(stack_start)?;
+        }
+        if executable_stack { self.make_stack_executable() } else { Ok(()) }
     }
 
     pub fn add_extent(&mut self, extent: Extent) -> io::Result<()> {
@@ -203,7 +245,9 @@ impl Space {
     /// Frees whatever is mapped in `range`.
     pub fn unmap(&mut self, range: Range<u64>) -> io::Result<()> {
         for (part, access) in self.forget(range) {
-            if !access.is_plain() {
+            if access.window.is_some() {
+                self.close_window(part.clone())?;
+            } else if !access.is_plain() {
                 self.backing.protect(part.clone(), Access::PLAIN.protection)?;
             }
             self.backing.discard(part.clone())?;
@@ -213,11 +257,21 @@ impl Space {
     }
 
     pub fn protect(&mut self, range: Range<u64>, access: Access) -> io::Result<()> {
-        self.forget(range).into_iter().try_for_each(|(part, old)| {
+        if access.charged && self.windows.is_some() {
+            self.copy_windows(range.clone())?;
+        }
+        let parts = self.forget(range);
+        let has_windows = parts.iter().any(|(_, old)| old.window.is_some());
+        for (part, old) in parts {
             let (charged, lasting) = (old.charged || access.charged, old.lasting || access.lasting);
             let shares_file = old.shares_file || access.shares_file;
-            self.record(part, Access { charged, lasting, shares_file, ..access }, old)
-        })
+            let new = Access { charged, lasting, shares_file, window: old.window, ..access };
+            self.record(part, if old.window.is_some() { new.for_window() } else { new }, old)?;
+        }
+        if has_windows {
+            self.list_windows();
+        }
+        Ok(())
     }
 
     /// Turns the private, anonymous memory in `range` to zeros.

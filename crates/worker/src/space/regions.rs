@@ -1,7 +1,7 @@
 //! What a thread has mapped, and with what protection: its own view of its memory.
 
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, num::NonZeroU64, ops::Range};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
@@ -14,6 +14,9 @@ pub struct Access {
     pub lasting: bool,
     /// It is a copy of a file that was mapped as shared, so a store to it would be lost.
     pub shares_file: bool,
+    /// It is a [window](super::windows) on the input that lies this far below it.
+    #[serde(skip)]
+    pub window: Option<NonZeroU64>,
 }
 
 impl Access {
@@ -22,17 +25,13 @@ impl Access {
         charged: true,
         lasting: false,
         shares_file: false,
+        window: None,
     };
 
     pub fn new(protection: i32) -> Self {
         let known = protection & (libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC);
         let protection = if known == 0 { 0 } else { known | libc::PROT_READ };
-        Self {
-            protection,
-            charged: protection & libc::PROT_WRITE != 0,
-            lasting: false,
-            shares_file: false,
-        }
+        Self { protection, charged: protection & libc::PROT_WRITE != 0, ..Self::PLAIN }
     }
 
     /// Whether the thread can reach pages here, and pays for them.
@@ -67,6 +66,11 @@ impl Regions {
             protected.map(|&(end, _)| 2 - u64::from(self.is_protected_from(end))).sum()
         });
         *self.splits.insert(splits)
+    }
+
+    /// Marks the region that begins at `start`, which has just been decoded.
+    pub fn set_window(&mut self, start: u64, window: Option<NonZeroU64>) {
+        self.map.entry(start).and_modify(|(_, access)| access.window = window);
     }
 
     fn is_protected_from(&self, start: u64) -> bool {

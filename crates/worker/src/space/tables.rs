@@ -20,7 +20,7 @@ pub struct Tables {
 }
 
 fn is_read_for_free(access: Access) -> bool {
-    !access.charged && access.protection != 0
+    !access.charged && access.protection != 0 && access.window.is_none()
 }
 
 impl Tables {

@@ -2,6 +2,7 @@
 
 use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
+use crate::space::Window;
 use tidewater_model::units::Size;
 use tidewater_model::{EXTENT_SPACE, Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
@@ -18,7 +19,11 @@ pub(super) fn killed(signal: i32, reason: String) -> Exit {
 impl Thread {
     pub(super) fn on_fault(&mut self, fault: Fault) -> Next {
         let Fault { signal, code, address, may_lack_block } = fault;
-        if may_lack_block && self.program.files.load(self.space.image_base(), address) {
+        let source =
+            Window::source_of(self.space.windows(), address).filter(|_| signal == libc::SIGBUS);
+        if may_lack_block
+            && self.program.files.load(self.space.image_base(), source.unwrap_or(address))
+        {
             return Next::Resume;
         }
         if (signal, code) == (libc::SIGSEGV, libc::SI_KERNEL)
@@ -60,15 +65,6 @@ impl Thread {
     fn overflow(&self) -> String {
         let room = Size(self.space.stack_room_bytes());
         format!("stack overflow (it has room for {room}; `-Wl,-z,stack-size=BYTES` gives more)")
-    }
-
-    /// Where the thread is, in the form that `addr2line` takes.
-    pub(super) fn whereabouts(&self) -> String {
-        let offset = self.state.registers[Reg::Rip].wrapping_sub(self.space.image_base());
-        match offset < self.program.files.image.end {
-            true => format!("at offset {offset:#x} in {}", self.program.job.spec.name),
-            false => "outside the program's code".into(),
-        }
     }
 
     fn answer_cpuid(&mut self) -> bool {

@@ -7,6 +7,7 @@
 //!
 //! Nothing here knows about runners, queues or the node's socket.
 
+mod allowance;
 mod arrival;
 mod backtrace;
 mod birth;
@@ -14,13 +15,14 @@ mod budget;
 mod faults;
 mod gate;
 mod linux;
+mod start;
 
 use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
 use crate::kernel::counter;
 use crate::record::{Reader, Writer};
 use crate::shared_page::SharedPage;
-use crate::space::{Backing, BadAddress, Layout, Space};
+use crate::space::{Backing, BadAddress, Layout, Space, Window};
 use arrival::Stalls;
 use budget::Budget;
 use serde::{Deserialize, Serialize};
@@ -51,6 +53,8 @@ pub struct Thread {
     state: State,
     counter: linux::Counter,
     modes: linux::Modes,
+    /// The real path of the program that it last executed. `None` while it is in the job's static program.
+    executable: Option<String>,
     /// Extents that are the thread's but hold nothing. A replay never looks here.
     spare_extents: Vec<Extent>,
     stalls: Stalls,
@@ -71,6 +75,12 @@ struct Trailer<S = State, L = Layout, I = ThreadIo, M = linux::Modes> {
     counter: linux::Counter,
     #[serde(default)]
     modes: M,
+    #[serde(default)]
+    executable: Option<String>,
+    #[serde(default)]
+    windows: Vec<Window>,
+    #[serde(default)]
+    executable_stack: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -114,6 +124,8 @@ enum Next {
     ReadCounter {
         with_core: bool,
     },
+    /// It is newly born, and must execute the command of its job's image.
+    Execute,
 }
 
 /// Where a thread stands once its calls have been answered as far as they can be.
@@ -185,14 +197,21 @@ impl Thread {
         missing: &PageSet,
         spare_mappings: u64,
     ) -> io::Result<Self> {
-        let (payloads, Trailer { state, layout, mut io, counter, modes }) =
-            record.finish::<Trailer>()?;
+        let (payloads, trailer) = record.finish::<Trailer>()?;
+        let Trailer { state, mut layout, mut io, counter, modes, executable, .. } = trailer;
+        layout.restore_windows(trailer.windows);
+        layout.executable_stack = trailer.executable_stack;
         io.attach(payloads).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
         }
         let space = Space::land(&program.files, backing, layout, present, missing, spare_mappings)?;
-        Ok(Self { counter, modes, ..Self::assemble(program, io, space, state, extents) })
+        Ok(Self {
+            counter,
+            modes,
+            executable,
+            ..Self::assemble(program, io, space, state, extents)
+        })
     }
 
     fn assemble(
@@ -210,6 +229,7 @@ impl Thread {
             state,
             counter,
             modes,
+            executable: None,
             spare_extents,
             stalls,
             spins,
@@ -241,6 +261,9 @@ impl Thread {
                 io: &*io,
                 counter: self.counter,
                 modes: &self.modes,
+                executable: self.executable.clone(),
+                windows: self.space.windows().to_vec(),
+                executable_stack: self.space.layout().executable_stack,
             };
             let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
             io.attach(payloads).expect("they are its own");
@@ -251,11 +274,6 @@ impl Thread {
             if purpose == Purpose::Checkpoint { self.give_up_extents() } else { Vec::new() };
         let (exited, mappings) = (self.io.has_exited(), self.mappings());
         (Capture { record, rest_bytes, log_end, unused, exited, mappings }, rest)
-    }
-
-    /// About how many of the worker's mappings it takes.
-    pub fn mappings(&mut self) -> u64 {
-        self.space.mappings()
     }
 
     /// Whether it may ever run again.
@@ -373,6 +391,7 @@ impl Thread {
                 self.finish_call(result);
             }
             Next::ReadCounter { with_core } => self.read_counter(with_core, fx)?,
+            Next::Execute => self.execute_command(fx)?,
             Next::Preempt => self.preempt(fx)?,
             Next::Switch => self.switch_fibres(fx)?,
             Next::Cancel => self.enter_cancel_handler(fx)?,

@@ -64,7 +64,8 @@ fn only_a_static_pie_is_accepted() {
         );
         inspect(&std::fs::read(&program).unwrap())
     };
-    assert_eq!(built(&[]), Err(BadProgram::Dynamic));
+    assert!(built(&["-pie", "-fPIE"]).unwrap().is_dynamic);
+    assert_eq!(built(&["-no-pie"]), Err(BadProgram::NotPie));
     assert_eq!(built(&["-static"]), Err(BadProgram::NotPie));
     assert!(matches!(built(&["-shared", "-fPIC"]), Err(BadProgram::Corrupt(_))));
     assert!(built(&["-static-pie", "-fPIE"]).unwrap().birth_bytes < 512 << 10);

@@ -121,6 +121,13 @@ impl Fibres {
         all.find(|fibre| u64::from(fibre.number) == number).filter(|_| self.started > 0)
     }
 
+    /// For `execve`. The running fibre becomes the first, and keeps only its signals and its CPU time.
+    pub(super) fn keep_only_running(&mut self) {
+        let Fibre { mut signals, cpu_ns, .. } = mem::take(self).running;
+        signals.interrupted = None;
+        self.running = Fibre { signals, cpu_ns, ..Fibre::default() };
+    }
+
     pub fn are_several(&self) -> bool {
         !self.others.is_empty()
     }

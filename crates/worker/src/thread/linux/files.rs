@@ -6,6 +6,7 @@ use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::STDIN_PIPE_NAME;
+use tidewater_model::image::Attributes;
 use tidewater_protocol::thread_io::Effects;
 
 pub const MOST_DESCRIPTORS: u32 = 4096;
@@ -15,7 +16,7 @@ pub struct Descriptors {
     /// Each leads to a key of `open`. Duplicates lead to the same one, and so share its position.
     numbers: BTreeMap<u32, u64>,
     open: BTreeMap<u64, OpenFile>,
-    /// The numbers that have `FD_CLOEXEC`. Nothing is ever executed, but a program can ask.
+    /// The numbers that have `FD_CLOEXEC`.
     close_on_exec: BTreeSet<u32>,
 }
 
@@ -59,6 +60,10 @@ impl Descriptors {
             true => self.close_on_exec.insert(number),
             false => self.close_on_exec.remove(&number),
         };
+    }
+
+    pub fn closing_on_exec(&self) -> BTreeSet<u32> {
+        self.close_on_exec.clone()
     }
 
     pub fn follow_rename(&mut self, from: &str, to: &str) {
@@ -223,14 +228,33 @@ impl Thread {
         const BLOCK_BYTES: u64 = 4096;
         let node = if self.is_piped_input(node) { &Node::Stdin } else { node };
         let ((inode, mode), len) = (identify(node), self.node_len(node));
-        let mode = self.modes.shown(node).map_or(mode, |shown| mode & libc::S_IFMT | shown);
+        let mode = self.permissions(node).map_or(mode, |shown| mode & libc::S_IFMT | shown);
         let mut stat = [0; size_of::<libc::stat>() / 8];
         let (device, links, mode_and_user) = (1, 1, u64::from(mode) | USER_ID << 32);
         let known =
             [device, inode, links, mode_and_user, USER_ID, 0, len, BLOCK_BYTES, len.div_ceil(512)];
         stat[..known.len()].copy_from_slice(&known);
+        if let Some(Attributes { modified_s, modified_ns, .. }) = self.attributes(node) {
+            let times = [[modified_s as u64, modified_ns.into()]; 3];
+            stat[known.len()..][..6].copy_from_slice(times.as_flattened());
+        }
         self.space.put_words(into, &stat)?;
         Ok(0)
+    }
+
+    /// `None` unless it is a file of the job's image.
+    pub(super) fn attributes(&self, node: &Node) -> Option<Attributes> {
+        let Node::Input(nth) = *node else { return None };
+        self.program.files.inputs.attributes(nth)
+    }
+
+    fn permissions(&self, node: &Node) -> Option<u32> {
+        self.modes.shown(node).or_else(|| Some(self.attributes(node)?.mode))
+    }
+
+    /// An input has no permissions of its own, so it may be.
+    pub(super) fn may_execute(&self, node: &Node) -> bool {
+        self.permissions(node).is_none_or(|mode| mode & 0o111 != 0)
     }
 
     pub(super) fn is_pipe(&self, node: &Node) -> bool {
@@ -248,6 +272,7 @@ impl Thread {
         match node {
             Node::Input(nth) => self.program.files.inputs.contents(*nth).len() as u64,
             Node::Written(file) => self.state.process.tree.contents[file].len,
+            Node::Link { target, .. } => target.len() as u64,
             _ => 0,
         }
     }
@@ -281,6 +306,7 @@ impl Thread {
 /// A node's inode number and mode. Fortran tells its units apart by the former.
 pub fn identify(node: &Node) -> (u64, u32) {
     let (pipe, device) = (libc::S_IFIFO | 0o600, libc::S_IFCHR | 0o666);
+    let by_path = |path: &str| 1 << 62 | xxhash_rust::xxh3::xxh3_64(path.as_bytes()) >> 2;
     match node {
         Node::Stdin | Node::UnsentStdin => (1, pipe),
         Node::Stdout => (2, pipe),
@@ -290,8 +316,7 @@ pub fn identify(node: &Node) -> (u64, u32) {
         Node::Random => (6, device),
         Node::Input(nth) => (1 << 32 | *nth as u64, libc::S_IFREG | 0o444),
         Node::Written(file) => (1 << 48 | file, libc::S_IFREG | 0o644),
-        Node::Folder(path) => {
-            (1 << 62 | xxhash_rust::xxh3::xxh3_64(path.as_bytes()) >> 2, libc::S_IFDIR | 0o755)
-        }
+        Node::Folder(path) => (by_path(path), libc::S_IFDIR | 0o755),
+        Node::Link { path, .. } => (by_path(path), libc::S_IFLNK | 0o777),
     }
 }

@@ -29,10 +29,12 @@ impl Thread {
         if flags & libc::O_TMPFILE == libc::O_TMPFILE {
             return fail(libc::EOPNOTSUPP);
         }
-        if flags & libc::O_CREAT != 0 && self.read_path(path.1)?.ends_with('/') {
+        let asked = self.read_path(path.1)?;
+        if flags & libc::O_CREAT != 0 && asked.ends_with('/') {
             return fail(libc::EISDIR);
         }
-        let (path, writes) = (self.resolve(path)?, flags & libc::O_ACCMODE != libc::O_RDONLY);
+        let path = self.resolve_from(path.0, &asked, flags & libc::O_NOFOLLOW == 0)?;
+        let writes = flags & libc::O_ACCMODE != libc::O_RDONLY;
         let number = self.state.process.descriptors.lowest_free(0)?;
         let has = |flag| flags & flag == flag;
         if let Some(descriptor) = self.linked_descriptor(&path).filter(|_| !writes)
@@ -44,6 +46,7 @@ impl Thread {
         }
         let node = match self.follow(&path) {
             Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => return fail(libc::EEXIST),
+            Ok(Node::Link { .. }) => return fail(libc::ELOOP),
             Ok(Node::Folder(_)) if writes => return fail(libc::EISDIR),
             Ok(folder @ Node::Folder(_)) => folder,
             Ok(_) if has(libc::O_DIRECTORY) => return fail(libc::ENOTDIR),
@@ -80,7 +83,11 @@ impl Thread {
                     self.state.process.tree.last_missed = Some(path);
                 } else if let Some((topic, text)) = missing_system_data(&path) {
                     self.notice(topic, || text.into());
-                } else if !SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) {
+                } else if SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) {
+                    return Err(missing);
+                } else if self.executable.is_some() {
+                    self.note_search(&path, false);
+                } else {
                     self.notice("path", || {
                         format!(
                             "there is no {path}: a thread sees only the job's \
@@ -91,6 +98,9 @@ impl Thread {
                 return Err(missing);
             }
         };
+        if self.executable.is_some() {
+            self.note_search(&asked, true);
+        }
         self.state.process.tree.last_refused.take_if(|refused| *refused == path);
         self.state.process.descriptors.install(
             number,
@@ -108,6 +118,16 @@ impl Thread {
         node
     }
 
+    /// A loader or a shell tries one folder after another, so a name that it finds in the end was not missed.
+    pub(super) fn note_search(&mut self, path: &str, is_found: bool) {
+        let missed = &mut self.state.process.tree.last_missed;
+        if is_found {
+            missed.take_if(|missed| missed.rsplit('/').next() == path.rsplit('/').next());
+        } else {
+            *missed = Some(path.into());
+        }
+    }
+
     /// Programs look for many files that they can do without, so this is said only on a failure.
     pub(in crate::thread) fn explain_missed_file(&mut self) {
         let missed = self.state.process.tree.last_missed.take();
@@ -117,10 +137,14 @@ impl Thread {
                 1 => "",
                 _ => ", and never one that another rank wrote: send that in a message",
             };
+            let shipped = match self.executable {
+                Some(_) => ", what --with and --image ship,",
+                None => "",
+            };
             self.notice("missed", || {
                 format!(
-                    "before it failed, it could not find {name:?}. It sees only --input files and \
-                     its own{others}"
+                    "before it failed, it could not find {name:?}. It sees only --input \
+                     files{shipped} and its own{others}"
                 )
             });
         }
@@ -139,13 +163,17 @@ impl Thread {
         if flags & libc::AT_EMPTY_PATH != 0 && (path == 0 || self.space.bytes(path, 1)? == [0]) {
             return self.fstat(folder, into);
         }
-        let node = self.lookup((folder, path))?;
+        let path = self.resolve((folder, path), flags & libc::AT_SYMLINK_NOFOLLOW == 0)?;
+        let node = self.follow(&path)?;
         self.describe(&node, into)
     }
 
     pub(super) fn access(&mut self, path: PathArg, mode: i32) -> Outcome {
         match self.lookup(path)? {
             Node::Input(_) if mode & libc::W_OK != 0 => fail(libc::EACCES),
+            node @ Node::Input(_) if mode & libc::X_OK != 0 && !self.may_execute(&node) => {
+                fail(libc::EACCES)
+            }
             _ => Ok(0),
         }
     }
@@ -157,19 +185,21 @@ impl Thread {
         }
     }
 
-    /// The program's path is the only link, and leads to itself.
+    /// A static program has no path but [`PROGRAM_PATH`], so there that link leads to itself.
     pub(super) fn readlink(&mut self, path: PathArg, into: u64, capacity: u64) -> Outcome {
-        let path = self.resolve(path)?;
-        if path != PROGRAM_PATH {
-            return self.find(&path).and(fail(libc::EINVAL));
-        }
-        let len = capacity.min(path.len() as u64);
-        self.space.put(into, &path.as_bytes()[..len as usize])?;
+        let path = self.resolve(path, false)?;
+        let target = match self.find(&path)? {
+            _ if path == PROGRAM_PATH => self.executable.clone().unwrap_or(path),
+            Node::Link { target, .. } => target.into(),
+            _ => return fail(libc::EINVAL),
+        };
+        let len = capacity.min(target.len() as u64);
+        self.space.put(into, &target.as_bytes()[..len as usize])?;
         Ok(len)
     }
 
     pub(super) fn mkdir(&mut self, path: PathArg, mode: u64, fx: &mut Effects) -> Outcome {
-        let path = self.resolve(path)?;
+        let path = self.resolve(path, false)?;
         if self.find(&path).is_ok() {
             return fail(libc::EEXIST);
         }
@@ -181,7 +211,7 @@ impl Thread {
 
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
         let is_dot = self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() == Some(".");
-        let (path, tree) = (self.resolve(path)?, flags & libc::AT_REMOVEDIR != 0);
+        let (path, tree) = (self.resolve(path, false)?, flags & libc::AT_REMOVEDIR != 0);
         let is_own = self.state.process.tree.made.contains_key(&path);
         match (self.find(&path)?, tree) {
             (Node::Folder(_), false) => fail(libc::EISDIR),
@@ -198,7 +228,7 @@ impl Thread {
 
     pub(super) fn rename(&mut self, from: PathArg, to: PathArg, fx: &mut Effects) -> Outcome {
         let must_be_folder = self.read_path(to.1)?.ends_with('/');
-        let (from, to) = (self.resolve(from)?, self.resolve(to)?);
+        let (from, to) = (self.resolve(from, false)?, self.resolve(to, false)?);
         let is_folder = matches!(self.find(&from)?, Node::Folder(_));
         if !self.state.process.tree.made.contains_key(&from) {
             return self.unsupported("renaming an input", libc::EACCES);
@@ -213,6 +243,7 @@ impl Thread {
             }
             (Ok(Node::Written(_) | Node::Input(_)), true) => return fail(libc::ENOTDIR),
             (Ok(Node::Written(_)), false) => {}
+            (Ok(Node::Link { .. }), _) => return fail(libc::EROFS),
             _ => self.check_can_make(&to, fx)?,
         }
         let tree = &self.state.process.tree;
@@ -334,10 +365,10 @@ impl Thread {
     }
 
     fn lookup(&mut self, path: PathArg) -> Outcome<Node> {
-        self.resolve(path).and_then(|path| self.follow(&path))
+        self.resolve(path, true).and_then(|path| self.follow(&path))
     }
 
-    fn follow(&mut self, path: &str) -> Outcome<Node> {
+    pub(super) fn follow(&mut self, path: &str) -> Outcome<Node> {
         let Some(descriptor) = self.linked_descriptor(path) else { return self.find(path) };
         self.open_file(descriptor).map(|file| file.node.clone()).or(fail(libc::ENOENT))
     }
@@ -364,8 +395,30 @@ impl Thread {
             .ok_or(Stop::Errno(libc::ENOENT))
     }
 
-    fn resolve(&mut self, (folder, address): PathArg) -> Outcome<String> {
+    /// The absolute path that `path` means in `folder`, through any links before its last part, and
+    /// through that too if `follows_last`.
+    pub(super) fn real_path(
+        &self,
+        folder: &str,
+        path: &str,
+        follows_last: bool,
+    ) -> Outcome<String> {
+        let real = match &self.program.files.inputs.image {
+            Some(image) => {
+                image.real_path(folder, path, follows_last).ok_or(Stop::Errno(libc::ELOOP))?
+            }
+            None => tree::join(folder, path),
+        };
+        let executable = self.executable.as_ref().filter(|_| follows_last && real == PROGRAM_PATH);
+        Ok(executable.cloned().unwrap_or(real))
+    }
+
+    fn resolve(&mut self, (folder, address): PathArg, follows_last: bool) -> Outcome<String> {
         let path = self.read_path(address)?;
+        self.resolve_from(folder, &path, follows_last)
+    }
+
+    fn resolve_from(&mut self, folder: u64, path: &str, follows_last: bool) -> Outcome<String> {
         let start = if path.starts_with('/') || folder as i32 == libc::AT_FDCWD {
             self.state.process.tree.current_folder.clone()
         } else if let Node::Folder(folder) = &self.open_file(folder)?.node {
@@ -373,8 +426,8 @@ impl Thread {
         } else {
             return fail(libc::ENOTDIR);
         };
-        self.check_folders(&start, &path)?;
-        let path = tree::join(&start, &path);
+        self.check_folders(&start, path)?;
+        let path = self.real_path(&start, path, follows_last)?;
         if path.split('/').any(|part| part.len() > LONGEST_PART_BYTES) {
             return fail(libc::ENAMETOOLONG);
         }
@@ -390,7 +443,7 @@ impl Thread {
         for (at, _) in path.match_indices('/').filter(|&(at, _)| at > 0) {
             let is_dots = matches!(path[at + 1..].split('/').next(), Some("." | ".."));
             if is_dots || at + 1 == path.len() {
-                match self.find(&tree::join(start, &path[..at])) {
+                match self.find(&self.real_path(start, &path[..at], true)?) {
                     Ok(Node::Folder(_)) => {}
                     Ok(_) => return fail(libc::ENOTDIR),
                     Err(missing) if is_dots => return Err(missing),
@@ -401,7 +454,7 @@ impl Thread {
         Ok(())
     }
 
-    fn read_path(&mut self, address: u64) -> Outcome<String> {
+    pub(super) fn read_path(&mut self, address: u64) -> Outcome<String> {
         for len in 0..LONGEST_PATH_BYTES as u64 {
             if self.space.bytes(address.wrapping_add(len), 1)? == [0] {
                 return match str::from_utf8(self.space.bytes(address, len)?) {

@@ -73,12 +73,16 @@ impl Thread {
             0 => self.open_file(descriptor)?.node.clone(),
             _ => Node::Zero,
         };
+        let code = self.shared_code(&source).filter(|_| !access.charged);
         match source {
             Node::Zero => {}
             _ if self.is_pipe(&source) => return fail(libc::ENODEV),
             Node::Input(_) | Node::Written(_) if access.charged && is_shared => {
                 return self.unsupported(SHARED_AND_WRITABLE, libc::ENODEV);
             }
+            _ if code.is_some() => {}
+            // A loader maps over parts of what it is given, so that must be the thread's own.
+            Node::Input(_) if self.may_be_library(&source) => access.charged = true,
             Node::Input(nth) if access.protection == libc::PROT_READ && !fixed => {
                 let pages = self.program.files.inputs.range(nth);
                 if offset.saturating_add(len) <= pages.end - pages.start {
@@ -100,6 +104,11 @@ impl Thread {
         };
         if source == Node::Zero {
             self.space.map(range.clone(), access)?;
+        } else if let Some(pages) = code {
+            let start = pages.start.saturating_add(offset).min(pages.end);
+            let end = range.start + len.min(pages.end - start);
+            self.space.map_window(range.start..end, start, access)?;
+            self.space.map(end..range.end, access)?;
         } else {
             self.space.map(range.clone(), Access::PLAIN)?;
             self.read_node(&source, offset, range.start, len)?;
@@ -109,6 +118,27 @@ impl Thread {
             self.contents(file).was_mapped = true;
         }
         Ok(range.start)
+    }
+
+    /// Where the file lies among the inputs, if threads can share its pages as code.
+    pub(super) fn shared_code(&self, node: &Node) -> Option<Range<u64>> {
+        let (inputs, &Node::Input(nth)) = (&self.program.files.inputs, node) else { return None };
+        inputs.is_code(nth).then(|| inputs.range(nth))
+    }
+
+    fn may_be_library(&mut self, node: &Node) -> bool {
+        self.executable.is_some() && self.copy_of(node, 0..4) == object::elf::ELFMAG
+    }
+
+    /// Whether `range` is in the static program, or begins the data that follow some shared code.
+    fn may_be_relocated_data(&self, range: &Range<u64>) -> bool {
+        let (base, layout) = (self.space.image_base(), self.space.layout());
+        if self.executable.is_none() {
+            return base <= range.start && range.end <= base + self.program.files.image.end;
+        }
+        let before = layout.access(range.start.saturating_sub(1)..range.start);
+        before.is_some_and(|it| it.window.is_some())
+            && layout.access(range.clone()).is_some_and(|it| it.lasting && it.is_plain())
     }
 
     fn clear_for_mapping(
@@ -186,14 +216,20 @@ impl Thread {
         fx: &mut Effects,
     ) -> Outcome {
         let (range, access) = (page_range(address, len)?, Access::new(protection));
-        let (base, image) = (self.space.image_base(), &self.program.files.image);
-        let in_image = base <= range.start && range.end <= base + image.end;
         // glibc write-protects part of the data once it is relocated. Doing so would cost each
         // thread one more mapping.
         if range.is_empty()
             || access.protection == libc::PROT_READ
-                && (in_image || self.program.files.inputs.hold(&range))
+                && (self.may_be_relocated_data(&range) || self.program.files.inputs.hold(&range))
         {
+            return Ok(0);
+        }
+        // A loader asks for this when a library has nested procedures.
+        if self.executable.is_some()
+            && access.protection == Access::PLAIN.protection | libc::PROT_EXEC
+            && self.space.stack().contains(&range.start)
+        {
+            self.space.make_stack_executable()?;
             return Ok(0);
         }
         let layout = self.space.layout();
@@ -219,7 +255,9 @@ impl Thread {
             // When a lazily freed page goes would differ from run to run, so it goes now.
             libc::MADV_DONTNEED | libc::MADV_FREE => {
                 self.space.discard(range.clone())?;
-                self.reload_data(range);
+                if self.executable.is_none() {
+                    self.reload_data(range);
+                }
             }
             libc::MADV_REMOVE => return self.unsupported("`MADV_REMOVE`", libc::EOPNOTSUPP),
             libc::MADV_NORMAL..=libc::MADV_POPULATE_WRITE => {}

@@ -8,6 +8,7 @@ mod cancellation;
 mod clocks;
 mod compat;
 mod counter;
+mod exec;
 mod fibres;
 mod files;
 mod folders;
@@ -30,6 +31,7 @@ pub use spinning::SpinDetector;
 use super::{Outcome, Stop, Thread};
 use crate::cpu::Reg;
 use crate::program::USUAL_STACK_BYTES;
+use crate::space::Access;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use syscalls::Sysno;
@@ -39,6 +41,8 @@ use tree::Node;
 
 pub const USER_ID: u64 = 1000;
 pub const TICKS_PER_SECOND: u64 = 100;
+const NSCD_SOCKET: (i32, i32) =
+    (libc::AF_UNIX, libc::SOCK_STREAM | libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK);
 
 /// What the kernel would keep for a process.
 #[derive(Serialize, Deserialize)]
@@ -152,6 +156,12 @@ impl Thread {
         if matches!(call, Sysno::mmap | Sysno::mprotect) && c as i32 & libc::PROT_EXEC != 0 {
             self.watch_counter();
         }
+        if matches!(call, Sysno::mmap | Sysno::mprotect)
+            && !Access::new(c as i32).is_plain()
+            && let Err(stop) = self.require_mappings(fx)
+        {
+            return Some(Err(stop));
+        }
         Some(match call {
             Sysno::brk => self.brk(a, fx),
             Sysno::mmap => self.mmap(a, b, c as i32, d as i32, (e, f), fx),
@@ -216,7 +226,8 @@ impl Thread {
             Sysno::open => self.open((HERE, a), b as i32, c, fx),
             Sysno::openat => self.open((a, b), c as i32, d, fx),
             Sysno::creat => self.open((HERE, a), CREATE, b, fx),
-            Sysno::stat | Sysno::lstat => self.stat((HERE, a), b, 0),
+            Sysno::stat => self.stat((HERE, a), b, 0),
+            Sysno::lstat => self.stat((HERE, a), b, libc::AT_SYMLINK_NOFOLLOW),
             Sysno::newfstatat => self.stat((a, b), c, d as i32),
             Sysno::access => self.access((HERE, a), b as i32),
             Sysno::faccessat | Sysno::faccessat2 => self.access((a, b), c as i32),
@@ -261,7 +272,7 @@ impl Thread {
         })
     }
 
-    fn process_call(&mut self, call: Sysno, args: Args, _: &mut Effects) -> Option<Outcome> {
+    fn process_call(&mut self, call: Sysno, args: Args, fx: &mut Effects) -> Option<Outcome> {
         let [a, b, c, d, ..] = args;
         Some(match call {
             Sysno::exit | Sysno::exit_group => {
@@ -270,6 +281,18 @@ impl Thread {
             Sysno::sched_yield => {
                 self.state.process.yielded = true;
                 Ok(0)
+            }
+            Sysno::execve if self.behaves_as(Behaviour::V2) => self.execve(a, b, c, fx),
+            // Every shell asks these as it starts.
+            Sysno::getpgrp if self.behaves_as(Behaviour::V2) => Ok(self.pid()),
+            Sysno::getpeername if self.behaves_as(Behaviour::V2) => {
+                self.open_file(a).and(fail(libc::ENOTSOCK))
+            }
+            // glibc tries a daemon of names like this whenever it looks a user up, and does without.
+            Sysno::socket
+                if (a as i32, b as i32) == NSCD_SOCKET && self.behaves_as(Behaviour::V2) =>
+            {
+                fail(libc::ENOSYS)
             }
             Sysno::getrandom => self.getrandom(a, b),
             Sysno::arch_prctl => self.arch_prctl(a, b),

@@ -62,6 +62,13 @@ fn bit(signal: i32) -> u64 {
 }
 
 impl Signals {
+    /// For `execve`, which leaves ignored signals ignored.
+    pub fn forget_handlers(&mut self) {
+        self.actions.retain(|_, action| action[0] == libc::SIG_IGN as u64);
+        self.actions.values_mut().for_each(|action| action[1..].fill(0));
+        self.alternate_stack = [0; 3];
+    }
+
     pub fn action(&self, signal: i32) -> [u64; 4] {
         self.actions.get(&(signal as u8)).copied().unwrap_or_default()
     }

@@ -3,6 +3,7 @@
 use super::fail;
 use super::tree::{Contents, JOB_FOLDER, Node};
 use crate::thread::{Outcome, Stop, Thread, ready};
+use std::ops::Range;
 use tidewater_model::{Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
@@ -77,8 +78,7 @@ impl Thread {
                 let inputs = &self.program.files.inputs;
                 let part = &inputs.contents(*nth)[range.start as usize..range.end as usize];
                 let target = self.space.bytes_mut(address, part.len() as u64)?;
-                // The worker dies. Its node then fetches the file again, and the threads are restored.
-                inputs.copy_checked(part, target).unwrap_or_else(|damaged| panic!("{damaged}"));
+                inputs.copy_or_die(part, target);
             }
             Node::Written(file) => {
                 for (block, piece) in self.state.process.tree.contents[file].pieces(range.clone()) {
@@ -91,9 +91,32 @@ impl Thread {
                     address += piece.end - piece.start;
                 }
             }
-            Node::Stdin | Node::Stdout | Node::Stderr | Node::Null => {}
+            Node::Stdin | Node::Stdout | Node::Stderr | Node::Null | Node::Link { .. } => {}
         }
         Ok(range.end - range.start)
+    }
+
+    /// What a file has of a short `range`, for the worker's own use.
+    pub(super) fn copy_of(&mut self, node: &Node, range: Range<u64>) -> Vec<u8> {
+        let (size, mut copy) = (self.node_len(node), Vec::new());
+        let range = range.start.min(size)..range.end.min(size);
+        match node {
+            Node::Input(nth) => {
+                let inputs = &self.program.files.inputs;
+                let part = &inputs.contents(*nth)[range.start as usize..range.end as usize];
+                copy.resize(part.len(), 0);
+                inputs.copy_or_die(part, &mut copy);
+            }
+            Node::Written(file) => {
+                for (block, piece) in self.state.process.tree.contents[file].pieces(range) {
+                    copy.extend(
+                        &self.space.block_mut(block)[piece.start as usize..piece.end as usize],
+                    );
+                }
+            }
+            _ => {}
+        }
+        copy
     }
 
     pub(super) fn write(

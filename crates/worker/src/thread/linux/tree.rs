@@ -5,6 +5,7 @@
 //! /tmp   scratch, which does not
 //! /dev   null, zero, random, urandom, and the standard streams
 //! /proc  only self/exe, the program
+//! /…     the job's image, if it has one, wherever none of those has the name
 //! ```
 //!
 //! A written file's bytes lie in blocks of the thread's own extents, so they move and roll back
@@ -16,6 +17,7 @@ use crate::space::Block;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use tidewater_model::image::Entry;
 
 pub const JOB_FOLDER: &str = "/job/";
 pub const PROGRAM_PATH: &str = "/proc/self/exe";
@@ -37,6 +39,11 @@ pub enum Node {
     Folder(String),
     /// The user has a standard input that was not sent, so it must not be shown as empty.
     UnsentStdin,
+    /// A symbolic link of the job's image. It is never open.
+    Link {
+        path: Box<str>,
+        target: Box<str>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,9 +124,15 @@ impl Tree {
             "/dev/stdout" => Node::Stdout,
             "/dev/stderr" => Node::Stderr,
             "/" | "/job" | "/tmp" | "/dev" => Node::Folder(path.into()),
-            _ => {
-                self.below(&format!("{path}/"), inputs).next().map(|_| Node::Folder(path.into()))?
+            _ if self.below(&format!("{path}/"), inputs).next().is_some() => {
+                Node::Folder(path.into())
             }
+            _ => match inputs.image.as_ref()?.manifest.entry(path)? {
+                Entry::Folder => Node::Folder(path.into()),
+                Entry::Link(target) => Node::Link { path: path.into(), target: target[..].into() },
+                Entry::File(_) if self.hidden.contains(path) => return None,
+                Entry::File(_) => Node::Input(inputs.in_image(path)?),
+            },
         })
     }
 
@@ -128,6 +141,7 @@ impl Tree {
         let prefix = format!("{}/", folder.trim_end_matches('/'));
         self.below(&prefix, inputs)
             .filter_map(|rest| rest.split('/').next().filter(|name| !name.is_empty()))
+            .chain(inputs.image.iter().flat_map(|image| image.names_in(folder)))
             .filter(|name| self.find(&format!("{prefix}{name}"), inputs).is_some())
             .map(String::from)
             .collect()
@@ -167,7 +181,9 @@ impl Tree {
 
     /// To be called before something of the thread's own takes the place of `path`.
     pub fn hide_input(&mut self, path: &str, inputs: &Inputs) {
-        if path.strip_prefix(JOB_FOLDER).is_some_and(|name| inputs.by_name.contains_key(name)) {
+        if path.strip_prefix(JOB_FOLDER).is_some_and(|name| inputs.by_name.contains_key(name))
+            || inputs.image.is_some() && inputs.in_image(path).is_some()
+        {
             self.hidden.insert(path.into());
         }
     }

@@ -1,0 +1,64 @@
+//! Tells what kind of executable a file is, and so what must go with it. The cluster checks it in full.
+
+use crate::Error;
+use crate::pack::ordinary_file_bytes;
+use object::read::elf::{Dyn, FileHeader, ProgramHeader};
+use object::{LittleEndian as LE, ReadCache, elf};
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use tidewater_model::image::{SHEBANG_BYTES, shebang};
+
+pub enum Executable {
+    Static,
+    /// A library names no loader.
+    Dynamic {
+        loader: Option<PathBuf>,
+    },
+    Fixed,
+    Script {
+        interpreter: PathBuf,
+        argument: Option<String>,
+    },
+    Other,
+}
+
+impl Executable {
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        ordinary_file_bytes(path)?;
+        let (file, mut head) = (File::open(path).map_err(Error::file(path))?, Vec::new());
+        (&file).take(SHEBANG_BYTES as u64).read_to_end(&mut head).map_err(Error::file(path))?;
+        Ok(match shebang(&head) {
+            Some((path, argument)) => {
+                Self::Script { interpreter: path.into(), argument: argument.map(String::from) }
+            }
+            None if head.starts_with(&elf::ELFMAG) => {
+                Self::read_elf(&ReadCache::new(file)).unwrap_or(Self::Other)
+            }
+            None => Self::Other,
+        })
+    }
+
+    /// Whether threads can share its pages.
+    pub fn is_code(&self) -> bool {
+        matches!(self, Self::Static | Self::Dynamic { .. })
+    }
+
+    fn read_elf(file: &ReadCache<File>) -> Option<Self> {
+        let header = elf::FileHeader64::<LE>::parse(file).ok()?;
+        match (header.e_machine(LE), header.e_type(LE)) {
+            (elf::EM_X86_64, elf::ET_DYN) => {}
+            (elf::EM_X86_64, elf::ET_EXEC) => return Some(Self::Fixed),
+            _ => return None,
+        }
+        let (mut loader, mut has_needs) = (None, false);
+        for segment in header.program_headers(LE, file).ok()? {
+            if let Some(path) = segment.interpreter(LE, file).ok()? {
+                loader.get_or_insert(PathBuf::from(str::from_utf8(path).ok()?));
+            }
+            let entries = segment.dynamic(LE, file).ok()?.unwrap_or_default();
+            has_needs |= entries.iter().any(|entry| entry.tag32(LE) == Some(elf::DT_NEEDED));
+        }
+        Some(if loader.is_some() || has_needs { Self::Dynamic { loader } } else { Self::Static })
+    }
+}

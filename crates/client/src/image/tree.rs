@@ -1,0 +1,85 @@
+//! Lists files of this machine in a manifest, with every folder and link on the way to each.
+
+use super::{Files, executable::Executable};
+use crate::Error;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
+use tidewater_model::image::{Attributes, CODE, DATA, Entry, Manifest};
+
+/// What these hold describes this machine, and is not made of files.
+const KERNEL_FOLDERS: [&str; 2] = ["/proc", "/sys"];
+
+#[derive(Default)]
+pub struct Tree {
+    pub manifest: Manifest,
+    /// Those that have been listed since this was last emptied.
+    pub files: Files,
+}
+
+impl Tree {
+    /// Lists whatever the absolute `path` leads to, and returns its real path.
+    pub fn add(&mut self, path: &Path) -> Result<PathBuf, Error> {
+        // This fails if links go round in a circle.
+        fs::metadata(path).map_err(Error::file(path))?;
+        let mut real = PathBuf::from("/");
+        for part in path.components() {
+            match part {
+                Component::ParentDir => _ = real.pop(),
+                Component::Normal(name) => {
+                    real.push(name);
+                    if let Some(Entry::Link(target)) = self.list(&real)? {
+                        real = self.add(&real.with_file_name(target))?;
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(real)
+    }
+
+    /// Lists all that a folder holds, and the files outside it that its links lead to.
+    pub fn add_folder(&mut self, path: &Path) -> Result<(), Error> {
+        let mut folders = vec![self.add(path)?];
+        while let Some(folder) = folders.pop() {
+            for inner in fs::read_dir(&folder).map_err(Error::file(&folder))? {
+                let inner = inner.map_err(Error::file(&folder))?.path();
+                match self.list(&inner)? {
+                    Some(Entry::Folder) => folders.push(inner),
+                    Some(Entry::Link(_)) if inner.is_file() => _ = self.add(&inner)?,
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists one name in a folder that is listed. Devices, pipes and sockets are left out.
+    fn list(&mut self, path: &Path) -> Result<Option<Entry>, Error> {
+        let spelling = text(path)?;
+        let known = self.manifest.entry(spelling);
+        if known.is_some() || KERNEL_FOLDERS.iter().any(|folder| path.starts_with(folder)) {
+            return Ok(known.cloned());
+        }
+        let about = fs::symlink_metadata(path).map_err(Error::file(path))?;
+        let entry = if about.is_dir() {
+            Entry::Folder
+        } else if about.is_symlink() {
+            Entry::Link(text(&fs::read_link(path).map_err(Error::file(path))?)?.into())
+        } else if about.is_file() {
+            let kind = if Executable::read(path)?.is_code() { CODE } else { DATA };
+            self.files.insert(format!("{kind}{spelling}"), path.into());
+            let (modified_s, modified_ns) = (about.mtime(), about.mtime_nsec() as u32);
+            Entry::File(Attributes { mode: about.mode() & 0o777, modified_s, modified_ns })
+        } else {
+            return Ok(None);
+        };
+        let (folder, name) = spelling.rsplit_once('/').expect("it is absolute");
+        self.manifest.folders.entry(folder.into()).or_default().insert(name.into(), entry.clone());
+        Ok(Some(entry))
+    }
+}
+
+pub fn text(path: &Path) -> Result<&str, Error> {
+    path.to_str().ok_or_else(|| Error::Invalid(format!("{} needs a name in UTF-8", path.display())))
+}

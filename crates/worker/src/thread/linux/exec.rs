@@ -1,0 +1,214 @@
+//! `execve`, which is also how a thread of a job with an image begins.
+//!
+//! The new program and its loader go wherever there is room, and the loader maps the libraries itself.
+//! The stack and the heap begin afresh where they were. Files, mail and the log are the thread's, and stay.
+//!
+//! Invariant: the old program is untouched until nothing can fail or block.
+
+use super::{fail, tree::Node};
+use crate::cpu::Registers;
+use crate::program::{BadProgram, HEAD_BYTES, Image, Segment};
+use crate::space::Access;
+use crate::thread::{Next, Outcome, Stop, Thread, start::Start};
+use std::io;
+use tidewater_model::image::{MOST_NESTED_SCRIPTS, SHEBANG_BYTES, shebang};
+use tidewater_model::{Exit, PAGE_BYTES};
+use tidewater_protocol::thread_io::Effects;
+
+/// For all arguments and variables, with their pointers. It is what glibc works out from the stack's limit.
+const MOST_ARGUMENT_BYTES: u64 = crate::program::USUAL_STACK_BYTES / 4;
+const STATUS_CANNOT_EXECUTE: u8 = 126;
+
+/// A checked ELF file.
+struct Executable {
+    /// With no link in it.
+    path: String,
+    node: Node,
+    image: Image,
+    /// Where the file lies among the inputs, if threads can share its pages.
+    shared_at: Option<u64>,
+}
+
+impl Executable {
+    /// Where the segment's first page lies among the inputs, unless the thread needs a copy.
+    fn source(&self, segment: &Segment) -> Option<u64> {
+        let offset = segment.file.start & !(PAGE_BYTES - 1);
+        self.shared_at.filter(|_| !segment.is_private()).map(|start| start + offset)
+    }
+
+    fn private_bytes(&self) -> u64 {
+        let copied = self.image.segments.iter().filter(|segment| self.source(segment).is_none());
+        copied.map(|segment| segment.pages().end - segment.pages().start).sum()
+    }
+
+    fn room_bytes(&self) -> u64 {
+        self.image.end + self.image.align - PAGE_BYTES
+    }
+}
+
+impl Thread {
+    pub(in crate::thread) fn execute_command(&mut self, fx: &mut Effects) -> Outcome<()> {
+        let image = self.program.files.inputs.image.as_ref();
+        let manifest = &image.expect("only a job with an image begins so").manifest;
+        let mut start = Start::of_job(&self.program.job, self.io.me());
+        start.args[0] = manifest.first_argument.clone().into();
+        match self.execute(&manifest.command, start, fx) {
+            Err(Stop::Errno(errno)) => {
+                let error = io::Error::from_raw_os_error(errno);
+                let reason = format!("cannot execute {}: {error}", self.program.job.spec.name);
+                Err(Stop::Exit(Exit { status: STATUS_CANNOT_EXECUTE, reason: Some(reason) }))
+            }
+            outcome => outcome.map(|()| self.state.next = Next::Resume),
+        }
+    }
+
+    pub(super) fn execve(&mut self, path: u64, args: u64, env: u64, fx: &mut Effects) -> Outcome {
+        let (path, mut left_bytes) = (self.read_path(path)?, MOST_ARGUMENT_BYTES);
+        let mut args = self.read_strings(args, &mut left_bytes)?;
+        args.resize(args.len().max(1), Vec::new());
+        let env = self.read_strings(env, &mut left_bytes)?;
+        self.execute(&path, Start { args, env, path: None }, fx).and(Ok(0))
+    }
+
+    fn execute(&mut self, path: &str, mut start: Start, fx: &mut Effects) -> Outcome<()> {
+        self.require(0, u64::MAX)?;
+        start.path = Some(path.into());
+        let (real, node) = self.follow_scripts(path, &mut start.args)?;
+        let program = self.check_executable(real, node)?;
+        let loader = self.find_loader(&program)?;
+
+        let both = || loader.iter().chain([&program]);
+        let stack = self.space.stack();
+        let stack_start = stack.start.min(stack.end - start.stack_bytes());
+        let new_bytes = both().map(Executable::private_bytes).sum::<u64>();
+        let freed_bytes = self.space.layout().mapped_bytes(0..u64::MAX, |access| access.charged);
+        self.afford((new_bytes + (stack.start - stack_start)).saturating_sub(freed_bytes), fx)?;
+        let room = self.find_room(both().map(Executable::room_bytes).sum(), fx)?;
+
+        self.space.start_afresh(stack_start, program.image.executable_stack)?;
+        let base = self.load(&program, room.start)?;
+        let (mut entry, mut loader_base) = (base + program.image.entry, 0);
+        if let Some(loader) = &loader {
+            loader_base = self.load(loader, room.start + program.room_bytes())?;
+            entry = loader_base + loader.image.entry;
+        }
+        self.reset_process(fx)?;
+        let (space, process) = (&mut self.space, &mut self.state.process);
+        let stack_pointer = start.write(space, process, (&program.image, base), loader_base);
+        self.state.registers = Registers::at_entry(entry, stack_pointer);
+        self.executable = Some(program.path);
+        self.watch_counter();
+        self.settle(fx);
+        Ok(())
+    }
+
+    /// Finds the ELF file that runs `path`, and puts each interpreter on the way before the arguments.
+    fn follow_scripts(&mut self, path: &str, args: &mut Vec<Vec<u8>>) -> Outcome<(String, Node)> {
+        let mut path = path.to_string();
+        for _ in 0..=MOST_NESTED_SCRIPTS {
+            let (real, node) = self.find_executable(&path)?;
+            let head = self.copy_of(&node, 0..SHEBANG_BYTES as u64);
+            let Some((interpreter, argument)) = shebang(&head) else { return Ok((real, node)) };
+            let words = [Some(interpreter), argument, Some(&path)];
+            args.splice(..1, words.into_iter().flatten().map(Vec::from));
+            path = interpreter.into();
+        }
+        fail(libc::ELOOP)
+    }
+
+    fn find_executable(&mut self, path: &str) -> Outcome<(String, Node)> {
+        let real = self.real_path(&self.state.process.tree.current_folder, path, true)?;
+        let found = self.follow(&real);
+        self.note_search(path, found.is_ok());
+        let node = found?;
+        let is_file = matches!(node, Node::Input(_) | Node::Written(_)) && !self.is_pipe(&node);
+        if is_file && self.may_execute(&node) { Ok((real, node)) } else { fail(libc::EACCES) }
+    }
+
+    fn check_executable(&mut self, path: String, node: Node) -> Outcome<Executable> {
+        let file_bytes = self.node_len(&node);
+        let mut parse = |len| Image::parse_head(&self.copy_of(&node, 0..len), file_bytes);
+        // The headers are nearly always in the first page.
+        match parse(PAGE_BYTES).or_else(|_| parse(HEAD_BYTES as u64)) {
+            Ok(image) => {
+                let shared_at = self.shared_code(&node).map(|pages| pages.start);
+                Ok(Executable { path, node, image, shared_at })
+            }
+            // A shell then takes it for a script.
+            Err(BadProgram::NotElf) => fail(libc::ENOEXEC),
+            Err(bad) => {
+                self.notice("execve", || format!("it cannot execute {path}: {bad}"));
+                fail(libc::ENOEXEC)
+            }
+        }
+    }
+
+    fn find_loader(&mut self, program: &Executable) -> Outcome<Option<Executable>> {
+        let Some(place) = program.image.loader_path.clone() else { return Ok(None) };
+        let bytes = self.copy_of(&program.node, place);
+        let path = std::ffi::CStr::from_bytes_until_nul(&bytes).ok().map(|path| path.to_str());
+        let Some(Ok(path)) = path else { return fail(libc::ENOEXEC) };
+        let (real, node) = self.find_executable(path)?;
+        self.check_executable(real, node).map(Some).or(fail(libc::ELIBBAD))
+    }
+
+    /// Maps the segments at the free addresses from `room_start` on, and returns the image's base.
+    fn load(&mut self, file: &Executable, room_start: u64) -> Outcome {
+        let base = room_start.next_multiple_of(file.image.align);
+        for segment in &file.image.segments {
+            let pages = base + segment.pages().start..base + segment.pages().end;
+            let access = Access::new(segment.protection());
+            if let Some(source) = file.source(segment) {
+                self.space.map_window(pages, source, access)?;
+                continue;
+            }
+            // As on Linux, a page that two segments share is the later one's.
+            self.space.unmap(pages.clone())?;
+            self.space.map(pages.clone(), Access::PLAIN)?;
+            let lead = segment.memory.start % PAGE_BYTES;
+            let len = lead + segment.file_bytes();
+            self.read_node(&file.node, segment.file.start - lead, pages.start, len)?;
+            let zeros_start = pages.start + len.next_multiple_of(PAGE_BYTES);
+            self.space.protect(pages.start..zeros_start, Access { lasting: true, ..access })?;
+            self.space.protect(zeros_start..pages.end, access)?;
+        }
+        Ok(base)
+    }
+
+    fn reset_process(&mut self, fx: &mut Effects) -> Outcome<()> {
+        let heap_start = self.space.image_base() + self.program.files.image.private_from;
+        let process = &mut self.state.process;
+        process.heap = heap_start..heap_start;
+        process.fibres.keep_only_running();
+        process.signals.forget_handlers();
+        self.spins = Default::default();
+        let closing = process.descriptors.closing_on_exec();
+        closing.into_iter().try_for_each(|number| self.close(number.into(), fx).map(drop))
+    }
+
+    /// Reads a list of strings that ends in a null pointer.
+    fn read_strings(&self, list: u64, left_bytes: &mut u64) -> Outcome<Vec<Vec<u8>>> {
+        let mut spend = |bytes| {
+            left_bytes.checked_sub(bytes).map(|it| *left_bytes = it).ok_or(Stop::Errno(libc::E2BIG))
+        };
+        let mut strings = Vec::new();
+        while list != 0
+            && let [mut at @ 1..=u64::MAX] = self.space.words(list + 8 * strings.len() as u64)?
+        {
+            spend(8 + 1)?;
+            let mut string = Vec::new();
+            loop {
+                let page = self.space.bytes(at, PAGE_BYTES - at % PAGE_BYTES)?;
+                let len = memchr::memchr(0, page).unwrap_or(page.len());
+                spend(len as u64)?;
+                string.extend(&page[..len]);
+                at += len as u64;
+                if len < page.len() {
+                    break;
+                }
+            }
+            strings.push(string);
+        }
+        Ok(strings)
+    }
+}

@@ -1,0 +1,102 @@
+//! The stack that a program starts with: as the kernel makes it, but with nothing that depends on the machine.
+//!
+//! ```text
+//! stack pointer ▶ argc │ argv… 0 │ envp… 0 │ auxv… 0 0 │ random bytes │ strings │ ◀ the stack's end
+//! ```
+//!
+//! There is no vDSO among the auxiliary values, since its address differs between workers.
+
+use super::linux;
+use crate::program::{FIRST_STACK_BYTES, Image};
+use crate::space::Space;
+use std::iter;
+use tidewater_model::{Job, PAGE_BYTES, ThreadId};
+
+const RANDOM_BYTES: usize = 16;
+/// There is one more after `execve`.
+const AUXILIARY_COUNT: usize = 14;
+
+pub struct Start {
+    pub args: Vec<Vec<u8>>,
+    pub env: Vec<Vec<u8>>,
+    /// What was given to `execve`, if that starts the program.
+    pub path: Option<Vec<u8>>,
+}
+
+impl Start {
+    pub fn of_job(job: &Job, me: ThreadId) -> Self {
+        let spec = &job.spec;
+        // Ours come first, so that they win.
+        let rank = me.rank().map(|rank| format!("TIDEWATER_RANK={rank}"));
+        let ours = rank.into_iter().chain([format!("TIDEWATER_SIZE={}", spec.ranks)]);
+        let theirs = spec
+            .env
+            .iter()
+            .filter(|(name, _)| !matches!(&name[..], "TIDEWATER_RANK" | "TIDEWATER_SIZE"));
+        let env = ours.chain(theirs.map(|(name, value)| format!("{name}={value}")));
+        Self {
+            args: iter::once(&spec.name).chain(&spec.args).cloned().map(Vec::from).collect(),
+            env: env.map(Vec::from).collect(),
+            path: None,
+        }
+    }
+
+    /// How much stack the program needs to begin with.
+    pub fn stack_bytes(&self) -> u64 {
+        FIRST_STACK_BYTES + self.bytes() / PAGE_BYTES * PAGE_BYTES
+    }
+
+    fn table_bytes(&self) -> u64 {
+        let auxiliary_count = AUXILIARY_COUNT + usize::from(self.path.is_some());
+        8 * (1 + self.args.len() + 1 + self.env.len() + 1 + 2 * auxiliary_count) as u64
+    }
+
+    fn bytes(&self) -> u64 {
+        let texts = self.args.iter().chain(&self.env).chain(&self.path);
+        let strings: usize = texts.map(|text| text.len() + 1).sum();
+        (self.table_bytes() + (RANDOM_BYTES + strings) as u64).next_multiple_of(16)
+    }
+
+    /// Returns the first stack pointer, for the `image` at `base`. Without a loader, `loader_base` is 0.
+    pub fn write(
+        &self,
+        space: &mut Space,
+        process: &mut linux::Process,
+        (image, base): (&Image, u64),
+        loader_base: u64,
+    ) -> u64 {
+        let table_at = space.stack().end - self.bytes();
+        let data_at = table_at + self.table_bytes();
+        let (mut table, mut data) = (vec![self.args.len() as u64], vec![0; RANDOM_BYTES]);
+        process.random.fill(&mut data);
+        let mut place = |text: &Vec<u8>| {
+            let address = data_at + data.len() as u64;
+            data.extend(text.iter().chain(&[0]));
+            address
+        };
+        for list in [&self.args, &self.env] {
+            table.extend(list.iter().map(&mut place).chain([0]));
+        }
+        let auxiliary: [_; AUXILIARY_COUNT] = [
+            [libc::AT_PHDR, base + image.headers_at],
+            [libc::AT_PHENT, size_of::<libc::Elf64_Phdr>() as u64],
+            [libc::AT_PHNUM, image.header_count],
+            [libc::AT_PAGESZ, PAGE_BYTES],
+            [libc::AT_ENTRY, base + image.entry],
+            [libc::AT_UID, linux::USER_ID],
+            [libc::AT_EUID, linux::USER_ID],
+            [libc::AT_GID, linux::USER_ID],
+            [libc::AT_EGID, linux::USER_ID],
+            [libc::AT_SECURE, 0],
+            [libc::AT_CLKTCK, linux::TICKS_PER_SECOND],
+            [libc::AT_RANDOM, data_at],
+            [libc::AT_EXECFN, self.path.as_ref().map_or(table[1], place)],
+            [libc::AT_NULL, 0],
+        ];
+        table.extend(self.path.iter().flat_map(|_| [libc::AT_BASE, loader_base]));
+        table.extend(auxiliary.as_flattened());
+        let written = space.put_words(table_at, &table).and(space.put(data_at, &data));
+        written.expect("the stack was sized for them");
+        table_at
+    }
+}
