@@ -220,4 +220,6 @@ pub enum Op {
     /// Raises these threads' `watermark`s. It goes before `Retire`, after which this thread could not
     /// tell that one of them had gone back.
     RaiseWatermarks(Vec<(ThreadId, Watermark)>),
+    /// Ends the job with an error, because it cannot go on. Its threads are sound, so they catch up first.
+    StopJob { reason: String },
 }

@@ -51,6 +51,9 @@ pub struct Wishes {
     sent_log_end: u64,
     pub ending: ending::Agent,
     pub broken: Option<String>,
+    /// Why its job cannot go on, though this copy is sound.
+    pub stuck: Option<String>,
+    stuck_sent: bool,
     end_sent: End,
     restored_sent: bool,
     files_sent: bool,
@@ -110,6 +113,7 @@ impl Wishes {
     /// Ops that were sent may have been ignored.
     pub fn forget_petitions(&mut self) {
         (self.children_sent, self.extents.asked, self.end_sent) = (0, None, End::Nothing);
+        self.stuck_sent = false;
         self.agent.repeat();
         self.ending.send_again();
         (self.restored_sent, self.files_sent, self.sent_log_end) = (false, false, 0);
@@ -255,6 +259,10 @@ impl Session {
         if let Some(reason) = wishes.broken.clone().filter(|_| wishes.end_sent < End::Final) {
             wishes.end_sent = End::Final;
             ops.push(Op::FailJob { reason });
+        }
+        if let Some(reason) = wishes.stuck.clone().filter(|_| !wishes.stuck_sent) {
+            wishes.stuck_sent = true;
+            ops.push(Op::StopJob { reason });
         }
         if let Some(exit) = &wishes.exit {
             // Once the exit is recorded the thread cannot run again, so its mail must be safe

@@ -280,7 +280,7 @@ impl Session {
         let copy = &mut self.thread(key).copy;
         if copy.charge_bytes.saturating_add(least_bytes.saturating_sub(FREE_BYTES)) > largest_bytes
         {
-            copy.wishes.broken.get_or_insert(format!(
+            copy.wishes.stuck.get_or_insert(format!(
                 "there is no room for a message: thread {} has {} and needs {} more for it, but the \
                  largest node has {}; send it in parts, or add a larger node",
                 key.thread,
@@ -373,7 +373,7 @@ impl Session {
         let reason = format!("there is no room for a message of {}: {why}", Size(message_bytes));
         let mut keys = self.keys_of(job).into_iter();
         if let Some(key) = keys.find(|key| self.threads[key].custody.is_settled()) {
-            self.thread(key).copy.wishes.broken.get_or_insert(reason);
+            self.thread(key).copy.wishes.stuck.get_or_insert(reason);
             self.stir(key);
         }
     }

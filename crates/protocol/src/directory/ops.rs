@@ -122,6 +122,9 @@ impl Directory {
                 }
                 return self.step_ending(key.job, &Event::Abort(Outcome::Broken(reason.clone())));
             }
+            Op::StopJob { reason } => {
+                return self.stop_job(key.job, Outcome::Broken(reason.clone()));
+            }
             Op::Report(report) => return self.hear(key, report),
             Op::RollBack if entry.member.is_some() && entry.intent.is_none() => {
                 (entry.epoch, entry.unbroken_since) = (entry.epoch.settled(), None);

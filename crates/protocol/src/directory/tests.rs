@@ -223,6 +223,19 @@ fn a_cancelled_job_stops_only_once_a_lost_thread_has_its_files_again() {
 }
 
 #[test]
+fn a_job_that_cannot_go_on_saves_and_delivers_its_files() {
+    let mut directory = with_files_on_b();
+    say(&mut directory, KEY, Op::StopJob { reason: "no room".into() });
+    assert!(!is_told_to_stop(&directory));
+    say(&mut directory, KEY, Op::CaughtUp(FileState::Saved));
+    say(&mut directory, KEY, Op::Stopped { is_behind: false });
+    say(&mut directory, ThreadKey { thread: ThreadId(1), ..KEY }, Op::Stopped { is_behind: false });
+    let changes = directory.take_changes();
+    assert_eq!(changes.ended, [(JOB, Outcome::Broken("no room".into()))]);
+    assert_eq!(changes.undelivered, []);
+}
+
+#[test]
 fn files_that_were_never_saved_are_not_whole_after_a_crash() {
     for is_safe in [false, true] {
         let mut directory = with_files_on_b();
