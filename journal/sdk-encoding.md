@@ -28,8 +28,20 @@ The cost is that a vector of small structs is about 40% larger and four times sl
 **What the generated values found.** The first bridge could not read a packed `Vec<Newtype(f64)>`.
 
 **A trap that names opened.** serde reads an untagged enum once for each variant. A `Sender` in a variant that then failed to fit would have given its weight back, and closed its channel early.
-So senders that are dropped during decoding keep their weight until it ends.
+The first fix kept such senders aside and matched them by weight, but two senders can weigh the same, and a receiver then hung. So did one whose `Sender` was in a `skip_deserializing` field.
+Now the weights travel in a list beside the value, and whatever no sender has taken goes back.
 
-**What no encoding can mend.** An untagged enum is read as the first variant that fits, since serde never tells a format which it was. A tuple struct that skips a field on one side is refused, if its lengths then differ.
+**Untagged enums.** serde reads one as the first variant that fits, and never tells a format which it was. postcard had refused them all, so names had brought a new silent change: `Whole(u64::MAX)` arrived as a rounded `Real`.
+
+| option | verdict |
+|---|---|
+| Encode the result again, and compare the bytes | Not built. A hash table comes back in another order, and CBOR keeps no widths or type names. |
+| Refuse every type that calls `deserialize_any` | The only complete answer. But an untagged enum inside a flattened field or an internally tagged enum cannot be seen, so those would be refused too. |
+| Compare each enum's discriminant | `mem::discriminant` needs a sized type, and serde hands over parts as `?Sized`. It is used for the outermost value only. |
+| **Send a hash of the value's types, and compare the result's** | Chosen. The receiver checks it only if `deserialize_any` was called. |
+
+In nanoseconds to write + read each element, before and after, on a busy machine: bytes 1.6 + 2.4 and 2.3 + 2.3; `f64` 1.7 + 1.6 and 3.8 + 2.4; structs 174 + 366 and 199 + 355; untagged structs 194 + 586 and 183 + 813. A value takes 17 more bytes.
+
+What is left is variants that are written alike, such as `A(u32)` and `B(u32)`, in an enum that is inside another value. A tuple struct that skips a field on one side is refused, if its lengths then differ.
 
 **Tests.** `crates/sdk/src/encode/tests.rs`, and `tests/cases/mpi/skipped-variant-becomes-the-next.py`.

@@ -6,13 +6,14 @@
 //! The channel is disconnected exactly when the receiver has all of it. Nothing more can arrive then, so
 //! its port is used again once the receiver has been dropped: a worker keeps a stream for every port.
 
-use crate::encode::{self, encode};
+use crate::encode::{decode_first, encode, is_ours};
 use crate::error::or_panic;
 use crate::loans::{Destination, Loans};
+use crate::parcel::{self, pack, unpack};
 use crate::port::{FIRST_CHANNEL, Port};
 use crate::weight::Weight;
 use crate::{Error, ThreadId, leftovers, owners, watches};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -48,8 +49,9 @@ impl Ports {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Letter<T> {
-    Value(T),
+enum Letter {
+    /// A [`parcel`] follows.
+    Value,
     /// A sender was dropped whose weight had been halved this often.
     Dropped(u64),
     /// Such a sender is on its way to this thread, inside a value.
@@ -86,27 +88,30 @@ enum Letter<T> {
 /// # })
 /// ```
 #[track_caller]
-pub fn channel<T: DeserializeOwned>() -> (Sender<T>, Receiver<T>) {
+pub fn channel<T: Serialize + DeserializeOwned>() -> (Sender<T>, Receiver<T>) {
     or_panic(crate::gate::worker());
     leftovers::clear_some();
     let port = PORTS.lock().unwrap().take();
     let (returned, drain) = (RefCell::default(), drain::<T>);
-    let receiver =
-        Receiver { port, returned, loans: RefCell::default(), drain, values: PhantomData };
+    let receiver = Receiver { port, returned, loans: RefCell::default(), drain, unpack };
     (Sender::from_parts((crate::me(), port.0, 0)), receiver)
 }
 
 /// Drops the values that have reached a closed port. Frees it, and says so, if no more can.
-fn drain<T: DeserializeOwned>(port: u64) -> bool {
+fn drain<T: Serialize + DeserializeOwned>(port: u64) -> bool {
     let mut drained_bytes = 0;
     while !PORTS.lock().unwrap().closed[&port].is_whole() {
         let has_time = drained_bytes < DRAINED_BYTES;
         let next = has_time.then(|| Port(port).recv(None, Some(Duration::ZERO)));
         let Some(Ok((from, letter))) = next else { return false };
         drained_bytes += if from == crate::me() { 0 } else { letter.len() + 64 };
-        // A value may hold senders, so it is decoded to be dropped.
-        if let Ok(Letter::<T>::Dropped(halvings)) = decode(&letter) {
-            PORTS.lock().unwrap().closed.entry(port).or_default().add(halvings);
+        match decode_first(&letter) {
+            // A value may hold senders, so it is decoded to be dropped.
+            Ok((Letter::Value, value)) => drop(unpack::<T>(value)),
+            Ok((Letter::Dropped(halvings), _)) => {
+                PORTS.lock().unwrap().closed.entry(port).or_default().add(halvings);
+            }
+            _ => {}
         }
     }
     let mut ports = PORTS.lock().unwrap();
@@ -117,8 +122,8 @@ fn drain<T: DeserializeOwned>(port: u64) -> bool {
 
 /// The sending half of a [`channel`].
 ///
-/// Serialising it makes a clone, so the bytes must be deserialised exactly once, as they are when
-/// it goes through [`spawn`](crate::spawn()) or a channel. So leave one out with `skip`, never `skip_deserializing`.
+/// Serialising it makes a clone, so bytes that a program makes itself must be deserialised exactly once.
+/// [`spawn`](crate::spawn()) and channels see to that for the values that they carry.
 pub struct Sender<T> {
     owner: ThreadId,
     port: Port,
@@ -127,39 +132,41 @@ pub struct Sender<T> {
 }
 
 /// A sender's owner, port and halvings.
-type Parts = (ThreadId, u64, u64);
+pub(crate) type Parts = (ThreadId, u64, u64);
 
 thread_local! {
     /// The clones that serialising has made, while [`drop_clones_on_error`] asks. It has no destructor, so
     /// that the destructors of a program's own thread-locals can still send and spawn.
     static SERIALISED: ManuallyDrop<RefCell<Option<Vec<Parts>>>> = const { ManuallyDrop::new(RefCell::new(None)) };
-    /// The senders that have been dropped, while [`decode`] asks.
-    static DISCARDED: ManuallyDrop<RefCell<Option<Vec<Parts>>>> = const { ManuallyDrop::new(RefCell::new(None)) };
-}
-
-/// Decodes a value that may hold senders.
-///
-/// serde reads an untagged enum once for each variant that it tries. So a sender that is dropped meanwhile keeps
-/// its weight until the end, in case it is read again.
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    /// Ends the asking, even if a `Deserialize` panics.
-    struct Outer(Option<Vec<Parts>>);
-
-    impl Drop for Outer {
-        fn drop(&mut self) {
-            let discarded = DISCARDED.with(|senders| senders.replace(self.0.take()));
-            discarded.into_iter().flatten().for_each(|parts| drop(Sender::<()>::from_parts(parts)));
-        }
-    }
-
-    let _outer = Outer(DISCARDED.with(|senders| senders.replace(Some(Vec::new()))));
-    encode::decode(bytes)
 }
 
 /// A sender inside a message. Its field's name keeps an untagged enum from taking other numbers for one.
 #[derive(Serialize, Deserialize)]
-struct SenderInTransit {
-    tidewater_sender: (Parts, bool),
+#[serde(bound = "")]
+struct SenderInTransit<T> {
+    tidewater_sender: (Parts, Carriage, PhantomData<T>),
+}
+
+/// How a sender's weight travels.
+#[derive(Serialize, Deserialize)]
+struct Carriage {
+    /// It is in the list of a [`parcel`], unless the program has serialised the sender in a format of its own.
+    is_listed: bool,
+    is_lent: bool,
+}
+
+fn post(owner: ThreadId, port: u64, letter: &Letter) {
+    or_panic(Port(port).send(owner, &or_panic(encode(letter, Vec::new()))));
+}
+
+/// Tells a lent sender's receiver that it has arrived.
+pub(crate) fn claim((owner, port, halvings): Parts) {
+    post(owner, port, &Letter::Claimed(halvings));
+}
+
+/// Returns a sender's weight to its receiver.
+pub(crate) fn give_back((owner, port, halvings): Parts) {
+    post(owner, port, &Letter::Dropped(halvings));
 }
 
 /// Senders that were serialised into a message which is never sent would keep their channels open.
@@ -167,7 +174,7 @@ pub(crate) fn drop_clones_on_error<T>(send: impl FnOnce() -> Result<T, Error>) -
     let outer = SERIALISED.with(|clones| clones.replace(Some(Vec::new())));
     let outcome = send();
     let clones = SERIALISED.with(|clones| clones.replace(outer)).into_iter().flatten();
-    outcome.inspect_err(|_| clones.for_each(|parts| drop(Sender::<()>::from_parts(parts))))
+    outcome.inspect_err(|_| clones.for_each(give_back))
 }
 
 impl<T: Serialize> Sender<T> {
@@ -182,7 +189,8 @@ impl<T: Serialize> Sender<T> {
             return Err(SendError(value));
         }
         let _destination = Destination::set(self.owner);
-        or_panic(self.post(&Letter::Value(&value)));
+        let letter = encode(&Letter::Value, Vec::new()).and_then(|head| pack(&value, head));
+        or_panic(self.port.send(self.owner, &or_panic(letter)));
         Ok(())
     }
 }
@@ -191,6 +199,10 @@ impl<T> Sender<T> {
     fn from_parts((owner, port, halvings): Parts) -> Self {
         owners::add_sender(owner);
         Self { owner, port: Port(port), halvings: halvings.into(), values: PhantomData }
+    }
+
+    fn parts(&self) -> Parts {
+        (self.owner, self.port.0, self.halvings.load(Relaxed))
     }
 
     fn split(&self) -> Parts {
@@ -203,10 +215,6 @@ impl<T> Sender<T> {
             false => owners::is_joined(self.owner),
         }
     }
-
-    fn post(&self, letter: &Letter<impl Serialize>) -> Result<(), Error> {
-        self.port.send(self.owner, &encode(letter, Vec::new())?)
-    }
 }
 
 impl<T> Clone for Sender<T> {
@@ -218,42 +226,47 @@ impl<T> Clone for Sender<T> {
 impl<T> Drop for Sender<T> {
     fn drop(&mut self) {
         owners::remove_sender(self.owner);
-        let parts @ (.., halvings) = (self.owner, self.port.0, self.halvings.load(Relaxed));
-        if DISCARDED
-            .with(|senders| senders.borrow_mut().as_mut().map(|it| it.push(parts)))
-            .is_none()
-        {
-            or_panic(self.post(&Letter::<()>::Dropped(halvings)));
+        if !parcel::put_back(self.parts()) {
+            give_back(self.parts());
         }
     }
 }
 
 impl<T> Serialize for Sender<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let parts @ (.., halvings) = self.split();
-        SERIALISED.with(|clones| clones.borrow_mut().iter_mut().for_each(|it| it.push(parts)));
-        let borrower = Destination::get().filter(|&it| it != self.owner && it != crate::me());
-        if let Some(borrower) = borrower {
-            or_panic(self.post(&Letter::<()>::Lent(borrower, halvings)));
+        let is_listed = is_ours::<S>();
+        let write = |parts, is_lent| {
+            let tidewater_sender = (parts, Carriage { is_listed, is_lent }, PhantomData::<T>);
+            SenderInTransit { tidewater_sender }.serialize(serializer)
+        };
+        if is_listed && parcel::is_unpacking() {
+            return write(self.parts(), false);
         }
-        SenderInTransit { tidewater_sender: (parts, borrower.is_some()) }.serialize(serializer)
+        let parts @ (owner, port, halvings) = self.split();
+        SERIALISED.with(|clones| clones.borrow_mut().iter_mut().for_each(|it| it.push(parts)));
+        let borrower = Destination::get().filter(|&it| it != owner && it != crate::me());
+        if let Some(borrower) = borrower {
+            post(owner, port, &Letter::Lent(borrower, halvings));
+        }
+        if is_listed {
+            parcel::enclose(parts, borrower.is_some());
+        }
+        write(parts, borrower.is_some())
     }
 }
 
 impl<'de, T> Deserialize<'de> for Sender<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (parts @ (.., halvings), is_lent) =
-            SenderInTransit::deserialize(deserializer)?.tidewater_sender;
-        let earlier = DISCARDED.with(|senders| {
-            let mut senders = senders.borrow_mut();
-            let senders = senders.as_mut()?;
-            senders.iter().rposition(|&it| it == parts).map(|at| senders.swap_remove(at))
-        });
-        let sender = Self::from_parts(parts);
-        if is_lent && earlier.is_none() {
-            or_panic(sender.post(&Letter::<()>::Claimed(halvings)));
+        let (parts, Carriage { is_listed, is_lent }, _) =
+            SenderInTransit::<T>::deserialize(deserializer)?.tidewater_sender;
+        if is_listed {
+            let twice = || D::Error::custom("a sender is read twice; read it once, and clone it");
+            return parcel::take(parts).map(Self::from_parts).ok_or_else(twice);
         }
-        Ok(sender)
+        if is_lent {
+            claim(parts);
+        }
+        Ok(Self::from_parts(parts))
     }
 }
 
@@ -263,7 +276,7 @@ pub struct Receiver<T> {
     returned: RefCell<Weight>,
     loans: RefCell<Loans>,
     drain: fn(u64) -> bool,
-    values: PhantomData<fn() -> T>,
+    unpack: fn(&[u8]) -> Result<T, Error>,
 }
 
 impl<T: DeserializeOwned> Receiver<T> {
@@ -303,8 +316,9 @@ impl<T: DeserializeOwned> Receiver<T> {
                 Err(Error::TimedOut) => return Err(RecvTimeoutError::Timeout),
                 result => or_panic(result),
             };
-            match or_panic(decode(&letter)) {
-                Letter::Value(value) => return Ok(value),
+            let (letter, value) = or_panic(decode_first(&letter));
+            match letter {
+                Letter::Value => return Ok(or_panic((self.unpack)(value))),
                 Letter::Dropped(halvings) => self.returned.borrow_mut().add(halvings),
                 Letter::Lent(borrower, halvings) => self.count_loan(borrower, halvings, 1),
                 Letter::Claimed(halvings) => self.count_loan(from, halvings, -1),
@@ -328,8 +342,7 @@ impl<T: DeserializeOwned> Receiver<T> {
 }
 
 fn post_end(port: Port, borrower: ThreadId) {
-    let letter = or_panic(encode(&Letter::<()>::Ended(borrower), Vec::new()));
-    or_panic(port.send(crate::me(), &letter));
+    post(crate::me(), port.0, &Letter::Ended(borrower));
 }
 
 impl<T> Drop for Receiver<T> {

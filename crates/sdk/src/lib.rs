@@ -33,6 +33,7 @@ mod leftovers;
 mod loans;
 mod mail;
 mod owners;
+mod parcel;
 pub mod port;
 mod spawn;
 mod thread;

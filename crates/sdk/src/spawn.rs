@@ -11,17 +11,17 @@
 
 #![allow(unsafe_code)]
 
-use crate::channel::{decode, drop_clones_on_error};
+use crate::channel::drop_clones_on_error;
 use crate::encode::{decode_first, encode};
 use crate::error::or_panic;
 use crate::gate::{Plain, worker};
+use crate::parcel::{pack, unpack};
 use crate::port::Port;
 use crate::thread::INHERITED_RANK;
 use crate::{Error, ThreadId, leftovers, owners};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
-use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{fmt, mem, panic, process, ptr};
@@ -67,8 +67,10 @@ pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
 /// goes in `argument`. It ends with the job, when the ranks have all exited, if not before.
 ///
 /// Values travel with the names of their fields and variants, so serde's attributes work, within serde's own limits:
-/// an `untagged` enum is read as its first variant that fits, and it cannot hold a 128-bit integer. Nor can a
-/// flattened field or an internally tagged enum. Skipping a field that has no name on one side only is an error.
+/// an `untagged` or internally tagged enum cannot hold a 128-bit integer, and nor can a flattened field. Skipping a
+/// field that has no name on one side only is an error. So is a value of an `untagged` enum that an earlier variant
+/// fits too. But serde hides that if both are written alike, as `A(u32)` and `B(u32)` are, and the enum is inside
+/// another value: it then arrives as the earlier one, so give it a tag.
 ///
 /// ```no_run
 /// fn sum((from, to): (u64, u64)) -> u64 {
@@ -100,7 +102,7 @@ where
         function: offset_of(function as *const ()),
     };
     let (id, message) = drop_clones_on_error(|| {
-        let message = encode(&argument, encode(&start, Vec::new())?)?;
+        let message = pack(&argument, encode(&start, Vec::new())?)?;
         drop(argument);
         if message.len() as u64 > MAX_MESSAGE_BYTES {
             return Err(Error::TooLarge(message.len()));
@@ -109,14 +111,14 @@ where
         Ok((ThreadId(id.map_err(|_| Error::Refused(worker.refusal()))?), message))
     })?;
     Port(port::START).send(id, &message)?;
-    Ok(JoinHandle { id, reap: reap::<R>, result: PhantomData })
+    Ok(JoinHandle { id, reap: reap::<R>, unpack })
 }
 
 /// The right to wait for a spawned thread. Dropping it leaves the thread running.
 pub struct JoinHandle<R> {
     id: ThreadId,
     reap: fn(u64) -> bool,
-    result: PhantomData<fn() -> R>,
+    unpack: fn(&[u8]) -> Result<R, Error>,
 }
 
 impl<R> JoinHandle<R> {
@@ -136,18 +138,19 @@ impl<R: DeserializeOwned> JoinHandle<R> {
     /// # })
     /// ```
     pub fn join(self) -> Result<R, Error> {
-        let id = mem::ManuallyDrop::new(self).id;
-        let result = Self::wait_for(id);
-        owners::note_joined(id);
+        let child = mem::ManuallyDrop::new(self);
+        let result = child.wait();
+        owners::note_joined(child.id);
         result
     }
 
-    fn wait_for(id: ThreadId) -> Result<R, Error> {
+    fn wait(&self) -> Result<R, Error> {
         let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
-        let next = || leftovers::recv(Port(port::JOIN), Some(id), None).map(|(_, message)| message);
+        let next =
+            || leftovers::recv(Port(port::JOIN), Some(self.id), None).map(|(_, message)| message);
         let first = next()?;
         let result = match &first[..] {
-            [join::RETURNED, value @ ..] => decode(value),
+            [join::RETURNED, value @ ..] => (self.unpack)(value),
             [join::PANICKED, message @ ..] => Err(Error::Panicked(text(message))),
             [join::EXITED, status, reason @ ..] => {
                 let reason = (!reason.is_empty()).then(|| text(reason));
@@ -175,11 +178,11 @@ impl<R> fmt::Debug for JoinHandle<R> {
 }
 
 /// Drops a result that nobody will join, if it has come. Returns whether the child has exited.
-fn reap<R: DeserializeOwned>(child: u64) -> bool {
+fn reap<R: Serialize + DeserializeOwned>(child: u64) -> bool {
     while let Ok((_, message)) = Port(port::JOIN).recv(Some(ThreadId(child)), Some(Duration::ZERO))
     {
         match &message[..] {
-            [join::RETURNED, value @ ..] => drop(decode::<R>(value)),
+            [join::RETURNED, value @ ..] => drop(unpack::<R>(value)),
             [join::EXITED, ..] => return true,
             _ => {}
         }
@@ -213,16 +216,16 @@ fn serve(parent: ThreadId) -> i32 {
 ///
 /// # Safety
 /// `function` must be a `fn(A) -> R`.
-unsafe fn run<A: DeserializeOwned, R: Serialize>(
+unsafe fn run<A: Serialize + DeserializeOwned, R: Serialize>(
     function: *const (),
     message: Vec<u8>,
     at: usize,
 ) -> Vec<u8> {
     // SAFETY: the caller promises the type.
     let function = unsafe { mem::transmute::<*const (), fn(A) -> R>(function) };
-    let argument = or_panic(decode(&message[at..]));
+    let argument = or_panic(unpack(&message[at..]));
     drop(message);
-    or_panic(encode(&function(argument), vec![join::RETURNED]))
+    or_panic(pack(&function(argument), vec![join::RETURNED]))
 }
 
 fn panic_message(payload: &(dyn Any + Send)) -> &str {

@@ -2,6 +2,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
+use std::time::Duration;
 use tidewater::{Sender, channel, spawn};
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -39,6 +40,21 @@ enum Request {
     Count(Sender<u32>, u32),
 }
 
+/// Its second sender is written, and never read.
+#[derive(Deserialize, Serialize)]
+struct Ends {
+    used: Sender<u32>,
+    #[serde(skip_deserializing)]
+    unread: Option<Sender<u32>>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(untagged)]
+enum Number {
+    Real(f64),
+    Whole(u64),
+}
+
 fn echo<T: Clone + Serialize>((value, copies): (T, Sender<T>)) -> T {
     copies.send(value.clone()).unwrap();
     value
@@ -65,5 +81,13 @@ fn main() {
         let (sender, numbers) = channel();
         spawn(count, Request::Count(sender, 3)).unwrap();
         println!("{:?}", Vec::from_iter(numbers));
+
+        let (used, numbers) = channel();
+        spawn(|ends: Ends| ends.used.send(7).unwrap(), Ends { unread: Some(used.clone()), used })
+            .unwrap();
+        println!("{:?}", [(); 2].map(|()| numbers.recv_timeout(Duration::from_secs(20))));
+
+        let rounded = spawn(|()| vec![Number::Whole(u64::MAX)], ()).unwrap().join();
+        println!("{:?}", rounded.map_err(|error| error.to_string().contains("untagged")));
     })
 }

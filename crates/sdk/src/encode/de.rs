@@ -9,15 +9,23 @@ use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, IntoDeserializ
 type Read<T> = Result<T, Failure>;
 type Name = &'static str;
 
-pub(super) fn take<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Read<(T, &'de [u8])> {
-    let mut reader = Reader { cbor: Decoder::new(bytes), names: Vec::new() };
+pub(super) struct Taken<'de, T> {
+    pub value: T,
+    pub rest: &'de [u8],
+    /// Some part of the type did not say what it expected, and so went by what it found.
+    pub has_guessed: bool,
+}
+
+pub(super) fn take<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Read<Taken<'de, T>> {
+    let mut reader = Reader { cbor: Decoder::new(bytes), names: Vec::new(), has_guessed: false };
     let value = T::deserialize(&mut reader)?;
-    Ok((value, &bytes[reader.cbor.position()..]))
+    Ok(Taken { value, rest: &bytes[reader.cbor.position()..], has_guessed: reader.has_guessed })
 }
 
 struct Reader<'de> {
     cbor: Decoder<'de>,
     names: Vec<&'de str>,
+    has_guessed: bool,
 }
 
 impl<'de> Reader<'de> {
@@ -37,6 +45,31 @@ impl<'de> Reader<'de> {
         }
         let known = self.names.get(self.cbor.u64()? as usize);
         known.copied().ok_or_else(|| Failure::new("a name is used before it is given"))
+    }
+
+    fn item<V: Visitor<'de>>(&mut self, visitor: V) -> Read<V::Value> {
+        let cbor = &mut self.cbor;
+        match cbor.datatype()? {
+            Type::Null => cbor.null().map(|()| visitor.visit_none())?,
+            Type::Undefined => cbor.undefined().map(|()| visitor.visit_unit())?,
+            Type::Bool => visitor.visit_bool(cbor.bool()?),
+            Type::U8 | Type::U16 | Type::U32 | Type::U64 => visitor.visit_u64(cbor.u64()?),
+            Type::I8 | Type::I16 | Type::I32 | Type::I64 => visitor.visit_i64(cbor.i64()?),
+            Type::F32 => visitor.visit_f32(cbor.f32()?),
+            Type::F64 => visitor.visit_f64(cbor.f64()?),
+            Type::String => visitor.visit_borrowed_str(cbor.str()?),
+            Type::Bytes => visitor.visit_borrowed_bytes(cbor.bytes()?),
+            Type::Array | Type::ArrayIndef => self.array(visitor),
+            Type::Map | Type::MapIndef => self.map(visitor),
+            _ => match cbor.tag()? {
+                SOME => visitor.visit_some(self),
+                NAME => visitor.visit_borrowed_str(self.name()?),
+                CHAR => visitor.visit_char(cbor.char()?),
+                U128 => visitor.visit_u128(cbor.u128()?),
+                I128 => visitor.visit_i128(cbor.i128()?),
+                tag => Err(minicbor::decode::Error::tag_mismatch(tag).into()),
+            },
+        }
     }
 
     fn array<V: Visitor<'de>>(&mut self, visitor: V) -> Read<V::Value> {
@@ -77,32 +110,21 @@ macro_rules! integers {
     )*};
 }
 
+/// The methods whose visitors know what they expect, and refuse anything else.
+macro_rules! expected {
+    ($($method:ident($($hint:ty),*))*) => {$(
+        fn $method<V: Visitor<'de>>(self, $(_: $hint,)* visitor: V) -> Read<V::Value> {
+            self.item(visitor)
+        }
+    )*};
+}
+
 impl<'de> Deserializer<'de> for &mut Reader<'de> {
     type Error = Failure;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        let cbor = &mut self.cbor;
-        match cbor.datatype()? {
-            Type::Null => cbor.null().map(|()| visitor.visit_none())?,
-            Type::Undefined => cbor.undefined().map(|()| visitor.visit_unit())?,
-            Type::Bool => visitor.visit_bool(cbor.bool()?),
-            Type::U8 | Type::U16 | Type::U32 | Type::U64 => visitor.visit_u64(cbor.u64()?),
-            Type::I8 | Type::I16 | Type::I32 | Type::I64 => visitor.visit_i64(cbor.i64()?),
-            Type::F32 => visitor.visit_f32(cbor.f32()?),
-            Type::F64 => visitor.visit_f64(cbor.f64()?),
-            Type::String => visitor.visit_borrowed_str(cbor.str()?),
-            Type::Bytes => visitor.visit_borrowed_bytes(cbor.bytes()?),
-            Type::Array | Type::ArrayIndef => self.array(visitor),
-            Type::Map | Type::MapIndef => self.map(visitor),
-            _ => match cbor.tag()? {
-                SOME => visitor.visit_some(self),
-                NAME => visitor.visit_borrowed_str(self.name()?),
-                CHAR => visitor.visit_char(cbor.char()?),
-                U128 => visitor.visit_u128(cbor.u128()?),
-                I128 => visitor.visit_i128(cbor.i128()?),
-                tag => Err(minicbor::decode::Error::tag_mismatch(tag).into()),
-            },
-        }
+        self.has_guessed = true;
+        self.item(visitor)
     }
 
     integers! {
@@ -117,9 +139,11 @@ impl<'de> Deserializer<'de> for &mut Reader<'de> {
     }
 
     // What is ignored is read too, since it may give names that are used later.
-    serde::forward_to_deserialize_any! {
-        bool i128 u128 f32 f64 char str string bytes byte_buf unit unit_struct
-        seq tuple map struct identifier ignored_any
+    expected! {
+        deserialize_bool() deserialize_i128() deserialize_u128() deserialize_f32() deserialize_f64()
+        deserialize_char() deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
+        deserialize_unit() deserialize_unit_struct(Name) deserialize_seq() deserialize_tuple(usize)
+        deserialize_map() deserialize_struct(Name, &[Name]) deserialize_identifier() deserialize_ignored_any()
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {

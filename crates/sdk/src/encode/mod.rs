@@ -17,6 +17,7 @@
 
 mod de;
 mod ser;
+mod shape;
 #[cfg(test)]
 mod tests;
 
@@ -24,8 +25,10 @@ use crate::Error;
 use minicbor::data::Tag;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::any::type_name;
 use std::convert::Infallible;
 use std::fmt::Display;
+use std::hash::{Hash, Hasher};
 
 const SOME: Tag = Tag::new(6);
 const NAME: Tag = Tag::new(7);
@@ -38,7 +41,35 @@ const PACKED_F64: Tag = Tag::new(13);
 
 /// Appends the value to `bytes`.
 pub fn encode(value: &impl Serialize, bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
-    ser::append(value, bytes).map_err(|failure| Error::Encoding(failure.to_string()))
+    Ok(ser::append(value, bytes)?.0)
+}
+
+/// Appends the value, and a hash by which [`decode_checked`] can tell that it has read another.
+pub fn encode_checked<T: Serialize>(value: &T, bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
+    let (mut bytes, mut shape) = ser::append(value, bytes)?;
+    std::mem::discriminant(value).hash(&mut shape);
+    bytes.extend(shape.finish().to_le_bytes());
+    Ok(bytes)
+}
+
+/// If the type had to guess what it read, as an untagged enum does, the result is encoded again and compared.
+pub fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    let de::Taken { value, rest: hash, has_guessed } = de::take(bytes).map_err(unreadable::<T>)?;
+    if hash.len() != size_of::<u64>() {
+        return Err(unreadable::<T>("bytes are left over"));
+    }
+    if has_guessed && !encode_checked(&value, Vec::with_capacity(bytes.len()))?.ends_with(hash) {
+        return Err(unreadable::<T>(
+            "it would arrive as another value, as when an earlier variant of an untagged enum fits too; \
+             give such an enum a tag, and skip fields on both sides",
+        ));
+    }
+    Ok(value)
+}
+
+/// Whether the serialiser writes this encoding, though perhaps through one of serde's own adapters.
+pub fn is_ours<S: serde::Serializer>() -> bool {
+    type_name::<S::Error>() == type_name::<Failure>()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
@@ -50,11 +81,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 
 /// Returns the first value, and the bytes that follow it.
 pub fn decode_first<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Error> {
-    de::take(bytes).map_err(unreadable::<T>)
+    de::take(bytes).map(|taken| (taken.value, taken.rest)).map_err(unreadable::<T>)
 }
 
 fn unreadable<T>(why: impl Display) -> Error {
-    let name = std::any::type_name::<T>();
+    let name = type_name::<T>();
     Error::Encoding(format!("`{name}` does not read back what it writes: {why}"))
 }
 
@@ -67,6 +98,12 @@ impl Failure {
     #[cold]
     fn new(why: impl Display) -> Self {
         Self(why.to_string().into())
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        Self::Encoding(failure.to_string())
     }
 }
 

@@ -3,10 +3,13 @@
 //! The format calls itself human-readable, as serde's buffer for flattened fields and tagged enums always does.
 //! Otherwise a type such as `IpAddr` would be written in one form and read in the other.
 
+use super::shape::Shape;
 use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, SOME, U128};
 use minicbor::Encoder;
 use minicbor::data::Tag;
 use serde::ser::{self, Serialize, Serializer};
+use std::hash::Hasher;
+use std::mem;
 
 /// A shorter sequence would not win back a packed run's header.
 const SHORTEST_PACKED: usize = 16;
@@ -14,24 +17,31 @@ const SHORTEST_PACKED: usize = 16;
 type Name = &'static str;
 type Done = Result<(), Failure>;
 
-pub(super) fn append(value: &impl Serialize, mut bytes: Vec<u8>) -> Result<Vec<u8>, Failure> {
-    bytes.reserve(128);
-    let mut writer = Writer { cbor: Encoder::new(bytes), names: Vec::new() };
+pub(super) fn append(
+    value: &impl Serialize,
+    mut bytes: Vec<u8>,
+) -> Result<(Vec<u8>, Shape), Failure> {
+    bytes.reserve(128usize.saturating_sub(bytes.len()));
+    let mut writer =
+        Writer { cbor: Encoder::new(bytes), names: Vec::new(), shape: Shape::default() };
     writer.value(value)?;
-    Ok(writer.cbor.into_writer())
+    Ok((writer.cbor.into_writer(), writer.shape))
 }
 
 struct Writer {
     cbor: Encoder<Vec<u8>>,
     names: Vec<Name>,
+    shape: Shape,
 }
 
 impl Writer {
-    fn value(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
+    fn value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
+        self.shape.add_type::<T>();
         value.serialize(Item { writer: self, run: None })
     }
 
     fn name(&mut self, name: Name) -> Done {
+        self.shape.add_name(name);
         self.cbor.tag(NAME)?;
         match self.names.iter().position(|&known| std::ptr::eq(known, name)) {
             Some(number) => self.cbor.u64(number as u64)?,
@@ -41,6 +51,13 @@ impl Writer {
             }
         };
         Ok(())
+    }
+
+    /// Notes the name of a type, which is not written.
+    #[inline]
+    fn of_type(&mut self, name: Name) -> &mut Self {
+        self.shape.add_name(name);
+        self
     }
 
     fn variant(&mut self, name: Name) -> Result<&mut Self, Failure> {
@@ -55,7 +72,7 @@ impl Writer {
             Some(len) => self.cbor.array(len as u64)?,
             None => self.cbor.begin_array()?,
         };
-        Ok(Parts { writer: self, len, written: 0, run: None })
+        Ok(Parts::new(self, len))
     }
 
     #[inline]
@@ -64,7 +81,7 @@ impl Writer {
             Some(len) => self.cbor.map(len as u64)?,
             None => self.cbor.begin_map()?,
         };
-        Ok(Parts { writer: self, len, written: 0, run: None })
+        Ok(Parts::new(self, len))
     }
 }
 
@@ -122,6 +139,7 @@ macro_rules! scalars {
         #[inline]
         fn $method(self, value: $type) -> Done {
             let item = &mut { self };
+            item.writer.shape.add_type::<$type>();
             $(if item.pack($packed, value.to_le_bytes())? {
                 return Ok(());
             })?
@@ -129,6 +147,11 @@ macro_rules! scalars {
             Ok(())
         }
     )*};
+}
+
+fn exact_len(items: &impl Iterator) -> Option<usize> {
+    let (least, most) = items.size_hint();
+    most.filter(|&most| most == least)
 }
 
 type Begun<'a> = Result<Parts<'a>, Failure>;
@@ -164,35 +187,58 @@ impl<'a> Serializer for Item<'a> {
     }
 
     fn serialize_none(self) -> Done {
-        Ok(self.writer.cbor.null()?.ok()?)
+        Ok(self.writer.of_type("None").cbor.null()?.ok()?)
     }
 
     fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Done {
-        self.writer.cbor.tag(SOME)?;
+        self.writer.of_type("Some").cbor.tag(SOME)?;
         self.writer.value(value)
     }
 
     fn serialize_unit(self) -> Done {
-        Ok(self.writer.cbor.undefined()?.ok()?)
+        self.serialize_unit_struct("()")
     }
 
-    fn serialize_unit_struct(self, _: Name) -> Done {
-        self.serialize_unit()
+    fn serialize_unit_struct(self, name: Name) -> Done {
+        Ok(self.writer.of_type(name).cbor.undefined()?.ok()?)
     }
 
-    fn serialize_unit_variant(self, _: Name, _: u32, variant: Name) -> Done {
-        self.writer.name(variant)
+    fn serialize_unit_variant(self, name: Name, _: u32, variant: Name) -> Done {
+        self.writer.of_type(name).name(variant)
     }
 
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, value: &T) -> Done {
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Done {
+        self.writer.of_type(name);
         value.serialize(self)
     }
 
-    fn serialize_newtype_variant<T>(self, _: Name, _: u32, variant: Name, value: &T) -> Done
+    fn serialize_newtype_variant<T>(self, name: Name, _: u32, variant: Name, value: &T) -> Done
     where
         T: Serialize + ?Sized,
     {
-        self.writer.variant(variant)?.value(value)
+        self.writer.of_type(name).variant(variant)?.value(value)
+    }
+
+    // Only here is a set told from a list, or one empty list from another.
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Done {
+        self.writer.shape.add_type::<I>();
+        let mut items = items.into_iter();
+        let mut parts = self.serialize_seq(exact_len(&items))?;
+        items.try_for_each(|item| parts.member(&item))?;
+        parts.finish()
+    }
+
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
+        self,
+        entries: I,
+    ) -> Done {
+        self.writer.shape.add_type::<I>();
+        let mut entries = entries.into_iter();
+        let mut parts = self.writer.map(exact_len(&entries))?;
+        entries.try_for_each(|(key, value)| {
+            ser::SerializeMap::serialize_entry(&mut parts, &key, &value)
+        })?;
+        parts.finish()
     }
 
     fn serialize_seq(self, len: Option<usize>) -> Begun<'a> {
@@ -206,12 +252,12 @@ impl<'a> Serializer for Item<'a> {
         self.serialize_seq(Some(len))
     }
 
-    fn serialize_tuple_struct(self, _: Name, len: usize) -> Begun<'a> {
-        self.writer.array(Some(len))
+    fn serialize_tuple_struct(self, name: Name, len: usize) -> Begun<'a> {
+        self.writer.of_type(name).array(Some(len))
     }
 
-    fn serialize_tuple_variant(self, _: Name, _: u32, variant: Name, len: usize) -> Begun<'a> {
-        self.writer.variant(variant)?.array(Some(len))
+    fn serialize_tuple_variant(self, name: Name, _: u32, variant: Name, len: usize) -> Begun<'a> {
+        self.writer.of_type(name).variant(variant)?.array(Some(len))
     }
 
     fn serialize_map(self, len: Option<usize>) -> Begun<'a> {
@@ -219,12 +265,12 @@ impl<'a> Serializer for Item<'a> {
     }
 
     // A hand-written `Serialize` may miscount its fields, which JSON and positional formats never notice.
-    fn serialize_struct(self, _: Name, _: usize) -> Begun<'a> {
-        self.writer.map(None)
+    fn serialize_struct(self, name: Name, _: usize) -> Begun<'a> {
+        self.writer.of_type(name).map(None)
     }
 
-    fn serialize_struct_variant(self, _: Name, _: u32, variant: Name, _: usize) -> Begun<'a> {
-        self.writer.variant(variant)?.map(None)
+    fn serialize_struct_variant(self, name: Name, _: u32, variant: Name, _: usize) -> Begun<'a> {
+        self.writer.of_type(name).variant(variant)?.map(None)
     }
 }
 
@@ -234,13 +280,44 @@ struct Parts<'a> {
     len: Option<usize>,
     written: usize,
     run: Option<Run>,
+    /// The shape of all that came before.
+    outer: Shape,
+    /// The sum of its members' shapes, since a hash table comes back in another order.
+    members: u64,
 }
 
-impl Parts<'_> {
+impl<'a> Parts<'a> {
     #[inline]
-    fn element(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
+    fn new(writer: &'a mut Writer, len: Option<usize>) -> Self {
+        let outer = mem::take(&mut writer.shape);
+        Self { writer, len, written: 0, run: None, outer, members: 0 }
+    }
+
+    #[inline]
+    fn element<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
         self.written += 1;
+        self.writer.shape.add_type::<T>();
         value.serialize(Item { writer: self.writer, run: self.run.as_mut() })
+    }
+
+    #[inline]
+    fn begin_member(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
+        self.writer.shape = Shape::default();
+        self.element(value)
+    }
+
+    #[inline]
+    fn count_member(&mut self) {
+        self.members = self.members.wrapping_add(mem::take(&mut self.writer.shape).finish());
+    }
+
+    #[inline]
+    fn member(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
+        self.begin_member(value).map(|()| self.count_member())
+    }
+
+    fn end_member(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
+        self.writer.value(value).map(|()| self.count_member())
     }
 
     fn field(&mut self, name: Name, value: &(impl Serialize + ?Sized)) -> Done {
@@ -250,7 +327,9 @@ impl Parts<'_> {
 
     #[inline]
     fn finish(self) -> Done {
-        let Self { writer, len, written, run } = self;
+        let Self { writer, len, written, run, outer, members } = self;
+        let fields = mem::replace(&mut writer.shape, outer).finish();
+        writer.shape.write_u64(fields.wrapping_add(members));
         if let Some(run) = run {
             run.finish(writer.cbor.writer_mut());
         }
@@ -263,14 +342,14 @@ impl Parts<'_> {
 }
 
 macro_rules! parts {
-    ($kind:ident: $($method:ident($($name:ident)?) = $($write:ident).+),*) => {
+    ($kind:ident: $($method:ident($($name:ident)?) = $write:ident),*) => {
         impl ser::$kind for Parts<'_> {
             type Ok = ();
             type Error = Failure;
 
             $(#[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Done {
-                self.$($write).+($($name,)? part)
+                self.$write($($name,)? part)
             })*
 
             #[inline]
@@ -281,10 +360,10 @@ macro_rules! parts {
     };
 }
 
-parts!(SerializeSeq: serialize_element() = element);
+parts!(SerializeSeq: serialize_element() = member);
 parts!(SerializeTuple: serialize_element() = element);
 parts!(SerializeTupleStruct: serialize_field() = element);
 parts!(SerializeTupleVariant: serialize_field() = element);
-parts!(SerializeMap: serialize_key() = element, serialize_value() = writer.value);
+parts!(SerializeMap: serialize_key() = begin_member, serialize_value() = end_member);
 parts!(SerializeStruct: serialize_field(name) = field);
 parts!(SerializeStructVariant: serialize_field(name) = field);

@@ -1,15 +1,15 @@
 //! Generated values of types that use all of serde's data model and attributes must arrive unchanged.
 
-use super::{decode, encode};
+use super::{decode_checked, encode, encode_checked};
 use proptest::prelude::*;
 use proptest_derive::Arbitrary;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::IpAddr;
 
 fn pass<T: Serialize + DeserializeOwned>(value: &T) -> Result<T, crate::Error> {
-    decode(&encode(value, Vec::new())?)
+    decode_checked(&encode_checked(value, Vec::new())?)
 }
 
 macro_rules! generated {
@@ -142,6 +142,7 @@ arrive_unchanged! {
     internally_tagged_enums_arrive_unchanged: Internal,
     adjacently_tagged_enums_arrive_unchanged: Adjacent,
     untagged_enums_arrive_unchanged: Untagged,
+    the_order_of_a_hash_table_is_no_change: (HashMap<Option<u8>, Number>, HashSet<Option<u8>>),
 }
 
 #[test]
@@ -188,4 +189,63 @@ fn what_cannot_arrive_unchanged_is_an_error() {
 
     assert!(pass(&Shifted(0, 7)).unwrap_err().to_string().contains("name its fields"));
     assert!(pass(&Operation::Custom).unwrap_err().to_string().contains("Custom"));
+}
+
+/// Sends each value of an untagged enum inside another value. The first must arrive, and the second must be refused.
+macro_rules! ambiguous {
+    ($($test:ident: $variants:tt $sound:expr, $changed:expr;)*) => {$(
+        #[test]
+        fn $test() {
+            #[derive(Debug, Deserialize, PartialEq, Serialize)]
+            #[serde(untagged)]
+            enum Either $variants
+
+            #[derive(Debug, Deserialize, PartialEq, Serialize)]
+            #[serde(tag = "kind")]
+            enum Buffered {
+                Holds { value: Either },
+            }
+
+            use Either::{A, B};
+            assert_eq!(pass(&vec![$sound]), Ok(vec![$sound]));
+            assert!(pass(&vec![$changed]).unwrap_err().to_string().contains("untagged"));
+            assert!(pass(&Buffered::Holds { value: $sound }).is_ok());
+            assert!(pass(&Buffered::Holds { value: $changed }).is_err());
+        }
+    )*};
+}
+
+generated! {
+    struct Metres(u32);
+
+    struct Feet(u32);
+
+    #[serde(untagged)]
+    enum Twins {
+        Add(u32, u32),
+        Multiply(u32, u32),
+    }
+}
+
+ambiguous! {
+    a_wide_integer_never_becomes_a_narrow_one: { A(u8), B(u64) } A(5), B(5);
+    an_integer_never_becomes_a_float: { A(f64), B(u64) } A(0.5), B(u64::MAX);
+    a_double_never_becomes_a_single: { A(f32), B(f64) } A(0.1), B(0.1);
+    a_newtype_never_becomes_another: { A(Metres), B(Feet) } A(Metres(3)), B(Feet(3));
+    a_variant_never_loses_a_field: { A { x: u8 }, B { x: u8, y: u8 } } A { x: 1 }, B { x: 1, y: 2 };
+    a_list_never_becomes_a_set: { A(HashSet<u8>), B(Vec<u8>) } A((0..99).collect()), B(vec![2, 1]);
+    an_empty_list_keeps_its_type: { A(Vec<u8>), B(Vec<String>) } A(vec![]), B(vec![]);
+    a_unit_never_becomes_none: { A(Option<u8>), B } A(None), B;
+}
+
+#[test]
+fn an_outermost_enum_never_becomes_a_variant_that_is_written_alike() {
+    assert_eq!(pass(&Twins::Add(6, 7)), Ok(Twins::Add(6, 7)));
+    assert!(pass(&Twins::Multiply(6, 7)).unwrap_err().to_string().contains("untagged"));
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_nested_enum_keeps_a_variant_that_is_written_alike() {
+    assert_ne!(pass(&[Twins::Multiply(6, 7)]), Ok([Twins::Add(6, 7)]));
 }
