@@ -35,4 +35,14 @@ The difference is within the noise. Small batches do fill a journal eight times 
 ## What is left
 
 Two torn pages in one batch still count as damage. The file is buffered, so a file system that writes back whole large folios, or a disk with larger sectors, can still rewrite confirmed pages.
-Controllers append to their output files within pages too. With three, another copy mends that. With one, a torn sector can lose a job's output.
+
+## The controllers' output
+
+Controllers append to their output files within pages too. With three, another copy mends that. With one, a torn sector lost output that had been shown.
+
+| option | verdict |
+|---|---|
+| Pad each append to a page | Not built. A job that prints short lines would use a hundred times the storage. |
+| **After each append, sync its last page to a file in `tails/`** | Chosen. Segments keep their format. It costs a second sync for each append, and a page or two for each segment, so only a lone controller does it. |
+
+A torn page that the disk refuses to read is not written back, since that error may pass and the page may hold more than the spare.

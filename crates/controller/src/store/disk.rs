@@ -9,6 +9,7 @@
 
 use super::frames::{self, Frames, HEADER_BYTES};
 use super::survey::Replica;
+use super::tails::Tails;
 use super::{Item, Name, PIECE_BYTES};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise, statvfs};
@@ -47,6 +48,9 @@ pub struct Disk {
     output_dir: PathBuf,
     /// That folder as it was opened, whatever has its name by now.
     opened_dir: File,
+    pub(super) tails: Tails,
+    /// No other controller has a copy from which to mend a torn page.
+    pub(super) is_alone: bool,
     sweeps: AtomicU64,
     /// Each file, with the sweep in which it was last wanted.
     files: Mutex<BTreeMap<Name, (Arc<Slot>, u64)>>,
@@ -126,7 +130,18 @@ impl Disk {
         folder::sync(&output_dir)?;
         let (sweeps, files, scrubbed) = Default::default();
         let opened_dir = File::open(&output_dir)?;
-        Ok(Self { blobs, output_dir, opened_dir, sweeps, files, scrubbed, sync: File::sync_data })
+        let tails = Tails::open(dir.join("tails"))?;
+        Ok(Self {
+            blobs,
+            output_dir,
+            opened_dir,
+            tails,
+            is_alone: false,
+            sweeps,
+            files,
+            scrubbed,
+            sync: File::sync_data,
+        })
     }
 
     /// Whether the folder has been deleted, moved or replaced, so that a restart would not find it.
@@ -240,10 +255,18 @@ impl Disk {
             bytes if from + bytes > SMALL_OUTPUT_BYTES => self.check_room(bytes)?,
             bytes => self.check_room_leaving(bytes, |reserve| reserve / 2)?,
         }
-        let file = File::options().write(true).create(true).truncate(false).open(self.path(id))?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.path(id))?;
         let write = || {
             file.write_all_at(frames, from)?;
             (self.sync)(&file)?;
+            if self.is_alone {
+                self.tails.save(id, &file, from + frames.len() as u64)?;
+            }
             if from == 0 { folder::sync(&self.output_dir) } else { Ok(()) }
         };
         // Even if the write fails and cannot be cut off, no more than this counts.
@@ -282,8 +305,13 @@ impl Disk {
         let slot = self.slot(Name::Output(id));
         let _busy = slot.busy.lock();
         *slot.sound_bytes.lock() = None;
-        folder::remove(&self.path(id))?;
+        self.remove_segment(id)?;
         folder::sync(&self.output_dir)
+    }
+
+    fn remove_segment(&self, id: u64) -> io::Result<()> {
+        self.tails.remove(id)?;
+        folder::remove(&self.path(id))
     }
 
     /// Ends a sweep, and removes what has not been wanted for many.
@@ -311,7 +339,7 @@ impl Disk {
         });
         garbage.try_for_each(|(name, _)| match name {
             Name::Blob(digest) => self.blobs.remove(digest),
-            Name::Output(id) => folder::remove(&self.path(id)),
+            Name::Output(id) => self.remove_segment(id),
         })
     }
 
@@ -367,7 +395,14 @@ impl Disk {
         (self.sync)(&file)?;
         folder::sync(&self.output_dir)?;
         fadvise(&file, 0, None, Advice::DontNeed)?;
-        let (sound, outcome) = sound_prefix(&file, slot);
+        let (mut sound, mut outcome) = sound_prefix(&file, slot);
+        if outcome.is_ok()
+            && sound < file.metadata()?.len()
+            && self.tails.restore(id, &self.path(id))?
+        {
+            (self.sync)(&file)?;
+            (sound, outcome) = sound_prefix(&file, slot);
+        }
         slot.note_check(&self.path(id), outcome);
         *slot.sound_bytes.lock() = Some(sound);
         Ok(sound)

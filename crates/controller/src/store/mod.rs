@@ -13,6 +13,7 @@ pub mod frames;
 mod outage;
 mod room;
 mod survey;
+mod tails;
 #[cfg(test)]
 mod tests;
 
@@ -142,9 +143,11 @@ impl Store {
     ) -> io::Result<Self> {
         let (whole, caught_up, is_hung, is_failing) = Default::default();
         let identity = Identity::open(dir)?;
+        let mut disk = Disk::open(dir)?;
+        disk.is_alone = others.is_empty();
         Ok(Self {
             identity,
-            disk: Disk::open(dir)?,
+            disk,
             drafts: Default::default(),
             endpoint,
             address,

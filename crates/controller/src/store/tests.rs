@@ -252,3 +252,26 @@ async fn an_upload_is_not_blamed_for_anothers_wrong_bytes_and_can_be_repeated() 
     again.finish().unwrap();
     assert!(peer.store.has_sound_blob(key.digest).unwrap());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_torn_sector_costs_a_lone_controller_only_the_append_that_was_under_way() {
+    let [peer, ..] = three_peers().await;
+    for (lines, is_spare_torn) in (1..12).flat_map(|lines| [(lines, false), (lines, true)]) {
+        let dir = TempDir::new().unwrap();
+        let open =
+            || Store::open(dir.path(), peer.store.endpoint.clone(), String::new(), Vec::new());
+        let (store, line) = (open().unwrap(), [7; 1012]);
+        let confirmed = (0..lines).fold(EMPTY, |segment, _| append(&store, segment, &[&line]));
+        let (path, at) = match is_spare_torn {
+            true => (store.disk.tails.path(EMPTY.id), 0),
+            false => (store.disk.path(EMPTY.id), confirmed.len / 4096 * 4096),
+        };
+        let file = fs::File::options().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &[0xa5; 4096], at).unwrap();
+
+        let store = open().unwrap();
+        assert_eq!(contents(&store, confirmed).await.unwrap(), line.repeat(lines));
+        store.delete_output(None, &[EMPTY.id]).await.unwrap();
+        assert!(!store.disk.tails.path(EMPTY.id).exists());
+    }
+}

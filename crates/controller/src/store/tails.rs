@@ -1,0 +1,70 @@
+//! Spare copies of the last pages of segments, for a controller that has no other to fetch from.
+//!
+//! An append writes the segment's last page again, and a loss of power can leave garbage in all of that page.
+//! So once an append is synced, its last page is synced to a file of its own. Only one of the two is ever being written.
+//! That file has one frame: the page's offset, and then its bytes.
+
+use super::frames::{self, Frames};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use tidewater_model::PAGE_BYTES;
+use tidewater_storage::folder;
+
+pub struct Tails(PathBuf);
+
+impl Tails {
+    pub fn open(dir: PathBuf) -> io::Result<Self> {
+        folder::create(&dir)?;
+        Ok(Self(dir))
+    }
+
+    /// Makes it safe to write to the segment at `end`.
+    pub fn save(&self, id: u64, segment: &File, end: u64) -> io::Result<()> {
+        let mut tail = vec![0; (end % PAGE_BYTES) as usize];
+        if tail.is_empty() {
+            return Ok(());
+        }
+        let (start, mut frame) = (end - tail.len() as u64, Vec::new());
+        segment.read_exact_at(&mut tail, start)?;
+        frames::encode(&mut frame, 0, &[&start.to_le_bytes()[..], &tail].concat());
+        let file = File::options().write(true).create(true).truncate(false).open(self.path(id))?;
+        if file.metadata()?.len() == 0 {
+            folder::sync(&self.0)?;
+        }
+        // A sync is quicker if the file's length has not changed.
+        frame.resize(frame.len().next_multiple_of(PAGE_BYTES as usize), 0);
+        file.write_all_at(&frame, 0)?;
+        file.sync_data()
+    }
+
+    /// Writes the spare copy back, if the segment has lost it. Returns whether there is something to sync.
+    pub fn restore(&self, id: u64, segment: &Path) -> io::Result<bool> {
+        let spare = match File::open(self.path(id)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            file => Frames::read(&file?, 0..u64::MAX, 0).ok(),
+        };
+        // If it is the spare that was torn, the segment had not been touched.
+        let payload = spare.as_ref().and_then(|frames| frames.payloads().next());
+        let Some((&start, tail)) = payload.and_then(|(_, bytes)| bytes.split_first_chunk()) else {
+            return Ok(false);
+        };
+        let (start, segment) =
+            (u64::from_le_bytes(start), File::options().read(true).write(true).open(segment)?);
+        let mut found = vec![0; tail.len()];
+        if segment.read_exact_at(&mut found, start).is_ok() && found == tail {
+            return Ok(false);
+        }
+        // The rest of the page is left alone, since the append may have been confirmed.
+        segment.write_all_at(tail, start).map(|()| true)
+    }
+
+    pub fn remove(&self, id: u64) -> io::Result<()> {
+        folder::remove(&self.path(id))
+    }
+
+    pub(super) fn path(&self, id: u64) -> PathBuf {
+        self.0.join(format!("{id:016x}"))
+    }
+}
