@@ -1,6 +1,6 @@
 # The independent audit
 
-Fourteen audits are recorded here; [the fourteenth](#a-fourteenth-independent-audit) is the latest. Its recorded loads gave no wrong answer or hang, but one `fetch` failed. That led to one bug, which lost a cancelled job's files.
+Fifteen audits are recorded here; [the fifteenth](#a-fifteenth-independent-audit) is the latest. In its recorded loads one `fetch` succeeded with half a file, and nothing else went wrong. It found five more bugs in other ways.
 Older entries call a finding open as of their own time. [CHECKLIST.md](../tests/audit/CHECKLIST.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -725,3 +725,49 @@ In a first try, eight clusters did not start, most likely since the outside chec
 **Not checked:** rows 4, 13, 16, 26, 32, 36, 46 to 50, 53, 57, 60 to 62, 66, 71 to 73, 75, 80 to 82, 84, 86, 89 and 91. The cases that were already expected to fail were not run, nor were the outside check's two on shares.
 The fixes for findings 64 and 66 came after this build, so this audit is no check of them. Rows 18, 27, 30, 31, 34, 41, 42, 52, 54, 56, 59, 65, 69, 78, 85, 87, 88 and 90 were tried only by existing cases, and some only in part.
 Of row 14 only the list of tenants was read, of 17 only kills and pauses were tried, of 35, 37 and 40 no more than the edges try, and of 45 only collectives and cases.
+
+## A fifteenth independent audit
+
+A fifteenth auditor, who had written none of Tidewater, read most of the code that is new since 7a560f1, and aimed at it for about a quarter of an hour, on 16 crowded cores.
+It ran 39afa33, and a build that also had dynamic programs, placement by rule and the fixes for findings 67 to 69.
+
+### The record
+
+| check | faults | jobs | result |
+|---|---|---|---|
+| four runs of a new load with a checker of its own | 114 | 395 | no wrong line or hang in 81,593 lines; one file was cut short (finding 72) |
+| three upgrades from 7a560f1 in the middle of `record.py`'s load, with crashes before and after | 18 | 28 | no violation in 74,449 messages |
+| `audit.py` with three heads, three storms, two edges and three disasters | | | all passed |
+| 30 installed commands beside native runs, under moves and killed workers | | 30 | 19 were the same; 4 differed as in finding 70, 4 as in 71, and 3 failed with an error |
+| the outside check's 13 new cases | | | all passed with the right answer, and none by a mere notice |
+| 404 random histories of the planner alone, with drains, deaths and threads that outgrow nodes | | | no panic, endless loop, order to a closed node or stuck drain |
+
+The new load chains logged `rdtsc`, counts of empty polls and messages into a hash that every line shows. Three tenants' jobs, static and dynamic, write dot files and modes, and then succeed, fail, abort or are cancelled.
+Most are removed afterwards. It met moves, drains and `faults.py`, and in three runs faults that were aimed at cancels. Neither it nor the planner's driver is in the repository.
+
+### Findings
+
+The first three were found by reading, shown by their cases, and have since been fixed.
+
+67. **A job that fails because a message fits nowhere has its whole files called lost** (`promises/refused-message-costs-a-job-its-files.py`).
+68. **A channel never ends if decoding replaces its senders with clones** (`mpi/converted-sender-keeps-a-channel-open.py`).
+69. **A torn sector under a single controller loses output that was shown** (`control/torn-sector-loses-shown-output.py`).
+70. **A script that needs a pipe succeeds with a wrong answer** (`stock/script-goes-on-without-a-pipe.py`).
+71. **The copy of a private input is readable by all** (`stock/copy-of-a-private-input-is-public.py`).
+72. **`fetch` succeeds with half a file** (`promises/second-delivery-cuts-a-file-short.py`). One of 185 cancels showed it, after a killed worker and then a crash of two nodes.
+    The stored output had a whole delivery, and then a later copy's restart, in the middle of which the job ended.
+
+### Tests that their authors had changed
+
+| test | verdict |
+|---|---|
+| `sectors.rs`, `chains/damage.rs` | As strict for a journal that has its mark, and stricter for lost writes. No sample lacks the mark, which is the case below. |
+| `chains/full_disk.rs` | Stricter, since it names the refusal. |
+| `directory/tests.rs` | The assertions are the same. |
+| the programs that call `prctl(PR_SET_TSC)` | As strict. Each calls it before its first reading, in children too, and `ring.c` gets it from `ledger.c`. |
+| `upgrade/mid_job.py` | As strict for contents. It no longer sees what a dot file is called in a new folder, which was changed on purpose. |
+
+Rot in a store's last batch, after a loss of power that also took the mark, now leaves it [one write old](torn-sectors.md). That is an old disk, which the fault model allows, and `recovery::decide` never believes a restarted holder while the other is silent.
+It matters only if the other copy is gone too, or with `--single-machine`. There a clear error has become a rollback that may be silent. The auditor judged that better than losing both stores to one blackout.
+
+**Checked,** some only in part: rows 1 to 3, 8 to 12, 15, 19 to 21, 28, 29, 33, 44, 58, 67, 76, 83, 92 and 94 to 100. Row 93 was only read. Shares were not judged, and no fix for findings 70 to 72 was checked.

@@ -1,0 +1,15 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""A script that needs a pipe must give its native answer, or fail. Bash instead goes on with an empty value, and the job succeeds."""
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from rig import Cluster, cannot_tell, verdict
+
+with Cluster(nodes=2) as cluster:
+    plain, *others = (cluster.call("run", "bash", "--", "-c", f"{step}; echo $((x + 1))", limit=150)[:2]
+                      for step in ["x=4", "x=$(echo 4)", "read x <<< 4"])
+if plain != (0, "5\n"):
+    cannot_tell(f"with no pipe, the status and the output were {plain}")
+verdict(all(status or out == "5\n" for status, out in others), f"5 is right, and the statuses and outputs were {others}")
