@@ -209,19 +209,17 @@ fn show(history: &[Entry], verdict: &Verdict) {
         let violations = verdict.violations.iter().filter(|(of, _)| of == promise);
         violations.take(VIOLATIONS_SHOWN).for_each(|(_, what)| println!("         {what}"));
     }
+    if let Some(error) = verdict.error_with_all_time {
+        println!("With no time left out, the worst share was off by {:.1}%.", 100.0 * error);
+    }
     match verdict.fair_error.zip(verdict.share_error) {
         Some((fair, share)) => println!(
-            "The worst share was off by {:.1}%, and by {:.1}% while all threads ran.",
+            "Without the time until threads were restored it was off by {:.1}%, and by {:.1}% \
+             while all threads ran.",
             100.0 * fair,
             100.0 * share
         ),
         None => println!("Shares were NOT judged: all threads ran for too little of the time."),
-    }
-    if let Some(error) = verdict.error_with_all_time {
-        println!("With no time left out, the worst was off by {:.1}%.", 100.0 * error);
-        if error > ALLOWED_ERROR {
-            println!("KNOWN    P4 is missed if the time until lost threads are restored counts");
-        }
     }
 }
 

@@ -165,7 +165,6 @@ impl Session {
             self.check_holders();
         }
         self.cpu.set_weights(advice.cpu.weights);
-        self.cpu.set_ceilings(&advice.cpu.ceilings);
         for job in advice.ended {
             self.end_job(job);
         }

@@ -103,13 +103,6 @@ impl State {
         }
     }
 
-    pub fn set_ceilings(&mut self, ceilings: &[(TenantId, f64)]) {
-        self.governor.set_ceilings(self.began.elapsed(), ceilings);
-        if !ceilings.is_empty() {
-            self.step_now();
-        }
-    }
-
     pub fn turned_ago(&self, job: JobId) -> Duration {
         self.governor.turned_ago(self.began.elapsed(), job)
     }

@@ -303,14 +303,6 @@ fn a_worker_that_only_claims_to_be_waiting_slows_nobody() {
 }
 
 #[test]
-fn a_ceiling_holds_on_an_idle_node_and_lapses_unless_it_is_renewed() {
-    let mut node = Node::new(2.0, &[1.0], &[(0, 9)]);
-    node.governor.set_ceilings(Duration::ZERO, &[(TenantId(0), 0.1)]);
-    assert_near(&node.run(1000), &[0.1], 0.02);
-    assert_near(&node.run(1000), &[2.0], 0.06);
-}
-
-#[test]
 fn threads_that_queue_for_a_moment_now_and_then_are_not_reported_as_hungry() {
     let mut node = Node::new(0.25, &[6.0, 1.0], &[(0, 0), (1, 9)]);
     for _ in 0..100 {

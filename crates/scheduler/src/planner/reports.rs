@@ -8,6 +8,16 @@ use tidewater_model::NodeId;
 use tidewater_protocol::wire::control::{JobLoad, Report};
 
 impl Planner {
+    /// A silent node has served nothing since its last report, until its next says otherwise.
+    pub(super) fn write_off_silent_nodes(&mut self, now_s: f64) {
+        for node in self.cluster.nodes.values_mut().filter(|node| node.is_silent(now_s)) {
+            let since_s = node.metered_at_s.unwrap_or(now_s);
+            for (&tenant, (_, cpus)) in &mut node.service {
+                self.accounts.correct_service(tenant, since_s, -std::mem::take(cpus));
+            }
+        }
+    }
+
     pub fn report(&mut self, now: Duration, id: NodeId, report: &Report) {
         let now_s = now.as_secs_f64();
         let Some(node) = self.cluster.nodes.get_mut(&id) else { return };
@@ -39,7 +49,6 @@ impl Planner {
         if std::mem::replace(&mut node.unfit_for, unfit_for) != node.unfit_for || was_silent {
             self.stages.clear();
         }
-        node.is_restoring = report.jobs.iter().any(|load| load.restoring_threads > 0);
 
         let listed =
             Vec::from_iter(report.jobs.iter().filter(|it| it.threads > 0).map(|it| it.job));

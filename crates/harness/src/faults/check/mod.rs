@@ -50,7 +50,7 @@ pub struct Verdict {
     pub share_error: Option<f64>,
     /// The same with starved time judged too, in minutes of the clock.
     pub fair_error: Option<f64>,
-    /// The same with the time until lost threads were restored too. It is shown, and not judged.
+    /// The same with the time until lost threads were restored too. A campaign is judged by this one.
     pub error_with_all_time: Option<f64>,
 }
 

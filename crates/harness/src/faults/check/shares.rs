@@ -2,13 +2,14 @@
 //!
 //! They always want more than there is, so each is owed its weight's part of what they got between
 //! them. That is the capacity that was left, whatever faults and other work on the machine took.
-//! It is judged in two ways, with the same limit:
+//!
+//! A campaign is judged in every sliding minute, with no time left out, as P4 is worded. Two more
+//! errors are worked out, and shown. A scenario's history is judged by these, with the same limit:
 //!
 //! - in every minute of the clock, leaving out only the time until a struck node's threads are back;
 //! - in every minute's worth of the time in which all threads ran.
 //!
 //! Time in which this machine was so busy that workers queued for its cores is judged like any other.
-//! The error with no time left out is worked out too, and shown.
 
 use super::{Promise, Verdict};
 use crate::faults::history::{Entry, Event, Role};
@@ -40,11 +41,12 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
     let (mut restoring_s, mut starved_s, mut crowded_s) = (0.0, 0.0, 0.0);
     let excuses = excuses(history, lease_s);
     // A scenario submits no spinners, and has itself worked out when its threads were lost.
-    let (mut all, mut started_by_s) = (Vec::new(), f64::INFINITY);
+    let (mut all, mut started_by_s, mut is_campaign) = (Vec::new(), f64::INFINITY, false);
     for Entry { at_s, event } in history {
         match event {
             Event::Submitted { role: Role::Spinner { tenant, weight }, .. } => {
                 weights.insert(tenant, *weight);
+                is_campaign = true;
                 started_by_s = at_s + LEASES_TO_RESTORE * lease_s;
             }
             Event::Contends { tenant, weight } => {
@@ -66,11 +68,15 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
             _ => {}
         }
     }
+    let restoring = match is_campaign {
+        true => "s of them until threads were restored",
+        false => "s left out until threads were restored",
+    };
     let times = [
-        ("s judged", seconds(&judged)),
+        ("s judged", seconds(if is_campaign { &all } else { &judged })),
         ("s of them with threads starved", starved_s),
         ("s of them on a crowded machine", crowded_s),
-        ("s left out until threads were restored", restoring_s),
+        (restoring, restoring_s),
     ];
     verdict.evidence.extend(times.map(|(kind, it)| ((Promise::FairShare, kind), it as u64)));
 
@@ -79,9 +85,17 @@ pub fn check(history: &[Entry], lease_s: f64, verdict: &mut Verdict) {
         let mut windows = (first..all_ran.len()).map(|last| &all_ran[first..=last]);
         windows.find(|window| seconds(window) >= window_s)
     });
-    verdict.fair_error = judge(&weights, by_the_clock(&judged), verdict);
-    verdict.share_error = judge(&weights, by_running_time, verdict);
-    verdict.error_with_all_time = by_the_clock(&all).map(|it| error(&weights, it)).reduce(f64::max);
+    let worst = [
+        worst(&weights, by_the_clock(&all)),
+        worst(&weights, by_the_clock(&judged)),
+        worst(&weights, by_running_time),
+    ];
+    [verdict.error_with_all_time, verdict.fair_error, verdict.share_error] =
+        worst.map(|it| it.map(|(error, _)| error));
+    let binding = if is_campaign { &worst[..1] } else { &worst[1..] };
+    for &(error, window) in binding.iter().flatten() {
+        judge(&weights, error, window, verdict);
+    }
 }
 
 /// The minutes that end with each span. A short campaign is judged on all the time that it has.
@@ -142,20 +156,20 @@ fn is_excused(excuses: &[(&String, f64, f64)], missing_from: &BTreeSet<String>, 
     excuses.iter().any(covers)
 }
 
-/// Returns the worst error, if there was a window.
-fn judge<'a>(
+/// The largest error, and its window.
+fn worst<'a>(
     weights: &Weights,
     windows: impl Iterator<Item = &'a [Span<'a>]>,
-    verdict: &mut Verdict,
-) -> Option<f64> {
-    let errors = windows.map(|window| (error(weights, window), window));
-    let (error, window) = errors.max_by(|a, b| a.0.total_cmp(&b.0))?;
+) -> Option<(f64, &'a [Span<'a>])> {
+    windows.map(|window| (error(weights, window), window)).max_by(|a, b| a.0.total_cmp(&b.0))
+}
+
+fn judge(weights: &Weights, error: f64, window: &[Span], verdict: &mut Verdict) {
     verdict.judge(Promise::FairShare, "worst windows", error <= ALLOWED_ERROR, || {
         let (from_s, until_s) = (window[0].until_s, window[window.len() - 1].until_s);
         let (percent, used) = (100.0 * error, used(window));
         format!("a share was off by {percent:.1}% from {from_s:.0} to {until_s:.0} s: {used:.2?}, for {weights:?}")
     });
-    Some(error)
 }
 
 fn seconds(spans: &[Span]) -> f64 {
