@@ -75,6 +75,7 @@ struct Node {
     joined: tokio::sync::Notify,
     chains: Chains,
     log_room: log_room::LogRoom,
+    unsaved_use: parking_lot::Mutex<tidewater_scheduler::UnsavedUse>,
     writers: access::Writers,
     disk: Arc<disk_watch::DiskWatch>,
     /// As of the last [probe](disk_probe).
@@ -146,6 +147,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let disk = Arc::<disk_watch::DiskWatch>::default();
     let node = Arc::new(Node {
         loader: Default::default(),
+        unsaved_use: Default::default(),
         writers: Default::default(),
         log_room: log_room::LogRoom::new(args.declared_memory_bytes()),
         spec,

@@ -120,6 +120,7 @@ impl Session {
         urge_heartbeat: Arc<Notify>,
     ) -> (Self, mpsc::UnboundedReceiver<Task>) {
         let (sender, tasks) = mpsc::unbounded_channel();
+        node.unsaved_use.lock().begin_session();
         let session = Self {
             roster: Roster::new(node.single_machine),
             cpu: cpu::State::new(node.spec.cpus),

@@ -8,8 +8,10 @@ mod max_min;
 mod meter;
 mod parameters;
 mod planner;
+mod unsaved;
 
 pub use governor::{Decision, Governor, Headroom, Rate, Sample};
 pub use max_min::{Claim, MaxMin};
 pub use meter::Meter;
 pub use planner::{Issued, Plan, Planner, Share, Wait};
+pub use unsaved::UnsavedUse;

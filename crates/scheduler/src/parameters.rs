@@ -1,11 +1,11 @@
 //! The numbers that shape the scheduler's behaviour, and the one way in which it averages.
 //!
-//! None of them belongs to a workload. When a load is served badly, ask which reading or which term
-//! of the objective is wrong before changing one.
+//! None of them belongs to a workload. When a load is served badly, ask which reading or which rule
+//! is wrong before changing one.
 
 /// The error in a tenant's share that promise P4 allows.
 pub const TOLERANCE: f64 = 0.1;
-/// The window over which P4 is judged. A move must repay its cost within it.
+/// The window over which P4 is judged.
 pub const HORIZON_S: f64 = 60.0;
 /// The most that a tenant can be owed or owe, in seconds of its share. A swing from one bound to the
 /// other is all the error that a window allows.
@@ -21,29 +21,17 @@ pub const READING_S: f64 = 1.5;
 /// A busy node reports several times in this time. Until then, the latest facts may be incomplete.
 pub const REPORTS_DUE_S: f64 = 0.6;
 
-/// The price of a node that a tenant holds outside its home, as a part of that node's CPUs.
-pub const HOLD_PRICE: f64 = 0.3;
-/// The price of a small tenant's having a whole node to itself, as a part of that node's CPUs. Weights
-/// cannot hold it back there, nor make up for the node's loss.
-pub const HUDDLE_PRICE: f64 = 0.05;
-/// The price of each further node that a coupled job's messages must reach, as a part of its CPUs there.
-pub const SPLIT_PRICE: f64 = 0.08;
-/// What a second for which moves pause a coupled job costs, in seconds of the job's CPUs.
-pub const PAUSE_PRICE: f64 = 4.0;
+/// A node may have this part more than its part of a load, or less, before any thread is moved.
+pub const DEAD_BAND: f64 = 0.15;
+/// A tenant's threads are put on this many nodes even if fewer would hold them, so that weights can
+/// make up on one for what it loses on another.
+pub const WIDTH: usize = 16;
 /// The most of its time for which moves may pause a coupled job, unless it must make way.
 pub const PAUSED_PART: f64 = 0.04;
-/// The most by which a CPU is worth more to a small tenant than to one that has the whole cluster.
-pub const MOST_IMPORTANCE: f64 = 30.0;
 /// A job that is more than this part of its tenant's demand cannot be made up for by the others.
 pub const MAJOR_PART: f64 = 0.15;
 /// The part of a node's memory that is used freely. The rest is for threads to grow into.
 pub const USABLE_MEMORY: f64 = 0.9;
-/// What any order costs, in seconds of a link. It keeps noise from moving threads.
-pub const ORDER_S: f64 = 0.25;
-/// The CPU time that two workers need to send and to take one thread, however small.
-pub const MOVE_CPU_S: f64 = 0.002;
-/// The part of a thread that is expected to travel when its destination has a checkpoint of it.
-pub const WARM_PART: f64 = 0.15;
 
 /// Moves an exponential average, whose time constant is `memory_s`, towards a new reading.
 pub fn smooth(mean: &mut f64, reading: f64, elapsed_s: f64, memory_s: f64) {

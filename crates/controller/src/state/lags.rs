@@ -5,7 +5,7 @@ use super::State;
 use crate::records::Key;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewater_model::TenantId;
+use tidewater_model::{NodeId, TenantId};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 
@@ -17,9 +17,15 @@ pub struct Lags {
 }
 
 impl State {
+    /// How long ago the newest of a node's use was that the saved lags allow for.
+    pub(super) fn use_saved_ago(&self, node: NodeId) -> Option<Duration> {
+        let until = self.planner.accounted_until(node, self.published.lags_at?)?;
+        Some(self.now.saturating_sub(until))
+    }
+
     /// An idle cluster's lags do not change, so it writes nothing.
     pub(super) fn save_lags(&mut self) {
-        if self.now < self.lags.due_at {
+        if self.now < self.lags.due_at || !self.planner.are_lags_up_to_date() {
             return;
         }
         self.lags.due_at = self.now + SAVE_EVERY;
@@ -29,6 +35,11 @@ impl State {
         if lags != self.lags.saved {
             self.writes.put(Key::Lags, &lags);
             self.lags.saved = lags;
+        }
+        if self.has_unsaved() {
+            self.batch.lags_at = Some(self.now);
+        } else if self.published.batch >= self.newest_batch() {
+            self.published.lags_at = Some(self.now);
         }
 
         let starved = self.planner.shares().into_iter().filter(|share| share.is_starved());

@@ -3,6 +3,7 @@
 use super::State;
 use crate::member_list::MemberList;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tidewater_model::{JobId, Member, NodeId};
 
 /// In a cluster this small every node is told of a new member at once. In a larger one they
@@ -17,11 +18,14 @@ pub struct Batch {
     pub(super) members: BTreeMap<NodeId, (u64, Member)>,
     /// Each job's count of recoveries, or `None` if it has ended.
     pub(super) jobs: BTreeMap<JobId, Option<u64>>,
+    /// When the lags that it has were read.
+    pub(super) lags_at: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Published {
     pub batch: u64,
+    pub lags_at: Option<Duration>,
     pub members: MemberList,
     /// For each job that has not ended.
     pub recoveries: BTreeMap<JobId, u64>,
@@ -61,6 +65,7 @@ impl State {
             });
             self.poke_to_heartbeat.extend(concerned.map(|(id, _)| id));
         }
+        self.published.lags_at = self.published.lags_at.max(batch.lags_at);
         self.published.batch = batch.number;
         batch.number
     }

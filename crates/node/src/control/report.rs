@@ -11,8 +11,8 @@ use tidewater_model::{JobId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::deal::is_notable;
 use tidewater_protocol::wire::control::{
-    Advice, ControlReport, CpuReport, Heartbeat, JobAdvice, JobLoad, MemoryReport, ReplicaReport,
-    Report, ThreadLoad, TransferReport,
+    Advice, ControlReport, Heartbeat, JobAdvice, JobLoad, MemoryReport, ReplicaReport, Report,
+    ThreadLoad, TransferReport,
 };
 use tidewater_protocol::wire::peer::{ThreadState, ThreadStatus};
 
@@ -31,12 +31,7 @@ impl Session {
         let memory_wanted_bytes = self.shortage_bytes(&mut loads);
         let report = Report {
             jobs: loads.into_iter().chain(left).collect(),
-            cpu: CpuReport {
-                used: self.cpu_used(),
-                spun: self.cpu_spun(),
-                charged: self.cpu.governor.charged(),
-                undelivered: self.cpu.governor.undelivered(),
-            },
+            cpu: self.cpu_report(),
             memory: MemoryReport {
                 used_bytes: self.used_bytes(),
                 wanted_bytes: memory_wanted_bytes,
@@ -164,7 +159,7 @@ impl Session {
             self.roster.update(advice.members);
             self.check_holders();
         }
-        self.cpu.set_weights(advice.cpu.weights);
+        self.on_cpu_advice(advice.cpu);
         for job in advice.ended {
             self.end_job(job);
         }

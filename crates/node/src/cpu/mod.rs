@@ -11,10 +11,14 @@ use crate::session::Session;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::{Job, JobId, TenantId};
+use tidewater_protocol::wire::control::{CpuAdvice, CpuReport};
 use tidewater_scheduler::{Governor, Headroom, Sample};
 use tidewater_worker::{
     Slice, can_leave_idle_class, host::Worker, lease_clock, set_favoured, set_slice,
 };
+
+/// A restore that takes longer is waiting for a machine, and its tenant's CPU is then lent out.
+const RESTORE_CLAIM: Duration = Duration::from_secs(10);
 
 /// A node of a sliver of a CPU is one of dozens on its core. If they all asked to go first, none
 /// would, and the switching would cost them time that they cannot spare.
@@ -95,7 +99,7 @@ impl State {
         self.next_step = self.began;
     }
 
-    pub fn set_weights(&mut self, weights: Vec<(TenantId, f64)>) {
+    fn set_weights(&mut self, weights: Vec<(TenantId, f64)>) {
         if weights != self.weights {
             self.governor.set_weights(&weights);
             self.weights = weights;
@@ -123,6 +127,13 @@ impl Session {
         if self.moves.has_right_of_way() {
             self.cpu.governor.note_moves(now - self.cpu.began);
         }
+        let restoring = self.jobs.values().filter(|hosted| {
+            hosted.worker.is_none()
+                && hosted.restoring_since.is_some_and(|since| now < since + RESTORE_CLAIM)
+        });
+        self.cpu
+            .governor
+            .set_restoring(restoring.map(|it| (it.job.tenant, it.threads.len() as u64)).collect());
         let mut workers: Vec<_> = self
             .jobs
             .values_mut()
@@ -199,12 +210,23 @@ impl Session {
         }
     }
 
-    pub fn cpu_used(&self) -> Vec<(TenantId, Duration)> {
-        self.total_by_tenant(self.cpu.spent.clone(), Worker::cpu_time)
+    pub fn cpu_report(&self) -> CpuReport {
+        let mut report = CpuReport {
+            used: self.total_by_tenant(self.cpu.spent.clone(), Worker::cpu_time),
+            spun: self.total_by_tenant(self.cpu.spun.clone(), spun_time),
+            charged: self.cpu.governor.charged(),
+            unsaved: Vec::new(),
+            undelivered: self.cpu.governor.undelivered(),
+        };
+        report.unsaved = self.node.unsaved_use.lock().read(lease_clock(), report.served());
+        report
     }
 
-    pub fn cpu_spun(&self) -> Vec<(TenantId, Duration)> {
-        self.total_by_tenant(self.cpu.spun.clone(), spun_time)
+    pub fn on_cpu_advice(&mut self, CpuAdvice { weights, saved_ago }: CpuAdvice) {
+        self.cpu.set_weights(weights);
+        if let Some(ago) = saved_ago {
+            self.node.unsaved_use.lock().note_saved(lease_clock().saturating_sub(ago));
+        }
     }
 
     /// Adds the times of the workers that are running to the totals of those that have ended.

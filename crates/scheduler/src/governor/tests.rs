@@ -303,6 +303,15 @@ fn a_worker_that_only_claims_to_be_waiting_slows_nobody() {
 }
 
 #[test]
+fn a_tenant_keeps_its_part_while_its_threads_are_being_restored() {
+    let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 9)]);
+    node.governor.set_restoring(vec![(TenantId(1), 9)]);
+    assert_near(&node.run(1000), &[0.55], 0.06);
+    node.governor.set_restoring(Vec::new());
+    assert!(node.run(1000)[0] > 1.9);
+}
+
+#[test]
 fn threads_that_queue_for_a_moment_now_and_then_are_not_reported_as_hungry() {
     let mut node = Node::new(0.25, &[6.0, 1.0], &[(0, 0), (1, 9)]);
     for _ in 0..100 {

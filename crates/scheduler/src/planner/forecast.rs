@@ -6,8 +6,7 @@
 
 use super::cluster::Job;
 use crate::parameters::{CONFIRM_S, HORIZON_S, MEMORY_S, READING_S, TOLERANCE, ratio, smooth};
-use std::collections::{BTreeMap, VecDeque};
-use tidewater_model::NodeId;
+use std::collections::VecDeque;
 
 #[derive(Debug, Default)]
 pub struct Forecast {
@@ -19,8 +18,8 @@ pub struct Forecast {
     confirming_since_s: Option<f64>,
     /// While its demand is in doubt, the most that it has lately been entitled to.
     pub peak: Option<f64>,
-    /// Demand that is still believed in on each node, though the jobs that made it have ended.
-    pub ended: BTreeMap<NodeId, f64>,
+    /// Demand that is still believed in, though the jobs that made it have ended.
+    pub ended: f64,
 }
 
 /// A tenant as it is now, in CPUs.
@@ -37,9 +36,7 @@ impl Forecast {
     /// Revises `believed` in each of the tenant's jobs.
     pub fn update(&mut self, now_s: f64, elapsed_s: f64, present: Present, jobs: &mut [&mut Job]) {
         self.remember(now_s, present.demand);
-        jobs.iter_mut().for_each(|job| job.note_place());
-        let believed = jobs.iter().map(|job| job.believed).chain(self.ended.values().copied());
-        let believed: f64 = believed.sum();
+        let believed = jobs.iter().map(|job| job.believed).sum::<f64>() + self.ended;
         let (level, expected) =
             (present.demand.min(present.potential), believed.min(present.potential));
 
@@ -60,7 +57,7 @@ impl Forecast {
         self.confirming_since_s = is_confirming.then(|| self.confirming_since_s.unwrap_or(now_s));
         if are_alike(level, expected) || (is_confirmed && will_last) {
             jobs.iter_mut().for_each(|job| job.believed = job.demand);
-            self.ended.clear();
+            self.ended = 0.0;
             self.peak = None;
             return;
         }
@@ -73,22 +70,12 @@ impl Forecast {
             smooth(belief, demand * wanted, elapsed_s, MEMORY_S);
         };
         jobs.iter_mut().for_each(|job| drift(&mut job.believed, job.demand));
-        self.ended.values_mut().for_each(|belief| drift(belief, 0.0));
-        self.ended.retain(|_, belief| *belief > present.potential * 1e-4);
+        drift(&mut self.ended, 0.0);
     }
 
     /// Whether the forecast is about to change so much that any move made now would be the wrong one.
     pub fn is_about_to_change(&self, now_s: f64) -> bool {
         self.confirming_since_s.is_some_and(|since_s| now_s < since_s + 2.0 * CONFIRM_S)
-    }
-
-    /// The job's successor may well want the same place, so it is not given away at once.
-    pub fn keep_place_of(&mut self, job: &Job) {
-        let all: u64 = job.place.iter().map(|&(_, threads)| threads).sum();
-        for &(node, threads) in &job.place {
-            let part = ratio(threads as f64, all as f64);
-            *self.ended.entry(node).or_default() += part * job.believed;
-        }
     }
 
     fn remember(&mut self, now_s: f64, demand: f64) {

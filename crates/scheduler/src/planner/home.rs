@@ -1,38 +1,50 @@
-//! The machines that a tenant keeps to, in the order in which it keeps them.
+//! The order in which a tenant gives up machines, and how many of them a borrower keeps.
 //!
-//! A contender's *home* is the fewest machines that hold its lasting share and its memory, with about
-//! half a machine to spare. The objective charges it for threads elsewhere, which is what packs a
-//! borrower when an owner returns. The order hardly changes, so checkpoints can be put in advance on
-//! the machines that will be kept. A tenant that has all it wants is at home wherever it is.
+//! A tenant uses all that it can until rivals press it. If that takes away share which it was used to,
+//! it is a *borrower*, and its *home* binds: the first machines of its order that hold its share and its
+//! memory, with about half a machine to spare. It leaves what is spare on the last two, so that it
+//! shares those with its rivals and weights have something to trade.
+//!
+//! ```text
+//!  │████│████│████│████│██░░│██░░│░░░░│░░░░│░░░░│     █ booked by the borrower
+//! ```
+//!
+//! The order hardly changes, so checkpoints can be put in advance on the machines that will be kept.
 
-use super::survey::{Survey, Work};
+use super::survey::{Standing, Survey, Work};
 use crate::parameters::{
-    HORIZON_S, LAG_BOUND_S, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY, ratio, smooth,
+    CONFIRM_S, DEAD_BAND, HORIZON_S, LAG_BOUND_S, MEMORY_S, READING_S, TOLERANCE, USABLE_MEMORY,
+    ratio, smooth,
 };
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use tidewater_model::Cpu;
 
-/// The part of a machine that a home has beyond the share when it shrinks.
+/// The part of a machine that a home has beyond the share, at least.
 const SPARE: f64 = 0.4;
+/// Packing a tenant with no more machines or threads than this frees little, and leaves its share
+/// to the luck of a few nodes.
+const FEW_MACHINES: f64 = 2.5;
+const FEW_THREADS: u64 = 7;
 
 #[derive(Clone, Debug, Default)]
 pub struct Home {
-    /// The one to keep longest is first.
+    /// The one to keep longest is first. Unless the home binds, these are all that have its threads.
     pub machines: Vec<u32>,
-    /// Whether threads elsewhere are charged for.
+    /// If it binds, the CPUs that the tenant counts on at each.
+    pub booked_cpus: Vec<f64>,
     pub binds: bool,
     /// Whether most of its threads have a checkpoint on another node.
     pub is_warm: bool,
-    /// Whether its share is clearly less than it has been used to.
-    pub is_pushed_back: bool,
-    /// The share that the tenant has been used to.
-    usual_cpus: f64,
-    /// The share that it had when it last started a large job.
-    spread_cpus: f64,
-    /// How far its share rises above the forecast while neighbours that come and go are away.
-    swell: f64,
-    /// For how long there has been a far better machine outside.
-    envious_s: f64,
+    is_large: bool,
+    /// The part of the cluster that the tenant has been used to.
+    usual_part: f64,
+    /// For how long its share has been far from the forecast.
+    unforeseen_s: f64,
+    /// After that has undone its packing, it is not packed again for so long.
+    cooldown_s: f64,
+    /// What it has proved to need beyond its share, since fair share comes before packing.
+    extra_cpus: f64,
 }
 
 /// The nodes of one machine that take threads.
@@ -43,294 +55,332 @@ struct Machine {
     cpu: Option<Cpu>,
     cpus: f64,
     memory_bytes: f64,
-    /// The CPUs that all the tenants expect to have there.
-    taken: f64,
-    /// The part of that which goes to threads whose tenants get all they want.
-    sated: f64,
+    /// The CPUs that all the threads there are due.
+    due_cpus: f64,
+    /// What is left by borrowers, and by tenants that get all they want.
+    free_cpus: f64,
+    /// How many tenants have it in their cores.
+    claims: usize,
 }
 
 /// What one tenant has on one machine.
 #[derive(Clone, Copy, Default)]
 struct Holding {
-    tickets: f64,
+    due_cpus: f64,
     bytes: f64,
     threads: u64,
     checkpoints: u64,
 }
 
-/// One tenant's home while it is being redrawn. Machines are named by their places in `machines`.
-struct Draft<'a> {
-    machines: &'a mut [Machine],
-    holdings: &'a [Holding],
+/// One tenant's home while it is being redrawn. Machines are named by their places in the list of all.
+#[derive(Default)]
+struct Draft {
+    holdings: BTreeMap<usize, Holding>,
     kept: Vec<usize>,
-    share: f64,
+    booked_cpus: Vec<f64>,
+    share_cpus: f64,
     bytes: f64,
 }
 
-/// `homes` has one for each tenant. A `newcomer` is about to have threads, if it has none yet.
-pub fn redraw(survey: &Survey, homes: &mut [Home], newcomer: Option<usize>, elapsed_s: f64) {
-    let (mut machines, machine_of) = machines(survey);
+/// `homes` has one for each tenant.
+pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
+    let (mut machines, mut drafts) = take_stock(survey);
     let machine_cpus = ratio(survey.cpus, machines.len() as f64);
-    let mut holdings = vec![Vec::new(); homes.len()];
-    let mut crossings = vec![(0.0, 0.0); homes.len()];
-    for lot in &survey.lots {
-        let (demand, crossing_s) = &mut crossings[survey.jobs[lot.job].tenant];
-        *demand += lot.demand * lot.threads as f64;
-        *crossing_s += survey.crossing_s(lot) * lot.threads as f64;
-        let held = &mut holdings[survey.jobs[lot.job].tenant];
-        held.resize(machines.len(), Holding::default());
-        if let Some(at) = machine_of[lot.at] {
-            held[at].tickets += survey.ticket(lot) * lot.threads as f64;
-            held[at].bytes += (lot.bytes + lot.wanted_bytes) * lot.threads as f64;
-            held[at].threads += lot.threads;
-            if !survey.tenants[survey.jobs[lot.job].tenant].will_contend() {
-                machines[at].sated += survey.ticket(lot) * lot.threads as f64;
-            }
-        }
-        for &(site, count) in lot.warm.iter().filter(|_| lot.order.is_none()) {
-            machine_of[site].into_iter().for_each(|at| held[at].checkpoints += count);
-        }
+    for id in homes.iter().flat_map(Home::core) {
+        find(&machines, *id).into_iter().for_each(|at| machines[at].claims += 1);
     }
-    newcomer.into_iter().for_each(|at| holdings[at].resize(machines.len(), Holding::default()));
+    let rivals = Vec::from_iter(survey.tenants.iter().filter(|it| it.lasting > machine_cpus));
 
-    // Every tenant gives machines up before any takes more, and those that are cheapest to move
-    // are the first to give way.
-    let bytes = |tenant: usize| holdings[tenant].iter().map(|held| held.bytes).sum::<f64>();
-    let mut order = Vec::from_iter((0..homes.len()).map(|tenant| (bytes(tenant), tenant)));
-    order.sort_by(|a, b| a.0.total_cmp(&b.0));
-    let mut kept = vec![Vec::new(); homes.len()];
-    for stage in [Stage::Adopt, Stage::Shrink, Stage::Grow] {
-        for &(bytes, tenant) in &order {
-            let (standing, home) = (&survey.tenants[tenant], &mut homes[tenant]);
-            if holdings[tenant].is_empty() {
-                continue;
+    // Every borrower gives machines up before any takes more.
+    for (tenant, (home, draft)) in homes.iter_mut().zip(&mut drafts).enumerate() {
+        let (standing, was_binding) = (&survey.tenants[tenant], home.binds);
+        home.follow_share(survey, tenant, machine_cpus, elapsed_s);
+        home.binds =
+            !draft.holdings.is_empty() && home.must_bind(survey, standing, &rivals, machine_cpus);
+        draft.share_cpus = standing.lasting + home.extra_cpus;
+        draft.adopt(&machines, home, was_binding && home.binds);
+        if home.binds {
+            if !was_binding {
+                draft.choose(&machines, home.is_warm);
             }
-            let mut draft = Draft {
-                machines: &mut machines,
-                holdings: &holdings[tenant],
-                kept: std::mem::take(&mut kept[tenant]),
-                share: standing.lasting * home.swell.max(1.0),
-                bytes,
-            };
-            if stage == Stage::Adopt {
-                let swell = if standing.contends() && standing.peak.is_none() {
-                    ratio(standing.entitled, standing.lasting).min(4.0)
-                } else {
-                    1.0
-                };
-                let memory_s = if swell > home.swell { 2.0 * READING_S } else { MEMORY_S };
-                smooth(&mut home.swell, swell, elapsed_s, memory_s);
-                // A small tenant gains little by packing, and needs room to trade CPU by weights.
-                let memory_s =
-                    if standing.lasting > home.usual_cpus { READING_S } else { 5.0 * HORIZON_S };
-                smooth(&mut home.usual_cpus, standing.lasting, elapsed_s, memory_s);
-                // New threads are spread for the share of that instant, however briefly it lasts.
-                smooth(&mut home.spread_cpus, standing.lasting, elapsed_s, 5.0 * HORIZON_S);
-                let is_new = |job: &Work| job.tenant == tenant && job.young && job.is_major;
-                if standing.contends() && survey.jobs.iter().any(is_new) {
-                    home.spread_cpus = home.spread_cpus.max(standing.entitled);
-                }
-                let had_cpus = home.usual_cpus.max(home.spread_cpus);
-                home.is_pushed_back = had_cpus - standing.lasting
-                    > (1.5 * TOLERANCE * had_cpus).min(2.5 * machine_cpus);
-                let is_large = standing.lasting.max(home.usual_cpus) >= 2.5 * machine_cpus;
-                // Nor is one packed whose threads are so large that it would miss its share on the way back.
-                let (demand, crossing_s) = crossings[tenant];
-                let is_nimble = ratio(crossing_s, demand) * machine_cpus <= LAG_BOUND_S;
-                draft.adopt(home, is_large && is_nimble && standing.will_contend());
-                draft.book(home.binds, 1.0);
-            } else if home.binds {
-                draft.book(true, -1.0);
-                if stage == Stage::Grow {
-                    let jobs = survey.jobs.iter().filter(|job| job.tenant == tenant);
-                    let largest = jobs.max_by_key(|job| job.threads);
-                    let suits = |cpu: Cpu| largest.is_none_or(|job| cpu.meets(job.need));
-                    let is_envious = draft.grow(suits, home.envious_s >= MEMORY_S / 4.0);
-                    home.envious_s = if is_envious { home.envious_s + elapsed_s } else { 0.0 };
-                }
-                // It gives up nothing that it is still entitled to, whatever is forecast.
-                draft.shrink(home.is_warm, draft.share.max(standing.entitled));
-                draft.book(true, 1.0);
-            }
-            kept[tenant] = draft.kept;
+            // It gives up nothing that it is still entitled to, whatever is forecast.
+            draft.shrink(&machines, draft.share_cpus.max(standing.entitled), was_binding);
+            draft.book(&mut machines);
         }
     }
-    for (home, kept) in homes.iter_mut().zip(kept) {
-        home.binds &= !kept.is_empty();
-        home.machines = kept.into_iter().map(|at| machines[at].id).collect();
+    for (tenant, (home, mut draft)) in homes.iter_mut().zip(drafts).enumerate() {
+        if home.binds {
+            let jobs = survey.jobs.iter().filter(|job| job.tenant == tenant);
+            let largest = jobs.max_by_key(|job| job.threads);
+            draft.grow(&mut machines, |cpu| largest.is_none_or(|job| cpu.meets(job.need)));
+        }
+        home.binds &= !draft.kept.is_empty();
+        home.machines = draft.kept.into_iter().map(|at| machines[at].id).collect();
+        home.booked_cpus = draft.booked_cpus;
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Stage {
-    Adopt,
-    Shrink,
-    Grow,
+/// Divides a share among the fewest of these machines' CPUs that hold it, with some to spare.
+pub fn narrow_layout(share_cpus: f64, machines_cpus: &[f64]) -> Vec<f64> {
+    let mut sum = 0.0;
+    let is_enough = |cpus: &f64| {
+        sum += cpus;
+        sum >= share_cpus + SPARE * cpus
+    };
+    let count = machines_cpus.iter().position(is_enough).map_or(machines_cpus.len(), |at| at + 1);
+    taper(share_cpus, &machines_cpus[..count])
 }
 
-/// The machines in order of their ids, and each site's place among them unless it is draining.
-fn machines(survey: &Survey) -> (Vec<Machine>, Vec<Option<usize>>) {
+/// Takes all of each machine but the last few, which are left at least a third full.
+fn taper(share_cpus: f64, machines_cpus: &[f64]) -> Vec<f64> {
+    let spare_cpus = (machines_cpus.iter().sum::<f64>() - share_cpus).max(0.0);
+    let (mut whole, mut last_cpus) = (machines_cpus.len(), 0.0);
+    while whole > 0 && (whole + 2 > machines_cpus.len() || spare_cpus > last_cpus * 2.0 / 3.0) {
+        whole -= 1;
+        last_cpus += machines_cpus[whole];
+    }
+    let part = |nth: usize| if nth < whole { 1.0 } else { 1.0 - ratio(spare_cpus, last_cpus) };
+    machines_cpus.iter().enumerate().map(|(nth, cpus)| (part(nth) * cpus).max(1e-9)).collect()
+}
+
+impl Home {
+    /// The machines that the tenant is likely to keep if it has to shrink.
+    pub fn core(&self) -> &[u32] {
+        let halves = if self.binds { 2 } else { usize::from(self.is_large) };
+        &self.machines[..self.machines.len() * halves / 2]
+    }
+
+    fn follow_share(&mut self, survey: &Survey, tenant: usize, machine_cpus: f64, elapsed_s: f64) {
+        let standing = &survey.tenants[tenant];
+        let foreseen = standing.lasting / 2.0..(1.0 + 2.0 * DEAD_BAND) * standing.lasting;
+        let is_unforeseen = self.binds && !foreseen.contains(&standing.entitled);
+        self.unforeseen_s = if is_unforeseen { self.unforeseen_s + elapsed_s } else { 0.0 };
+        self.cooldown_s = if self.unforeseen_s > 3.0 * CONFIRM_S {
+            MEMORY_S
+        } else {
+            self.cooldown_s - elapsed_s
+        };
+
+        let part = ratio(standing.lasting, survey.cpus);
+        let memory_s = if part > self.usual_part { READING_S } else { 5.0 * HORIZON_S };
+        smooth(&mut self.usual_part, part, elapsed_s, memory_s);
+        // A large job starts on the machines that are its share at that instant, however briefly.
+        let is_new = |job: &Work| {
+            job.tenant == tenant && job.young && job.threads >= 4 * job.nodes as u64 && job.is_major
+        };
+        if standing.contends() && survey.jobs.iter().any(is_new) {
+            self.usual_part = self.usual_part.max(ratio(standing.entitled, survey.cpus));
+        }
+        let threads: u64 =
+            survey.jobs.iter().filter(|it| it.tenant == tenant).map(|it| it.threads).sum();
+        self.is_large =
+            self.usual_part * survey.cpus > FEW_MACHINES * machine_cpus && threads > FEW_THREADS;
+
+        if !self.binds {
+            self.extra_cpus = 0.0;
+        } else if standing.are_weights_failing() && standing.lag_s > LAG_BOUND_S / 2.0 {
+            self.extra_cpus += machine_cpus * elapsed_s / (MEMORY_S / 4.0);
+        }
+    }
+
+    /// Rivals press once one of them contends, or they are due a third of the cluster, until that is a quarter.
+    /// One whose demand is in doubt starts no packing.
+    fn must_bind(
+        &self,
+        survey: &Survey,
+        own: &Standing,
+        rivals: &[&Standing],
+        machine_cpus: f64,
+    ) -> bool {
+        let usual_cpus = self.usual_part * survey.cpus;
+        let is_pushed_back = self.is_large
+            && usual_cpus - own.lasting > (DEAD_BAND * usual_cpus).min(FEW_MACHINES * machine_cpus);
+        let rivals =
+            || rivals.iter().filter(|it| it.id != own.id && (self.binds || it.peak.is_none()));
+        let most_cpus = survey.cpus / if self.binds { 4.0 } else { 3.0 };
+        own.will_contend()
+            && self.cooldown_s <= 0.0
+            && (self.binds || is_pushed_back)
+            && (rivals().any(|it| it.will_contend())
+                || rivals().map(|it| it.lasting).sum::<f64>() > most_cpus)
+    }
+}
+
+/// The machines in order of their ids, and what each tenant has on them.
+fn take_stock(survey: &Survey) -> (Vec<Machine>, Vec<Draft>) {
     let mut by_id: BTreeMap<u32, Machine> = BTreeMap::new();
     for site in survey.sites.iter().filter(|site| !site.draining) {
         let machine = by_id.entry(site.machine).or_default();
         (machine.id, machine.rack, machine.cpu) = (site.machine, site.rack, Some(site.cpu));
         machine.cpus += site.cpus;
-        machine.taken += site.kept_tickets + site.kept_sated;
+        machine.free_cpus += site.cpus;
         machine.memory_bytes += site.memory_bytes;
     }
-    let machines = Vec::from_iter(by_id.into_values());
-    let find = |id| machines.binary_search_by_key(&id, |machine| machine.id).ok();
-    let places = survey.sites.iter().map(|site| find(site.machine).filter(|_| !site.draining));
-    let places = places.collect();
-    (machines, places)
+    let mut machines = Vec::from_iter(by_id.into_values());
+    let places = survey.sites.iter().map(|it| find(&machines, it.machine).filter(|_| !it.draining));
+    let places = Vec::from_iter(places);
+    let mut drafts = Vec::from_iter(survey.tenants.iter().map(|_| Draft::default()));
+    for lot in &survey.lots {
+        let tenant = survey.jobs[lot.job].tenant;
+        let (draft, threads) = (&mut drafts[tenant], lot.threads as f64);
+        let (due_cpus, bytes) =
+            (survey.due(lot) * threads, (lot.bytes + lot.wanted_bytes) * threads);
+        draft.bytes += bytes;
+        if let Some(at) = places[lot.at] {
+            let held = draft.holdings.entry(at).or_default();
+            held.due_cpus += due_cpus;
+            held.bytes += bytes;
+            held.threads += lot.threads;
+            machines[at].due_cpus += due_cpus;
+            if !survey.tenants[tenant].will_contend() {
+                machines[at].free_cpus = (machines[at].free_cpus - due_cpus).max(0.0);
+            }
+        }
+        for &(site, count) in lot.warm.iter().filter(|_| lot.order.is_none()) {
+            if let Some(at) = places[site] {
+                draft.holdings.entry(at).or_default().checkpoints += count;
+            }
+        }
+    }
+    (machines, drafts)
+}
+
+fn find(machines: &[Machine], id: u32) -> Option<usize> {
+    machines.binary_search_by_key(&id, |machine| machine.id).ok()
 }
 
 impl Machine {
-    fn open_cpus(&self) -> f64 {
-        (self.cpus - self.sated).max(0.0)
+    fn is_taken(&self) -> bool {
+        self.free_cpus < TOLERANCE * self.cpus
+    }
+
+    /// In tenths of the machine, so that slight differences count for nothing.
+    fn tenths(&self, cpus: f64) -> i64 {
+        (10.0 * cpus / self.cpus).round() as i64
     }
 }
 
-impl Draft<'_> {
-    /// Starts from the home as it was. One that did not bind follows the tenant's threads. After a
+impl Draft {
+    fn held(&self, at: usize) -> Holding {
+        self.holdings.get(&at).copied().unwrap_or_default()
+    }
+
+    /// Starts from the order as it was. One that does not bind follows the tenant's threads. After a
     /// change of leader, the checkpoints show what the order was.
-    fn adopt(&mut self, home: &mut Home, binds: bool) {
-        let (threads, checkpoints) = self
-            .holdings
-            .iter()
-            .fold((0, 0), |sum, it| (sum.0 + it.threads, sum.1 + it.checkpoints));
-        let find = |id: &u32| self.machines.binary_search_by_key(id, |machine| machine.id).ok();
-        self.kept = home.machines.iter().filter_map(find).collect();
-        if !(home.binds && binds) {
-            home.envious_s = f64::INFINITY;
-            self.kept.retain(|&at| self.holdings[at].threads > 0);
-            let mut new = self.outside(|at| self.holdings[at].threads > 0);
-            let open = |at: usize| {
-                (self.machines[at].open_cpus() / self.machines[at].cpus / TOLERANCE).round() as u64
-            };
-            new.sort_by_key(|&at| std::cmp::Reverse((self.holdings[at].checkpoints, open(at))));
-            self.append(new);
-        }
-        (home.binds, home.is_warm) = (binds, 2 * checkpoints > threads);
-    }
-
-    /// Adds what the tenant expects of each machine to what is taken there, or takes it off again.
-    fn book(&mut self, binds: bool, sign: f64) {
-        let part = ratio(self.share, self.total().0);
-        for &at in &self.kept {
-            let machine = &mut self.machines[at];
-            let cpus =
-                if binds { part.min(1.0) * machine.open_cpus() } else { self.holdings[at].tickets };
-            machine.taken += sign * cpus;
-        }
-    }
-
-    /// Gives up the last machines for as long as the rest would do. With no checkpoints at stake
-    /// the order means nothing, and those of least use go first.
-    fn shrink(&mut self, is_warm: bool, share: f64) {
-        let mut total = self.total();
-        let can_go = |total: (f64, f64), last: &Machine, spare: f64| {
-            total.0 - last.open_cpus() >= share + spare * last.cpus
-                && (total.1 - last.memory_bytes) * (USABLE_MEMORY - TOLERANCE) >= self.bytes
-        };
-        // It takes a clear excess to begin, so that a share on the edge does not flap.
-        if !self.kept.iter().any(|&at| can_go(total, &self.machines[at], 2.0 * SPARE)) {
+    fn adopt(&mut self, machines: &[Machine], home: &mut Home, is_fixed: bool) {
+        let sum = |of: fn(&Holding) -> u64| self.holdings.values().map(of).sum::<u64>();
+        home.is_warm = 2 * sum(|it| it.checkpoints) > sum(|it| it.threads);
+        self.kept = home.machines.iter().filter_map(|&id| find(machines, id)).collect();
+        if is_fixed {
             return;
         }
+        let mut new = self.holdings.clone();
+        new.retain(|_, held| held.threads > 0);
+        self.kept.retain(|at| new.remove(at).is_some());
+        let mut new = Vec::from_iter(new.into_keys());
+        new.sort_by_key(|&at| {
+            let machine = &machines[at];
+            (
+                Reverse((self.held(at).checkpoints, machine.tenths(machine.free_cpus))),
+                machine.claims,
+            )
+        });
+        self.kept.extend(striped(machines, new));
+    }
+
+    /// Leaves out what others have taken. With no checkpoints at stake the order means nothing, and the
+    /// machines of most use come first.
+    fn choose(&mut self, machines: &[Machine], is_warm: bool) {
         let mut kept = std::mem::take(&mut self.kept);
+        kept.retain(|&at| !machines[at].is_taken());
         if !is_warm {
-            let worth = |at: usize| ((self.worth(at) * 1e2).round(), self.holdings[at].bytes);
-            kept.sort_by(|&a, &b| worth(b).partial_cmp(&worth(a)).expect("they are finite"));
-            kept = self.striped(kept);
-        }
-        while let Some(last) = kept.pop_if(|&mut at| can_go(total, &self.machines[at], SPARE)) {
-            total.0 -= self.machines[last].open_cpus();
-            total.1 -= self.machines[last].memory_bytes;
+            kept.sort_by_key(|&at| self.usefulness(machines, at));
+            kept = striped(machines, kept);
         }
         self.kept = kept;
     }
 
-    /// Takes the best machines outside until there are enough, and then if `exchange` for far worse
-    /// ones. Returns whether it has left any of those.
-    fn grow(&mut self, suits: impl Fn(Cpu) -> bool, exchange: bool) -> bool {
-        let mut outside = self.outside(|at| self.machines[at].cpu.is_some_and(&suits));
-        outside.retain(|&at| self.machines[at].open_cpus() > TOLERANCE * self.machines[at].cpus);
-        let mut inside = self.kept.clone();
-        let best = outside.iter().map(|&at| self.worth(at)).fold(f64::MIN, f64::max);
-        inside.retain(|&at| self.is_far_worse(at, best));
-        let is_envious = !exchange && !inside.is_empty();
-        inside.retain(|_| exchange);
-        let (mut total, mut new) = (self.total(), Vec::new());
-        let is_enough = |total: (f64, f64), next: &Machine| {
-            total.0 >= self.share + SPARE / 2.0 * next.cpus && total.1 * USABLE_MEMORY >= self.bytes
-        };
-        if inside.is_empty()
-            && outside.first().is_none_or(|&at| is_enough(total, &self.machines[at]))
-        {
-            return is_envious;
-        }
-        outside.sort_by(|&a, &b| self.worth(a).total_cmp(&self.worth(b)).then(b.cmp(&a)));
-        inside.sort_by(|&a, &b| self.worth(b).total_cmp(&self.worth(a)));
-        while let Some(next) = outside.pop() {
-            if is_enough(total, &self.machines[next]) {
-                let Some(worst) = inside.pop_if(|&mut at| self.is_far_worse(at, self.worth(next)))
-                else {
-                    break;
-                };
-                self.kept.retain(|&at| at != worst);
-                total.0 -= self.machines[worst].open_cpus();
-                total.1 -= self.machines[worst].memory_bytes;
+    /// The least is the machine of which others have least, and then the one where the tenant has most.
+    fn usefulness(&self, machines: &[Machine], at: usize) -> impl Ord + use<> {
+        let (machine, held) = (&machines[at], self.held(at));
+        let others_cpus = (machine.due_cpus - held.due_cpus).max(machine.cpus - machine.free_cpus);
+        (machine.tenths(others_cpus), Reverse(held.bytes as u64))
+    }
+
+    /// The free CPUs and the memory of the machines that are kept.
+    fn total(&self, machines: &[Machine]) -> (f64, f64) {
+        let kept = self.kept.iter().map(|&at| &machines[at]);
+        kept.fold((0.0, 0.0), |sum, it| (sum.0 + it.free_cpus, sum.1 + it.memory_bytes))
+    }
+
+    /// Gives up the last machines for as long as the rest would do. Once packed it takes a clear excess
+    /// to begin, so that a share on the edge does not flap.
+    fn shrink(&mut self, machines: &[Machine], share_cpus: f64, is_packed: bool) {
+        let (mut cpus, mut bytes) = self.total(machines);
+        let mut spare = if is_packed { 2.0 * SPARE } else { SPARE };
+        while let Some(last) = self.kept.last().map(|&at| &machines[at]) {
+            (cpus, bytes) = (cpus - last.free_cpus, bytes - last.memory_bytes);
+            if cpus < share_cpus + spare * last.cpus
+                || bytes * (USABLE_MEMORY - TOLERANCE) < self.bytes
+            {
+                break;
             }
-            total.0 += self.machines[next].open_cpus();
-            total.1 += self.machines[next].memory_bytes;
-            new.push(next);
+            self.kept.pop();
+            spare = SPARE;
         }
-        self.append(new);
-        is_envious
     }
 
-    /// The CPUs that the others leave on a machine. Having threads there already counts for something.
-    fn worth(&self, at: usize) -> f64 {
-        let machine = &self.machines[at];
-        let free = (machine.cpus - machine.taken).min(self.share);
-        free + self.holdings[at].tickets.min(machine.cpus) / 2.0
+    fn book(&mut self, machines: &mut [Machine]) {
+        let free = Vec::from_iter(self.kept.iter().map(|&at| machines[at].free_cpus));
+        self.booked_cpus = taper(self.share_cpus, &free);
+        self.kept
+            .iter()
+            .zip(&self.booked_cpus)
+            .for_each(|(&at, cpus)| machines[at].free_cpus -= cpus);
     }
 
-    fn is_far_worse(&self, at: usize, than: f64) -> bool {
-        self.worth(at) + self.machines[at].cpus.min(self.share) / 4.0 < than
-    }
-
-    /// The CPUs and the memory of the machines that are kept.
-    fn total(&self) -> (f64, f64) {
-        let kept = self.kept.iter().map(|&at| &self.machines[at]);
-        kept.fold((0.0, 0.0), |sum, machine| {
-            (sum.0 + machine.open_cpus(), sum.1 + machine.memory_bytes)
-        })
-    }
-
-    fn outside(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<usize> {
-        let mut is_kept = vec![false; self.machines.len()];
-        self.kept.iter().for_each(|&at| is_kept[at] = true);
-        (0..self.machines.len()).filter(|&at| !is_kept[at] && is_wanted(at)).collect()
-    }
-
-    fn append(&mut self, new: Vec<usize>) {
-        let new = self.striped(new);
-        self.kept.extend(new);
-    }
-
-    /// Interleaves the racks and keeps the order within each, so that any shrink takes the same part
-    /// of every rack, and few bytes need cross an uplink.
-    fn striped(&self, machines: Vec<usize>) -> Vec<usize> {
-        let mut racks: BTreeMap<u32, (f64, f64)> = BTreeMap::new();
-        machines.iter().for_each(|&at| racks.entry(self.machines[at].rack).or_default().1 += 1.0);
-        let place = |at: usize| {
-            let (seen, all) = racks.entry(self.machines[at].rack).or_default();
-            *seen += 1.0;
-            ((*seen - 0.5) / *all, at)
+    /// Takes the most useful machines outside until there are enough.
+    fn grow(&mut self, machines: &mut [Machine], suits: impl Fn(Cpu) -> bool) {
+        self.kept
+            .iter()
+            .zip(&self.booked_cpus)
+            .for_each(|(&at, cpus)| machines[at].free_cpus += cpus);
+        let (mut cpus, mut bytes) = self.total(machines);
+        let is_enough = |cpus: f64, bytes: f64| {
+            cpus >= (1.0 - TOLERANCE / 2.0) * self.share_cpus && bytes * USABLE_MEMORY >= self.bytes
         };
-        let mut placed = Vec::from_iter(machines.into_iter().map(place));
-        placed.sort_by(|a, b| a.0.total_cmp(&b.0));
-        placed.into_iter().map(|(_, at)| at).collect()
+        if !is_enough(cpus, bytes) {
+            let lacks_memory = !is_enough(f64::INFINITY, bytes);
+            let mut outside = Vec::from_iter((0..machines.len()).filter(|at| {
+                let machine = &machines[*at];
+                (lacks_memory || !machine.is_taken())
+                    && machine.cpu.is_some_and(&suits)
+                    && !self.kept.contains(at)
+            }));
+            outside.sort_by_cached_key(|&at| self.usefulness(machines, at));
+            let is_needed = |&at: &usize| {
+                let was_enough = is_enough(cpus, bytes);
+                (cpus, bytes) = (cpus + machines[at].free_cpus, bytes + machines[at].memory_bytes);
+                !was_enough
+            };
+            let new = outside.into_iter().take_while(is_needed).collect();
+            self.kept.extend(striped(machines, new));
+        }
+        self.book(machines);
     }
+}
+
+/// Interleaves the racks and keeps the order within each, so that any shrink takes the same part
+/// of every rack, and few bytes need cross an uplink.
+fn striped(machines: &[Machine], order: Vec<usize>) -> Vec<usize> {
+    let mut racks: BTreeMap<u32, (f64, f64)> = BTreeMap::new();
+    order.iter().for_each(|&at| racks.entry(machines[at].rack).or_default().1 += 1.0);
+    let place = |at: usize| {
+        let (seen, all) = racks.entry(machines[at].rack).or_default();
+        *seen += 1.0;
+        ((*seen - 0.5) / *all, at)
+    };
+    let mut placed = Vec::from_iter(order.into_iter().map(place));
+    placed.sort_by(|a, b| a.0.total_cmp(&b.0));
+    placed.into_iter().map(|(_, at)| at).collect()
 }

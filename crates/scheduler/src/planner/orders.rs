@@ -3,7 +3,7 @@
 //! A node may call an order done a moment before the directory shows its last threads arrive, or give
 //! up on it. Either way the order lingers briefly, so that it is not at once given again.
 
-use super::allowance::Allowance;
+use super::placement::Allowance;
 use super::survey::{Lot, Survey};
 use crate::parameters::REPORTS_DUE_S;
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,7 +98,7 @@ impl Orders {
         self.withdraw(|_, open| open.done_at_s.is_some_and(|at_s| now_s >= at_s + REPORTS_DUE_S));
     }
 
-    /// Makes the orders match a survey that a search has changed. `before` is each lot's count of
+    /// Makes the orders match a survey that the rules have changed. `before` is each lot's count of
     /// threads as it was, and `reasons` says why threads were sent to a lot.
     pub fn revise(
         &mut self,

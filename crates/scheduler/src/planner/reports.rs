@@ -2,7 +2,6 @@
 
 use super::Planner;
 use crate::parameters::REPORTS_DUE_S;
-use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::NodeId;
 use tidewater_protocol::wire::control::{JobLoad, Report};
@@ -18,6 +17,12 @@ impl Planner {
         }
     }
 
+    /// Until when the node's use was in the [lags](Self::lags) that were read at this time, if it was at all.
+    pub fn accounted_until(&self, node: NodeId, lags_at: Duration) -> Option<Duration> {
+        let until = lags_at.checked_sub(Duration::from_secs_f64(REPORTS_DUE_S) + super::PERIOD)?;
+        (self.cluster.nodes.get(&node)?.first_report_at? < until).then_some(until)
+    }
+
     pub fn report(&mut self, now: Duration, id: NodeId, report: &Report) {
         let now_s = now.as_secs_f64();
         let Some(node) = self.cluster.nodes.get_mut(&id) else { return };
@@ -25,14 +30,18 @@ impl Planner {
         node.measured_link_bits_per_s = report.transfers.link_bits_per_s;
         node.cpus = node.spec.cpus * (1.0 - report.cpu.undelivered.clamp(0.0, 0.95));
 
+        if node.first_report_at.is_none() {
+            node.first_report_at = Some(now);
+            for &(tenant, time) in &report.cpu.unsaved {
+                self.accounts.add_past_service(tenant, time.as_secs_f64());
+            }
+        }
+
         // A rate of use means little over a very short time, so such a report's is left for the next.
         let since_s = node.metered_at_s.unwrap_or(now_s);
         if node.metered_at_s.is_none() || now_s >= since_s + REPORTS_DUE_S / 12.0 {
-            let mut totals = BTreeMap::<_, f64>::new();
-            for (tenant, total) in report.cpu.used.iter().chain(&report.cpu.charged) {
-                *totals.entry(*tenant).or_default() += total.as_secs_f64();
-            }
-            for (tenant, total_s) in totals {
+            for (tenant, total) in report.cpu.served() {
+                let total_s = total.as_secs_f64();
                 // The first report may hold hours of use from before this planner's time.
                 let start_s = if node.metered_at_s.is_some() { 0.0 } else { total_s };
                 let (was_s, was_cpus) =

@@ -8,14 +8,15 @@
 //! ```
 //!
 //! Nobody knows how far a tenant will have to shrink. The core is what it would keep if its
-//! greatest rival wanted everything, but from a third to a half of its home. That is right for any
+//! greatest rival wanted everything, but from a third to a half of its share. That is right for any
 //! lesser shrink too, and degrades gently beyond.
 
-use super::home::Home;
+use super::home::{Home, narrow_layout};
 use super::survey::{Site, Standing, Survey};
-use crate::parameters::{HORIZON_S, TOLERANCE};
+use crate::parameters::{DEAD_BAND, HORIZON_S, TOLERANCE, ratio};
 use crate::{Claim, MaxMin};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use tidewater_model::NodeId;
 
 /// The most nodes that one node's threads are spread over.
@@ -25,7 +26,8 @@ pub const FAN_OUT: usize = 6;
 pub struct Retreat {
     /// The home that `map` was drawn for.
     machines: Vec<u32>,
-    core_len: usize,
+    /// And the share that it foresaw.
+    foreseen_cpus: f64,
     map: BTreeMap<NodeId, Vec<(NodeId, f64)>>,
     /// When the home shrank. For ten minutes, checkpoints then stay where they are for the way back.
     shrank_at_s: Option<f64>,
@@ -47,54 +49,108 @@ impl Retreat {
             self.map.retain(|&node, _| !survey.site(node).is_some_and(is_kept));
         }
         let is_waiting = self.shrank_at_s.is_some_and(|at_s| now_s < at_s + 10.0 * HORIZON_S);
-        if is_waiting || self.machines == home.machines {
+        if is_waiting {
             return;
         }
-        self.machines.clone_from(&home.machines);
-        if !((all / 3).max(1)..=all.div_ceil(2)).contains(&self.core_len) {
-            self.core_len =
-                foreseen_machines(survey, tenant, all).max(all.div_ceil(3)).min(all / 2);
+        if home.core().is_empty() {
+            return self.pair_up(survey, tenant);
         }
-        let mut sites: BTreeMap<u32, Vec<&Site>> = BTreeMap::new();
+        let foreseen_cpus = foreseen_part(survey, tenant) * survey.tenants[tenant].lasting;
+        // Once checkpoints lie by the map, a new one costs a full copy of many of them.
+        let band = if home.is_warm { 3.0 * DEAD_BAND } else { DEAD_BAND / 3.0 };
+        let least_cpus = ratio(survey.cpus, survey.sites.len() as f64) / 4.0;
+        let is_outdated = (foreseen_cpus - self.foreseen_cpus).abs()
+            > (band * self.foreseen_cpus).max(least_cpus);
+        if self.machines != home.machines || (is_outdated && survey.tenants[tenant].will_contend())
+        {
+            self.machines.clone_from(&home.machines);
+            self.foreseen_cpus = foreseen_cpus;
+            self.redraw(survey);
+        }
+    }
+
+    /// A small tenant never retreats. Those that are spread all keep a node's copies on the next machine,
+    /// so that a fault costs each of them the same.
+    fn pair_up(&mut self, survey: &Survey, tenant: usize) {
+        *self = Self::default();
+        if !survey.jobs.iter().any(|job| job.tenant == tenant && job.is_spread) {
+            return;
+        }
+        for (at, site) in survey.sites.iter().enumerate() {
+            let mut later = survey.sites[at..].iter().chain(&survey.sites[..at]);
+            let next = later.find(|it| it.machine != site.machine && !it.is_closed());
+            self.map.extend(next.map(|next| (site.id, vec![(next.id, 1.0)])));
+        }
+    }
+
+    fn redraw(&mut self, survey: &Survey) {
+        let mut by_machine: BTreeMap<u32, Vec<&Site>> = BTreeMap::new();
         for site in survey.sites.iter().filter(|site| !site.draining) {
-            sites.entry(site.machine).or_default().push(site);
+            by_machine.entry(site.machine).or_default().push(site);
         }
-        let sites_of = |machines: &[u32]| -> Vec<&Site> {
-            machines.iter().flat_map(|machine| &sites[machine]).copied().collect()
+        let machines = Vec::from_iter(self.machines.iter().map(|machine| &by_machine[machine]));
+        let cpus =
+            Vec::from_iter(machines.iter().map(|it| it.iter().map(|site| site.cpus).sum::<f64>()));
+        let mut booked = narrow_layout(self.foreseen_cpus, &cpus);
+        booked.truncate(cpus.len().saturating_sub(1));
+        // Each machine of the core is to take what it would book, less its own threads' part.
+        let own_part = ratio(booked.iter().sum(), cpus.iter().sum());
+        let sites = |range: Range<usize>| {
+            let part =
+                |at: usize| booked.get(at).map_or(1.0, |it| (it / cpus[at] - own_part).max(0.01));
+            let sites = range.flat_map(|at| machines[at].iter().map(move |&site| (at, site)));
+            Vec::from_iter(sites.map(|(at, site)| (site, part(at) * site.cpus)))
         };
         self.map.clear();
         // The core's outer half retreats to its inner half in turn, in case the shrink is deeper.
         // The inner half never does, but copies that it left outside the core would draw its threads
         // there when the tenant grew back, in the place of those that had come from there.
-        let (half, quarter) = (self.core_len, self.core_len / 2);
+        let (core, inner) = (booked.len(), booked.len() / 2);
         for (from, to) in
-            [(half..all, 0..half), (quarter..half, 0..quarter), (0..quarter, quarter..half)]
+            [(core..cpus.len(), 0..core), (inner..core, 0..inner), (0..inner, inner..core)]
         {
-            self.aim(&sites_of(&home.machines[from]), &sites_of(&home.machines[to]));
+            self.aim(&sites(from), &sites(to));
         }
     }
 
-    /// Deals the sources round the destinations, within each rack that has both.
-    fn aim(&mut self, sources: &[&Site], destinations: &[&Site]) {
-        let mut racks: BTreeMap<u32, Vec<&Site>> = BTreeMap::new();
-        destinations.iter().for_each(|site| racks.entry(site.rack).or_default().push(site));
-        let mut dealt: BTreeMap<Option<u32>, usize> = BTreeMap::new();
-        for source in sources {
-            let near = racks.get(&source.rack);
-            let pool = near.map_or(destinations, Vec::as_slice);
-            let next = dealt.entry(near.map(|_| source.rack)).or_default();
-            let count = pool.len().min(FAN_OUT);
-            let chosen = (*next..*next + count).map(|nth| pool[nth % pool.len()]);
-            let cpus: f64 = chosen.clone().map(|site| site.cpus).sum();
-            self.map.insert(source.id, chosen.map(|site| (site.id, site.cpus / cpus)).collect());
+    /// Keeps to each rack that has both sources and destinations.
+    fn aim(&mut self, sources: &[(&Site, f64)], destinations: &[(&Site, f64)]) {
+        let racks = BTreeSet::from_iter(destinations.iter().map(|it| it.0.rack));
+        let mut groups: BTreeMap<Option<u32>, Vec<NodeId>> = BTreeMap::new();
+        for (source, _) in sources {
+            groups.entry(racks.get(&source.rack).copied()).or_default().push(source.id);
+        }
+        for (rack, sources) in groups {
+            let near = destinations.iter().filter(|it| rack.is_none_or(|rack| it.0.rack == rack));
+            self.deal(&sources, &Vec::from_iter(near.map(|&(site, part)| (site.id, part))));
+        }
+    }
+
+    /// Lays the destinations end to end by their parts, and gives each source evenly spaced points on that line.
+    fn deal(&mut self, sources: &[NodeId], destinations: &[(NodeId, f64)]) {
+        let ends = Vec::from_iter(destinations.iter().scan(0.0, |sum, it| {
+            *sum += it.1;
+            Some(*sum)
+        }));
+        let Some(&length) = ends.last() else { return };
+        for (nth, &source) in sources.iter().enumerate() {
+            let mut parts: Vec<(NodeId, f64)> = Vec::new();
             // A node's largest thread goes to the first that is named, so that must differ.
-            *next += count + usize::from(pool.len() == count);
+            for stretch in (nth..nth + FAN_OUT).map(|it| (it % FAN_OUT) as f64) {
+                let point = (stretch + (nth as f64 + 0.5) / sources.len() as f64) / FAN_OUT as f64;
+                let to = destinations[ends.partition_point(|&end| end < point * length)].0;
+                match parts.iter_mut().find(|it| it.0 == to) {
+                    Some((_, part)) => *part += 1.0 / FAN_OUT as f64,
+                    None => parts.push((to, 1.0 / FAN_OUT as f64)),
+                }
+            }
+            self.map.insert(source, parts);
         }
     }
 }
 
-/// How many of its `machines` the tenant would keep if the rival with the most to claim claimed it all.
-fn foreseen_machines(survey: &Survey, tenant: usize, machines: usize) -> usize {
+/// The part of its share that the tenant would keep if the rival with the most to claim claimed it all.
+fn foreseen_part(survey: &Survey, tenant: usize) -> f64 {
     let unclaimed = |other: &Standing| other.potential - other.entitled;
     let rivals = survey.tenants.iter().enumerate().filter(|&(at, _)| at != tenant);
     let rival =
@@ -104,5 +160,5 @@ fn foreseen_machines(survey: &Survey, tenant: usize, machines: usize) -> usize {
         demand: if Some(at) == rival { survey.cpus } else { survey.tenants[at].believed },
     };
     let cpus = MaxMin::new(survey.cpus, (0..survey.tenants.len()).map(claim)).share(claim(tenant));
-    (machines as f64 * cpus / survey.tenants[tenant].lasting.max(1e-9)).round() as usize
+    ratio(cpus, survey.tenants[tenant].lasting).clamp(1.0 / 3.0, 0.5)
 }

@@ -24,8 +24,7 @@ fn spawns_stay_with_their_parent_until_its_node_is_busy() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_spawns_are_spread_within_a_tenth_of_even() {
+fn spawns_are_spread_within_a_tenth_of_even() {
     spawn_four_hundred(90..=109);
 }
 

@@ -341,9 +341,14 @@ fn a_spike_that_ends_halfway_calls_off_its_moves() {
     let spike = story.spike();
     story.run(4.0);
     story.end(spike);
-    story.run(1.0);
+    let last = story.world.issued.last().unwrap().order.id;
+    story.run(0.5);
     let moved = story.world.threads_moved[BORROWER] - moved;
     assert!((100..500).contains(&moved), "{moved} threads moved");
+    // Any that move from now on are on their way back.
+    let mut orders = (0..16).flat_map(|node| story.world.planner.orders(NodeId(node)));
+    assert!(orders.all(|order| order.id > last));
+    story.run(0.5);
     story.run(4.0);
     assert_eq!(story.machines(), 16);
     story.run_until(Story::is_spread);

@@ -35,8 +35,7 @@ fn a_job_that_has_fallen_behind_on_one_node_still_grows_back_evenly() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_job_that_has_fallen_behind_grows_back_with_no_thread_moved_twice() {
+fn a_job_that_has_fallen_behind_grows_back_with_no_thread_moved_twice() {
     fall_behind_and_grow_back(450, 2250);
 }
 

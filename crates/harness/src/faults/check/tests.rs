@@ -142,6 +142,31 @@ fn one_unfair_minute_among_ten_is_noticed_unless_a_scenario_says_that_threads_we
 }
 
 #[test]
+fn a_campaign_is_judged_while_threads_are_lost_and_may_repay_what_they_missed() {
+    let verdict = |lost_s: u32, repaid_s: u32| {
+        let spinner = |(tenant, weight): (&str, f64)| {
+            submitted(tenant, Role::Spinner { tenant: tenant.into(), weight }, Some(tenant))
+        };
+        let mut events = Vec::from([("light", 1.0), ("heavy", 3.0)].map(spinner));
+        let victims = || vec!["node-0".to_owned()];
+        events.push((100.0, Event::Struck { fault: "pause".into(), victims: victims() }));
+        events.push((135.0, Event::Healed { victims: victims() }));
+        for second in 1..300 {
+            // Some thread is missing for 40 s, in the last of which the light tenant has none.
+            let (at_s, mut event) = delivered(second, !(100..140).contains(&second));
+            let Event::Delivered { cpu_s, .. } = &mut event else { unreachable!() };
+            let light = f64::from(!(140 - lost_s..140).contains(&second))
+                + f64::from((142..142 + repaid_s).contains(&second));
+            *cpu_s = [("light".into(), light), ("heavy".into(), 4.0 - light)].into();
+            events.push((at_s, event));
+        }
+        broken(events)
+    };
+    assert_eq!([verdict(5, 0), verdict(5, 5)], [[], []]);
+    assert_eq!([verdict(7, 0), verdict(7, 7)], [[FairShare], [FairShare]]);
+}
+
+#[test]
 fn a_starved_thread_is_judged_unless_its_own_node_was_struck() {
     let starved_beside_a_fault_on = |victim: &str| {
         let mut events = contenders();

@@ -26,8 +26,7 @@ fn known_issue_a_spikes_threads_all_start_where_they_can_stay() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_second_spike_is_met_as_promptly_as_the_first() {
+fn a_second_spike_is_met_as_promptly_as_the_first() {
     let mut story = Story::new(false);
     let [first_s, second_s] = ["first spike", "second spike"].map(|name| story.cycle(name).1);
     assert!(second_s <= 1.1 * first_s);
@@ -71,8 +70,7 @@ fn known_issue_a_spike_that_ends_halfway_has_no_moves_left_a_second_later() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_bursts_too_short_to_pay_for_a_move_stop_causing_one() {
+fn bursts_too_short_to_pay_for_a_move_stop_causing_one() {
     burst_ten_times(0);
 }
 

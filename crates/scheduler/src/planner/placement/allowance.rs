@@ -7,6 +7,7 @@ const SHARED: usize = 800;
 /// These are divided among the tenants.
 const RESERVED: usize = 200;
 
+#[derive(Debug, Default)]
 pub struct Allowance {
     /// By the tenants' places in the survey.
     open: Vec<usize>,

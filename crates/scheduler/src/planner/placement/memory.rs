@@ -1,0 +1,116 @@
+//! The moves that must be made: off nodes that are draining, or are short of memory.
+
+use super::{Layout, least};
+use crate::parameters::{TOLERANCE, USABLE_MEMORY};
+use crate::planner::retreat::FAN_OUT;
+
+const SHORT: &str = "the node is short of memory";
+
+pub fn drain(layout: &mut Layout) {
+    for site in layout.sites() {
+        if !layout.survey.sites[site].draining {
+            continue;
+        }
+        // The largest have the fewest places to go.
+        let mut lots = Vec::from_iter(layout.staying(site));
+        lots.sort_by(|&a, &b| layout.each[b].bytes.total_cmp(&layout.each[a].bytes));
+        for lot in lots {
+            let batch = layout.survey.lots[lot].threads.div_ceil(2 * FAN_OUT as u64);
+            // A thread that waits for memory which no node has must leave too.
+            for fullness in [USABLE_MEMORY, 1.0, f64::INFINITY] {
+                while let Some((to, room)) = refuge(layout, lot, fullness) {
+                    layout.send(lot, to, room.min(batch), "the node is draining");
+                }
+            }
+        }
+    }
+}
+
+pub fn make_room(layout: &mut Layout) {
+    for site in layout.sites() {
+        if layout.fullness(site) > USABLE_MEMORY.midpoint(1.0) {
+            evict(layout, site, USABLE_MEMORY);
+            evict(layout, site, 1.0);
+            displace(layout, site);
+        }
+    }
+}
+
+/// The best site for some of a lot's threads that they leave no fuller than this, and how many fit.
+fn refuge(layout: &Layout, index: usize, fullness: f64) -> Option<(usize, u64)> {
+    let lot = Some(&layout.survey.lots[index]).filter(|lot| lot.threads > 0)?;
+    let key = |to: usize| {
+        let is_too_small = layout.each[index].bytes > layout.survey.sites[to].memory_bytes;
+        layout.crowding(lot, &layout.each[index], to, 1.0)
+            + layout.distance(lot, to)
+            + 1e6 * f64::from(is_too_small)
+    };
+    let room = |to: usize| layout.room_up_to(index, to, fullness);
+    let to = least(layout.sites().filter(|&to| to != lot.at && room(to) > 0), key, |_| true)?;
+    Some((to, room(to)))
+}
+
+/// A node that only seems full, as it does while threads arrive, is no reason to overrule a user.
+fn evictable(layout: &Layout, site: usize) -> Vec<usize> {
+    let must = layout.survey.sites[site].is_cramped && layout.fullness(site) > 1.0;
+    layout.staying(site).filter(|&lot| must || layout.may_move(lot)).collect()
+}
+
+/// Moves threads to where they fit, until the site is no fuller than this.
+fn evict(layout: &mut Layout, site: usize, fullness: f64) {
+    loop {
+        let excess_bytes =
+            layout.loads[site].bytes - fullness * layout.survey.sites[site].memory_bytes;
+        if excess_bytes <= 0.0 {
+            return;
+        }
+        // The bytes that cross the link for each that is gained. Threads that must leave anyway are free.
+        let price = |lot: usize| {
+            let is_at_home = layout.is_at_home(layout.job_of(lot).tenant, site);
+            f64::from(is_at_home) * layout.survey.lots[lot].moving_bytes()
+                / layout.each[lot].bytes.min(excess_bytes).max(1.0)
+        };
+        let fits =
+            |lot: usize| layout.each[lot].bytes > 0.0 && refuge(layout, lot, fullness).is_some();
+        let Some(lot) = least(evictable(layout, site), price, fits) else { return };
+        let (to, room) = refuge(layout, lot, fullness).expect("it fits");
+        let enough = (excess_bytes / layout.each[lot].bytes).ceil() as u64;
+        let batch = layout.surveyed.get(lot).map_or(1, |it| it.div_ceil(FAN_OUT as u64));
+        layout.send(lot, to, enough.min(room).min(batch), SHORT);
+    }
+}
+
+/// Sends a waiting thread that fits nowhere to a node where room can be made for it, by later plans.
+fn displace(layout: &mut Layout, site: usize) {
+    for index in evictable(layout, site) {
+        let (lot, needed_bytes) = (&layout.survey.lots[index], layout.each[index].bytes);
+        if lot.wanted_bytes == 0.0 || layout.fullness(site) <= 1.0 {
+            continue;
+        }
+        let sites = &layout.survey.sites;
+        let free_bytes = |at: usize| {
+            let freed_bytes = if at == site { needed_bytes } else { 0.0 };
+            let free_bytes = sites[at].memory_bytes - layout.loads[at].bytes + freed_bytes;
+            if sites[at].is_closed() { 0.0 } else { free_bytes.max(0.0) }
+        };
+        let can_be_cleared = |to: usize| {
+            let elsewhere = layout.sites().filter(|&at| at != to).map(free_bytes);
+            let largest_bytes = elsewhere.clone().fold(0.0, f64::max);
+            let smaller = layout.staying(to).filter(|&other| {
+                layout.each[other].bytes <= largest_bytes.min((1.0 - TOLERANCE) * needed_bytes)
+            });
+            let bytes = |it: usize| layout.each[it].bytes * layout.survey.lots[it].threads as f64;
+            free_bytes(to) + smaller.map(bytes).sum::<f64>().min(elsewhere.sum()) >= needed_bytes
+        };
+        let could_hold = |&to: &usize| {
+            to != site && sites[to].memory_bytes >= needed_bytes && layout.room(lot, to) > 0
+        };
+        let roomiest = |will_do: &dyn Fn(usize) -> bool| {
+            least(layout.sites().filter(could_hold), |to| -free_bytes(to), will_do)
+        };
+        let has_outgrown = needed_bytes > sites[site].memory_bytes;
+        if let Some(to) = roomiest(&can_be_cleared).or_else(|| roomiest(&|_| has_outgrown)) {
+            layout.send(index, to, 1, SHORT);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Decides where threads start and which of them move, by a few rules in a fixed order.
+//!
+//! | rule | moves threads |
+//! |---|---|
+//! | [`memory::drain`] | off nodes that are draining |
+//! | [`memory::make_room`] | off nodes that are short of memory |
+//! | [`spread::pack`] | of a borrower, into its [home](super::home) |
+//! | [`spread::spread`] | of a tenant with many free threads, evenly over the cluster |
+//! | [`balance::relieve`] | off nodes whose threads are due more CPU than others' are |
+//! | [`balance::fill`] | from queues to idle CPUs |
+//!
+//! Invariant: the same layout gives the same moves. Each rule has a dead band, and none undoes what
+//! an earlier one wants, so nothing moves while shares, sizes and nodes stay as they are.
+
+mod admit;
+mod allowance;
+mod balance;
+mod layout;
+mod memory;
+mod spread;
+
+pub use admit::{Wait, place_many, place_one};
+pub use allowance::Allowance;
+pub use balance::Imbalance;
+pub use layout::{Layout, MOST_THREADS_OF_A_JOB};
+pub use spread::choose_spread_jobs;
+
+pub fn apply_rules(layout: &mut Layout) {
+    memory::drain(layout);
+    memory::make_room(layout);
+    let weight = |tenant: usize| layout.survey.tenants[tenant].weight;
+    let mut heaviest_first = Vec::from_iter(0..layout.survey.tenants.len());
+    heaviest_first.sort_by(|&a, &b| weight(b).total_cmp(&weight(a)));
+    for tenant in heaviest_first {
+        spread::pack(layout, tenant);
+        spread::spread(layout, tenant);
+    }
+    balance::relieve(layout);
+    balance::fill(layout);
+}
+
+/// The first of the choices with the least `key`, among those that `will_do`. That is asked seldom.
+fn least<T: Copy>(
+    choices: impl IntoIterator<Item = T>,
+    key: impl Fn(T) -> f64,
+    will_do: impl Fn(T) -> bool,
+) -> Option<T> {
+    let mut best: Option<(f64, T)> = None;
+    for choice in choices {
+        let key = key(choice);
+        if best.is_none_or(|(least, _)| key < least - 1e-9) && will_do(choice) {
+            best = Some((key, choice));
+        }
+    }
+    best.map(|(_, choice)| choice)
+}

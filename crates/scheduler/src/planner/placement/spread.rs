@@ -1,0 +1,263 @@
+//! Brings a tenant's threads to their goal on each node: narrow for a borrower, and otherwise wide.
+//!
+//! Threads go first to where they have a checkpoint, as far as the dead band allows. A checkpoint lies
+//! at a thread's place in each layout, so both the shrink and the way back send only what has changed.
+
+use super::{Layout, least};
+use crate::parameters::{DEAD_BAND, TOLERANCE, WIDTH, ratio};
+use crate::planner::retreat::FAN_OUT;
+use crate::planner::survey::{Survey, Work};
+
+const PACKED: &str = "its tenant's share fits on fewer machines";
+const SPREAD: &str = "the node has more than its part of the tenant's threads";
+const SPREAD_MEMORY: &str = "the node has more than its part of the tenant's memory";
+/// With fewer threads than this on a node, their memory cannot be evened out as well as their number.
+const MANY_THREADS: f64 = 30.0;
+/// Senders divide about this many orders among them.
+const ORDERS: usize = 400;
+
+/// How much of a tenant each site has and should have, in units of an average thread.
+struct Goal {
+    has: Vec<f64>,
+    wants: Vec<f64>,
+    /// The tenant's lots that count, each with the size of one thread.
+    lots: Vec<(usize, f64)>,
+    reason: &'static str,
+}
+
+/// A contender's free threads are spread if there is one for every node, and they want twice their share.
+/// Weights can then give it its share whatever others do, and whichever nodes are lost. Beside a packed
+/// borrower the nodes are not alike, and threads go where they are due instead.
+pub fn choose_spread_jobs(survey: &mut Survey, is_any_packed: bool) {
+    // A young job is only presumed to be coupled.
+    let is_free = |job: &Work| !((job.coupled && !job.young) || job.fleeting || job.pinned);
+    let mut free = vec![(0, 0.0); survey.tenants.len()];
+    for job in survey.jobs.iter().filter(|job| is_free(job)) {
+        free[job.tenant].0 += job.threads;
+        free[job.tenant].1 += job.awake_demand();
+    }
+    let nodes = survey.sites.iter().filter(|site| !site.draining).count();
+    let is_spread = |job: &Work| {
+        let (tenant, (threads, demand)) = (&survey.tenants[job.tenant], free[job.tenant]);
+        // Each node that it is on costs a worker, so a sliver of a large cluster is not spread over it all.
+        let is_wide = nodes <= WIDTH || tenant.potential > survey.cpus / 2.0;
+        let is_busy = ratio(job.awake_demand(), job.threads as f64)
+            > TOLERANCE * ratio(demand, threads as f64);
+        let is_hungry = demand >= (2.0 * tenant.potential).max(survey.cpus);
+        is_free(job) && is_busy && is_hungry && is_wide && threads >= nodes as u64 && !is_any_packed
+    };
+    let chosen = Vec::from_iter(survey.jobs.iter().map(is_spread));
+    survey.jobs.iter_mut().zip(chosen).for_each(|(job, is_spread)| job.is_spread = is_spread);
+}
+
+pub fn pack(layout: &mut Layout, tenant: usize) {
+    if layout.homes[tenant].is_empty() {
+        return;
+    }
+    // A thread counts half for its work and half for its memory, so that no link has far more to carry.
+    let own = &layout.lots_of[tenant];
+    let (due, bytes) = (|it: usize| layout.each[it].due, |it: usize| layout.each[it].bytes);
+    let (mean_due, mean_bytes) = (mean(layout, own, due), mean(layout, own, bytes));
+    let size = |it| ratio(due(it), mean_due).midpoint(ratio(bytes(it), mean_bytes)).max(1e-3);
+    let booked = layout.homes[tenant].iter().zip(&layout.survey.sites);
+    let parts =
+        Vec::from_iter(booked.map(|(&cpus, site)| if site.is_closed() { 0.0 } else { cpus }));
+    let mut goal = Goal::new(layout, own, size, &parts, PACKED);
+    // Within its home, threads are moved only to a machine that has just been added to it.
+    let has_grown = layout.sites().any(|site| goal.has[site] == 0.0 && goal.wants[site] >= 2.0);
+    let gives = |site| !layout.is_at_home(tenant, site) || (has_grown && goal.excess(site) > 0.0);
+    let gives = Vec::from_iter(layout.sites().map(gives));
+    goal.call_off(layout, &gives);
+    goal.send_warm(layout, &gives);
+    goal.send_cold(layout, &gives);
+}
+
+pub fn spread(layout: &mut Layout, tenant: usize) {
+    let counts = |&index: &usize| {
+        let lot = &layout.survey.lots[index];
+        layout.survey.jobs[lot.job].is_spread && layout.open_cpus(lot.at).is_some()
+    };
+    let own = Vec::from_iter(layout.lots_of[tenant].iter().copied().filter(counts));
+    let Some(job) = own.iter().map(|&lot| layout.job_of(lot)).max_by_key(|job| job.threads) else {
+        return;
+    };
+    let standing = &layout.survey.tenants[tenant];
+    if !(standing.will_contend()
+        || (standing.contends() && (!job.young || job.used > standing.entitled / 4.0)))
+    {
+        return;
+    }
+    let is_growing = job.is_growing;
+    let open_cpus = |at| {
+        layout.open_cpus(at).unwrap_or(0.0) * f64::from(layout.survey.sites[at].cpu.meets(job.need))
+    };
+    let parts = Vec::from_iter(layout.sites().map(open_cpus));
+    let mut goal = Goal::new(layout, &own, |_| 1.0, &parts, SPREAD);
+    if goal.is_met() {
+        if !is_growing && goal.wants.iter().any(|&threads| threads >= MANY_THREADS) {
+            even_out_memory(layout, &own, &parts, goal);
+        }
+        return;
+    }
+    let gives = Vec::from_iter(layout.sites().map(|site| goal.excess(site) > 0.0));
+    for site in layout.sites().filter(|&site| must_follow(layout, tenant, site)) {
+        goal.wants[site] = goal.wants[site].min(goal.has[site]);
+    }
+    goal.call_off(layout, &gives);
+    goal.send_warm(layout, &gives);
+    if !goal.is_met() {
+        goal.send_cold(layout, &gives);
+    }
+}
+
+/// Alone on a node, a light tenant would have many times its part. So it waits for heavier ones to get there.
+fn must_follow(layout: &Layout, tenant: usize, site: usize) -> bool {
+    let survey = &layout.survey;
+    let is_there =
+        |other: usize| layout.staying(site).any(|lot| layout.job_of(lot).tenant == other);
+    let is_heavier = |other: usize| survey.tenants[other].weight > survey.tenants[tenant].weight;
+    let coming = layout.lots_at[site].iter().filter(|&&lot| survey.lots[lot].threads > 0);
+    let mut coming = coming.map(|&lot| layout.job_of(lot)).filter(|job| job.is_spread);
+    coming.any(|job| is_heavier(job.tenant) && !is_there(job.tenant))
+}
+
+/// A handover lasts as long as its fullest node takes to empty. The count of threads stays in its band.
+fn even_out_memory(layout: &mut Layout, own: &[usize], parts: &[f64], mut counts: Goal) {
+    // The sizes of threads that are on their way are only guesses.
+    if own.iter().any(|&lot| layout.survey.lots[lot].at != layout.survey.lots[lot].from) {
+        return;
+    }
+    let mean_bytes = mean(layout, own, |lot| layout.each[lot].bytes);
+    let size = |lot: usize| ratio(layout.each[lot].bytes, mean_bytes).max(1e-3);
+    let mut goal = Goal::new(layout, own, size, parts, SPREAD_MEMORY);
+    let open = Vec::from_iter(layout.sites().filter(|&site| counts.wants[site] >= MANY_THREADS));
+    loop {
+        let level = |site: usize| goal.excess(site) / goal.wants[site];
+        let [from, to] = [-1.0, 1.0].map(|sign| {
+            least(open.iter().copied(), |site| sign * level(site), |_| true).expect("one is open")
+        });
+        if level(from).max(-level(to)) <= DEAD_BAND {
+            return;
+        }
+        let gap = (level(from) - level(to)) / (1.0 / goal.wants[from] + 1.0 / goal.wants[to]);
+        let most =
+            (counts.excess(from) + counts.slack(from)).min(counts.slack(to) - counts.excess(to));
+        let batch = |&(lot, size): &(usize, f64)| {
+            let threads = ((gap / size + 0.4).min(most) as u64).min(layout.spare_room(lot, to));
+            let is_there = layout.survey.lots[lot].at == from && layout.may_move(lot);
+            (is_there && threads > 0).then_some((lot, size, threads))
+        };
+        let largest = least(goal.lots.iter().filter_map(batch), |it| -it.1, |_| true);
+        let Some((lot, size, threads)) = largest else { return };
+        goal.send(layout, (lot, size), to, threads);
+        counts.has[from] -= threads as f64;
+        counts.has[to] += threads as f64;
+    }
+}
+
+fn mean(layout: &Layout, lots: &[usize], of: impl Fn(usize) -> f64) -> f64 {
+    let threads = |lot: usize| layout.survey.lots[lot].threads as f64;
+    let sum = lots.iter().map(|&lot| of(lot) * threads(lot)).sum();
+    ratio(sum, lots.iter().map(|&lot| threads(lot)).sum())
+}
+
+impl Goal {
+    /// The sites should have the threads in proportion to `parts`.
+    fn new(
+        layout: &Layout,
+        lots: &[usize],
+        size: impl Fn(usize) -> f64,
+        parts: &[f64],
+        reason: &'static str,
+    ) -> Self {
+        let lots = Vec::from_iter(lots.iter().map(|&lot| (lot, size(lot))));
+        let mut has = vec![0.0; parts.len()];
+        for &(lot, size) in &lots {
+            has[layout.survey.lots[lot].at] += size * layout.survey.lots[lot].threads as f64;
+        }
+        let scale = ratio(has.iter().sum(), parts.iter().sum());
+        Self { has, wants: parts.iter().map(|part| scale * part).collect(), lots, reason }
+    }
+
+    fn excess(&self, site: usize) -> f64 {
+        self.has[site] - self.wants[site]
+    }
+
+    fn slack(&self, site: usize) -> f64 {
+        (DEAD_BAND * self.wants[site]).max(0.5)
+    }
+
+    fn is_met(&self) -> bool {
+        (0..self.has.len()).all(|site| self.excess(site).abs() <= self.slack(site).max(0.99))
+    }
+
+    fn send(&mut self, layout: &mut Layout, (lot, size): (usize, f64), to: usize, threads: u64) {
+        if threads > 0 {
+            self.has[layout.survey.lots[lot].at] -= size * threads as f64;
+            self.has[to] += size * threads as f64;
+            layout.send(lot, to, threads, self.reason);
+        }
+    }
+
+    /// Calls off the orders that lead away from the goal.
+    fn call_off(&mut self, layout: &mut Layout, gives: &[bool]) {
+        for (index, size) in self.lots.clone() {
+            let lot = &layout.survey.lots[index];
+            let is_open = lot.order.is_some() && !lot.is_fixed;
+            let is_wanted = !gives[lot.from] && self.wants[lot.from] > 0.0;
+            let is_surplus = gives[lot.at] && self.excess(lot.at) > self.excess(lot.from);
+            if is_open && is_wanted && is_surplus && layout.can_keep(index) {
+                self.send(layout, (index, size), lot.from, lot.threads);
+            }
+        }
+    }
+
+    fn send_warm(&mut self, layout: &mut Layout, gives: &[bool]) {
+        for (index, size) in self.lots.clone() {
+            let from = layout.survey.lots[index].at;
+            if !gives[from] {
+                continue;
+            }
+            for (to, warm) in layout.survey.lots[index].warm.clone() {
+                let amount =
+                    (self.excess(from) + self.slack(from)).min(self.slack(to) - self.excess(to));
+                if !gives[to] && self.wants[to] > 0.0 && layout.may_move(index) {
+                    let threads =
+                        warm.min((amount / size) as u64).min(layout.spare_room(index, to));
+                    self.send(layout, (index, size), to, threads);
+                }
+            }
+        }
+    }
+
+    fn send_cold(&mut self, layout: &mut Layout, gives: &[bool]) {
+        let mut lots = self.lots.clone();
+        lots.retain(|&(lot, _)| gives[layout.survey.lots[lot].at]);
+        // The largest go first, while every site has room. Among equals, the cheapest do.
+        let bytes = |lot: usize| layout.each[lot].bytes;
+        lots.sort_by(|a, b| b.1.total_cmp(&a.1).then(bytes(a.0).total_cmp(&bytes(b.0))));
+        let senders = layout.sites().filter(|&site| gives[site] && self.has[site] > 0.0).count();
+        let streams = (ORDERS / senders.max(1)).clamp(1, FAN_OUT) as f64;
+        let takers = Vec::from_iter(layout.sites().filter(|&site| self.wants[site] > 0.0));
+        for (index, size) in lots {
+            let from = layout.survey.lots[index].at;
+            let batch = (self.excess(from) / size / streams).ceil();
+            while layout.may_move(index) && self.excess(from) > 0.0 {
+                let sites = &layout.survey.sites;
+                let key = |to: usize| {
+                    let is_near =
+                        sites[to].rack == sites[from].rack && self.excess(to) < -size / 2.0;
+                    (self.excess(to) + size / 2.0) / self.wants[to] - f64::from(is_near)
+                };
+                let helps = |to: usize| {
+                    let is_evener = self.excess(from) - self.excess(to) > size * (1.0 + DEAD_BAND);
+                    (is_evener || self.wants[from] == 0.0) && layout.spare_room(index, to) > 0
+                };
+                let Some(to) = least(takers.iter().copied(), key, helps) else { break };
+                let threads = (self.excess(from).min(-self.excess(to)) / size).round().min(batch);
+                let threads = (threads as u64).clamp(1, layout.spare_room(index, to));
+                self.send(layout, (index, size), to, threads);
+            }
+        }
+    }
+}
