@@ -1,0 +1,39 @@
+# Placement by rule
+
+**The problem.** [One objective and one search](one-planner.md) never came to rest. In `spike` each thread moved 2.1 to 2.6
+times, a quarter of the moves were cold, and a borrower of large threads was never packed. In fault campaigns the search left
+light tenants alone on nodes, so [the ceilings could not be deleted](accounts-through-faults.md) while it stayed.
+Its last commit is 7a560f1, in `crates/scheduler/src/planner/{objective,layout,search}.rs`.
+
+**What was chosen.** Six rules run in a fixed order, each with a dead band: drain, make room, pack, spread, relieve and fill.
+`scheduler::planner::placement` lists them. The accounts, the fit of the weights, the forecast and the orders are as they were.
+
+- A tenant with a free thread for every node, which wants twice its share, is *spread* evenly and takes what others leave. Nothing
+  that its neighbours do moves it, unless a long job takes nearly all of a node.
+- A *borrower* is packed once rivals press it. It fills the first machines of its order and part of the last two. The owner's
+  threads and short jobs go to those two, so weights have something to trade. Its checkpoints lie by the same layout.
+- All other threads move only when a node has been out of balance for long enough to have lost what the move will cost.
+
+## What failed
+
+| tried | result | instead |
+|---|---|---|
+| A rule that gathers a small coupled job onto one node | It and the rule for balance undid each other's moves. | No such rule. Balance moves such a job whole. |
+| Levels measured against the mean level | When an owner's jobs ended, the borrower looked overloaded, and 313 of its threads moved in 0.2 s. | Against the node's CPUs. |
+| A home that grows whenever the fit falls short | The borrower crept from 7 machines to 12, with a lag of only 0.3 s. | Only once its lag passes half its bound. |
+| Packing beside rivals that sleep for seconds | Errors of 14 to 18% on the model, from idle CPU. | A share that leaves its forecast undoes the packing for 20 s. |
+| Closing a node to spread threads at one threshold | 12,000 moves of 3,000 threads in two minutes. | Between two thresholds a node keeps what it has. |
+| Filling idle CPU only with free threads | A large coupled owner left 1.6 CPUs idle, and the borrower was 13% short. | Coupled threads go too, if they fit. |
+
+## On the model
+
+These are 60 random loads, seeds 70000 to 70059, which were also used to find the faults above. So they flatter the rules.
+
+| planner | missed P4 | `fair_error`: median, 90th percentile | `moves_per_thread`, median |
+|---|---|---|---|
+| 7a560f1 | 31 | 0.10, 0.23 | 1.71 |
+| the search, with no ceilings | 34 | 0.12, 0.36 | 1.64 |
+| the rules | 34 | 0.13, 0.60 | 1.09 |
+
+The worst loads have dozens of tenants on few CPUs, most with coupled jobs. There a light tenant takes what those cannot use,
+and the rules balance by what threads are due and not by what they will take. Four of the search's expected failures now pass.
