@@ -153,6 +153,17 @@ fn a_thread_that_outgrows_its_node_goes_to_one_that_holds_it() {
 }
 
 #[test]
+fn a_waiting_thread_stays_put_while_room_is_being_made() {
+    let mut world = World::new((0..4).map(|id| Node::new(id, 1.0, 1900 * MB)), &[1.0, 1.0]);
+    for (tenant, threads, mb) in [(0, 16, 330), (1, 2, 800)] {
+        world.submit_sized(tenant, threads, |_| mb * MB, Habit::Busy, CpuNeed::Level(1)).unwrap();
+        world.run(3.0);
+    }
+    world.run_until(30.0, |world| world.nodes.iter().all(|node| node.wanted_bytes() == 0));
+    assert!(world.threads_moved[1] <= 2, "{:?}", world.threads_moved);
+}
+
+#[test]
 fn a_drain_takes_even_sleepers_and_jobs_placed_by_hand_and_an_undrain_refills() {
     let mut world = World::uniform(4, 1.0, &[1.0, 1.0]);
     let sleepers = world.submit(0, 40, MB, Habit::Asleep);

@@ -80,7 +80,8 @@ fn evict(layout: &mut Layout, site: usize, fullness: f64) {
     }
 }
 
-/// Sends a waiting thread that fits nowhere to a node where room can be made for it, by later plans.
+/// Sends a waiting thread that fits nowhere to a node where room can be made for it, by later plans,
+/// unless it is on such a node already.
 fn displace(layout: &mut Layout, site: usize) {
     for index in evictable(layout, site) {
         let (lot, needed_bytes) = (&layout.survey.lots[index], layout.each[index].bytes);
@@ -93,6 +94,7 @@ fn displace(layout: &mut Layout, site: usize) {
             let free_bytes = sites[at].memory_bytes - layout.loads[at].bytes + freed_bytes;
             if sites[at].is_closed() { 0.0 } else { free_bytes.max(0.0) }
         };
+        // Memory that is on its way out counts, though `evict` must wait until it is free.
         let can_be_cleared = |to: usize| {
             let elsewhere = layout.sites().filter(|&at| at != to).map(free_bytes);
             let largest_bytes = elsewhere.clone().fold(0.0, f64::max);
@@ -109,6 +111,9 @@ fn displace(layout: &mut Layout, site: usize) {
             least(layout.sites().filter(could_hold), |to| -free_bytes(to), will_do)
         };
         let has_outgrown = needed_bytes > sites[site].memory_bytes;
+        if !has_outgrown && can_be_cleared(site) {
+            continue;
+        }
         if let Some(to) = roomiest(&can_be_cleared).or_else(|| roomiest(&|_| has_outgrown)) {
             layout.send(index, to, 1, SHORT);
         }
