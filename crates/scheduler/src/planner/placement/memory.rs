@@ -1,7 +1,7 @@
 //! The moves that must be made: off nodes that are draining, or are short of memory.
 
 use super::{Layout, least};
-use crate::parameters::{TOLERANCE, USABLE_MEMORY};
+use crate::parameters::{TOLERANCE, USABLE_MEMORY, WIDTH};
 use crate::planner::retreat::FAN_OUT;
 
 const SHORT: &str = "the node is short of memory";
@@ -70,8 +70,12 @@ fn evict(layout: &mut Layout, site: usize, fullness: f64) {
             f64::from(is_at_home) * layout.survey.lots[lot].moving_bytes()
                 / layout.each[lot].bytes.min(excess_bytes).max(1.0)
         };
-        let fits =
-            |lot: usize| layout.each[lot].bytes > 0.0 && refuge(layout, lot, fullness).is_some();
+        let free_bytes =
+            |at: usize| fullness * layout.survey.sites[at].memory_bytes - layout.loads[at].bytes;
+        let sizes = 1.0..=layout.sites().map(free_bytes).fold(0.0, f64::max);
+        let fits = |lot: usize| {
+            sizes.contains(&layout.each[lot].bytes) && refuge(layout, lot, fullness).is_some()
+        };
         let Some(lot) = least(evictable(layout, site), price, fits) else { return };
         let (to, room) = refuge(layout, lot, fullness).expect("it fits");
         let enough = (excess_bytes / layout.each[lot].bytes).ceil() as u64;
@@ -107,14 +111,14 @@ fn displace(layout: &mut Layout, site: usize) {
         let could_hold = |&to: &usize| {
             to != site && sites[to].memory_bytes >= needed_bytes && layout.room(lot, to) > 0
         };
-        let roomiest = |will_do: &dyn Fn(usize) -> bool| {
-            least(layout.sites().filter(could_hold), |to| -free_bytes(to), will_do)
-        };
         let has_outgrown = needed_bytes > sites[site].memory_bytes;
         if !has_outgrown && can_be_cleared(site) {
             continue;
         }
-        if let Some(to) = roomiest(&can_be_cleared).or_else(|| roomiest(&|_| has_outgrown)) {
+        let mut roomiest = Vec::from_iter(layout.sites().filter(could_hold));
+        roomiest.sort_by(|&a, &b| free_bytes(b).total_cmp(&free_bytes(a)));
+        let clearable = roomiest.iter().take(WIDTH).find(|&&to| can_be_cleared(to));
+        if let Some(&to) = clearable.or(roomiest.first().filter(|_| has_outgrown)) {
             layout.send(index, to, 1, SHORT);
         }
     }
