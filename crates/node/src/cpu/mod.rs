@@ -17,9 +17,6 @@ use tidewater_worker::{
     Slice, can_leave_idle_class, host::Worker, lease_clock, set_favoured, set_slice,
 };
 
-/// A restore that takes longer is waiting for a machine, and its tenant's CPU is then lent out.
-const RESTORE_CLAIM: Duration = Duration::from_secs(10);
-
 /// A node of a sliver of a CPU is one of dozens on its core. If they all asked to go first, none
 /// would, and the switching would cost them time that they cannot spare.
 pub fn wants_short_slices(cpus: f64) -> bool {
@@ -127,13 +124,6 @@ impl Session {
         if self.moves.has_right_of_way() {
             self.cpu.governor.note_moves(now - self.cpu.began);
         }
-        let restoring = self.jobs.values().filter(|hosted| {
-            hosted.worker.is_none()
-                && hosted.restoring_since.is_some_and(|since| now < since + RESTORE_CLAIM)
-        });
-        self.cpu
-            .governor
-            .set_restoring(restoring.map(|it| (it.job.tenant, it.threads.len() as u64)).collect());
         let mut workers: Vec<_> = self
             .jobs
             .values_mut()
@@ -222,8 +212,9 @@ impl Session {
         report
     }
 
-    pub fn on_cpu_advice(&mut self, CpuAdvice { weights, saved_ago }: CpuAdvice) {
+    pub fn on_cpu_advice(&mut self, CpuAdvice { weights, expected, saved_ago }: CpuAdvice) {
         self.cpu.set_weights(weights);
+        self.cpu.governor.set_expected(expected);
         if let Some(ago) = saved_ago {
             self.node.unsaved_use.lock().note_saved(lease_clock().saturating_sub(ago));
         }

@@ -32,8 +32,6 @@ pub struct Hosted {
     pub most_bytes: u64,
     /// A controller has said what that is.
     pub is_advised: bool,
-    /// When a restore began for which it has had no worker yet.
-    pub restoring_since: Option<std::time::Instant>,
     /// Set while its threads are unable to leave this draining node.
     pub shut_out: Option<crate::memory::suspension::ShutOut>,
     /// Its tenant has a quota, or may have for all that is known.
@@ -100,7 +98,6 @@ impl Session {
                 charged_bytes: 0,
                 most_bytes: u64::MAX,
                 is_advised: false,
-                restoring_since: None,
                 shut_out: None,
                 has_quota: true,
                 is_set_back: false,

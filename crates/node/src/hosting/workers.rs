@@ -91,7 +91,6 @@ impl Session {
         process.set_mail_debt(mail_debt_bytes);
         sender.send(ToWorker::Recoveries(hosted.recoveries.count));
         tokio::spawn(listen(handle, job, serial, receiver, sender.clone()));
-        hosted.restoring_since = None;
         let worker = hosted.worker.insert(Running {
             process,
             sender,

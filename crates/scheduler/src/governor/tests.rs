@@ -303,11 +303,11 @@ fn a_worker_that_only_claims_to_be_waiting_slows_nobody() {
 }
 
 #[test]
-fn a_tenant_keeps_its_part_while_its_threads_are_being_restored() {
+fn an_expected_tenant_keeps_its_part_though_it_has_no_worker() {
     let mut node = Node::new(2.0, &[1.0, 3.0], &[(0, 9)]);
-    node.governor.set_restoring(vec![(TenantId(1), 9)]);
+    node.governor.set_expected(vec![TenantId(1)]);
     assert_near(&node.run(1000), &[0.55], 0.06);
-    node.governor.set_restoring(Vec::new());
+    node.governor.set_expected(Vec::new());
     assert!(node.run(1000)[0] > 1.9);
 }
 

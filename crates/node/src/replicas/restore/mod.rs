@@ -135,11 +135,7 @@ impl Session {
         }
         let known = self.thread(key).copy.unhoused.map(|(footprint, _)| footprint);
         if !self.reserve_for_restore(key, known.unwrap_or_default()) {
-            self.hosted(key.job).restoring_since = None;
             return self.hand_back_if_hopeless(key);
-        }
-        if self.worker(key.job).is_none() {
-            self.hosted(key.job).restoring_since.get_or_insert_with(Instant::now);
         }
         let errand = self.begin_errand(key, Kind::Restore);
         self.restores.waiting.entry(flow.tenant).or_default().push(Patient {

@@ -115,7 +115,7 @@ pub fn place_one(
     let (each, tenant) = (layout.load_of_one(like), layout.survey.jobs[like.job].tenant);
     // With so few threads on a node, which ones are there matters more than where small checkpoints lie.
     let job = &layout.survey.jobs[like.job];
-    let is_sparse = job.is_spread && job.threads <= 2 * layout.loads.len() as u64;
+    let is_sparse = job.is_spread && layout.survey.is_sparse(job);
     let near = if is_sparse && layout.survey.crossing_s(like) < CONFIRM_S { &[] } else { near };
     let key = |at: usize| {
         let has_idle_cpu = layout.loads[at].demand + each.demand <= layout.survey.sites[at].cpus;

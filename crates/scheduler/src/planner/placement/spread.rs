@@ -7,6 +7,7 @@ use super::{Layout, least};
 use crate::parameters::{DEAD_BAND, TOLERANCE, WIDTH, ratio};
 use crate::planner::retreat::FAN_OUT;
 use crate::planner::survey::{Survey, Work};
+use std::collections::BTreeSet;
 
 const PACKED: &str = "its tenant's share fits on fewer machines";
 const SPREAD: &str = "the node has more than its part of the tenant's threads";
@@ -48,6 +49,13 @@ pub fn choose_spread_jobs(survey: &mut Survey, is_any_packed: bool) {
     };
     let chosen = Vec::from_iter(survey.jobs.iter().map(is_spread));
     survey.jobs.iter_mut().zip(chosen).for_each(|(job, is_spread)| job.is_spread = is_spread);
+    // A large job whose demand is not yet believed may be about to push another back, and stay where it is.
+    let is_settled =
+        |job: &Work| survey.is_sparse(job) || survey.tenants[job.tenant].will_contend();
+    let spread =
+        survey.jobs.iter().filter(|job| job.is_spread && is_settled(job)).map(|job| job.tenant);
+    let rivals = BTreeSet::from_iter(spread.filter(|&tenant| survey.tenants[tenant].contends()));
+    survey.spread_rivals = if rivals.len() > 1 { rivals.into_iter().collect() } else { Vec::new() };
 }
 
 pub fn pack(layout: &mut Layout, tenant: usize) {
