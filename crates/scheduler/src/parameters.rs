@@ -26,6 +26,8 @@ pub const DEAD_BAND: f64 = 0.15;
 /// A tenant's threads are put on this many nodes even if fewer would hold them, so that weights can
 /// make up on one for what it loses on another.
 pub const WIDTH: usize = 16;
+/// With this many threads of a job on a node, their differences average out.
+pub const MANY_THREADS: f64 = 30.0;
 /// The most of its time for which moves may pause a coupled job, unless it must make way.
 pub const PAUSED_PART: f64 = 0.04;
 /// A job that is more than this part of its tenant's demand cannot be made up for by the others.

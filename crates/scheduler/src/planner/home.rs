@@ -22,6 +22,8 @@ use tidewater_model::Cpu;
 
 /// The part of a machine that a home has beyond the share, at least.
 const SPARE: f64 = 0.4;
+/// It grows when it holds less than this part of the share.
+const ENOUGH: f64 = 1.0 - TOLERANCE / 2.0;
 /// Packing a tenant with no more machines or threads than this frees little, and leaves its share
 /// to the luck of a few nodes.
 const FEW_MACHINES: f64 = 2.5;
@@ -43,6 +45,8 @@ pub struct Home {
     unforeseen_s: f64,
     /// After that has undone its packing, it is not packed again for so long.
     cooldown_s: f64,
+    /// For how long its machines have had too few CPUs.
+    short_s: f64,
     /// What it has proved to need beyond its share, since fair share comes before packing.
     extra_cpus: f64,
 }
@@ -80,6 +84,8 @@ struct Draft {
     booked_cpus: Vec<f64>,
     share_cpus: f64,
     bytes: f64,
+    /// The time that all its threads would take to cross a link.
+    crossing_s: f64,
 }
 
 /// `homes` has one for each tenant.
@@ -95,12 +101,14 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
     for (tenant, (home, draft)) in homes.iter_mut().zip(&mut drafts).enumerate() {
         let (standing, was_binding) = (&survey.tenants[tenant], home.binds);
         home.follow_share(survey, tenant, machine_cpus, elapsed_s);
-        home.binds =
-            !draft.holdings.is_empty() && home.must_bind(survey, standing, &rivals, machine_cpus);
+        home.binds = !draft.holdings.is_empty()
+            && draft.can_return(standing, machine_cpus)
+            && home.must_bind(survey, standing, &rivals, machine_cpus);
         draft.share_cpus = standing.lasting + home.extra_cpus;
         draft.adopt(&machines, home, was_binding && home.binds);
         if home.binds {
             if !was_binding {
+                home.short_s = f64::INFINITY;
                 draft.choose(&machines, home.is_warm);
             }
             // It gives up nothing that it is still entitled to, whatever is forecast.
@@ -112,6 +120,12 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
         if home.binds {
             let jobs = survey.jobs.iter().filter(|job| job.tenant == tenant);
             let largest = jobs.max_by_key(|job| job.threads);
+            // A rival that is leaving goes bit by bit, and soon the home will not bind at all.
+            let is_short = draft.booked_cpus.iter().sum::<f64>() < ENOUGH * draft.share_cpus;
+            home.short_s = if is_short { home.short_s + elapsed_s } else { 0.0 };
+            if is_short && home.short_s < 2.0 * READING_S {
+                draft.share_cpus = draft.booked_cpus.iter().sum();
+            }
             draft.grow(&mut machines, |cpu| largest.is_none_or(|job| cpu.meets(job.need)));
         }
         home.binds &= !draft.kept.is_empty();
@@ -212,8 +226,8 @@ fn take_stock(survey: &Survey) -> (Vec<Machine>, Vec<Draft>) {
     for site in survey.sites.iter().filter(|site| !site.draining) {
         let machine = by_id.entry(site.machine).or_default();
         (machine.id, machine.rack, machine.cpu) = (site.machine, site.rack, Some(site.cpu));
-        machine.cpus += site.cpus;
-        machine.free_cpus += site.cpus;
+        machine.cpus += site.steady_cpus;
+        machine.free_cpus += site.steady_cpus;
         machine.memory_bytes += site.memory_bytes;
     }
     let mut machines = Vec::from_iter(by_id.into_values());
@@ -226,6 +240,7 @@ fn take_stock(survey: &Survey) -> (Vec<Machine>, Vec<Draft>) {
         let (due_cpus, bytes) =
             (survey.due(lot) * threads, (lot.bytes + lot.wanted_bytes) * threads);
         draft.bytes += bytes;
+        draft.crossing_s += survey.crossing_s(lot) * threads;
         if let Some(at) = places[lot.at] {
             let held = draft.holdings.entry(at).or_default();
             held.due_cpus += due_cpus;
@@ -263,6 +278,12 @@ impl Machine {
 impl Draft {
     fn held(&self, at: usize) -> Holding {
         self.holdings.get(&at).copied().unwrap_or_default()
+    }
+
+    /// Whether enough threads to fill a machine can get back to it before the tenant has missed its share.
+    fn can_return(&self, standing: &Standing, machine_cpus: f64) -> bool {
+        ratio(self.crossing_s, standing.believed.max(standing.waking_demand)) * machine_cpus
+            <= TOLERANCE * HORIZON_S
     }
 
     /// Starts from the order as it was. One that does not bind follows the tenant's threads. After a
@@ -347,7 +368,7 @@ impl Draft {
             .for_each(|(&at, cpus)| machines[at].free_cpus += cpus);
         let (mut cpus, mut bytes) = self.total(machines);
         let is_enough = |cpus: f64, bytes: f64| {
-            cpus >= (1.0 - TOLERANCE / 2.0) * self.share_cpus && bytes * USABLE_MEMORY >= self.bytes
+            cpus >= ENOUGH * self.share_cpus && bytes * USABLE_MEMORY >= self.bytes
         };
         if !is_enough(cpus, bytes) {
             let lacks_memory = !is_enough(f64::INFINITY, bytes);

@@ -89,8 +89,9 @@ impl Retreat {
             by_machine.entry(site.machine).or_default().push(site);
         }
         let machines = Vec::from_iter(self.machines.iter().map(|machine| &by_machine[machine]));
-        let cpus =
-            Vec::from_iter(machines.iter().map(|it| it.iter().map(|site| site.cpus).sum::<f64>()));
+        let cpus = Vec::from_iter(
+            machines.iter().map(|it| it.iter().map(|site| site.steady_cpus).sum::<f64>()),
+        );
         let mut booked = narrow_layout(self.foreseen_cpus, &cpus);
         booked.truncate(cpus.len().saturating_sub(1));
         // Each machine of the core is to take what it would book, less its own threads' part.
@@ -99,7 +100,7 @@ impl Retreat {
             let part =
                 |at: usize| booked.get(at).map_or(1.0, |it| (it / cpus[at] - own_part).max(0.01));
             let sites = range.flat_map(|at| machines[at].iter().map(move |&site| (at, site)));
-            Vec::from_iter(sites.map(|(at, site)| (site, part(at) * site.cpus)))
+            Vec::from_iter(sites.map(|(at, site)| (site, part(at) * site.steady_cpus)))
         };
         self.map.clear();
         // The core's outer half retreats to its inner half in turn, in case the shrink is deeper.
@@ -113,27 +114,35 @@ impl Retreat {
         }
     }
 
-    /// Keeps to each rack that has both sources and destinations.
+    /// Keeps to each source's rack, if every rack has about its part of the destinations.
     fn aim(&mut self, sources: &[(&Site, f64)], destinations: &[(&Site, f64)]) {
-        let racks = BTreeSet::from_iter(destinations.iter().map(|it| it.0.rack));
-        let mut groups: BTreeMap<Option<u32>, Vec<NodeId>> = BTreeMap::new();
-        for (source, _) in sources {
-            groups.entry(racks.get(&source.rack).copied()).or_default().push(source.id);
+        let mut racks: BTreeMap<u32, f64> = BTreeMap::new();
+        let all_parts: f64 = destinations.iter().map(|it| it.1).sum();
+        for (site, part) in destinations {
+            *racks.entry(site.rack).or_default() += (1.0 + DEAD_BAND) * part / all_parts;
         }
-        for (rack, sources) in groups {
-            let near = destinations.iter().filter(|it| rack.is_none_or(|rack| it.0.rack == rack));
-            self.deal(&sources, &Vec::from_iter(near.map(|&(site, part)| (site.id, part))));
+        for (site, _) in sources {
+            *racks.entry(site.rack).or_default() -= 1.0 / sources.len() as f64;
+        }
+        let is_local = racks.values().all(|&room| room >= 0.0);
+        let group = |site: &Site| is_local.then_some(site.rack);
+        for rack in BTreeSet::from_iter(sources.iter().map(|it| group(it.0))) {
+            let within = |sites: &[(&Site, f64)]| {
+                let sites = sites.iter().filter(|it| group(it.0) == rack);
+                Vec::from_iter(sites.map(|&(site, part)| (site.id, part)))
+            };
+            self.deal(&within(sources), &within(destinations));
         }
     }
 
     /// Lays the destinations end to end by their parts, and gives each source evenly spaced points on that line.
-    fn deal(&mut self, sources: &[NodeId], destinations: &[(NodeId, f64)]) {
+    fn deal(&mut self, sources: &[(NodeId, f64)], destinations: &[(NodeId, f64)]) {
         let ends = Vec::from_iter(destinations.iter().scan(0.0, |sum, it| {
             *sum += it.1;
             Some(*sum)
         }));
         let Some(&length) = ends.last() else { return };
-        for (nth, &source) in sources.iter().enumerate() {
+        for (nth, &(source, _)) in sources.iter().enumerate() {
             let mut parts: Vec<(NodeId, f64)> = Vec::new();
             // A node's largest thread goes to the first that is named, so that must differ.
             for stretch in (nth..nth + FAN_OUT).map(|it| (it % FAN_OUT) as f64) {

@@ -244,6 +244,21 @@ fn a_tenant_with_few_threads_is_spread_and_is_restored_spread() {
 }
 
 #[test]
+#[ignore = "expected to fail"]
+fn known_issue_a_light_tenant_that_nobody_can_move_in_with_is_held_to_its_share() {
+    let mut world = World::uniform(8, 1.0, &[1.0, 19.0]);
+    world.set_draining(0, true);
+    let heavy = world.submit(1, 70, MB, Habit::Busy);
+    world.planner.pin(world.now, heavy);
+    world.set_draining(0, false);
+    let light = world.submit(0, 2, MB, Habit::Busy);
+    world.planner.pin(world.now, light);
+    world.run(200.0);
+    assert_eq!((world.counts(light)[0], world.counts(heavy)[0]), (2, 0));
+    assert_fair("a light tenant with a node to itself", &world);
+}
+
+#[test]
 fn shares_report_the_last_minute() {
     let mut world = World::uniform(4, 2.0, &[1.0, 3.0]);
     world.submit(0, 50, MB, Habit::Busy);

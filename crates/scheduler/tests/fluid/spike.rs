@@ -338,17 +338,30 @@ fn crowd_a_shrunk_borrower(most_machines: usize) {
 fn a_spike_that_ends_halfway_calls_off_its_moves() {
     let mut story = Story::new(false);
     let moved = story.world.threads_moved[BORROWER];
+    let (first, before) = (story.world.issued.len(), story.world.counts(story.borrower));
     let spike = story.spike();
     story.run(4.0);
     story.end(spike);
-    let last = story.world.issued.last().unwrap().order.id;
-    story.run(0.5);
-    let moved = story.world.threads_moved[BORROWER] - moved;
+    let shrink = story.world.issued.len();
+    story.run(1.0);
+    // Threads have already begun to go back, and those do not count.
+    let back = Vec::from_iter(
+        story.world.issued[shrink..].iter().filter(|it| it.order.job == story.borrower),
+    );
+    let is_kept = |node: NodeId| {
+        story.world.issued[first..shrink]
+            .iter()
+            .any(|it| it.order.job == story.borrower && it.order.to == node)
+    };
+    assert!(back.iter().all(|it| is_kept(it.from) && !is_kept(it.order.to)));
+    let gained =
+        |node: usize| story.world.counts(story.borrower)[node] as u64 - before[node] as u64;
+    let away: u64 = (0..16).filter(|&node| is_kept(NodeId(node as u32))).map(gained).sum();
+    let moved = (story.world.threads_moved[BORROWER] - moved + away) / 2;
     assert!((100..500).contains(&moved), "{moved} threads moved");
-    // Any that move from now on are on their way back.
+    let last = story.world.issued[shrink - 1].order.id;
     let mut orders = (0..16).flat_map(|node| story.world.planner.orders(NodeId(node)));
     assert!(orders.all(|order| order.id > last));
-    story.run(0.5);
     story.run(4.0);
     assert_eq!(story.machines(), 16);
     story.run_until(Story::is_spread);

@@ -205,11 +205,11 @@ impl Layout {
     /// move nobody, unless long jobs leave next to none of it. If they leave little, it keeps what it has.
     pub(super) fn open_cpus(&self, at: usize) -> Option<f64> {
         let site = &self.survey.sites[at];
-        match 1.0 - self.loads[at].settled / site.cpus {
+        match 1.0 - self.loads[at].settled / site.steady_cpus {
             _ if site.is_closed() => None,
             left if left < TOLERANCE / 2.0 => Some(0.0),
             left if left < 2.0 * DEAD_BAND => None,
-            _ => Some(site.cpus),
+            _ => Some(site.steady_cpus),
         }
     }
 

@@ -4,7 +4,7 @@
 //! at a thread's place in each layout, so both the shrink and the way back send only what has changed.
 
 use super::{Layout, least};
-use crate::parameters::{DEAD_BAND, TOLERANCE, WIDTH, ratio};
+use crate::parameters::{DEAD_BAND, MANY_THREADS, TOLERANCE, WIDTH, ratio};
 use crate::planner::retreat::FAN_OUT;
 use crate::planner::survey::{Survey, Work};
 use std::collections::BTreeSet;
@@ -12,8 +12,6 @@ use std::collections::BTreeSet;
 const PACKED: &str = "its tenant's share fits on fewer machines";
 const SPREAD: &str = "the node has more than its part of the tenant's threads";
 const SPREAD_MEMORY: &str = "the node has more than its part of the tenant's memory";
-/// With fewer threads than this on a node, their memory cannot be evened out as well as their number.
-const MANY_THREADS: f64 = 30.0;
 /// Senders divide about this many orders among them.
 const ORDERS: usize = 400;
 
