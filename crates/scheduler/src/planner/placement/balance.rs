@@ -6,7 +6,7 @@
 use super::layout::{Layout, Load};
 use super::least;
 use crate::parameters::{
-    CONFIRM_S, DEAD_BAND, MEMORY_S, READING_S, TOLERANCE, WIDTH, ratio, smooth,
+    CONFIRM_S, DEAD_BAND, MANY_THREADS, MEMORY_S, READING_S, TOLERANCE, WIDTH, ratio, smooth,
 };
 use crate::planner::survey::Site;
 use std::collections::VecDeque;
@@ -135,6 +135,10 @@ impl Scale {
             || job.is_resting
             || self.of(&layout.each[index]) < 1e-9
         {
+            return false;
+        }
+        // A large job that is still filling its memory has yet to show how it runs.
+        if job.is_growing && job.threads as f64 >= MANY_THREADS * job.nodes as f64 {
             return false;
         }
         if self.is_firm {

@@ -93,6 +93,9 @@ pub fn spread(layout: &mut Layout, tenant: usize) {
     {
         return;
     }
+    if job.is_dwindling {
+        return;
+    }
     let is_growing = job.is_growing;
     let open_cpus = |at| {
         layout.open_cpus(at).unwrap_or(0.0) * f64::from(layout.survey.sites[at].cpu.meets(job.need))
@@ -136,25 +139,35 @@ fn even_out_memory(layout: &mut Layout, own: &[usize], parts: &[f64], mut counts
     let mean_bytes = mean(layout, own, |lot| layout.each[lot].bytes);
     let size = |lot: usize| ratio(layout.each[lot].bytes, mean_bytes).max(1e-3);
     let mut goal = Goal::new(layout, own, size, parts, SPREAD_MEMORY);
-    let open = Vec::from_iter(layout.sites().filter(|&site| counts.wants[site] >= MANY_THREADS));
+    let mut open =
+        Vec::from_iter(layout.sites().filter(|&site| counts.wants[site] >= MANY_THREADS));
     loop {
         let level = |site: usize| goal.excess(site) / goal.wants[site];
-        let [from, to] = [-1.0, 1.0].map(|sign| {
-            least(open.iter().copied(), |site| sign * level(site), |_| true).expect("one is open")
-        });
-        if level(from).max(-level(to)) <= DEAD_BAND {
-            return;
-        }
-        let gap = (level(from) - level(to)) / (1.0 / goal.wants[from] + 1.0 / goal.wants[to]);
-        let most =
-            (counts.excess(from) + counts.slack(from)).min(counts.slack(to) - counts.excess(to));
-        let batch = |&(lot, size): &(usize, f64)| {
-            let threads = ((gap / size + 0.4).min(most) as u64).min(layout.spare_room(lot, to));
-            let is_there = layout.survey.lots[lot].at == from && layout.may_move(lot);
-            (is_there && threads > 0).then_some((lot, size, threads))
+        open.sort_by(|&a, &b| level(a).total_cmp(&level(b)));
+        let (emptiest, fullest) = (open[0], open[open.len() - 1]);
+        let from_fullest =
+            open.iter().map(|&to| (fullest, to)).filter(|_| level(fullest) > DEAD_BAND);
+        let to_emptiest = open
+            .iter()
+            .rev()
+            .map(|&from| (from, emptiest))
+            .filter(|_| level(emptiest) < -DEAD_BAND);
+        let largest_batch = |(from, to): (usize, usize)| {
+            let gap = (level(from) - level(to)) / (1.0 / goal.wants[from] + 1.0 / goal.wants[to]);
+            let most = (counts.excess(from) + counts.slack(from))
+                .min(counts.slack(to) - counts.excess(to));
+            let there = goal
+                .lots
+                .iter()
+                .filter(|it| layout.survey.lots[it.0].at == from && layout.may_move(it.0));
+            let batch = |&(lot, size): &(usize, f64)| {
+                let threads = ((gap / size + 0.4).min(most) as u64).min(layout.spare_room(lot, to));
+                (threads > 0).then_some((lot, size, threads, from, to))
+            };
+            least(there.filter_map(batch), |it| -it.1, |_| true)
         };
-        let largest = least(goal.lots.iter().filter_map(batch), |it| -it.1, |_| true);
-        let Some((lot, size, threads)) = largest else { return };
+        let mut pairs = from_fullest.take(FAN_OUT).chain(to_emptiest.take(FAN_OUT));
+        let Some((lot, size, threads, from, to)) = pairs.find_map(largest_batch) else { return };
         goal.send(layout, (lot, size), to, threads);
         counts.has[from] -= threads as f64;
         counts.has[to] += threads as f64;
