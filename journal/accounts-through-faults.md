@@ -22,7 +22,8 @@ was a mistake: on two or three, workers queue for half the time and the kernel, 
 | 4. Nodes report unsaved use to the next leader | 3 | 3.9, 4.1, 13, 14, 14 | 3 of 5 |
 | 5. Small tenants are never packed, divide every node alike, and keep their copies together | 2 | 3.5, 5.9, 6.0, 6.9, 13, 13, 15, 16 | 4 of 8 |
 | 6. Debtors are told apart at the bound; lost ranks are placed as a whole job | 4 | 1.5 to 7.4 | 0 of 8 |
-| 7. A tenant keeps its part of a node while it is restored; light tenants follow heavy ones to an empty node | 4 | 1.2 to 5.0 | 0 of 8 |
+| 7. A tenant keeps its part of a node while it is restored; light tenants follow heavy ones to an empty node | 4 | 0.4 to 5.0, and 13.7 | 1 of 14 |
+| 8. In place of that, a spread tenant keeps its part of every node | 4 | RESULT8 |
 
 These are the causes, from traces of the planner beside the kernel's counts.
 
@@ -35,10 +36,14 @@ These are the causes, from traces of the planner beside the kernel's counts.
   node reports the rest until it is saved. The first version lost it again, since a new leader does not yet know who contends.
 - **The first rules packed a tenant of six threads** onto two nodes, which then failed together. That was the 35%.
 - **One tenant's threads can be back seconds before the others',** if their checkpoints lie on other nodes. The light tenant once
-  had 0.66 CPUs while the middle one had none. No repayment can mend that window, so a node now leaves a tenant's part unused
-  while that tenant has no worker there and is being restored, for 10 s at most. That idles CPU, which is the price of P4 here.
+  had 0.66 CPUs while the middle one had none. No repayment can mend that window. Step 7 had a node keep the part of a tenant that it was
+  restoring. But seed 2429318400 left the light tenant alone on a node for 5 s, while a new leader waited out two dead nodes' leases. So now the
+  planner names the tenants that are spread, and each keeps its part of a node for up to 10 s while it has no running thread there.
 
 ## What it costs
+
+Step 8 idles CPU, and the campaign's check, which compares tenants with one another, cannot see that. It is a ceiling of a kind, but only
+after a fault, only among spread tenants, and for 10 s at most. IDLE8
 
 The ceilings also held back a light tenant that soaks up what coupled jobs cannot use. On 60 random loads on the model, step 1
 raised the median `fair_error` from 0.103 to 0.120, the 90th percentile from 0.23 to 0.36, and the misses from 31 to 34. The worst

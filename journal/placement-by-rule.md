@@ -23,6 +23,10 @@ Its last commit is 7a560f1, in `crates/scheduler/src/planner/{objective,layout,s
 | A home that grows whenever the fit falls short | The borrower crept from 7 machines to 12, with a lag of only 0.3 s. | Only once its lag passes half its bound. |
 | Packing beside rivals that sleep for seconds | Errors of 14 to 18% on the model, from idle CPU. | A share that leaves its forecast undoes the packing for 20 s. |
 | Closing a node to spread threads at one threshold | 12,000 moves of 3,000 threads in two minutes. | Between two thresholds a node keeps what it has. |
+| Spreading by each node's measured CPUs | On pinned nodes moves lower that figure. Real runs moved each thread 2.6 to 3.9 times, and one stalled for a minute, with a `net_error` of 0.86. The model showed none of it. | By what nodes offer, unless one is 30% off for long. A half-size run then had 1.4. |
+| Growing a home at once | As a spike ran down, 351 threads moved cold, a second before all were spread. | After 3 s. |
+| Packing threads of any size | On the model `spike-hot` was packed in 32 s, with a floor of 28, but missed P4 by 32% on the way back. | Not if a machine's threads take over 6 s to return. |
+| Sending a waiting thread to any node that can be cleared | It went back and forth 584 times while others left. | It stays if its own node can be. |
 | Filling idle CPU only with free threads | A large coupled owner left 1.6 CPUs idle, and the borrower was 13% short. | Coupled threads go too, if they fit. |
 
 ## On the model

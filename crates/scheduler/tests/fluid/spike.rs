@@ -353,7 +353,7 @@ fn a_spike_that_ends_halfway_calls_off_its_moves() {
             .iter()
             .any(|it| it.order.job == story.borrower && it.order.to == node)
     };
-    assert!(back.iter().all(|it| !is_kept(it.order.to)));
+    assert!(back.iter().all(|it| is_kept(it.from)));
     let gained =
         |node: usize| story.world.counts(story.borrower)[node] as u64 - before[node] as u64;
     let away: u64 = (0..16).filter(|&node| is_kept(NodeId(node as u32))).map(gained).sum();
