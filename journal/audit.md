@@ -1,6 +1,6 @@
 # The independent audit
 
-Fifteen audits are recorded here; [the fifteenth](#a-fifteenth-independent-audit) is the latest. In its recorded loads one `fetch` succeeded with half a file, and nothing else went wrong. It found five more bugs in other ways.
+Fifteen audits are recorded here; [the fifteenth](#a-fifteenth-independent-audit) is the latest. In its recorded loads one `fetch` succeeded with half a file, and nothing else went wrong. It found six more bugs in other ways.
 Older entries call a finding open as of their own time. [CHECKLIST.md](../tests/audit/CHECKLIST.md) has the list of promises, with the latest verdicts.
 
 The first auditor wrote none of Tidewater and read none of its code, tests or journal: only the design, the
@@ -756,6 +756,8 @@ The first three were found by reading, shown by their cases, and have since been
 71. **The copy of a private input is readable by all** (`stock/copy-of-a-private-input-is-public.py`).
 72. **`fetch` succeeds with half a file** (`promises/second-delivery-cuts-a-file-short.py`). One of 185 cancels showed it, after a killed worker and then a crash of two nodes.
     The stored output had a whole delivery, and then a later copy's restart, in the middle of which the job ended.
+    On a build with a fix its case passed, and so did two more runs of the load, with 44 faults and 158 jobs.
+73. **So it does if a thread goes on with a delivery that another copy has voided** (`promises/resumed-delivery-cuts-a-file-short.py`). This was found by reading, and showed at the first try, both with that fix and on 7a560f1.
 
 ### Tests that their authors had changed
 
@@ -770,4 +772,4 @@ The first three were found by reading, shown by their cases, and have since been
 Rot in a store's last batch, after a loss of power that also took the mark, now leaves it [one write old](torn-sectors.md). That is an old disk, which the fault model allows, and `recovery::decide` never believes a restarted holder while the other is silent.
 It matters only if the other copy is gone too, or with `--single-machine`. There a clear error has become a rollback that may be silent. The auditor judged that better than losing both stores to one blackout.
 
-**Checked,** some only in part: rows 1 to 3, 8 to 12, 15, 19 to 21, 28, 29, 33, 44, 58, 67, 76, 83, 92 and 94 to 100. Row 93 was only read. Shares were not judged, and no fix for findings 70 to 72 was checked.
+**Checked,** some only in part: rows 1 to 3, 8 to 12, 15, 19 to 21, 28, 29, 33, 44, 58, 67, 76, 83, 92 and 94 to 100. Row 93 was only read. Shares were not judged, and no fix for findings 70, 71 or 73 was checked.

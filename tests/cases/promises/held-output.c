@@ -1,4 +1,4 @@
-/* Preloaded into a controller. Its disk refuses jobs' output for as long as the file that HOLD names exists. */
+/* Preloaded into a member. Its disk refuses writes to paths that have HELD in them, for as long as the file that HOLD names exists. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdio.h>
@@ -10,6 +10,6 @@
 ssize_t pwrite64(int to, const void *bytes, size_t len, off64_t at) {
     char link[32], path[512] = "";
     snprintf(link, sizeof link, "/proc/self/fd/%d", to);
-    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "head0/output/") && !access(getenv("HOLD"), F_OK)) return errno = ENOSPC, -1;
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("HELD")) && !access(getenv("HOLD"), F_OK)) return errno = ENOSPC, -1;
     return syscall(SYS_pwrite64, to, bytes, len, at);
 }

@@ -28,7 +28,7 @@ def stored_bytes():
 program = build(Path(__file__).with_name("printing-results.c"))
 cluster, shim, hold = Cluster(nodes=4), SCRATCH / "held-output.so", SCRATCH / "hold"
 subprocess.run(["gcc", "-shared", "-fPIC", "-O2", Path(__file__).with_name("held-output.c"), "-o", shim], check=True)
-cluster.env["head0"] = {"LD_PRELOAD": str(shim), "HOLD": str(hold)}
+cluster.env["head0"] = {"LD_PRELOAD": str(shim), "HOLD": str(hold), "HELD": "head0/output/"}
 with cluster, ThreadPoolExecutor() as pool:
     job = cluster.detach("-n", 2, "--recovery", "thread", program)
     until(lambda: cluster.call("logs", job)[1].count("written") == 2, 120) or cannot_tell("the job did not start")
