@@ -300,6 +300,7 @@ One file for each: how it showed, what caused it, how it was fixed, which test s
 - [One awkward name kept all later files from being fetched](bugs/one-name-blocks-fetch.md)
 - [One failed checkpoint and a crash cost a cancelled job its files](bugs/retried-checkpoint-costs-a-cancel-its-files.md)
 - [One false want of room for mail made every node look full](bugs/false-want-fills-the-cluster.md)
+- [A second delivery cut a file short](bugs/second-delivery-cuts-a-file-short.md)
 - [A message that fitted nowhere cost a job its files](bugs/refused-message-costs-files.md)
 - [One file that the leader's disk could not read hung `logs` and jobs](bugs/leader-has-a-bad-sector.md)
 - [One flipped bit in one etcd member lost confirmed writes, or the whole catalog](bugs/rot-in-one-etcd-member.md)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A job is cancelled once. Rank 0 is checkpointed after its stop, delivers its file, and loses its worker while rank 1 is still awaited.
 Its next copy must not void that file and begin again, since the job no longer waits for it."""
 import os

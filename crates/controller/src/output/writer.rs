@@ -91,7 +91,11 @@ impl Writer {
             sent.iter().flat_map(|(sender, records)| records.iter().map(move |it| (sender, it)));
         let current: Option<Vec<bool>> = leader.decide_at_once(|state| {
             let is_current = |(sender, (epoch, record)): (&Sender, &(Epoch, Record))| {
-                state.is_current(sender, ThreadKey { job, thread: record.thread }, *epoch)
+                let key = ThreadKey { job, thread: record.thread };
+                // The job would not wait for a second delivery, so the first must stand.
+                let voids_delivery =
+                    record.chunk.stream == Stream::Restart && state.has_delivered_files(key);
+                state.is_current(sender, key, *epoch) && !voids_delivery
             };
             state.is_running(job).then(|| records.map(is_current).collect())
         });

@@ -2,7 +2,7 @@
 
 use super::*;
 use tidewater_model::Exit;
-use tidewater_protocol::wire::control::{OutputChunk, Stream};
+use tidewater_protocol::wire::control::{Mark, OutputChunk, Stream};
 
 impl Rig {
     fn write(&self, key: ThreadKey, epoch: Epoch, at: u64, stream: Stream, text: &str) -> u64 {
@@ -71,6 +71,19 @@ fn a_file_comes_back_whole_from_among_other_output() {
     rig.client.download(job, &files[0], &copy).unwrap();
     assert!(fs::read_to_string(copy).unwrap() == half.repeat(2));
     assert_eq!((files.len(), rig.stdout(job)), (1, "halfway".into()));
+}
+
+#[test]
+fn a_later_copy_cannot_void_files_that_count_as_delivered() {
+    let (rig, seat, job) = Rig::with_job(2);
+    let (key, file) = (rank(job, 0), Stream::File("result".into()));
+    rig.write(key, BORN, 0, file.clone(), "whole");
+    rig.sync(seat, vec![(key, BORN, Op::HoldFiles), (key, BORN, Op::Finish)]);
+
+    let at = Mark::restart(BORN).offset;
+    rig.write(key, BORN, at, Stream::Restart, "0");
+    rig.write(key, BORN, at + 1, file, "wh");
+    assert_eq!(rig.client.files(job).unwrap()[0].bytes, 5);
 }
 
 #[test]

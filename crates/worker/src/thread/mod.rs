@@ -289,7 +289,9 @@ impl Thread {
             self.state.next = Next::Stopped;
         }
         self.io.stop(fx);
-        if is_under_way {
+        // It was saved as it began to deliver, and another copy has finished that since.
+        let is_overtaken = !deliver && matches!(self.state.next, Next::Stop);
+        if is_under_way && !is_overtaken {
             return;
         }
         self.state.notices.clear();
