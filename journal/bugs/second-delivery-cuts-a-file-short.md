@@ -6,4 +6,7 @@
 
 **Fix.** Such a copy stops when it is told not to deliver. The controller also takes no `Restart` from a thread whose files count as delivered.
 
-**Test.** `tests/cases/promises/second-delivery-cuts-a-file-short.py`, and `a_later_copy_cannot_void_files_that_count_as_delivered`.
+A copy could also resume from the middle of a delivery that another had voided, and take it all for stored. So a stopped thread is now captured as it was before its delivery.
+A checkpoint that 7a560f1 took in mid-delivery has lost the names of the files that had left, so it still resumes.
+
+**Test.** `tests/cases/promises/resumed-delivery-cuts-a-file-short.py`, `tests/cases/promises/second-delivery-cuts-a-file-short.py`, and `a_later_copy_cannot_void_files_that_count_as_delivered`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A job is cancelled once. A checkpoint from the middle of its delivery reaches only the owner's disk, and the owner crashes. The other node begins
 the delivery anew, and crashes too. Both return, and the thread goes on from that checkpoint, though what it had sent is void by now."""
 import subprocess

@@ -54,6 +54,15 @@ impl ThreadIo {
         self.flush_after_stop(fx);
     }
 
+    /// Sets whether a stopped thread has written all that it will, and returns whether it had.
+    pub fn set_finished_stopping(&mut self, has_finished: bool) -> bool {
+        let had_finished = self.life == Life::Stopped;
+        if self.is_stopped() {
+            self.life = if has_finished { Life::Stopped } else { Life::Stopping };
+        }
+        had_finished
+    }
+
     pub(super) fn write_after_stop(
         &mut self,
         stream: &Stream,

@@ -53,6 +53,8 @@ pub struct Thread {
     state: State,
     counter: linux::Counter,
     modes: linux::Modes,
+    /// Set once it has begun to deliver its files after a stop.
+    undelivered: Option<Box<linux::Undelivered>>,
     /// The real path of the program that it last executed. `None` while it is in the job's static program.
     executable: Option<String>,
     /// Extents that are the thread's but hold nothing. A replay never looks here.
@@ -229,6 +231,7 @@ impl Thread {
             state,
             counter,
             modes,
+            undelivered: None,
             executable: None,
             spare_extents,
             stalls,
@@ -252,6 +255,7 @@ impl Thread {
             let Luggage { packing, bodies } = self.io.pack();
             Writer::new(charge_bytes, bodies, &packing)
         } else {
+            self.swap_undelivered();
             let mut light = (purpose == Purpose::Move).then(|| self.io.without_luggage()).flatten();
             let io = light.as_mut().unwrap_or(&mut self.io);
             let payloads = io.detach();
@@ -267,6 +271,7 @@ impl Thread {
             };
             let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
             io.attach(payloads).expect("they are its own");
+            self.swap_undelivered();
             writer
         };
         let (record, rest_bytes) = (rest.next_part(), rest.left_bytes());
@@ -371,7 +376,7 @@ impl Thread {
             }
             Next::Stop => {
                 ready(self.io.try_restart_files(fx))?;
-                self.state.next = Next::Deliver;
+                self.begin_delivery();
             }
             Next::Deliver => {
                 self.require_files()?;

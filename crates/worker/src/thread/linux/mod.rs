@@ -8,6 +8,7 @@ mod cancellation;
 mod clocks;
 mod compat;
 mod counter;
+mod delivery;
 mod exec;
 mod fibres;
 mod files;
@@ -25,6 +26,7 @@ mod transfers;
 mod tree;
 
 pub use counter::Counter;
+pub(super) use delivery::Undelivered;
 pub use modes::Modes;
 pub use spinning::SpinDetector;
 

@@ -1,0 +1,43 @@
+//! A stopped thread is always captured as it was before it began to deliver its files.
+//!
+//! Another copy may void what this one has delivered, so one that is restored must begin again.
+
+use super::Modes;
+use super::tree::Node;
+use crate::thread::{Next, Thread};
+use std::collections::BTreeMap;
+use std::mem::swap;
+
+/// What a delivery uses up.
+pub(in crate::thread) struct Undelivered {
+    made: BTreeMap<String, Node>,
+    handed_over_bytes: u64,
+    modes: Modes,
+    next: Next,
+    has_finished: bool,
+}
+
+impl Thread {
+    pub(in crate::thread) fn begin_delivery(&mut self) {
+        let tree = &self.state.process.tree;
+        self.undelivered = Some(Box::new(Undelivered {
+            made: tree.made.clone(),
+            handed_over_bytes: tree.handed_over_bytes,
+            modes: self.modes.clone(),
+            next: Next::Stop,
+            has_finished: false,
+        }));
+        self.state.next = Next::Deliver;
+    }
+
+    /// Takes the thread back to the start of any delivery. A second call undoes that.
+    pub(in crate::thread) fn swap_undelivered(&mut self) {
+        let Some(other) = &mut self.undelivered else { return };
+        let tree = &mut self.state.process.tree;
+        swap(&mut tree.made, &mut other.made);
+        swap(&mut tree.handed_over_bytes, &mut other.handed_over_bytes);
+        swap(&mut self.modes, &mut other.modes);
+        swap(&mut self.state.next, &mut other.next);
+        other.has_finished = self.io.set_finished_stopping(other.has_finished);
+    }
+}
