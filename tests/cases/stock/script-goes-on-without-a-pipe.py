@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""A script that needs a pipe must give its native answer, or fail. Bash instead goes on with an empty value, and the job succeeds."""
+"""A script that needs a pipe must give its native answer, or fail. If the call only failed, bash would go on with an empty value."""
 import sys
 from pathlib import Path
 

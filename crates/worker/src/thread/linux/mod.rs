@@ -332,6 +332,16 @@ impl Thread {
             Sysno::rseq | Sysno::statx | Sysno::clone3 | Sysno::membarrier => fail(libc::ENOSYS),
             Sysno::copy_file_range | Sysno::sendfile | Sysno::splice => fail(libc::ENOSYS),
             Sysno::prctl | Sysno::get_mempolicy => fail(libc::EINVAL),
+            // A shell would go on with an empty value, and its job would succeed with a wrong answer.
+            Sysno::clone | Sysno::fork | Sysno::vfork | Sysno::pipe | Sysno::pipe2
+                if self.program.files.inputs.image.is_some() =>
+            {
+                let reason = format!(
+                    "it called `{call}`, but a thread can have no pipes and no other processes; run each \
+                     command as a job of its own"
+                );
+                Err(Stop::Exit(super::faults::killed(libc::SIGSYS, reason)))
+            }
             Sysno::clone | Sysno::fork | Sysno::vfork => self.refuse_to_clone(call),
             _ => return None,
         })
