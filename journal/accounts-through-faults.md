@@ -23,9 +23,9 @@ was a mistake: on two or three, workers queue for half the time and the kernel, 
 | 5. Small tenants are never packed, divide every node alike, and keep their copies together | 2 | 3.5, 5.9, 6.0, 6.9, 13, 13, 15, 16 | 4 of 8 |
 | 6. Debtors are told apart at the bound; lost ranks are placed as a whole job | 4 | 1.5 to 7.4 | 0 of 8 |
 | 7. A tenant keeps its part of a node while it is restored; light tenants follow heavy ones to an empty node | 4 | 0.4 to 5.0, and 13.7 | 1 of 14 |
-| 8. In place of that, a spread tenant keeps its part of every node | 4 | RESULT8 |
+| 8. In place of that, a spread tenant keeps its part of every node | 4 | 0.7 to 5.2, and 9.8 | 0 of 20 |
 
-These are the causes, from traces of the planner beside the kernel's counts.
+The 9.8% of the last row was not traced. These are the other causes, from traces of the planner beside the kernel's counts.
 
 - **The ceilings had hidden the search's placements.** It left the light tenant alone on a node for 40 s, beside jobs that talk,
   whose estimated demand seemed to fill that node. Deleting the ceilings by itself made things worse.
@@ -43,7 +43,8 @@ These are the causes, from traces of the planner beside the kernel's counts.
 ## What it costs
 
 Step 8 idles CPU, and the campaign's check, which compares tenants with one another, cannot see that. It is a ceiling of a kind, but only
-after a fault, only among spread tenants, and for 10 s at most. IDLE8
+after a fault, only among spread tenants, and for 10 s at most. The spinners had a mean of 0.66 CPUs at step 6 and 0.65 at step 8,
+and single campaigns range from 0.5 to 0.8, so these runs are too few to show its cost.
 
 The ceilings also held back a light tenant that soaks up what coupled jobs cannot use. On 60 random loads on the model, step 1
 raised the median `fair_error` from 0.103 to 0.120, the 90th percentile from 0.23 to 0.36, and the misses from 31 to 34. The worst

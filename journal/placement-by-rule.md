@@ -41,3 +41,24 @@ These are 60 random loads, seeds 70000 to 70059, which were also used to find th
 
 The worst loads have dozens of tenants on few CPUs, most with coupled jobs. There a light tenant takes what those cannot use,
 and the rules balance by what threads are due and not by what they will take. Four of the search's expected failures now pass.
+
+## On real processes
+
+`spike-cores` ran on 32 quiet cores, with 7a560f1 and a draft of the rules in turn. The draft still spread by measured CPUs.
+
+| | 7a560f1 | the draft |
+|---|---|---|
+| seeds | 3970936155, 4269531386, 2376487289 | 3542136710, 3587332128, 2713473406 |
+| `working_s` | 5.8, 4.5, 9.7 | 3.3, 6.9, never |
+| `net_handover_s` | 59.5, 53.4, never | 59.5, never, never |
+| `net_lapses` | 0.11, 0.21, 0.67 | 0.20, 0.27, 0.25 |
+| `regrow_s` | 16, never, 18 | 16, 17, never |
+| `net_error` | 0.131, 0.136, 0.255 | 0.136, 0.146, 0.861 |
+| `overhead` | 0.120, 0.110, 0.147 | 0.109, 0.115, 0.106 |
+| `useful_work` | 0.64, 0.71, 0.57 | 0.81, 0.67, 0.62 |
+| `moves_per_thread` | 3.46, 3.26, 2.99 | 2.72, 2.83, 3.93 |
+
+The draft's third run stalled for a minute, and the cause was not found.
+
+Two runs of `spike-cores-half` with the mended rules, on a busy host, had `moves_per_thread` 1.44 and 1.47, `net_error` 0.097 and 0.114,
+and `working_s` 5.1 and 9.1. One of 7a560f1's scheduler had 2.47 and 0.106 for the first two.
