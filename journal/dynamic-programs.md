@@ -43,9 +43,19 @@ They are from a busy 32-core virtual machine, with two nodes.
 
 | median of 20, with its files cached | `run`, until it returns | native |
 |---|---|---|
-| a static program | 47 ms | 2 ms |
-| `true` | 53 ms | 3 ms |
-| `samtools --version-only` | 79 ms | 5 ms |
+| a static program | 27 ms | 2 ms |
+| `true` | 39 ms | 2 ms |
+| `samtools --version-only` | 57 ms | 3 ms |
+
+| a static program, median of 15 | before | after |
+|---|---|---|
+| `write`; `open` and `close`; `mmap`, `mprotect` and `munmap` | 2.7, 6.1, 18.5 µs | 2.6, 6.1, 18.7 µs |
+| `run` of 1 thread, and of 500 | 30, 263 ms | 29, 267 ms |
+
+**`bwa mem` misses the aim of 1.05 times its native CPU time.** With the nodes' own time, the medians of four series of 5 to 20 runs
+were 1.08, 1.19, 1.17 and 1.24 times native. The first had runs of 8 s and the others of 2 to 3 s, and only the first two had cores
+of their own. Native runs alone varied by up to 40%. In a profile, 6% of the samples lay outside bwa and its libraries. How much of
+the cost is due to dynamic linking is not known, since no static bwa was measured.
 
 ## What is left
 
