@@ -10,6 +10,21 @@ None of these runs gave a wrong answer; [the known issues](../docs/KNOWN-ISSUES.
 - **It is worse than the first planner** at [the full `spike`](#after-the-fixes-for-correctness), whose handover took 17 to 59 s in the last runs, against 5 to 52, and whose pauses are over ten times as long, at 100 small nodes, and at 1,000, which [it cannot run on one machine](past-scale-runs.md#with-the-present-scheduler).
 - No real scenario has had the five runs that its targets ask for.
 
+## The spike at 7a560f1
+
+These runs had an idle VM with 32 AMD cores.
+
+| figure | key | measured | runs | target |
+|---|---|---|---|---|
+| Until the borrower has made room | `packed_s` | 2.1 to 4.7 s | 3 | |
+| Until it works again, and the owner has its share for good | `net_handover_s` | **3.6 to 6.2 s** | 3 | 2 s |
+| The same, if the bystander's CPU is counted as due to the others | `handover_s` | 12 to 59 s | 9 | |
+| Until the borrower has spread out again | `regrow_s` | **6.5 to 17 s** | 9 | 3 s |
+| The worst error in a share, over any minute | `fair_error` | 0.074 to 0.086 | 3 | 0.10 |
+| Work done, over that of the same CPUs natively | `useful_work` | **0.68 to 0.72** | 6 | 0.85 |
+| Moves for each thread | `moves_per_thread` | **1.7 to 2.6** | 9 | 1.2 |
+| A moving thread's pause, with its waits for pages, at the 99th percentile | `pause_p99_ms` | **1.0 to 1.9 s** | 3 | 30 ms |
+
 ## After the fixes for correctness
 
 Apart from the next, the other sections are from before [these fixes](README.md#bugs). This is the full `spike`, three runs of each commit in turn, on an idle machine of 32 cores. Each commit ran its own harness, with new seeds.

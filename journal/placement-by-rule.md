@@ -62,3 +62,24 @@ The draft's third run stalled for a minute, and the cause was not found.
 
 Two runs of `spike-cores-half` with the mended rules, on a busy host, had `moves_per_thread` 1.44 and 1.47, `net_error` 0.097 and 0.114,
 and `working_s` 5.1 and 9.1. One of 7a560f1's scheduler had 2.47 and 0.106 for the first two.
+
+`spike` then ran on 32 quiet cores, with 7a560f1 and the scheduler of 3cd806d in turn, and one judge. Every answer was right, and no run missed P4.
+
+| | 7a560f1 | the rules |
+|---|---|---|
+| seeds | 206906393, 780917637, 1853212746 | 570614642, 846817942, 409607405 |
+| `handover_s` | 12.7, 46.3, 31.5 | 55.9, 18.2, 56.4 |
+| `net_handover_s` | 8.0, 9.4, 17.4 | 10.2, 4.6, 9.1 |
+| `working_s` | 8.0, 9.4, 11.9 | 10.2, 4.6, 9.1 |
+| `net_share_s` | 4.6, 5.8, 17.4 | 2.6, 4.0, 4.6 |
+| `share_first_s` | 2.2, 1.8, 3.0 | 1.2, 0.8, 0.35 |
+| `regrow_s` | 9.6, 11.1, 8.8 | 6.0, 3.9, 4.3 |
+| `net_error` | 0.082, 0.087, 0.086 | 0.098, 0.073, 0.092 |
+| `overhead` | 0.134, 0.132, 0.136 | 0.131, 0.129, 0.125 |
+| `useful_work` | 0.76, 0.65, 0.69 | 0.77, 0.68, 0.72 |
+| `moves_per_thread` | 2.04, 2.36, 2.24 | 2.06, 1.92, 1.92 |
+| GiB moved | 8.3, 10, 10.2 | 13, 11.8, 11.9 |
+| `pause_p99_ms` | 889, 1,609, 906 | 2,995, 255, 2,925 |
+
+Only the regrowth and the owner's first share are clearly better. More bytes move, and two runs had longer pauses. With the rules, the
+handover always ended when the borrower worked again, and not when the owner had its share.
