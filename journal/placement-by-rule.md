@@ -83,3 +83,7 @@ and `working_s` 5.1 and 9.1. One of 7a560f1's scheduler had 2.47 and 0.106 for t
 
 Only the regrowth and the owner's first share are clearly better. More bytes move, and two runs had longer pauses. With the rules, the
 handover always ended when the borrower worked again, and not when the owner had its share.
+
+Three `share` scenarios are worse with the rules and without the ceilings. `share-fifty` went from at most 0.062 to 0.15 and 0.19,
+`share-solver` from 0.11 to 0.15, and `share-spawners` from 0.35 to 0.82. These are single runs on a busy host, against the figures published
+with 7a560f1. In each, the worst error is a tenant that got too much. Which of the two changes is the cause was not traced.
