@@ -63,7 +63,10 @@ The draft's third run stalled for a minute, and the cause was not found.
 Two runs of `spike-cores-half` with the mended rules, on a busy host, had `moves_per_thread` 1.44 and 1.47, `net_error` 0.097 and 0.114,
 and `working_s` 5.1 and 9.1. One of 7a560f1's scheduler had 2.47 and 0.106 for the first two.
 
-`spike` then ran on 32 quiet cores, with 7a560f1 and the scheduler of 3cd806d in turn, and one judge. Every answer was right, and no run missed P4.
+Three full-size runs of 1410667 (seeds 73860378, 2446692161 and 3951499287), with no other build in turn, did not stall. They had `net_error` 0.112 to 0.115,
+`net_handover_s` 54 to 60, `working_s` 5.7 to 7.5, `regrow_s` 7.8 to 12, `moves_per_thread` 1.72 to 1.76, `overhead` 0.10 to 0.11 and `useful_work` 0.65 to 0.88.
+
+`spike` ran on 32 quiet cores, with 7a560f1 and the scheduler of 3cd806d in turn, and one judge. Every answer was right, and no run missed P4.
 
 | | 7a560f1 | the rules |
 |---|---|---|
