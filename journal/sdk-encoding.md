@@ -42,6 +42,17 @@ Now the weights travel in a list beside the value, and whatever no sender has ta
 
 In nanoseconds to write + read each element, before and after, on a busy machine: bytes 1.6 + 2.4 and 2.3 + 2.3; `f64` 1.7 + 1.6 and 3.8 + 2.4; structs 174 + 366 and 199 + 355; untagged structs 194 + 586 and 183 + 813. A value takes 17 more bytes.
 
-What is left is variants that are written alike, such as `A(u32)` and `B(u32)`, in an enum that is inside another value. A tuple struct that skips a field on one side is refused, if its lengths then differ.
+**Variants that are written alike,** such as `A(u32)` and `B(u32)`, still changed inside another value. The compiled `serialize` need not even read their discriminant, so no format can tell them apart.
+
+| option | verdict |
+|---|---|
+| Compare the bytes of the value and of a decoded copy | Padding differs at random. |
+| Refuse only enums whose variants read some part as the same type | Not built. By reading, it refuses five of our eight sound examples, and depends on the data. |
+| **Refuse an untagged enum inside another value** | Chosen. The first release refused all of them, and `flatten` and tags go on working. |
+
+To find one, even in serde's buffer, the receiver writes the value again with one part replaced by an item that no type takes, and reads that. Only an untagged enum tries it twice.
+It does so once for each field of each type, and only if `deserialize_any` was called. After that, such a value costs one more encoding. A flattened variant that writes no field at all cannot be seen, just as a skipped field cannot.
+
+A tuple struct that skips a field on one side is refused, if its lengths then differ.
 
 **Tests.** `crates/sdk/src/encode/tests.rs`, and `tests/cases/mpi/skipped-variant-becomes-the-next.py`.

@@ -239,7 +239,7 @@ impl<T> Serialize for Sender<T> {
             let tidewater_sender = (parts, Carriage { is_listed, is_lent }, PhantomData::<T>);
             SenderInTransit { tidewater_sender }.serialize(serializer)
         };
-        if is_listed && parcel::is_unpacking() {
+        if parcel::is_probing() || is_listed && parcel::is_unpacking() {
             return write(self.parts(), false);
         }
         let parts @ (owner, port, halvings) = self.split();

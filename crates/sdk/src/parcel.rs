@@ -23,6 +23,8 @@ enum Stage {
     Packing(Vec<(Parts, bool)>),
     /// The weights that no sender has.
     Unpacking(Vec<Parts>),
+    /// Copies of a value are read, and their senders weigh nothing.
+    Probing,
 }
 
 thread_local! {
@@ -78,9 +80,18 @@ pub fn unpack<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, Error>
     decode_checked(value)
 }
 
+pub fn probing<T>(probe: impl FnOnce() -> T) -> T {
+    let _scope = Scope::enter(Stage::Probing);
+    probe()
+}
+
 /// While this is so, a value is encoded only to be checked.
 pub fn is_unpacking() -> bool {
     with_stage(|stage| matches!(stage, Stage::Unpacking(_)))
+}
+
+pub fn is_probing() -> bool {
+    with_stage(|stage| matches!(stage, Stage::Probing))
 }
 
 /// Lists a sender in the parcel that is being packed.
@@ -93,9 +104,11 @@ pub fn enclose(parts: Parts, is_lent: bool) {
 }
 
 /// Takes a weight of this sender's channel from the parcel that is being unpacked.
-pub fn take((owner, port, _): Parts) -> Option<Parts> {
+pub fn take(parts @ (owner, port, _): Parts) -> Option<Parts> {
     with_stage(|stage| {
-        let Stage::Unpacking(spare) = stage else { return None };
+        let Stage::Unpacking(spare) = stage else {
+            return matches!(stage, Stage::Probing).then_some(parts);
+        };
         let at = spare.iter().rposition(|it| (it.0, it.1) == (owner, port))?;
         Some(spare.remove(at))
     })
@@ -104,7 +117,7 @@ pub fn take((owner, port, _): Parts) -> Option<Parts> {
 /// Leaves a dropped sender's weight with the parcel that is being unpacked, and says whether there is one.
 pub fn put_back(parts: Parts) -> bool {
     with_stage(|stage| {
-        let Stage::Unpacking(spare) = stage else { return false };
+        let Stage::Unpacking(spare) = stage else { return matches!(stage, Stage::Probing) };
         spare.push(parts);
         true
     })

@@ -69,8 +69,7 @@ pub fn main<T>(real_main: impl FnOnce() -> T) -> T {
 /// Values travel with the names of their fields and variants, so serde's attributes work, within serde's own limits:
 /// an `untagged` or internally tagged enum cannot hold a 128-bit integer, and nor can a flattened field. Skipping a
 /// field that has no name on one side only is an error. So is a value of an `untagged` enum that an earlier variant
-/// fits too. But serde hides that if both are written alike, as `A(u32)` and `B(u32)` are, and the enum is inside
-/// another value: it then arrives as the earlier one, so give it a tag.
+/// fits too. Inside another value serde can hide that, so there an `untagged` enum is an error: give it a tag.
 ///
 /// ```no_run
 /// fn sum((from, to): (u64, u64)) -> u64 {

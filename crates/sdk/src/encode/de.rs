@@ -1,6 +1,6 @@
 //! Reads serde's data model from the items that [the parent](super) lists.
 
-use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, SOME, U128};
+use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, POISON, SOME, U128};
 use minicbor::Decoder;
 use minicbor::data::{Tag, Type};
 use serde::de::value::BorrowedStrDeserializer;
@@ -67,6 +67,7 @@ impl<'de> Reader<'de> {
                 CHAR => visitor.visit_char(cbor.char()?),
                 U128 => visitor.visit_u128(cbor.u128()?),
                 I128 => visitor.visit_i128(cbor.i128()?),
+                POISON => Poison::DEEPEST.deserialize_any(visitor),
                 tag => Err(minicbor::decode::Error::tag_mismatch(tag).into()),
             },
         }
@@ -317,5 +318,28 @@ impl<'de, T: IntoDeserializer<'de, Failure>> Deserializer<'de> for Unpacked<T> {
     serde::forward_to_deserialize_any! {
         bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf unit unit_struct
         seq tuple tuple_struct map struct enum identifier ignored_any
+    }
+}
+
+/// So many newtypes around nothing. serde's buffer takes that, and no real type does.
+struct Poison(u8);
+
+impl Poison {
+    const DEEPEST: Self = Self(32);
+}
+
+impl<'de> Deserializer<'de> for Poison {
+    type Error = Failure;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        match self.0.checked_sub(1) {
+            Some(depth) => visitor.visit_newtype_struct(Self(depth)),
+            None => visitor.visit_unit(),
+        }
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit
+        unit_struct newtype_struct seq tuple tuple_struct map struct enum identifier ignored_any
     }
 }

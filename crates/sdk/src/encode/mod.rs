@@ -16,6 +16,7 @@
 //! `journal/sdk-encoding.md` compares the alternatives.
 
 mod de;
+mod probe;
 mod ser;
 mod shape;
 #[cfg(test)]
@@ -23,6 +24,7 @@ mod tests;
 
 use crate::Error;
 use minicbor::data::Tag;
+use probe::Probe;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::any::type_name;
@@ -38,6 +40,8 @@ const I128: Tag = Tag::new(10);
 const PACKED_U8: Tag = Tag::new(11);
 const PACKED_F32: Tag = Tag::new(12);
 const PACKED_F64: Tag = Tag::new(13);
+/// Never sent: see [`probe`].
+const POISON: Tag = Tag::new(14);
 
 /// Appends the value to `bytes`.
 pub fn encode(value: &impl Serialize, bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
@@ -58,6 +62,12 @@ pub fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T
     if hash.len() != size_of::<u64>() {
         return Err(unreadable::<T>("bytes are left over"));
     }
+    if has_guessed && let Some(name) = crate::parcel::probing(|| untagged_inside(&value))? {
+        return Err(unreadable::<T>(format_args!(
+            "serde does not say which variant of the untagged enum `{name}` was written; \
+             give that enum a tag, or send it by itself"
+        )));
+    }
     if has_guessed && !encode_checked(&value, Vec::with_capacity(bytes.len()))?.ends_with(hash) {
         return Err(unreadable::<T>(
             "it would arrive as another value, as when an earlier variant of an untagged enum fits too; \
@@ -65,6 +75,21 @@ pub fn decode_checked<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T
         ));
     }
     Ok(value)
+}
+
+fn untagged_inside<T: Serialize + DeserializeOwned>(value: &T) -> Result<Option<String>, Error> {
+    let mut probe = Probe::resume::<T>();
+    loop {
+        let bytes = ser::poison(value, &mut probe)?;
+        if !probe.has_replaced() {
+            probe.keep();
+            return Ok(None);
+        }
+        if let Some(name) = probe::unmatched_inside::<T>(|| drop(de::take::<T>(&bytes))) {
+            return Ok(Some(name));
+        }
+        probe.clear_replaced();
+    }
 }
 
 /// Whether the serialiser writes this encoding, though perhaps through one of serde's own adapters.
@@ -115,7 +140,9 @@ impl serde::ser::Error for Failure {
 
 impl serde::de::Error for Failure {
     fn custom<T: Display>(why: T) -> Self {
-        Self::new(why)
+        let failure = Self::new(why);
+        probe::on_error::<T>(&failure.0);
+        failure
     }
 }
 

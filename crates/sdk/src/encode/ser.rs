@@ -3,8 +3,9 @@
 //! The format calls itself human-readable, as serde's buffer for flattened fields and tagged enums always does.
 //! Otherwise a type such as `IpAddr` would be written in one form and read in the other.
 
+use super::probe::Probe;
 use super::shape::Shape;
-use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, SOME, U128};
+use super::{CHAR, Failure, I128, NAME, PACKED_F32, PACKED_F64, PACKED_U8, POISON, SOME, U128};
 use minicbor::Encoder;
 use minicbor::data::Tag;
 use serde::ser::{self, Serialize, Serializer};
@@ -22,22 +23,34 @@ pub(super) fn append(
     mut bytes: Vec<u8>,
 ) -> Result<(Vec<u8>, Shape), Failure> {
     bytes.reserve(128usize.saturating_sub(bytes.len()));
-    let mut writer =
-        Writer { cbor: Encoder::new(bytes), names: Vec::new(), shape: Shape::default() };
+    let mut writer = Writer::new(bytes, None);
     writer.value(value)?;
     Ok((writer.cbor.into_writer(), writer.shape))
+}
+
+/// Writes the value, with [`POISON`] for the first part whose place the probe has not cleared.
+pub(super) fn poison(value: &impl Serialize, probe: &mut Probe) -> Result<Vec<u8>, Failure> {
+    let mut writer = Writer::new(Vec::new(), Some(mem::take(probe)));
+    writer.value(value)?;
+    *probe = writer.probe.expect("it was given one");
+    Ok(writer.cbor.into_writer())
 }
 
 struct Writer {
     cbor: Encoder<Vec<u8>>,
     names: Vec<Name>,
     shape: Shape,
+    probe: Option<Probe>,
 }
 
 impl Writer {
+    fn new(bytes: Vec<u8>, probe: Option<Probe>) -> Self {
+        Self { cbor: Encoder::new(bytes), names: Vec::new(), shape: Shape::default(), probe }
+    }
+
     fn value<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
         self.shape.add_type::<T>();
-        value.serialize(Item { writer: self, run: None })
+        Item { writer: self, run: None }.write(value, false)
     }
 
     fn name(&mut self, name: Name) -> Done {
@@ -61,6 +74,7 @@ impl Writer {
     }
 
     fn variant(&mut self, name: Name) -> Result<&mut Self, Failure> {
+        self.probe.iter_mut().for_each(|probe| probe.on_variant(name));
         self.cbor.map(1)?;
         self.name(name)?;
         Ok(self)
@@ -99,6 +113,16 @@ struct Item<'a> {
 }
 
 impl Item<'_> {
+    #[inline]
+    fn write<T: Serialize + ?Sized>(self, value: &T, is_key: bool) -> Done {
+        let Self { writer, run } = self;
+        let Some(probe) = &mut writer.probe else { return value.serialize(Item { writer, run }) };
+        let Some(outer) = probe.enter::<T>() else { return Ok(writer.cbor.tag(POISON)?.ok()?) };
+        value.serialize(Item { writer, run })?;
+        writer.probe.iter_mut().for_each(|probe| probe.leave(outer, is_key));
+        Ok(())
+    }
+
     /// Adds a number to its sequence's run, and says whether it could.
     #[inline]
     fn pack<const N: usize>(&mut self, tag: Tag, number: [u8; N]) -> Result<bool, Failure> {
@@ -182,8 +206,12 @@ impl<'a> Serializer for Item<'a> {
         serialize_u128(u128): u128, after U128;
         serialize_f32(f32): f32, or PACKED_F32;
         serialize_f64(f64): f64, or PACKED_F64;
-        serialize_str(&str): str;
         serialize_bytes(&[u8]): bytes;
+    }
+
+    fn serialize_str(self, text: &str) -> Done {
+        self.writer.probe.iter_mut().for_each(|probe| probe.on_text(text));
+        Ok(self.writer.of_type("str").cbor.str(text)?.ok()?)
     }
 
     fn serialize_none(self) -> Done {
@@ -209,7 +237,7 @@ impl<'a> Serializer for Item<'a> {
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(self, name: Name, value: &T) -> Done {
         self.writer.of_type(name);
-        value.serialize(self)
+        self.write(value, false)
     }
 
     fn serialize_newtype_variant<T>(self, name: Name, _: u32, variant: Name, value: &T) -> Done
@@ -295,15 +323,25 @@ impl<'a> Parts<'a> {
 
     #[inline]
     fn element<T: Serialize + ?Sized>(&mut self, value: &T) -> Done {
+        self.part(value, false)
+    }
+
+    fn unnamed_field(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
+        self.writer.probe.iter_mut().for_each(|probe| probe.on_field(&self.written.to_le_bytes()));
+        self.element(value)
+    }
+
+    #[inline]
+    fn part<T: Serialize + ?Sized>(&mut self, value: &T, is_key: bool) -> Done {
         self.written += 1;
         self.writer.shape.add_type::<T>();
-        value.serialize(Item { writer: self.writer, run: self.run.as_mut() })
+        Item { writer: self.writer, run: self.run.as_mut() }.write(value, is_key)
     }
 
     #[inline]
     fn begin_member(&mut self, value: &(impl Serialize + ?Sized)) -> Done {
         self.writer.shape = Shape::default();
-        self.element(value)
+        self.part(value, true)
     }
 
     #[inline]
@@ -321,6 +359,7 @@ impl<'a> Parts<'a> {
     }
 
     fn field(&mut self, name: Name, value: &(impl Serialize + ?Sized)) -> Done {
+        self.writer.probe.iter_mut().for_each(|probe| probe.on_field(name.as_bytes()));
         self.writer.name(name)?;
         self.writer.value(value)
     }
@@ -362,8 +401,8 @@ macro_rules! parts {
 
 parts!(SerializeSeq: serialize_element() = member);
 parts!(SerializeTuple: serialize_element() = element);
-parts!(SerializeTupleStruct: serialize_field() = element);
-parts!(SerializeTupleVariant: serialize_field() = element);
+parts!(SerializeTupleStruct: serialize_field() = unnamed_field);
+parts!(SerializeTupleVariant: serialize_field() = unnamed_field);
 parts!(SerializeMap: serialize_key() = begin_member, serialize_value() = end_member);
 parts!(SerializeStruct: serialize_field(name) = field);
 parts!(SerializeStructVariant: serialize_field(name) = field);

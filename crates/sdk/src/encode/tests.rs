@@ -85,7 +85,6 @@ generated! {
         operations: Vec<Result<Operation, Marker>>,
     }
 
-    #[serde(untagged)]
     enum Number {
         Byte(u8),
         Real(Double),
@@ -148,14 +147,15 @@ arrive_unchanged! {
 #[test]
 fn integers_at_the_edge_of_each_width_arrive_unchanged() {
     generated! {
-        #[serde(untagged)]
+        #[serde(tag = "kind")]
         enum Buffered {
-            Both(u64, i64),
+            Both { both: (u64, i64) },
         }
     }
     for edge in (0..128).flat_map(|bit| [1i128 << bit, (1i128 << bit).wrapping_sub(1)]) {
         for n in [edge, !edge] {
-            let value = (n, n as u128, n as i64, n as i8, Buffered::Both(n as u64, n as i64));
+            let value =
+                (n, n as u128, n as i64, n as i8, Buffered::Both { both: (n as u64, n as i64) });
             assert_eq!(pass(&value), Ok(value));
         }
     }
@@ -191,7 +191,7 @@ fn what_cannot_arrive_unchanged_is_an_error() {
     assert!(pass(&Operation::Custom).unwrap_err().to_string().contains("Custom"));
 }
 
-/// Sends each value of an untagged enum inside another value. The first must arrive, and the second must be refused.
+/// Sends each value of an untagged enum. The first must arrive, and the second must be refused wherever it is.
 macro_rules! ambiguous {
     ($($test:ident: $variants:tt $sound:expr, $changed:expr;)*) => {$(
         #[test]
@@ -207,9 +207,9 @@ macro_rules! ambiguous {
             }
 
             use Either::{A, B};
-            assert_eq!(pass(&vec![$sound]), Ok(vec![$sound]));
+            assert_eq!(pass(&$sound), Ok($sound));
+            assert!(pass(&$changed).unwrap_err().to_string().contains("untagged"));
             assert!(pass(&vec![$changed]).unwrap_err().to_string().contains("untagged"));
-            assert!(pass(&Buffered::Holds { value: $sound }).is_ok());
             assert!(pass(&Buffered::Holds { value: $changed }).is_err());
         }
     )*};
@@ -245,7 +245,51 @@ fn an_outermost_enum_never_becomes_a_variant_that_is_written_alike() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
-fn known_issue_a_nested_enum_keeps_a_variant_that_is_written_alike() {
-    assert_ne!(pass(&[Twins::Multiply(6, 7)]), Ok([Twins::Add(6, 7)]));
+fn a_nested_enum_never_becomes_a_variant_that_is_written_alike() {
+    generated! {
+        #[serde(untagged, expecting = "a direction")]
+        enum Step {
+            Up { by: u8 },
+            Down { by: u8 },
+        }
+
+        #[serde(untagged)]
+        enum Outer {
+            Inner(Twins),
+            Field { step: Step },
+        }
+
+        #[serde(tag = "kind")]
+        enum Buffered {
+            Plain { by: u8 },
+            Whole(Step),
+            Flat { #[serde(flatten)] step: Step },
+            Held { by: Option<Twins> },
+        }
+    }
+    fn is_refused<T: Serialize + DeserializeOwned>(value: T) -> bool {
+        pass(&value).is_err_and(|error| error.to_string().contains("give that enum a tag"))
+    }
+    let (twin, down) = (|| Twins::Multiply(6, 7), || Step::Down { by: 1 });
+    assert!(is_refused([twin()]));
+    assert!(is_refused(Box::new(twin())));
+    assert!(is_refused(BTreeMap::from([(1, Some(twin()))])));
+    assert!(is_refused(Outer::Inner(twin())));
+    assert!(is_refused(Outer::Field { step: down() }));
+    for hidden in [
+        Buffered::Whole(down()),
+        Buffered::Flat { step: down() },
+        Buffered::Held { by: Some(twin()) },
+    ] {
+        let mut values = vec![Buffered::Plain { by: 1 }];
+        assert_eq!(pass(&values).as_ref(), Ok(&values));
+        values.push(hidden);
+        assert!(is_refused(values));
+    }
+}
+
+#[test]
+fn a_long_tuple_may_mix_packed_numbers_with_others() {
+    let value = (1u8, 2u8, 0.5f64, 3u8, Some(4u8), 0.5f32, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16u8);
+    assert_eq!(encode(&pass(&value).unwrap(), Vec::new()), encode(&value, Vec::new()));
 }
