@@ -13,7 +13,7 @@ use std::{
 use tidewater_model::{
     Digest, STDIN_VARIABLE,
     api::{InputRef, JobInfo, Submit},
-    image::{MANIFEST, is_code},
+    image::{ATTRIBUTES, InputAttributes, MANIFEST, is_code},
     stored,
 };
 use ureq::{
@@ -108,6 +108,22 @@ impl Launch {
     }
 }
 
+/// Those of the files, and of the input folders that hold them.
+fn attributes_of(files: &Files) -> Result<InputAttributes, Error> {
+    let mut by_name = BTreeMap::new();
+    for (name, path) in files {
+        let innermost = Some(name.trim_end_matches('/'));
+        let names = std::iter::successors(innermost, |name| Some(name.rsplit_once('/')?.0));
+        for (name, path) in names.zip(path.ancestors()) {
+            if !by_name.contains_key(name) {
+                let about = fs::metadata(path).map_err(Error::file(path))?;
+                by_name.insert(name.to_owned(), (&about).into());
+            }
+        }
+    }
+    Ok(InputAttributes { by_name })
+}
+
 fn are_too_many_to_list(files: &Files) -> bool {
     files.keys().map(|name| name.len() + LISTED_BYTES).sum::<usize>() > LONGEST_LIST_BYTES
 }
@@ -137,10 +153,14 @@ impl Client {
     /// Uploads what the job needs. The result can be submitted many times, under fresh keys.
     pub fn prepare(&self, launch: &Launch, show: &mut dyn FnMut(Upload)) -> Result<Submit, Error> {
         let mut files = launch.input_files()?;
+        let attributes = attributes_of(&files)?;
         let packs = Pack::all(launch.take_files_to_pack(&mut files))?;
         let (program, image) = image::gather(launch)?;
         let program = self.upload(&program, show)?;
         let mut inputs = self.upload_inputs(files, packs, show)?;
+        if !attributes.by_name.is_empty() {
+            inputs.push(self.upload_bytes(ATTRIBUTES, &stored::encode(&attributes), show)?);
+        }
         let env = image.as_ref().map_or(&launch.env, |image| &image.env).clone();
         if let Some(image) = image {
             inputs.extend(self.upload_image(image, show)?);
@@ -179,10 +199,18 @@ impl Client {
             packs.extend(Pack::all(std::mem::take(&mut others))?);
         }
         let mut inputs = self.upload_inputs(others, packs, show)?;
-        let manifest = stored::encode(&manifest);
-        let digest = self.upload_contents(MANIFEST.as_ref(), || Ok(&manifest[..]), show)?;
-        inputs.push(InputRef { name: MANIFEST.into(), digest, is_pack: false });
+        inputs.push(self.upload_bytes(MANIFEST, &stored::encode(&manifest), show)?);
         Ok(inputs)
+    }
+
+    fn upload_bytes(
+        &self,
+        name: &str,
+        bytes: &[u8],
+        show: &mut dyn FnMut(Upload),
+    ) -> Result<InputRef, Error> {
+        let digest = self.upload_contents(name.as_ref(), || Ok(bytes), show)?;
+        Ok(InputRef { name: name.into(), digest, is_pack: false })
     }
 
     fn upload_inputs(

@@ -13,10 +13,13 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::{fs::Metadata, os::unix::fs::MetadataExt};
 
 pub const MANIFEST: &str = "/manifest";
 pub const CODE: &str = "/code";
 pub const DATA: &str = "/data";
+/// Holds the [`InputAttributes`]. A job with no image may have it too.
+pub const ATTRIBUTES: &str = "/attributes";
 
 /// As on Linux, for one path and for one `execve`.
 pub const MOST_LINKS: usize = 40;
@@ -50,6 +53,19 @@ pub struct Attributes {
     pub modified_ns: u32,
 }
 
+/// The modes and times of a job's input files and folders, in the form of [`crate::stored`].
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct InputAttributes {
+    pub by_name: BTreeMap<String, Attributes>,
+}
+
+impl From<&Metadata> for Attributes {
+    fn from(about: &Metadata) -> Self {
+        let (modified_s, modified_ns) = (about.mtime(), about.mtime_nsec() as u32);
+        Self { mode: about.mode() & 0o777, modified_s, modified_ns }
+    }
+}
+
 impl Manifest {
     /// `path` must be absolute, with no link before its last part.
     pub fn entry(&self, path: &str) -> Option<&Entry> {
@@ -58,9 +74,11 @@ impl Manifest {
     }
 }
 
-/// Whether an input of this name belongs to the image.
+/// Whether an input of this name is one of those above.
 pub fn includes(input_name: &str) -> bool {
-    input_name == MANIFEST || is_code(input_name) || input_name.starts_with(DATA)
+    [MANIFEST, ATTRIBUTES].contains(&input_name)
+        || is_code(input_name)
+        || input_name.starts_with(DATA)
 }
 
 pub fn is_code(input_name: &str) -> bool {

@@ -82,5 +82,6 @@ fn links_are_followed_as_linux_follows_them() {
 fn released_format() {
     tidewater_schema::Format::default()
         .extensible::<Manifest>("manifest")
+        .extensible::<tidewater_model::image::InputAttributes>("attributes")
         .assert_reads_released("image");
 }

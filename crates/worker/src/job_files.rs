@@ -9,13 +9,13 @@ use crate::image_files::ImageFiles;
 use crate::mapped_files::{Damaged, Mapped};
 use crate::program::Image;
 use crate::space::Window;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::{fs::File, io, ops::Range};
-use tidewater_model::image::{Attributes, CODE, DATA, MANIFEST};
+use tidewater_model::image::{ATTRIBUTES, Attributes, CODE, DATA, InputAttributes, MANIFEST};
 use tidewater_model::{Input, JobSpec, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack, stored};
 
 /// The node's copy of a program or an input.
@@ -154,6 +154,9 @@ pub struct Inputs {
     /// Each one's place in that order, by its relative path.
     pub by_name: BTreeMap<String, usize>,
     pub image: Option<ImageFiles>,
+    file_attributes: BTreeMap<usize, Attributes>,
+    /// By relative path.
+    pub folder_attributes: BTreeMap<String, Attributes>,
 }
 
 impl Inputs {
@@ -161,7 +164,9 @@ impl Inputs {
         let contents = mapped.files.iter().map(|file| file.contents).collect();
         let named = specs.iter().enumerate().filter(|(_, spec)| !spec.is_pack);
         let by_name = named.map(|(nth, spec)| (spec.name.clone(), nth)).collect();
-        let mut this = Self { mapped, contents, by_name, image: None };
+        let (image, file_attributes, folder_attributes) = Default::default();
+        let mut this =
+            Self { mapped, contents, by_name, image, file_attributes, folder_attributes };
         for (nth, spec) in specs.iter().enumerate().filter(|(_, spec)| spec.is_pack) {
             let no_pack = || io::Error::other(format!("{} is not a pack", spec.name));
             let pack = this.contents[nth];
@@ -174,15 +179,25 @@ impl Inputs {
                 this.contents.push(contents);
             }
         }
-        if let Some(nth) = specs.iter().position(|spec| spec.name == MANIFEST) {
-            let mut bytes = vec![0; this.contents[nth].len()];
-            this.copy_checked(this.contents[nth], &mut bytes).map_err(io::Error::other)?;
-            let manifest = stored::decode(&bytes).map_err(|error| {
-                io::Error::other(format!("the image's manifest is bad: {error}"))
-            })?;
-            this.image = Some(ImageFiles::new(manifest, &this.by_name));
+        let manifest = this.decode(specs, MANIFEST)?;
+        this.image = manifest.map(|manifest| ImageFiles::new(manifest, &this.by_name));
+        let InputAttributes { by_name } = this.decode(specs, ATTRIBUTES)?.unwrap_or_default();
+        for (name, attributes) in by_name {
+            match this.by_name.get(&name) {
+                Some(&nth) => this.file_attributes.insert(nth, attributes),
+                None => this.folder_attributes.insert(name, attributes),
+            };
         }
         Ok(this)
+    }
+
+    /// `None` if the job has no input of this name.
+    fn decode<T: DeserializeOwned>(&self, specs: &[Input], name: &str) -> io::Result<Option<T>> {
+        let Some(nth) = specs.iter().position(|spec| spec.name == name) else { return Ok(None) };
+        let mut bytes = vec![0; self.contents[nth].len()];
+        self.copy_checked(self.contents[nth], &mut bytes).map_err(io::Error::other)?;
+        let bad = |error| io::Error::other(format!("the job's input {name} is bad: {error}"));
+        stored::decode(&bytes).map(Some).map_err(bad)
     }
 
     /// The place of the image's file at this real path.
@@ -190,9 +205,9 @@ impl Inputs {
         [CODE, DATA].iter().find_map(|kind| self.by_name.get(&format!("{kind}{path}")).copied())
     }
 
-    /// `None` unless it is a file of the image.
+    /// `None` if the client sent none.
     pub fn attributes(&self, nth: usize) -> Option<Attributes> {
-        self.image.as_ref()?.attributes(nth)
+        self.file_attributes.get(&nth).copied().or_else(|| self.image.as_ref()?.attributes(nth))
     }
 
     /// Whether it is one of the image's executables and libraries.

@@ -1,18 +1,21 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""`cp` gives a copy its source's mode, as `sed -i` and compressors do. So the copy of an input with mode 0600 must arrive with that mode."""
-import sys
-from pathlib import Path
+"""`cp` gives a copy its source's mode, as `sed -i` and compressors do, and gzip stores its source's time. So inputs must show both."""
+import gzip
+import os
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from rig import SCRATCH, Cluster, cannot_tell, verdict
+from stock_rig import SCRATCH, Cluster, expect, verdict
 
-secret = SCRATCH / "secret"
+TIME = 1_600_000_000
+secret = SCRATCH / "private/secret"
+secret.parent.mkdir(0o700)
 secret.write_text("private\n")
 secret.chmod(0o600)
+os.utime(secret, (TIME, TIME))
 with Cluster(nodes=2) as cluster:
-    status, _, err = cluster.call("run", "--input", secret, "cp", "--", "secret", "copy", limit=300)
-if status != 0:
-    cannot_tell(f"the job had status {status}. {err.strip()}")
-mode = (SCRATCH / "copy").stat().st_mode & 0o777
-verdict(mode == 0o600, f"the copy has mode {mode:04o}")
+    expect(cluster, ["--input", secret, "cp", "--", "secret", "copy"], 0)
+    expect(cluster, ["--input", secret.parent, "cp", "--", "-r", "private", "folder"], 0)
+    expect(cluster, ["--input", secret, "gzip", "--", "secret"], 0)
+modes = [f"{(SCRATCH / name).stat().st_mode & 0o777:o}" for name in ("copy", "folder", "folder/secret", "secret.gz")]
+with gzip.open(SCRATCH / "secret.gz") as packed:
+    found = (packed.read(), packed.mtime)
+verdict(modes == ["600", "700", "600", "600"] and found == (b"private\n", TIME), f"the modes are {modes}, and gzip stored {found}")

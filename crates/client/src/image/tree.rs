@@ -3,7 +3,6 @@
 use super::{Files, executable::Executable};
 use crate::Error;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use tidewater_model::image::{Attributes, CODE, DATA, Entry, Manifest};
 
@@ -69,8 +68,7 @@ impl Tree {
         } else if about.is_file() {
             let kind = if Executable::read(path)?.is_code() { CODE } else { DATA };
             self.files.insert(format!("{kind}{spelling}"), path.into());
-            let (modified_s, modified_ns) = (about.mtime(), about.mtime_nsec() as u32);
-            Entry::File(Attributes { mode: about.mode() & 0o777, modified_s, modified_ns })
+            Entry::File(Attributes::from(&about))
         } else {
             return Ok(None);
         };

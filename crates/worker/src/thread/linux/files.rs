@@ -242,17 +242,23 @@ impl Thread {
         Ok(0)
     }
 
-    /// `None` unless it is a file of the job's image.
+    /// `None` unless it is an input, or a file of the job's image.
     pub(super) fn attributes(&self, node: &Node) -> Option<Attributes> {
-        let Node::Input(nth) = *node else { return None };
-        self.program.files.inputs.attributes(nth)
+        let inputs = &self.program.files.inputs;
+        match node {
+            Node::Input(nth) => inputs.attributes(*nth),
+            Node::Folder(path) => {
+                inputs.folder_attributes.get(path.strip_prefix(tree::JOB_FOLDER)?).copied()
+            }
+            _ => None,
+        }
     }
 
     fn permissions(&self, node: &Node) -> Option<u32> {
         self.modes.shown(node).or_else(|| Some(self.attributes(node)?.mode))
     }
 
-    /// An input has no permissions of its own, so it may be.
+    /// An input that came with no permissions may be.
     pub(super) fn may_execute(&self, node: &Node) -> bool {
         self.permissions(node).is_none_or(|mode| mode & 0o111 != 0)
     }

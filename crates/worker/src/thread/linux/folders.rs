@@ -3,6 +3,7 @@
 use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER};
 use super::{fail, files::identify};
 use crate::thread::{Outcome, Stop, Thread, ready};
+use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
@@ -221,6 +222,11 @@ impl Thread {
                 self.forget_name(&path, fx)
             }
             (Node::Written(_) | Node::Input(_), true) => fail(libc::ENOTDIR),
+            // As a compressor does once it has finished.
+            (Node::Input(_), false) if is_writable(&path) && self.behaves_as(Behaviour::V2) => {
+                self.state.process.tree.hide_input(&path, &self.program.files.inputs);
+                Ok(0)
+            }
             _ if is_writable(&path) => self.unsupported("removing an input", libc::EACCES),
             _ => fail(libc::EACCES),
         }
