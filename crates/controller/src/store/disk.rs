@@ -396,10 +396,7 @@ impl Disk {
         folder::sync(&self.output_dir)?;
         fadvise(&file, 0, None, Advice::DontNeed)?;
         let (mut sound, mut outcome) = sound_prefix(&file, slot);
-        if outcome.is_ok()
-            && sound < file.metadata()?.len()
-            && self.tails.restore(id, &self.path(id))?
-        {
+        if sound < file.metadata()?.len() && self.tails.restore(id, &self.path(id))? {
             (self.sync)(&file)?;
             (sound, outcome) = sound_prefix(&file, slot);
         }

@@ -1,8 +1,10 @@
 //! Spare copies of the last pages of segments, for a controller that has no other to fetch from.
 //!
-//! An append writes the segment's last page again, and a loss of power can leave garbage in all of that page.
+//! An append writes the segment's last page again, and a loss of power can leave all of that page garbled or unreadable.
 //! So once an append is synced, its last page is synced to a file of its own. Only one of the two is ever being written.
 //! That file has one frame: the page's offset, and then its bytes.
+//!
+//! Invariant: nothing that lies beyond a sound spare has been confirmed.
 
 use super::frames::{self, Frames};
 use std::fs::File;
@@ -23,9 +25,6 @@ impl Tails {
     /// Makes it safe to write to the segment at `end`.
     pub fn save(&self, id: u64, segment: &File, end: u64) -> io::Result<()> {
         let mut tail = vec![0; (end % PAGE_BYTES) as usize];
-        if tail.is_empty() {
-            return Ok(());
-        }
         let (start, mut frame) = (end - tail.len() as u64, Vec::new());
         segment.read_exact_at(&mut tail, start)?;
         frames::encode(&mut frame, 0, &[&start.to_le_bytes()[..], &tail].concat());
@@ -39,7 +38,7 @@ impl Tails {
         file.sync_data()
     }
 
-    /// Writes the spare copy back, if the segment has lost it. Returns whether there is something to sync.
+    /// Ends the segment with the spare copy, if its own end is wrong or unreadable. Returns whether there is something to sync.
     pub fn restore(&self, id: u64, segment: &Path) -> io::Result<bool> {
         let spare = match File::open(self.path(id)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
@@ -52,12 +51,19 @@ impl Tails {
         };
         let (start, segment) =
             (u64::from_le_bytes(start), File::options().read(true).write(true).open(segment)?);
-        let mut found = vec![0; tail.len()];
-        if segment.read_exact_at(&mut found, start).is_ok() && found == tail {
+        let len = segment.metadata()?.len();
+        if len < start {
             return Ok(false);
         }
-        // The rest of the page is left alone, since the append may have been confirmed.
-        segment.write_all_at(tail, start).map(|()| true)
+        let mut found = vec![0; (len - start) as usize];
+        if segment.read_exact_at(&mut found, start).is_ok() && found.starts_with(tail) {
+            return Ok(false);
+        }
+        // To write less than a page, the kernel would first read it.
+        let mut page = tail.to_vec();
+        page.resize(PAGE_BYTES as usize, 0);
+        segment.write_all_at(&page, start)?;
+        segment.set_len(start + tail.len() as u64).map(|()| true)
     }
 
     pub fn remove(&self, id: u64) -> io::Result<()> {
