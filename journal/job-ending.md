@@ -57,3 +57,9 @@ With a second cancel as a free step, two faults did not finish in a minute, so i
 | A cancel whose lost thread has no room | over 20 s | 7 s for the whole case |
 | A cancel with unsaved files and one machine up | 10 s | until the other is back or forgotten, or a second cancel |
 | A thread with unsaved files whose worker always dies | lost them at the 26th death | is tried until a person cancels |
+
+## Why files that fit in no checkpoint still leave from memory
+
+Such files have never been on any disk, and the only disks with room for them are the controllers'. So the delivery is itself their first copy, and no order of steps makes it sooner.
+To outlive a crash during it, the thread would have to be replayed from its older checkpoint. That needs the other threads' mail, so they could not be stopped until it had delivered, and they may have files of the same kind.
+That is the snapshot in the table of options, with its second stream of output, and it has not been built. Nothing that was confirmed is lost, and the job had already failed or been cancelled.

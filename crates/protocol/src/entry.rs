@@ -169,8 +169,8 @@ pub enum Op {
     /// The owner's worker died with the thread in it, and the thread is not restored anywhere.
     /// The directory treats the thread as it would if the owner's lease had ended.
     Lost,
-    /// The same, if the machine killed the worker or gave it damaged files, or the node needed a replay's
-    /// memory. It is not held against the job.
+    /// The same, if the machine killed the worker, gave it damaged files or may have made it late, or the
+    /// node needed a replay's memory. It is not held against the job.
     Killed,
     /// The owner has found no room to restore a thread that needs this much. Like `Lost`, but it
     /// is not held against the job, and the thread's next node is chosen for its size.

@@ -142,6 +142,12 @@ impl Session {
         self.lose_worker(job, what, Op::Lost);
     }
 
+    /// The same, but it is not held against the job. A machine that stops, starves or swaps a worker
+    /// makes it late too, and nothing that the kernel shows can rule that out.
+    pub fn kill_late_worker(&mut self, job: JobId, what: &str) {
+        self.lose_worker(job, what, Op::Killed);
+    }
+
     fn lose_worker(&mut self, job: JobId, what: &str, loss: Op) {
         tracing::warn!(%job, "the worker of job {job} {what}; its threads will be restored");
         self.end_worker(job);

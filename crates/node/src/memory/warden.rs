@@ -156,9 +156,10 @@ impl Session {
         }
         for job in Vec::from_iter(self.jobs.keys().copied()) {
             self.weigh(job, patrol);
-            let offence = self.over_quota(job).or_else(|| patrol.then(|| self.overdue(job))?);
-            if let Some(offence) = offence {
+            if let Some(offence) = self.over_quota(job) {
                 self.kill_worker(job, &offence);
+            } else if patrol && let Some(what) = self.overdue(job) {
+                self.kill_late_worker(job, &what);
             }
         }
         self.count_overhead();

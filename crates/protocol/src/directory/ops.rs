@@ -221,8 +221,8 @@ impl Directory {
         self.threads(key.job).do_workers_keep_dying = true;
         let reason = format!(
             "the worker that ran thread {} has died or been ended {MOST_LOSSES} times, and the \
-             nodes' logs say why; that happens if a machine is too slow to answer, or if a program \
-             writes over memory that is not its own or holds more mail than its quota allows",
+             nodes' logs say why; a worker cannot outlive a program that writes over memory that \
+             is not its own, or that holds more mail than its quota allows",
             key.thread
         );
         self.stop_job(key.job, Outcome::Broken(reason));
