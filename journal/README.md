@@ -20,6 +20,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 |---|---|
 | [Ownership](ownership.md) | A move's intent is recorded before the pause and its commit after, so no frozen thread waits for consensus. |
 | [Holders](holders.md) | Checkpoints lie on two nodes that do not change when the thread moves. One that has restarted is not believed alone. |
+| [Spot machines and racks](spot-machines-and-racks.md) | A node drains itself on SIGTERM, and a copy is moved whenever it could be on a node that stays, or in another rack. |
 | [The checkpoint store](checkpoint-store.md) | Pages go by direct I/O into one copy-on-write file, and logs into a small journal. |
 | [Torn sectors](torn-sectors.md) | Each batch of the store's journal has pages of its own, and a mark after its sync tells rot from a torn write. |
 | [Stored formats](stored-formats.md) | Stored values grow only at their ends, a traced schema guards them, and a job keeps the answers that it was admitted under. |

@@ -7,6 +7,7 @@ use crate::{
 use anyhow::{Result, bail};
 use std::time::{Duration, Instant};
 use tidewater_client::{Client, Config};
+use tidewater_model::api::Drained;
 use tidewater_model::units::Size;
 
 const DRAIN_GLANCE: Duration = Duration::from_millis(500);
@@ -83,26 +84,30 @@ pub fn drain(node: &str) -> Result<()> {
     let client = connect()?;
     let mut drained = client.drain(node, Duration::ZERO)?;
     let client = client.with_patience(follow::PATIENCE);
-    let at_first = drained.threads_left;
-    let bar = show::bar("draining {wide_bar} {pos}/{len} threads");
+    let steps_left = |drained: &Drained| drained.threads_left + drained.copies_left;
+    let at_first = steps_left(&drained);
+    let bar = show::bar("draining {wide_bar} {pos}/{len} threads and copies");
     bar.set_length(at_first);
     let (mut changed_at, mut said) = (Instant::now(), None);
-    while drained.threads_left > 0 {
-        let left = drained.threads_left;
-        bar.set_position(at_first.saturating_sub(drained.threads_left));
+    while !drained.is_done() {
+        let before = steps_left(&drained);
+        bar.set_position(at_first.saturating_sub(before));
         drained = client.drain(node, DRAIN_GLANCE)?;
+        let left = match drained.threads_left {
+            0 => format!("{} copies", drained.copies_left),
+            threads => format!("{threads} threads"),
+        };
         if let Some(why) = &drained.stuck {
             bail!(
-                "{node} still has {} threads: {why}; it goes on draining as room appears, \
-                 unless you run `tidewater undrain {node}`",
-                drained.threads_left
+                "{node} still has {left}: {why}; it goes on draining as room appears, \
+                 unless you run `tidewater undrain {node}`"
             );
         }
-        if drained.threads_left != left {
+        if steps_left(&drained) != before {
             changed_at = Instant::now();
         } else if changed_at.elapsed() > DRAIN_EXPLAINS_AFTER && drained.waiting != said {
             said.clone_from(&drained.waiting);
-            let note = |why| show::note(format_args!("{node} still has {left} threads, and {why}"));
+            let note = |why| show::note(format_args!("{node} still has {left}, and {why}"));
             bar.suspend(|| said.iter().for_each(note));
         }
     }

@@ -4,7 +4,7 @@ use crate::{
     connect, follow,
     show::{self, Format},
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use std::{thread, time::Duration};
 use tidewater_client::Client;
 use tidewater_model::api::Health;
@@ -32,6 +32,9 @@ pub struct Args {
     /// Show what is lost already, but judge only by what could still be lost
     #[arg(long)]
     accept_losses: bool,
+    /// Judge whether a whole rack of nodes may be lost, and not only one machine
+    #[arg(long)]
+    rack: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -43,6 +46,10 @@ impl Args {
             true => self.wait_until_settled(&client.with_patience(follow::PATIENCE))?,
             false => client.health()?,
         };
+        ensure!(
+            !self.rack || health.rack_risks.is_some(),
+            "no node that is up declares a rack; start each with --rack NAME"
+        );
         match self.format.json {
             true => show::line(serde_json::to_string_pretty(&health)?)?,
             false => show::line(describe(&health))?,
@@ -51,7 +58,8 @@ impl Args {
     }
 
     fn status(&self, health: &Health) -> u8 {
-        match (health.has_losses() && !self.accept_losses, health.safe) {
+        let is_safe = if self.rack { health.may_lose_a_rack() } else { health.safe };
+        match (health.has_losses() && !self.accept_losses, is_safe) {
             (true, _) => STATUS_LOST,
             (false, false) => STATUS_AT_RISK,
             (false, true) => 0,
@@ -62,11 +70,13 @@ impl Args {
         let mut said = None;
         loop {
             let health = client.health()?;
-            let is_for_good = health.single_machine && health.threads.at_risk > 0;
+            let is_for_good = (health.single_machine && health.threads.at_risk > 0)
+                || (self.rack && health.rack_risks.is_none());
             if self.status(&health) != STATUS_AT_RISK || is_for_good {
                 return Ok(health);
             }
             let risk = health.parts().iter().find_map(|(_, part)| part.risks.first().cloned());
+            let risk = risk.or_else(|| health.rack_risks?.into_iter().next());
             if risk != said {
                 risk.iter().for_each(|risk| show::note(format_args!("waiting: {risk}")));
                 said = risk;
@@ -97,5 +107,13 @@ fn describe(health: &Health) -> String {
         reasons.extend(part.losses.iter().map(|loss| format!("LOST: {loss}")));
         reasons.extend(part.risks.iter().map(|risk| format!("{name}: {risk}")));
     }
-    [vec![verdict.into(), show::table(rows)], reasons].concat().join("\n")
+    let mut verdicts = vec![verdict.into()];
+    if let Some(risks) = &health.rack_risks {
+        verdicts.push(match health.may_lose_a_rack() {
+            true => "Any one rack of nodes may be lost now.".into(),
+            false => "No rack may be lost yet.".into(),
+        });
+        reasons.extend(risks.iter().map(|risk| format!("racks: {risk}")));
+    }
+    [verdicts, vec![show::table(rows)], reasons].concat().join("\n")
 }

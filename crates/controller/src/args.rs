@@ -47,6 +47,9 @@ pub struct Args {
     /// cells of this size
     #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_CELL_NODES)]
     pub cell_nodes: NonZeroU32,
+    /// Forget a node that drained itself on SIGTERM once it has stayed away for this long
+    #[arg(long, default_value = "15m", value_parser = parse_duration, value_name = "TIME")]
+    pub forget_after: Duration,
     /// For tests, which cannot wait for two weeks of uptime
     #[arg(long, hide = true, value_parser = parse_duration)]
     pub keep_ended_jobs: Option<Duration>,

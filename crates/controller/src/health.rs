@@ -27,7 +27,17 @@ pub async fn check(leader: &Leader, catalog: &Catalog) -> Result<Health> {
     let (catalog, single_controller) = (catalog_health(members), survey.controllers == 1);
     let safe = [&threads, &output, &uploads, &catalog].iter().all(|part| part.risks.is_empty());
     let single_machine = leader.decide_at_once(|state| state.is_single_machine());
-    Ok(Health { safe, single_controller, single_machine, threads, output, uploads, catalog })
+    let rack_risks = leader.decide(|state| state.rack_risks()).await?;
+    Ok(Health {
+        safe,
+        single_controller,
+        single_machine,
+        rack_risks,
+        threads,
+        output,
+        uploads,
+        catalog,
+    })
 }
 
 /// Counts the copies of all that is stored, and has the jobs show what turns out to be lost.

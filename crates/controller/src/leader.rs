@@ -160,6 +160,7 @@ impl Leader {
         // These wait for disks, which would hold up every other branch of the `select!`.
         let mut chores = JoinSet::new();
         chores.spawn(self.clone().watch_for_losses());
+        chores.spawn(crate::repairs::keep_repairing(self.clone()));
         for controller in self.store.others().map(Some).chain([None]) {
             chores.spawn(self.clone().sweep(controller.map(String::from)));
         }

@@ -24,6 +24,7 @@ mod peers;
 mod port;
 mod reach;
 mod records;
+mod repairs;
 mod sources;
 mod state;
 mod steward;
@@ -102,6 +103,7 @@ async fn run(args: Args) -> anyhow::Result<()> {
         lease: args.lease,
         cell_nodes: args.cell_nodes,
         keep_ended_jobs: args.keep_ended_jobs,
+        forget_after: args.forget_after,
     };
     let controller = Arc::new(Controller::new(settings, admin_token, endpoint, catalog, store));
     tokio::spawn(keep_trimming());

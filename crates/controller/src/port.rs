@@ -63,7 +63,8 @@ impl Call {
             (
                 Request::Heartbeat(Heartbeat { seen, .. })
                 | Request::Join(_, Affiliation { seen: Some(seen), .. })
-                | Request::Leave(seen, _),
+                | Request::Leave(seen, _)
+                | Request::Drain(seen, _),
                 Ok(leader),
             ) if !leader.lineage.includes(seen) => {
                 let (cluster, others) = (leader.lineage.cluster(), leader.store.others().count());
@@ -109,6 +110,9 @@ impl Call {
             }
             (Request::Leave(_, seat), Ok(leader)) => {
                 self.decide(leader, |state| state.leave(&sender, seat))
+            }
+            (Request::Drain(_, seat), Ok(leader)) => {
+                self.decide(leader, |state| state.drain_before_stop(&sender, seat))
             }
             (Request::Ask(seen, question), Ok(leader)) => {
                 let replies = answer_all(leader, vec![(sender, seen, question)]);

@@ -90,6 +90,9 @@ pub struct Membership {
     pub lease: Duration,
     /// The version of the list of members that this record made.
     pub version: u64,
+    /// It is draining only because it was told to stop.
+    #[serde(default)]
+    pub drains_itself: bool,
 }
 
 /// What has become of a job.

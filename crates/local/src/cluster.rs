@@ -223,7 +223,8 @@ impl Drop for Cluster {
         for tier in self.tiers.get_mut().iter_mut().rev() {
             let workers: Vec<_> = tier.values().flat_map(Process::children).collect();
             for process in tier.values() {
-                process.signal(Signal::TERM);
+                // On SIGTERM a node would begin to drain.
+                process.signal(Signal::INT);
                 process.signal(Signal::CONT);
             }
             let deadline = Instant::now() + STOP_GRACE;

@@ -10,6 +10,7 @@ pub struct NodeSpec {
     pub address: String,
     /// Nodes that fail together name the same machine.
     pub machine: String,
+    /// Machines that may fail together name the same rack. Empty if none is declared.
     pub rack: String,
     pub cpus: f64,
     pub memory_bytes: u64,
@@ -28,6 +29,10 @@ impl NodeSpec {
     pub fn contact(&self) -> String {
         format!("{}@{}", self.name, self.address)
     }
+
+    pub fn shares_rack_with(&self, other: &Self) -> bool {
+        !self.rack.is_empty() && self.rack == other.rack
+    }
 }
 
 /// A node as the cluster knows it.
@@ -38,7 +43,7 @@ pub struct Member {
     /// `None` once its lease is certainly over.
     pub session: Option<SessionId>,
     pub draining: bool,
-    /// The operator has said that it is gone for good, and its disk with it.
+    /// It is gone for good, and its disk with it.
     pub forgotten: bool,
 }
 

@@ -4,7 +4,8 @@ use crate::memory::overhead;
 use crate::transfers::moves::Method;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use tidewater_model::units::{parse_rate, parse_size};
+use std::time::Duration;
+use tidewater_model::units::{parse_duration, parse_rate, parse_size};
 use tidewater_model::{Cpu, NodeSpec};
 
 #[derive(Debug, clap::Args)]
@@ -44,9 +45,12 @@ pub struct Args {
     /// Keep one copy of each checkpoint for as long as no other machine has joined
     #[arg(long)]
     pub single_machine: bool,
-    /// Nodes that share an uplink name the same rack
+    /// Nodes that share an uplink or a power supply name the same rack. A checkpoint's copies go to different ones
     #[arg(long, default_value = "")]
     pub rack: String,
+    /// How long the node may take, after SIGTERM, to hand its threads and checkpoints to others
+    #[arg(long, default_value = "80s", value_parser = parse_duration, value_name = "TIME")]
+    pub drain_timeout: Duration,
     /// The link's speed, such as 10Gbit, so that moves leave room for messages. `auto` measures it
     #[arg(long, value_parser = parse_link, value_name = "RATE", default_value = "auto")]
     #[arg(overrides_with = "link")]

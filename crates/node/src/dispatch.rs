@@ -4,7 +4,7 @@
 
 use crate::Node;
 use crate::cpu::spending::Work;
-use crate::replicas::{access, holder};
+use crate::replicas::{access, holder, restore};
 use crate::session::Session;
 use crate::transfers::streams::Opening;
 use crate::transfers::{link, moves};
@@ -143,6 +143,10 @@ fn on_request(node: &Arc<Node>, sender: Arc<str>, request: Request, responder: R
                 |key, log_end| holder.chains.verify(key).is_ok_and(|it| it.log.end >= log_end);
             let corrupt = keys.into_iter().find(|&(key, end)| !is_sound(key, end)).map(|it| it.0);
             responder.reply(&Reply::Verified { corrupt })
+        })),
+        Request::Repair(repair) => drop(tokio::spawn(async move {
+            let (boot, copied) = (holder.spec.boot, restore::repair(holder, repair).await);
+            responder.reply(&Reply::Repaired(copied.map(|()| boot).map_err(|it| it.to_string())))
         })),
         Request::Ping => responder.reply(&Reply::Pong),
         Request::Seal(keys, seen) => drop(spawn_blocking(move || {

@@ -38,7 +38,7 @@ pub use args::Args;
 pub use transfers::streams;
 
 use anyhow::Context;
-use control::{affiliation, clock, controllers::Controllers, lease};
+use control::{affiliation, clock, controllers::Controllers, lease, shutdown};
 use hosting::blobs;
 use memory::log_room;
 use replicas::{access, disk_probe, disk_watch, tending};
@@ -47,7 +47,6 @@ use std::{io, sync::Arc, time::Duration};
 use tidewater_model::NodeSpec;
 use tidewater_storage::{Blobs, Chains};
 use tidewater_transport::{Credentials, Endpoint, Options};
-use tokio::signal::unix::{SignalKind, signal};
 use transfers::{lazy, link, moves, pool};
 
 /// Briefly, because many nodes on one machine share its process ids.
@@ -84,7 +83,7 @@ struct Node {
     session: parking_lot::Mutex<Option<session::Handle>>,
 }
 
-/// Runs a node until SIGINT or SIGTERM.
+/// Runs a node until SIGINT, or until it has drained itself after SIGTERM.
 pub fn main(args: Args) -> anyhow::Result<()> {
     // A task that panicked unseen would leave a node that holds its lease and does not do its work.
     let report = std::panic::take_hook();
@@ -178,10 +177,8 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     tokio::spawn(tending::tend(node.clone()));
     tokio::spawn(log_room::shorten_logs(node.clone()));
 
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let stop = futures::future::select(Box::pin(interrupt.recv()), Box::pin(terminate.recv()));
-    lease::live(node, async move { drop(stop.await) }).await;
+    let stop = shutdown::listen(node.clone(), args.drain_timeout)?;
+    lease::live(node, stop).await;
     Ok(())
 }
 

@@ -46,6 +46,8 @@ pub struct Save {
     pub log_from: u64,
     /// For a job that recovers as a whole: the committed checkpoint. If the holder has it, it keeps
     /// it beside the newer ones, and adds to its log, until a save names another.
+    ///
+    /// A repair names the very checkpoint that it writes, which may then replace a newer one, as at a restore.
     pub keep: Option<Stamp>,
 }
 
@@ -117,12 +119,20 @@ impl Chain {
         Ok(())
     }
 
+    /// Whether the append begins a log that takes this chain's place. Only a repair brings one of an
+    /// earlier lineage at a later epoch, and this chain was then never committed.
+    pub fn is_restarted_by(&self, append: &Append) -> bool {
+        let lineage = self.stamp.lineage;
+        let is_repair = append.lineage < lineage && lineage < append.epoch;
+        append.since_birth && append.from == 0 && (append.lineage > lineage || is_repair)
+    }
+
     /// Takes what is new in `append`. Repeats and overlaps are normal.
     pub fn append(&mut self, append: &Append) -> Result<(), Refusal> {
         if append.epoch < self.sealed {
             return Err(Refusal::Fenced);
         }
-        if append.since_birth && append.from == 0 && append.lineage > self.stamp.lineage {
+        if self.is_restarted_by(append) {
             let stamp = Stamp { lineage: append.lineage, number: 0 };
             *self = Self { sealed: append.epoch, stamp, ..Self::default() };
         }
@@ -151,7 +161,8 @@ impl Chain {
 
     /// Whether [`Chain::save`] would succeed.
     pub fn admits(&self, save: &Save) -> Result<(), Refusal> {
-        if save.epoch < self.sealed || save.stamp <= self.stamp {
+        let is_repair = save.keep == Some(save.stamp) && self.gives_way_to(save.stamp, save.epoch);
+        if save.epoch < self.sealed || (save.stamp <= self.stamp && !is_repair) {
             return Err(Refusal::Fenced);
         }
         match save.base {

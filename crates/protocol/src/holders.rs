@@ -3,6 +3,8 @@
 //! Invariant: two holders are never on one machine, and there is only one if the operator has said
 //! that the cluster is one machine, and no other has ever joined.
 //!
+//! They are on nodes that are not draining, and in different racks, whenever the nodes that are up allow it.
+//!
 //! One copy stays with the owner and the other goes where the thread would retreat to, so that a
 //! move there, and the move back, need send only what has changed.
 
@@ -19,6 +21,16 @@ pub struct Roster {
     may_be_alone: bool,
     is_any_away: bool,
     bad_disks: Vec<NodeId>,
+    /// The best that the nodes which are up allow.
+    attainable: Spread,
+}
+
+/// How well a thread's copies lie. More is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+struct Spread {
+    /// How many are on nodes that are up and not draining.
+    staying: usize,
+    spans_racks: bool,
 }
 
 impl Roster {
@@ -35,11 +47,60 @@ impl Roster {
         let first = machines.next();
         self.several_machines = machines.any(|machine| Some(machine) != first);
         self.is_any_away = self.members.values().any(Member::is_away);
+        self.find_attainable();
+    }
+
+    pub fn set_may_be_alone(&mut self, may_be_alone: bool) {
+        self.may_be_alone = may_be_alone;
     }
 
     /// Says whether they have changed.
     pub fn set_bad_disks(&mut self, nodes: Vec<NodeId>) -> bool {
-        std::mem::replace(&mut self.bad_disks, nodes) != self.bad_disks
+        let have_changed = std::mem::replace(&mut self.bad_disks, nodes) != self.bad_disks;
+        if have_changed {
+            self.find_attainable();
+        }
+        have_changed
+    }
+
+    fn find_attainable(&mut self) {
+        let good = || self.all_live().filter(|it| !it.draining && !self.bad_disks.contains(&it.id));
+        let spread_from = |first: &Member| {
+            let others = || good().filter(|it| it.spec.machine != first.spec.machine);
+            let spans_racks = others().any(|it| !it.spec.shares_rack_with(&first.spec));
+            Spread { staying: 1 + others().take(1).count(), spans_racks }
+        };
+        let attainable = good().next().map(spread_from).unwrap_or_default();
+        self.attainable = attainable;
+    }
+
+    fn spread(&self, holders: &[Holder]) -> Spread {
+        let stays = |it: &&Holder| self.is_sound(it) && !self.is_draining(it.node);
+        Spread {
+            staying: holders.iter().filter(stays).count(),
+            spans_racks: self.only_rack(holders).is_none(),
+        }
+    }
+
+    /// The rack that has all these copies, if there is one.
+    pub fn only_rack(&self, holders: &[Holder]) -> Option<&str> {
+        let first = &self.get(holders.first()?.node)?.spec;
+        let is_there =
+            |it: &Holder| self.get(it.node).is_some_and(|it| it.spec.shares_rack_with(first));
+        holders.iter().all(is_there).then_some(&first.rack)
+    }
+
+    /// Whether a copy is on a draining node, or in the other's rack, and need not be.
+    pub fn could_improve(&self, holders: &[Holder]) -> bool {
+        !holders.is_empty() && self.spread(holders) < self.attainable
+    }
+
+    pub fn is_improvement(&self, old: &[Holder], new: &[Holder]) -> bool {
+        self.spread(old) < self.spread(new)
+    }
+
+    pub fn is_draining(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|member| member.draining)
     }
 
     /// Whether its disk is bad, and there are enough machines without it.
@@ -138,8 +199,12 @@ impl Roster {
                 && !self.is_passed_over(member.id)
                 && chosen.iter().all(|other| other.spec.machine != member.spec.machine)
         };
-        for member in preferred.filter_map(|node| self.get(node)) {
-            if chosen.len() < self.copies() && !member.draining && fits(member, &chosen) {
+        let is_apart = |member: &Member, chosen: &[&Member]| {
+            !self.attainable.spans_racks
+                || !chosen.iter().any(|other| other.spec.shares_rack_with(&member.spec))
+        };
+        for member in preferred.filter_map(|node| self.get(node)).filter(|it| !it.draining) {
+            if chosen.len() < self.copies() && fits(member, &chosen) && is_apart(member, &chosen) {
                 chosen.push(member);
             }
         }
@@ -149,7 +214,10 @@ impl Roster {
                 thread: tidewater_model::ThreadId(u64::from(here.0) << 2 | key.thread.0 & 3),
                 ..key
             };
-            let rank = |member: &Member| (!member.draining, mix(lot, member.id));
+            let rank = |member: &Member| {
+                let has_a_copy = current.contains(&as_holder(member));
+                (!member.draining, is_apart(member, &chosen), has_a_copy, mix(lot, member.id))
+            };
             chosen.push(
                 self.members
                     .values()
@@ -223,6 +291,37 @@ mod tests {
         );
         assert_eq!(choose(&roster(&[("a", true), ("a", true), ("b", false)]), 0, &neighbour), None);
         assert_eq!(choose(&roster(&[("a", true), ("a", true)]), 0, &neighbour), Some(vec![0]));
+    }
+
+    /// Nodes 0 and 1 are in one rack, and 2 and 3 in another.
+    fn two_racks(draining: &[u32]) -> Roster {
+        let mut roster = roster(&[("a", true), ("b", true), ("c", true), ("d", true)]);
+        roster.update(roster.members.clone().into_values().map(|mut member| {
+            member.spec.rack = format!("rack{}", member.id.0 / 2);
+            Member { draining: draining.contains(&member.id.0), ..member }
+        }));
+        roster
+    }
+
+    fn on(nodes: [u32; 2]) -> [Holder; 2] {
+        nodes.map(|node| Holder { node: NodeId(node), disk: 0, boot: 0 })
+    }
+
+    #[test]
+    fn copies_lie_in_different_racks_unless_one_would_be_on_a_draining_node() {
+        let neighbour = [(NodeId(1), 1.0)];
+        assert_eq!(choose(&two_racks(&[2]), 0, &neighbour), Some(vec![0, 3]));
+        assert_eq!(choose(&two_racks(&[2, 3]), 0, &neighbour), Some(vec![0, 1]));
+    }
+
+    #[test]
+    fn copies_are_moved_only_if_there_is_a_better_place() {
+        assert!(two_racks(&[]).could_improve(&on([0, 1])));
+        assert!(!two_racks(&[]).could_improve(&on([0, 2])));
+        assert!(two_racks(&[2, 3]).could_improve(&on([0, 2])));
+        assert!(!two_racks(&[2, 3]).could_improve(&on([0, 1])));
+        assert!(two_racks(&[1, 2, 3]).could_improve(&on([1, 2])));
+        assert!(!two_racks(&[1, 2, 3]).could_improve(&on([0, 2])));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use crate::chain::{Stamp, Summary};
 use crate::entry::Holder;
 use crate::job_recovery::Point;
 use serde::{Deserialize, Serialize};
-use tidewater_model::{NodeId, ThreadId};
+use tidewater_model::{Epoch, NodeId, ThreadId, ThreadKey};
 
 /// How much of a thread's history is saved. Within the fault model, no restore goes back behind it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -69,6 +69,24 @@ pub enum Recovery {
     Wait,
     /// More disks have failed than the promises cover.
     Lost,
+}
+
+/// A chain that is to be read back, and the epoch at which its holders are sealed for that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sought {
+    pub key: ThreadKey,
+    pub epoch: Epoch,
+    /// What must be found, if the job recovers as a whole.
+    pub point: Option<Point>,
+}
+
+impl Sought {
+    pub fn decide(&self, heard: &[(Holder, Testimony)]) -> Recovery {
+        match &self.point {
+            Some(point) => decide_for(point, heard),
+            None => decide(heard),
+        }
+    }
 }
 
 /// `heard` pairs each holder, as the directory recorded it, with its testimony. Where several have the
@@ -137,7 +155,6 @@ pub fn decide_for(point: &Point, heard: &[(Holder, Testimony)]) -> Recovery {
 mod tests {
     use super::*;
     use crate::chain::Chain;
-    use tidewater_model::Epoch;
 
     const A: Holder = Holder { node: NodeId(1), disk: 1, boot: 1 };
     const B: Holder = Holder { node: NodeId(2), disk: 2, boot: 2 };

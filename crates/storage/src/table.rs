@@ -398,8 +398,7 @@ impl Held {
     }
 
     fn append(&mut self, append: &Append) -> Result<Option<Body>, Refusal> {
-        let is_rebirth =
-            append.since_birth && append.from == 0 && append.lineage > self.chain.stamp.lineage;
+        let is_rebirth = self.chain.is_restarted_by(append);
         if !is_rebirth && append.epoch >= self.chain.sealed {
             self.can_be_built_on()?;
         }

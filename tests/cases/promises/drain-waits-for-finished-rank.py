@@ -19,7 +19,7 @@ with Cluster(nodes=4) as cluster:
         must("move", job, "--rank", rank, "--to", "node1", limit=15)
     must("drain", "node1", limit=40)
     before = [it["epoch"] for it in ranks()]
-    cluster.running["node1"].terminate()
+    cluster.running["node1"].send_signal(signal.SIGINT)
     cluster.running.pop("node1").wait()
     time.sleep(5)
     after = [it["epoch"] for it in ranks()]

@@ -15,7 +15,7 @@ with cluster:
     status, out, err = cluster.call("drain", source, limit=90)
     if status != 0:
         verdict(False, f"the drain failed: {err}")
-    cluster.running[source].terminate()
+    cluster.running[source].send_signal(signal.SIGINT)
     print(f"the drain returned after {time.time() - began:.1f} s")
     time.sleep(8)
     restored = sum(node["counters"]["threads_restored"] for node in cluster.listing("nodes"))

@@ -12,7 +12,7 @@ cluster.env["node0"] = {"LD_PRELOAD": str(shim), "SICK_DISK": str(sickness)}
 with cluster:
     # With only two nodes up, both hold every checkpoint.
     cluster.call("drain", "node2")
-    cluster.running["node2"].terminate()
+    cluster.running["node2"].send_signal(signal.SIGINT)
     cluster.running["node2"].wait()
     jobs = [cluster.detach(program, "--", 100_000) for _ in range(2)]
     saved = lambda: [cluster.call("logs", job)[1].count("saved") for job in jobs]

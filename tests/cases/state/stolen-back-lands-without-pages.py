@@ -19,7 +19,7 @@ def attempt():
         # The threads run on node0, and their second copies lie on node1.
         cluster.call("drain", "node1")
         cluster.call("drain", "node2")
-        cluster.running["node2"].terminate()
+        cluster.running["node2"].send_signal(signal.SIGINT)
         cluster.running["node2"].wait()
         job = cluster.detach("-n", RANKS, "--checkpoint-every", "never", program)
         until(lambda: cluster.call("logs", job)[1].count("saved") == RANKS, 30) or cannot_tell("the job did not start")

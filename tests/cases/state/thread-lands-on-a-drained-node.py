@@ -21,7 +21,7 @@ with cluster:
     time.sleep(0.4)
     cluster.call("drain", target)[0] == 0 or cannot_tell("the drain failed")
     has_landed = until(lambda: place() == target, 8)
-    cluster.running[target].terminate()
+    cluster.running[target].send_signal(signal.SIGINT)
     time.sleep(6)
     restored = sum(node["counters"]["threads_restored"] for node in cluster.listing("nodes"))
     verdict(not has_landed and restored == 0, f"{int(bool(has_landed))} threads came to the drained node, and {restored} were restarted when it was stopped")

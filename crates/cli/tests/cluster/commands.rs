@@ -181,7 +181,7 @@ fn every_node_can_be_restarted_in_turn_with_no_thread_restarted() {
 
     for node in ["node-0", "node-1", "node-2"] {
         cluster.tidewater(&format!("drain {node}")).ok();
-        cluster.signal(node, Signal::TERM).unwrap();
+        cluster.signal(node, Signal::INT).unwrap();
         until("it has stopped", || !cluster.take_exits().is_empty());
         cluster.restart(node).unwrap();
         until("it is back", || {

@@ -97,7 +97,7 @@ pub async fn drain(
             progress = leader.decide(|state| state.drain_progress(&name)).await??;
             progress.threads_left = progress.threads_left.max(silent.len() as u64);
         }
-        if progress.threads_left == 0 || progress.stuck.is_some() || Instant::now() >= deadline {
+        if progress.is_done() || progress.stuck.is_some() || Instant::now() >= deadline {
             return Ok(Json(progress));
         }
         sleep(LOOK_EVERY).await;

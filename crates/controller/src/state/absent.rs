@@ -148,6 +148,12 @@ impl State {
                 doomed.len()
             )));
         }
+        self.remove_node(id);
+        Ok(())
+    }
+
+    pub(super) fn remove_node(&mut self, id: NodeId) {
+        let name = &self.name_of(id);
         tracing::warn!("{name} is forgotten");
         self.nodes.get_mut(&id).expect("it was just found").member.forgotten = true;
         self.save_member(id);
@@ -155,7 +161,6 @@ impl State {
         self.forget_disk(id);
         self.node_names.remove(name);
         self.check_capacity();
-        Ok(())
     }
 
     /// The jobs with a thread whose other holders have lost their copies, each with any holder whose copy may

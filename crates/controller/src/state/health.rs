@@ -3,8 +3,8 @@
 use super::{Node, State};
 use crate::store::{Item, Standing, Survey};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::NodeId;
 use tidewater_model::api::PartHealth;
+use tidewater_model::{NodeId, ThreadKey};
 use tidewater_protocol::directory::Outcome;
 use tidewater_protocol::entry::{Entry, Holder};
 
@@ -53,15 +53,18 @@ impl State {
                 && member.is_some_and(|it| it.session.is_some() && it.spec.boot == holder.boot)
         };
         // A thread with no holders has confirmed nothing, and can be born again.
-        let is_at_risk = |entry: &Entry| {
+        let is_at_risk = |key, entry: &Entry| {
             let holders = entry.restored_from();
             let too_few = holders.len() < 2 || !holders.iter().all(is_sound);
-            !holders.is_empty() && (too_few || entry.restoring)
+            let awaits_room = entry.owner.is_none() || self.directory.unhoused_bytes(key).is_some();
+            !holders.is_empty() && (too_few || (entry.restoring && !awaits_room))
         };
         let mut part = PartHealth::default();
-        for (_, entry) in self.jobs.keys().flat_map(|&job| self.directory.entries(job)) {
-            part.total += 1;
-            part.at_risk += u64::from(is_at_risk(entry));
+        for &job in self.jobs.keys() {
+            for (thread, entry) in self.directory.entries(job) {
+                part.total += 1;
+                part.at_risk += u64::from(is_at_risk(ThreadKey { job, thread }, entry));
+            }
         }
         // Only a thread's owner knows that a copy has rotted.
         let reported = self.nodes.values().map(|node| node.report.replicas.exposed_threads).sum();
@@ -100,6 +103,22 @@ impl State {
             }));
         }
         part
+    }
+
+    /// Why the loss of a whole rack would lose threads or leave them nowhere to run. `None` if none is declared.
+    pub fn rack_risks(&self) -> Option<Vec<String>> {
+        let declared = self.roster.all_live().find(|member| !member.spec.rack.is_empty())?;
+        if self.roster.all_live().all(|member| member.spec.shares_rack_with(&declared.spec)) {
+            return Some(vec![format!("all nodes that are up are in {}", declared.spec.rack)]);
+        }
+        let mut racks = BTreeMap::<_, u64>::new();
+        let entries = self.jobs.keys().flat_map(|&job| self.directory.entries(job));
+        for rack in entries.filter_map(|(_, entry)| self.roster.only_rack(entry.restored_from())) {
+            *racks.entry(rack).or_default() += 1;
+        }
+        let describe =
+            |(rack, threads)| format!("{threads} threads have all their copies in {rack}");
+        Some(racks.into_iter().take(MOST_NAMED).map(describe).collect())
     }
 
     /// The health of the output, and of the uploads.

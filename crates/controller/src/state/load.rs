@@ -62,6 +62,7 @@ impl State {
             state.add_tenant(DEFAULT_TENANT, &TenantChange::default())?;
         }
         state.newly_waiting = state.waiting_jobs().into_iter().map(|(_, job)| job).collect();
+        state.roster.update(state.published.members.since(0).map(|(_, member)| member));
         state.check_capacity();
         state.expect_absent_nodes();
         state.poke_to_sync.extend(state.sessions.values());
@@ -84,13 +85,14 @@ impl State {
             }
             Key::Tenant(id) => self.install_tenant(id, decode(value)?),
             Key::Node(id) => {
-                let Membership { member, lease, version } = decode(value)?;
+                let Membership { member, lease, version, drains_itself } = decode(value)?;
                 if member.forgotten {
                     self.published.members.set(version, member);
                     return Ok(());
                 }
                 let route = if self.cells.is_leaders(id) { Route::Direct } else { Route::Unknown };
-                let node = Node { route, hosted: None, ..Node::new(member, lease, self.now) };
+                let mut node = Node { route, hosted: None, ..Node::new(member, lease, self.now) };
+                node.drain.is_its_own = drains_itself;
                 if let Some(seat) = node.seat() {
                     self.leases.inherit(seat, node.lease);
                     self.ledger.inherit(seat.session);
@@ -131,6 +133,7 @@ impl State {
             led_since: now,
             next_uptime_save: now + FIRST_UPTIME_SAVE,
             keep_ended_jobs: settings.keep_ended_jobs,
+            forget_after: settings.forget_after,
             wall_clocks: Default::default(),
             next_clock_count: now,
             address: settings.address.clone(),
@@ -144,6 +147,7 @@ impl State {
             tokens: Default::default(),
             nodes: Default::default(),
             node_names: Default::default(),
+            roster: Default::default(),
             sessions: Default::default(),
             shunned: Default::default(),
             is_any_cut_off: false,
@@ -153,6 +157,7 @@ impl State {
             stopping: Default::default(),
             held_successes: Default::default(),
             disks: Default::default(),
+            repairs: Default::default(),
             job_keys: Default::default(),
             tombstones: Default::default(),
             gauges: Default::default(),

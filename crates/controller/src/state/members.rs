@@ -1,4 +1,4 @@
-//! Nodes: how they join, leave, die and are drained.
+//! Nodes: how they join, leave and die.
 
 use super::State;
 use super::rounds::Route;
@@ -50,6 +50,7 @@ pub(super) struct Node {
     pub transit: Transit,
     /// When it last had an order to carry out, or began to drain.
     pub last_ordered: Duration,
+    pub drain: super::drains::Drain,
 }
 
 impl Node {
@@ -71,6 +72,7 @@ impl Node {
             clock_origin: None,
             transit: Transit::default(),
             last_ordered: now,
+            drain: Default::default(),
         }
     }
 
@@ -95,9 +97,9 @@ impl State {
             return Reply::Busy("a node must declare some CPU and some memory".into());
         }
         self.fail_jobs_of_a_lost_history(affiliation);
-        let known = self.node_names.get(&spec.name).map(|id| &self.nodes[id].member);
-        let id = known.map_or(NodeId(self.last_ids.node.0 + 1), |member| member.id);
-        let draining = known.is_some_and(|member| member.draining);
+        let known = self.node_names.get(&spec.name).map(|id| &self.nodes[id]);
+        let id = known.map_or(NodeId(self.last_ids.node.0 + 1), |node| node.member.id);
+        let draining = known.is_some_and(|node| node.member.draining && !node.drain.is_its_own);
         let lease = self.leases.lease();
         let seat = match self.leases.join(id, self.now) {
             Ok(seat) => seat,
@@ -177,16 +179,6 @@ impl State {
         }
     }
 
-    pub fn set_draining(&mut self, name: &str, draining: bool) -> Result<()> {
-        let id = self.node_named(name)?.member.id;
-        let node = self.nodes.get_mut(&id).expect("it was just found");
-        if node.member.draining != draining {
-            (node.member.draining, node.last_ordered) = (draining, self.now);
-            self.save_member(id);
-        }
-        Ok(())
-    }
-
     pub(super) fn node_named(&self, name: &str) -> Result<&Node> {
         self.node_names.get(name).map(|id| &self.nodes[id]).ok_or_else(|| {
             Error::NotFound(format!("there is no node named {name}; `tidewater nodes` lists them"))
@@ -232,9 +224,15 @@ impl State {
     pub(super) fn save_member(&mut self, id: NodeId) {
         self.last_ids.members_version += 1;
         self.writes.put(Key::LastIds, &self.last_ids);
-        let (Node { member, lease, .. }, version) =
+        let (Node { member, lease, drain, .. }, version) =
             (&self.nodes[&id], self.last_ids.members_version);
-        let membership = Membership { member: member.clone(), lease: *lease, version };
+        let membership = Membership {
+            member: member.clone(),
+            lease: *lease,
+            version,
+            drains_itself: drain.is_its_own,
+        };
+        self.roster.update([member.clone()]);
         self.writes.put(Key::Node(id), &membership);
         self.batch.members.insert(id, (version, membership.member));
         self.show_member_to_planner(id);

@@ -11,6 +11,7 @@ mod admission;
 mod backlog;
 mod clocks;
 mod disks;
+mod drains;
 mod gauges;
 mod health;
 mod held_successes;
@@ -22,6 +23,7 @@ mod moves;
 mod placement;
 mod published;
 mod removal;
+mod repairs;
 mod rounds;
 mod sessions;
 mod setbacks;
@@ -37,6 +39,7 @@ mod views;
 pub use admission::Admission;
 pub use moves::PendingMove;
 pub use published::Batch;
+pub use repairs::PendingRepair;
 pub use tenants::{Scope, TokenHash};
 
 use crate::records::{Key, LastIds, Tenant, Writes};
@@ -53,6 +56,7 @@ use tidewater_model::api::Decision;
 use tidewater_model::{JobId, NodeId, SessionId, TenantId};
 use tidewater_protocol::cells::Cells;
 use tidewater_protocol::directory::{Directory, Outcome};
+use tidewater_protocol::holders::Roster;
 use tidewater_protocol::leases::Leases;
 use tidewater_protocol::ledger::Ledger;
 use tidewater_protocol::lineage::{Lineage, Position};
@@ -75,6 +79,8 @@ pub struct Settings {
     pub cell_nodes: NonZeroU32,
     /// For how much uptime, if not for the usual two weeks.
     pub keep_ended_jobs: Option<Duration>,
+    /// For how long a node that has drained itself and left is expected back.
+    pub forget_after: Duration,
 }
 
 pub struct State {
@@ -87,6 +93,7 @@ pub struct State {
     led_since: Duration,
     next_uptime_save: Duration,
     keep_ended_jobs: Option<Duration>,
+    forget_after: Duration,
     wall_clocks: Majority,
     next_clock_count: Duration,
     address: String,
@@ -101,6 +108,8 @@ pub struct State {
     tokens: BTreeMap<TokenHash, TenantId>,
     nodes: BTreeMap<NodeId, Node>,
     node_names: BTreeMap<String, NodeId>,
+    /// The same nodes, for judging and choosing holders as they do.
+    roster: Roster,
     sessions: BTreeMap<SessionId, NodeId>,
     /// The nodes that cannot be reached.
     shunned: BTreeMap<NodeId, unreachable::Shunned>,
@@ -120,6 +129,7 @@ pub struct State {
     /// Jobs that have succeeded, unless a node finds their files damaged.
     held_successes: BTreeSet<JobId>,
     disks: disks::Disks,
+    repairs: repairs::Repairs,
 
     /// Nothing is placed before this, because most of the cluster is expected back.
     gather_until: Duration,
@@ -167,6 +177,8 @@ impl State {
         self.check_stalls();
         self.check_setbacks();
         if self.now >= self.next_capacity_check {
+            self.forget_departed_nodes();
+            self.review_repairs();
             self.check_capacity();
             self.check_stranded();
         }

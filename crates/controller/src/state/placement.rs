@@ -136,8 +136,7 @@ impl State {
         let awaited = Vec::from_iter(self.directory.awaited_unhoused(job));
         for &(key, bytes) in &awaited {
             if self.directory.unplaced().contains(&key) {
-                let node = self.planner.place_unhoused(self.now, key, bytes)?;
-                self.give(key, node);
+                self.place_unhoused(key, bytes)?;
             }
         }
         while awaited.is_empty()
@@ -157,18 +156,28 @@ impl State {
                 let node = self.planner.place_spawn(self.now, job, parent.node)?;
                 self.give(first, node);
             } else if let Some(bytes) = self.directory.unhoused_bytes(first) {
-                let node = self.planner.place_unhoused(self.now, first, bytes)?;
-                self.give(first, node);
+                self.place_unhoused(first, bytes)?;
             } else if entry.holders.is_empty() && !unborn {
                 self.place_reborn(first)?;
             } else {
                 let holders = Vec::from_iter(entry.holders.iter().map(|holder| holder.node));
+                if self.lacks_a_rank(job) && self.keep_repairing(first) {
+                    return Err(Wait::Repair);
+                }
                 let node = self.planner.place_recovered(self.now, job, &holders)?;
                 self.give(first, node);
                 self.plan_soon();
             }
         }
         Ok(())
+    }
+
+    /// Such a thread may be passed from one full node to another for hours, so its copies are mended first.
+    fn place_unhoused(&mut self, key: ThreadKey, bytes: u64) -> Result<(), Wait> {
+        if self.keep_repairing(key) {
+            return Err(Wait::Repair);
+        }
+        self.planner.place_unhoused(self.now, key, bytes).map(|node| self.give(key, node))
     }
 
     /// Places the run of threads from `first` that will start again from their birth. They are all

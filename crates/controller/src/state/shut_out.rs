@@ -36,6 +36,14 @@ impl State {
             let mut others = self.nodes.values().filter(could_run_it).peekable();
             others.peek().is_some() && !others.any(takes_it)
         };
-        loads.iter().filter(|load| load.threads > 0).filter(is_shut_out).map(|it| it.job).collect()
+        // Threads that have nowhere to go from a node which is stopping would lose their work.
+        let orders = self.nodes[&node].drain.is_stopping.then(|| self.planner.orders(node));
+        let is_stranded =
+            |job| orders.as_ref().is_some_and(|all| all.iter().all(|it| it.job != job));
+        loads
+            .iter()
+            .filter(|load| load.threads > 0 && (is_stranded(load.job) || is_shut_out(load)))
+            .map(|it| it.job)
+            .collect()
     }
 }

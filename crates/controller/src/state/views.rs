@@ -6,16 +6,12 @@ use crate::error::Result;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::api::{
-    self, Decision, Drained, JobInfo, NodeCounters, NodeInfo, NodeJob, NodeState, STATUS_CANCELLED,
+    self, Decision, JobInfo, NodeCounters, NodeInfo, NodeJob, NodeState, STATUS_CANCELLED,
     STATUS_TIDEWATER_FAILED, ShareInfo, ThreadInfo, ThreadPhase,
 };
-use tidewater_model::units::Size;
 use tidewater_model::{JobId, NodeId, TenantId};
 use tidewater_protocol::directory::{Outcome, Tally};
 use tidewater_protocol::wire::control::{Counters, JobLoad};
-
-/// A drain for which the planner has had no order for this long is stuck.
-const DRAIN_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A job's load, summed over the nodes' last reports.
 #[derive(Clone, Copy, Default)]
@@ -93,61 +89,6 @@ impl State {
 
     pub fn node_id(&self, name: &str) -> Result<NodeId> {
         Ok(self.node_named(name)?.member.id)
-    }
-
-    pub fn drain_progress(&self, name: &str) -> Result<Drained> {
-        let node = self.node_named(name)?;
-        let living = self.living_on(node);
-        let others = || self.nodes.values().filter(|other| other.is_usable());
-        let stuck = if living == 0 {
-            None
-        } else if !node.member.draining {
-            Some(format!("node {name} has been undrained"))
-        } else if others().next().is_none() {
-            Some("no other node can take them; start or undrain one".into())
-        } else if self.now > node.last_ordered + DRAIN_PATIENCE {
-            let free =
-                |n: &Node| n.member.spec.memory_bytes.saturating_sub(n.report.memory.used_bytes);
-            Some(format!(
-                "they need {}, and no node that can run them has room ({} is free in all); add a \
-                 node, or wait for a job to end",
-                Size(node.report.memory.used_bytes),
-                Size(others().map(free).sum())
-            ))
-        } else {
-            None
-        };
-        // Each lane that is open may owe pages to a thread that has left.
-        Ok(Drained {
-            threads_left: living.max(node.report.transfers.outgoing_lanes),
-            stuck,
-            waiting: self.why_threads_stay(node),
-        })
-    }
-
-    fn why_threads_stay(&self, node: &Node) -> Option<String> {
-        let of_job = |load: &JobLoad| {
-            let why =
-                self.job_info(self.jobs.get(&load.job)?, &self.loads(Some(load.job))).waiting?;
-            Some(format!("job {} is waiting: {why}", load.job))
-        };
-        let is_held_up = |load: &&JobLoad| load.restoring_threads + load.unsaved_threads > 0;
-        let is_here = |job: &JobId| node.report.jobs.iter().any(|load| load.job == *job);
-        let mut unfit = self.nodes.values().flat_map(|other| &other.report.unfit_for);
-        let unreached = node.report.control.unreached.first().map(|&other| {
-            format!("{} cannot reach {}", node.member.spec.name, self.name_of(other))
-        });
-        let shut_out = || {
-            let job = self.shut_out_jobs(node.member.id, &node.report.jobs).pop_first()?;
-            Some(format!(
-                "no other node can map the threads of job {job}, so they will be suspended once it has \
-                 a new checkpoint; to end that wait, add a node or cancel the job"
-            ))
-        };
-        unreached
-            .or_else(|| node.report.jobs.iter().find(is_held_up).and_then(of_job))
-            .or_else(shut_out)
-            .or_else(|| unfit.find(|(job, _)| is_here(job)).map(|(_, why)| why.clone()))
     }
 
     pub fn shares(&self, scope: Scope) -> Vec<ShareInfo> {
@@ -264,7 +205,11 @@ impl State {
         let state = match (node.member.session, node.member.draining) {
             (None, _) => NodeState::Down,
             (_, false) => NodeState::Up,
-            (_, true) if threads > 0 || node.report.transfers.outgoing_lanes > 0 => {
+            (_, true)
+                if threads > 0
+                    || node.report.transfers.outgoing_lanes > 0
+                    || self.copies_to_move(node.member.id).next().is_some() =>
+            {
                 NodeState::Draining
             }
             (_, true) => NodeState::Drained,

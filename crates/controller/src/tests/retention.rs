@@ -15,6 +15,7 @@ fn lead(saved: &mut Contents, time: Duration, tick: Duration) -> usize {
         address: String::new(),
         lease: LONG_LEASE,
         cell_nodes: DEFAULT_CELL_NODES,
+        forget_after: LONG_LEASE,
         keep_ended_jobs: None,
     };
     let mut state = State::load(saved, 1, &settings, DAY).unwrap();

@@ -107,11 +107,20 @@ pub struct NodeCounters {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Drained {
     pub threads_left: u64,
+    /// Its copies of checkpoints that have yet to be made on other nodes.
+    #[serde(default)]
+    pub copies_left: u64,
     /// Set if the rest cannot leave, for want of room, say. The node stays draining.
     pub stuck: Option<String>,
     /// What is known to hold some of them up for now.
     #[serde(default)]
     pub waiting: Option<String>,
+}
+
+impl Drained {
+    pub fn is_done(&self) -> bool {
+        self.threads_left + self.copies_left == 0
+    }
 }
 
 /// A tenant's CPU over the last 60 s.

@@ -13,6 +13,9 @@ pub struct Health {
     /// All nodes are on one machine and were started with `--single-machine`, so no checkpoint will get a second copy.
     #[serde(default)]
     pub single_machine: bool,
+    /// Why no whole rack of nodes may be lost yet, apart from the risks of `threads`. `null` if no rack is declared.
+    #[serde(default)]
+    pub rack_risks: Option<Vec<String>>,
     pub threads: PartHealth,
     /// Counted in jobs.
     pub output: PartHealth,
@@ -43,6 +46,11 @@ impl Health {
             ("uploads", &self.uploads),
             ("catalog", &self.catalog),
         ]
+    }
+
+    /// It says nothing of the controllers' racks, which are not known.
+    pub fn may_lose_a_rack(&self) -> bool {
+        self.safe && self.rack_risks.as_ref().is_some_and(Vec::is_empty)
     }
 
     pub fn has_losses(&self) -> bool {

@@ -29,13 +29,25 @@ pub struct Controllers {
     steward: watch::Sender<Option<String>>,
     /// The last steward that failed this node, and until when it is not gone back to.
     shunned: Mutex<Option<(String, Instant)>>,
+    /// When a call first failed, if none has been answered since.
+    silent_since: Mutex<Option<Instant>>,
 }
 
 impl Controllers {
     pub fn new(endpoint: Endpoint, addresses: Vec<String>, affiliation: Affiliation) -> Self {
-        let (warned_at, leader, steward, shunned) = Default::default();
+        let (warned_at, leader, steward, shunned, silent_since) = Default::default();
         let affiliation = Mutex::new(affiliation);
-        Self { endpoint, addresses, affiliation, warned_at, leader, steward, shunned }
+        Self { endpoint, addresses, affiliation, warned_at, leader, steward, shunned, silent_since }
+    }
+
+    /// For how long every call to a controller has failed.
+    pub fn silent_for(&self) -> Duration {
+        self.silent_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    fn note_call(&self, was_answered: bool) {
+        let mut since = self.silent_since.lock();
+        *since = (!was_answered).then(|| since.unwrap_or_else(Instant::now));
     }
 
     pub fn affiliation(&self) -> MutexGuard<'_, Affiliation> {
@@ -119,6 +131,7 @@ impl Controllers {
                 .collect();
         let mut stranger = None;
         while let Some((address, reply)) = calls.next().await {
+            self.note_call(reply.is_ok());
             match reply {
                 Ok(reply @ Reply::Stranger { cluster, controllers }) => {
                     self.warn_of_stranger(address);

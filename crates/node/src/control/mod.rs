@@ -15,4 +15,5 @@ pub mod lease;
 pub mod output;
 pub mod pings;
 pub mod report;
+pub mod shutdown;
 pub mod sync;

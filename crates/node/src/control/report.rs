@@ -183,6 +183,7 @@ impl Session {
             has_unplaced_thread,
             must_make_way,
             outgrown,
+            to_give_back,
             retreat,
         } = advice;
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
@@ -194,6 +195,7 @@ impl Session {
         self.on_recoveries(job, recoveries);
         self.suspend_if_shut_out(job, is_shut_out, has_unplaced_thread);
         outgrown.into_iter().for_each(|thread| self.suspend_outgrown(ThreadKey { job, thread }));
+        to_give_back.into_iter().for_each(|thread| self.give_back_rank(ThreadKey { job, thread }));
         if is_stalled {
             self.on_job_stalled(job);
         }

@@ -138,7 +138,7 @@ impl Resident {
     pub fn is_exposed(&self) -> bool {
         let restoring =
             self.custody.phase() == Phase::Starting && !self.entry().restored_from().is_empty();
-        restoring || self.copy.keeper.must_save()
+        (restoring && self.copy.unhoused.is_none()) || self.copy.keeper.must_save()
     }
 
     /// Whether it counts as one of its job's threads here.

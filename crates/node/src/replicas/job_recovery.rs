@@ -6,6 +6,13 @@ use tidewater_protocol::entry::Op;
 use tidewater_protocol::wire::worker::Command;
 
 impl Session {
+    /// Lets the leader have the rank's committed checkpoint copied.
+    pub fn give_back_rank(&mut self, key: ThreadKey) {
+        if self.threads.get(&key).is_some_and(|it| it.custody.is_settled() && it.copy.started) {
+            self.abandon(key);
+        }
+    }
+
     /// Returns whether the copy lives on.
     pub fn serve_job_recovery(&mut self, key: ThreadKey) -> bool {
         let thread = self.thread(key);

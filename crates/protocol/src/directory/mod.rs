@@ -10,6 +10,7 @@
 
 mod members;
 mod ops;
+mod replicas;
 mod stopping;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ pub struct Directory {
     sessions: BTreeMap<Seat, Session>,
     /// Entries with no owner.
     unplaced: BTreeSet<ThreadKey>,
+    replicas: replicas::Replicas,
     /// The threads whose workers have died lately, and how often that is held against each.
     losses: BTreeMap<ThreadKey, u32>,
     /// What each thread needs that a node has found no room to restore. It need not be saved.
@@ -339,6 +341,7 @@ impl Directory {
     fn put(&mut self, key: ThreadKey, new: Option<Entry>) {
         let threads = self.jobs.get_mut(&key.job).expect("only a running job has entries");
         let before = threads.tally;
+        self.replicas.replace(key, threads.entries.get(&key.thread), new.as_ref());
         if let Some(old) = threads.entries.remove(&key.thread) {
             threads.tally.count(key.thread, &old, -1);
             // Another copy may go another way, and say more before it ends.

@@ -4,9 +4,10 @@ use super::worker::Packet;
 use crate::chain::{Append, Refusal, Stamp, Summary};
 use crate::entry::Holder;
 use crate::lineage::Position;
+use crate::recovery::Sought;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewater_model::{Digest, Epoch, JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_model::{Digest, Epoch, JobId, NodeId, TenantId, ThreadId, ThreadKey};
 
 /// One-way, and may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +47,16 @@ pub enum Request {
     Ping,
     /// From a controller: read these threads' checkpoints back. Each must have so much log.
     Verify(Vec<(ThreadKey, u64)>),
+    /// From a controller: copy to your own disk the chain of a thread that has no owner.
+    Repair(Repair),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Repair {
+    pub chain: Sought,
+    pub holders: Vec<Holder>,
+    pub tenant: TenantId,
+    pub weight: f64,
 }
 
 impl Notice {
@@ -58,7 +69,11 @@ impl Request {
     pub fn is_a_controllers(&self) -> bool {
         matches!(
             self,
-            Self::Move { .. } | Self::Inspect(_) | Self::Arrivals { .. } | Self::Verify(_)
+            Self::Move { .. }
+                | Self::Inspect(_)
+                | Self::Arrivals { .. }
+                | Self::Verify(_)
+                | Self::Repair(_)
         )
     }
 }
@@ -79,6 +94,8 @@ pub enum Reply {
     Verified {
         corrupt: Option<ThreadKey>,
     },
+    /// The boot in which the copy was synced and read back, or why it was not.
+    Repaired(Result<u64, String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

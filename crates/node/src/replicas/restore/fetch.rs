@@ -19,7 +19,7 @@ use tidewater_model::{NodeId, PageSet, ThreadKey};
 use tidewater_protocol::chain::{Refusal, Stamp, Summary};
 use tidewater_protocol::durability::History;
 use tidewater_protocol::entry::{Holder, Op};
-use tidewater_protocol::recovery::{self, Recovery, Testimony};
+use tidewater_protocol::recovery::{self, Recovery, Sought, Testimony};
 use tidewater_protocol::wire::peer::{Reply, Request};
 use tidewater_protocol::wire::worker::Command;
 use tidewater_sabotage::{Step, reach};
@@ -39,7 +39,8 @@ pub(super) async fn restore(
 ) {
     // This node's own copy is the cheapest to read.
     known.sort_by_key(|(holder, _)| addresses.get(&holder.node) != Some(&None));
-    let decisions = consult(&node, &batch, &addresses, known).await;
+    let sought = Vec::from_iter(batch.iter().map(Patient::sought));
+    let decisions = consult(&node, &sought, &addresses, known).await;
     reach(Step::Sealed);
     let errands: Vec<_> = batch.iter().map(|patient| patient.errand.clone()).collect();
     let is_here = |holder: &NodeId| addresses[holder].is_none();
@@ -57,15 +58,15 @@ pub(super) async fn restore(
 }
 
 /// Seals the batch's holders, and stops listening as soon as every thread's fate is clear.
-async fn consult(
+pub(super) async fn consult(
     node: &Arc<Node>,
-    batch: &[Patient],
+    batch: &[Sought],
     addresses: &Addresses,
     known: Vec<(Holder, Testimony)>,
 ) -> Vec<Recovery> {
     let keys: Vec<_> = batch
         .iter()
-        .map(|it| (it.errand.key, it.epoch, it.point.as_ref().map(|point| point.stamp)))
+        .map(|it| (it.key, it.epoch, it.point.as_ref().map(|point| point.stamp)))
         .collect();
     let seal = async |(id, address): (NodeId, Option<String>)| {
         let (keys, node, seen) = (keys.clone(), node.clone(), node.controllers.seen());
@@ -170,7 +171,7 @@ fn fetch_logs(
     logs
 }
 
-fn receive_logs(
+pub(super) fn receive_logs(
     node: &Node,
     address: &str,
     flow: Flow,
@@ -259,11 +260,8 @@ fn load_from_peer(node: &Node, address: &str, plans: Vec<Plan>) -> io::Result<()
 }
 
 impl Patient {
-    fn decide(&self, heard: &[(Holder, Testimony)]) -> Recovery {
-        match &self.point {
-            Some(point) => recovery::decide_for(point, heard),
-            None => recovery::decide(heard),
-        }
+    fn sought(&self) -> Sought {
+        Sought { key: self.errand.key, epoch: self.epoch, point: self.point.clone() }
     }
 
     fn give_up(self) {

@@ -6,8 +6,10 @@
 //! needs in between it gets as its [`replay`] comes to it.
 
 mod fetch;
+mod repair;
 mod replay;
 
+pub use repair::repair;
 pub use replay::Replay;
 
 use crate::memory::mail_room::FREE_BYTES;
@@ -197,23 +199,26 @@ impl Session {
 
     pub fn start_restores(&mut self) {
         while let Some((tenant, batch)) = self.restores.begin_batch() {
-            let holders = batch[0].holders.clone();
-            let address = |holder: &Holder| {
-                let member = self.roster.get(holder.node).filter(|member| !member.forgotten)?;
-                Some((holder.node, (holder.node != self.seat.node).then(|| member.spec.contact())))
-            };
-            let addresses = holders.iter().filter_map(address).collect();
-            let before_asking = |holder: &Holder| match self.roster.get(holder.node) {
-                Some(member) if member.forgotten => (*holder, Testimony::Forgotten),
-                _ => (*holder, Testimony::Silent),
-            };
-            let known = holders.iter().map(before_asking).collect();
+            let (addresses, known) = self.before_asking(&batch[0].holders);
             let (node, handle) = (self.node.clone(), self.handle.clone());
             tokio::spawn(async move {
                 fetch::restore(node, batch, addresses, known).await;
                 handle.post(move |session| session.restores.end_batch(tenant));
             });
         }
+    }
+
+    /// Where to ask these holders, and what is known of each without its answer.
+    fn before_asking(&self, holders: &[Holder]) -> (Addresses, Vec<(Holder, Testimony)>) {
+        let address = |holder: &Holder| {
+            let member = self.roster.get(holder.node).filter(|member| !member.forgotten)?;
+            Some((holder.node, (holder.node != self.seat.node).then(|| member.spec.contact())))
+        };
+        let known = |holder: &Holder| match self.roster.get(holder.node) {
+            Some(member) if member.forgotten => (*holder, Testimony::Forgotten),
+            _ => (*holder, Testimony::Silent),
+        };
+        (holders.iter().filter_map(address).collect(), holders.iter().map(known).collect())
     }
 
     fn room_patience(&self) -> Duration {

@@ -8,6 +8,7 @@ mod append;
 mod billets;
 mod buffer;
 mod line;
+mod placement;
 mod rest;
 mod write;
 
@@ -192,6 +193,7 @@ impl Session {
     /// Has the thread want a checkpoint if its holders or its job's period call for one.
     pub fn note_need_of_checkpoint(&mut self, key: ThreadKey, now: Instant) {
         let period = self.hosted(key.job).job.spec.checkpoint_every;
+        let has_better_holders = self.has_better_holders(key, now);
         let thread = self.threads.get_mut(&key).expect("the thread is resident");
         let copy = &mut thread.copy;
         if !copy.may_write() || !thread.custody.is_settled() {
@@ -206,6 +208,10 @@ impl Session {
         if copy.keeper.must_save() {
             let restored = copy.keeper.history().base.lineage != copy.keeper.history().lineage;
             copy.saving.want(restored || copy.keeper.unconfirmed_bytes() > 0);
+        }
+        if has_better_holders {
+            let holders = copy.keeper.holders();
+            copy.saving.want(holders.iter().any(|it| self.roster.is_draining(it.node)));
         }
         if let Some(member) = thread.entry.as_ref().and_then(Entry::member_in_cuts)
             && copy.keeper.history().owes_cut(member)
@@ -244,27 +250,6 @@ impl Session {
             copy.saving.hurry.raise();
         }
         self.queue_append(key);
-    }
-
-    /// Where the thread's chain should be. If nowhere will do, the thread is tried again later.
-    fn choose_holders(&mut self, key: ThreadKey) -> Option<Vec<Holder>> {
-        let now = Instant::now();
-        self.saves.shunned.retain(|_, until| *until > now);
-        let billet = self.billet(key, now);
-        let (current, retreat) =
-            (self.threads[&key].copy.keeper.holders(), &self.jobs[&key.job].retreat);
-        let choose = |usable: &dyn Fn(NodeId) -> bool| {
-            self.roster.choose(key, self.seat.node, current, billet, retreat, usable)
-        };
-        let too_full = &self.threads[&key].copy.saving.too_full;
-        let is_well = |node| !self.saves.shunned.contains_key(&node);
-        let holders = choose(&|node| is_well(node) && !too_full.contains(&node))
-            .or_else(|| choose(&is_well))
-            .or_else(|| choose(&|_| true));
-        if holders.is_none() {
-            self.hold_back(key);
-        }
-        holders
     }
 
     fn hold_back(&mut self, key: ThreadKey) {
@@ -446,17 +431,5 @@ impl Session {
         holders
             .iter()
             .for_each(|holder| self.notify(holder.node, &Notice::Forget(vec![(key, stamp)])));
-    }
-
-    /// The membership has changed, so some chains may have lost a holder.
-    pub fn check_holders(&mut self) {
-        let unsound = |holders: &[Holder]| !holders.is_empty() && !self.roster.are_sound(holders);
-        let keys: Vec<_> = self
-            .threads
-            .iter()
-            .filter(|(_, thread)| unsound(thread.copy.keeper.holders()))
-            .map(|(key, _)| *key)
-            .collect();
-        keys.into_iter().for_each(|key| self.stir(key));
     }
 }

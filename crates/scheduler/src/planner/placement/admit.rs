@@ -27,6 +27,10 @@ pub enum Wait {
     NoMemory { threads: u64, each: Size, fit: u64 },
     #[error("other large jobs are arriving, and it is placed with them within two seconds")]
     Crowd,
+    #[error(
+        "they found no room, and a lost copy of a checkpoint is being made again before the next try"
+    )]
+    Repair,
     #[error("the job or its tenant is not known to the planner")]
     Unknown,
 }
