@@ -247,7 +247,9 @@ impl Courier {
         let (page, runnable) = (self.world.page, seat.wants_cpu());
         if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
             self.world.queue.count_runnable(runnable, self.fx.now);
-            if seat.blocked && seat.thread().is_some_and(|thread| thread.alarm().is_none()) {
+            if seat.blocked
+                && seat.thread().is_some_and(|it| it.alarm().is_none() && !it.io.is_checkpointing())
+            {
                 page.waits.fetch_add(1, Relaxed);
             }
         }
