@@ -2,9 +2,13 @@
 
 use super::Planner;
 use crate::parameters::REPORTS_DUE_S;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::NodeId;
 use tidewater_protocol::wire::control::{JobLoad, Report};
+
+/// A rate of use means little over a shorter time, so such a report's is left for the next.
+const SHORTEST_S: f64 = REPORTS_DUE_S / 12.0;
 
 impl Planner {
     /// A silent node has served nothing since its last report, until its next says otherwise.
@@ -37,15 +41,22 @@ impl Planner {
             }
         }
 
-        // A rate of use means little over a very short time, so such a report's is left for the next.
         let since_s = node.metered_at_s.unwrap_or(now_s);
-        if node.metered_at_s.is_none() || now_s >= since_s + REPORTS_DUE_S / 12.0 {
+        if node.metered_at_s.is_none() || now_s >= since_s + SHORTEST_S {
+            let mut ages_s = BTreeMap::new();
+            for job in report.jobs.iter().filter_map(|load| self.cluster.jobs.get(&load.job)) {
+                let oldest_s = ages_s.entry(job.tenant).or_insert(SHORTEST_S);
+                *oldest_s = oldest_s.max(job.age_s + now_s - self.planned_at_s);
+            }
             for (tenant, total) in report.cpu.served() {
                 let total_s = total.as_secs_f64();
                 // The first report may hold hours of use from before this planner's time.
                 let start_s = if node.metered_at_s.is_some() { 0.0 } else { total_s };
                 let (was_s, was_cpus) =
                     node.service.get(&tenant).copied().unwrap_or((start_s, 0.0));
+                // An idle node reports seldom. Use that was put before the tenant's jobs began would be lost.
+                let age_s = ages_s.get(&tenant).filter(|_| was_cpus == 0.0);
+                let since_s = age_s.map_or(since_s, |age_s| since_s.max(now_s - age_s));
                 let cpus = (total_s - was_s).max(0.0) / (now_s - since_s).max(1e-9);
                 self.accounts.correct_service(tenant, since_s, cpus - was_cpus);
                 node.service.insert(tenant, (total_s, cpus));
