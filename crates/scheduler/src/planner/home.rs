@@ -28,6 +28,8 @@ const ENOUGH: f64 = 1.0 - TOLERANCE / 2.0;
 /// to the luck of a few nodes.
 const FEW_MACHINES: f64 = 2.5;
 const FEW_THREADS: u64 = 7;
+/// A packing is undone once large jobs have waited much for this long.
+const WAITERS_S: f64 = MEMORY_S / 4.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Home {
@@ -45,6 +47,10 @@ pub struct Home {
     unforeseen_s: f64,
     /// After that has undone its packing, it is not packed again for so long.
     cooldown_s: f64,
+    /// How often its packing has lately been undone. Each time after the first adds to the wait.
+    unpackings: f64,
+    /// For how long large jobs have [waited much](wait_much), less the time since.
+    waiters_s: f64,
     /// For how long its machines have had too few CPUs.
     short_s: f64,
     /// What it has proved to need beyond its share, since fair share comes before packing.
@@ -96,14 +102,21 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
         find(&machines, *id).into_iter().for_each(|at| machines[at].claims += 1);
     }
     let rivals = Vec::from_iter(survey.tenants.iter().filter(|it| it.lasting > machine_cpus));
+    let waited_s = if wait_much(survey) { elapsed_s } else { -elapsed_s };
 
     // Every borrower gives machines up before any takes more.
     for (tenant, (home, draft)) in homes.iter_mut().zip(&mut drafts).enumerate() {
         let (standing, was_binding) = (&survey.tenants[tenant], home.binds);
         home.follow_share(survey, tenant, machine_cpus, elapsed_s);
+        home.waiters_s = (home.waiters_s + waited_s).clamp(0.0, WAITERS_S);
         home.binds = !draft.holdings.is_empty()
             && draft.can_return(standing, machine_cpus)
             && home.must_bind(survey, standing, &rivals, machine_cpus);
+        if was_binding && !home.binds {
+            home.cooldown_s = home.cooldown_s.max(MEMORY_S / 2.0 * (home.unpackings - 0.5));
+            home.unpackings += 1.0;
+        }
+        smooth(&mut home.unpackings, 0.0, elapsed_s, HORIZON_S);
         draft.share_cpus = standing.lasting + home.extra_cpus;
         draft.adopt(&machines, home, was_binding && home.binds);
         if home.binds {
@@ -132,6 +145,18 @@ pub fn redraw(survey: &Survey, homes: &mut [Home], elapsed_s: f64) {
         home.machines = draft.kept.into_iter().map(|at| machines[at].id).collect();
         home.booked_cpus = draft.booked_cpus;
     }
+}
+
+/// Whether much of the cluster is due to threads that often wait for others. They can neither keep machines of their own busy,
+/// nor have their share on just enough of them. So beside them nobody is packed, and weights alone hand CPU over.
+fn wait_much(survey: &Survey) -> bool {
+    let due_cpus = |job: &Work| job.demand * survey.tenants[job.tenant].pace();
+    // With many ranks for each CPU, one fills another's gaps.
+    let waits = |job: &&Work| {
+        let are_few = (job.threads as f64) < 6.0 * due_cpus(job);
+        are_few && (job.fleeting || (job.is_wide() && job.busy_part < 1.0 - 2.0 * TOLERANCE))
+    };
+    survey.jobs.iter().filter(waits).map(|job| job.demand).sum::<f64>() > DEAD_BAND * survey.cpus
 }
 
 /// Divides a share among the fewest of these machines' CPUs that hold it, with some to spare.
@@ -217,6 +242,7 @@ impl Home {
             && (self.binds || is_pushed_back)
             && (rivals().any(|it| it.will_contend())
                 || rivals().map(|it| it.lasting).sum::<f64>() > most_cpus)
+            && if self.binds { self.waiters_s < WAITERS_S } else { self.waiters_s == 0.0 }
     }
 }
 

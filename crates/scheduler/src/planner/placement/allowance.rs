@@ -27,6 +27,11 @@ impl Allowance {
         self.open[tenant] += 1;
         self.total += 1;
     }
+
+    pub fn refund(&mut self, tenant: usize) {
+        self.open[tenant] -= 1;
+        self.total -= 1;
+    }
 }
 
 #[cfg(test)]

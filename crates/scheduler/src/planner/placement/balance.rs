@@ -3,13 +3,14 @@
 //! An imbalance is mended only once it has cost about as much as the move will. So a passing one
 //! moves nothing, and a lasting one costs at most twice what it had to.
 
+use super::gaps::Gaps;
 use super::layout::{Layout, Load};
-use super::least;
+use super::{least, payoff};
 use crate::parameters::{
-    CONFIRM_S, DEAD_BAND, MANY_THREADS, MEMORY_S, READING_S, TOLERANCE, WIDTH, ratio, smooth,
+    CONFIRM_S, DEAD_BAND, MEMORY_S, READING_S, TOLERANCE, WIDTH, ratio, smooth,
 };
-use crate::planner::survey::Site;
-use std::collections::VecDeque;
+use crate::planner::survey::{Site, Work};
+use std::collections::{BTreeSet, VecDeque};
 
 /// The dead band for threads that cannot catch up elsewhere, and for all while weights are failing.
 const NARROW_BAND: f64 = TOLERANCE / 3.0;
@@ -24,6 +25,9 @@ pub struct Imbalance {
     idle_s: f64,
     /// The part of it that firm threads have lately taken.
     pub(super) usual_firm: f64,
+    /// The same for those of jobs that have run for long.
+    pub(super) usual_settled: f64,
+    pub(super) gaps: Gaps,
 }
 
 /// A measure of load, and the part of its CPUs by which a node may be off before that counts.
@@ -53,20 +57,38 @@ impl Imbalance {
                 if off > band { sum_s + off * elapsed_s } else { 0.0 }
             };
             let idle = 1.0 - layout.loads[site].demand / layout.survey.sites[site].cpus;
+            let is_spread = |lot: usize| layout.job_of(lot).is_spread;
+            let is_taken_up = due.band >= DEAD_BAND && layout.staying(site).any(is_spread);
+            let settled = layout.loads[site].settled / layout.survey.sites[site].steady_cpus;
             let it = &mut layout.survey.sites[site].imbalance;
+            smooth(&mut it.usual_settled, settled.min(1.0), elapsed_s, MEMORY_S / 4.0);
             it.idle_s = add(it.idle_s, f64::from(is_contended) * idle, NARROW_BAND);
             it.overload_s = add(it.overload_s, firm_level - 1.0, firm.band);
-            it.uneven_s =
-                add(it.uneven_s, f64::from(is_contended) * (due_level - 1.0).abs(), due.band);
+            let off = if is_taken_up { due_level - 1.0 } else { (due_level - 1.0).abs() };
+            it.uneven_s = add(it.uneven_s, f64::from(is_contended) * off, due.band);
             smooth(&mut it.usual_firm, firm_level.min(1.0), elapsed_s, MEMORY_S);
         }
+        Gaps::note(layout, elapsed_s);
     }
 }
 
 pub fn relieve(layout: &mut Layout) {
-    Scale::firm().level_out(layout, "the node cannot give its threads their shares");
-    Scale::due(layout)
-        .level_out(layout, "the node's threads are due more of its CPUs than the other's are");
+    const SHORT: &str = "the node cannot give its threads their shares";
+    let firm = Scale::firm();
+    firm.level_out(layout, SHORT, |job| !job.rigid);
+    let overloaded = layout.sites().filter(|&site| firm.lost_s(layout, site) > 0.0);
+    let lots = overloaded.flat_map(|site| layout.staying(site));
+    let rigid = lots.filter(|&lot| layout.job_of(lot).rigid && firm.may_move(layout, lot));
+    let mut jobs =
+        Vec::from_iter(BTreeSet::from_iter(rigid.map(|lot| layout.survey.lots[lot].job)));
+    jobs.sort_by(|&a, &b| layout.survey.jobs[a].bytes.total_cmp(&layout.survey.jobs[b].bytes));
+    for job in jobs {
+        let (id, first) = (layout.survey.jobs[job].id, layout.each.len());
+        firm.level_out(layout, SHORT, |job| job.id == id);
+        payoff::keep_what_pays(layout, job, first);
+    }
+    let reason = "the node's threads are due more of its CPUs than the other's are";
+    Scale::due(layout).level_out(layout, reason, |_| true);
 }
 
 impl Scale {
@@ -89,7 +111,9 @@ impl Scale {
     }
 
     fn level(&self, layout: &Layout, site: usize) -> f64 {
-        self.base + self.of(&layout.loads[site]) / layout.survey.sites[site].cpus
+        let load = &layout.loads[site];
+        let cpus = self.of(load) - if self.is_firm { 0.0 } else { load.overbooked };
+        self.base + cpus / layout.survey.sites[site].cpus
     }
 
     fn lost_s(&self, layout: &Layout, site: usize) -> f64 {
@@ -97,7 +121,12 @@ impl Scale {
         if self.is_firm { it.overload_s } else { it.uneven_s }
     }
 
-    fn level_out(&self, layout: &mut Layout, reason: &'static str) {
+    fn level_out(
+        &self,
+        layout: &mut Layout,
+        reason: &'static str,
+        is_chosen: impl Fn(&Work) -> bool,
+    ) {
         let is_off = |site: usize| self.lost_s(layout, site) > 0.0;
         let is_high = |layout: &Layout, site| self.level(layout, site) > 1.0 + NARROW_BAND / 3.0;
         let is_any_low = layout.sites().any(|site| {
@@ -110,14 +139,14 @@ impl Scale {
         // The nodes take turns, so that they share the best destinations.
         let (mut queue, mut failures) = (VecDeque::from(high), 0);
         while let Some(from) = queue.pop_front().filter(|_| failures < MOST_FAILURES) {
-            let lots =
-                Vec::from_iter(layout.staying(from).filter(|&lot| self.may_move(layout, lot)));
+            let lots = layout.staying(from).filter(|&lot| is_chosen(layout.job_of(lot)));
+            let lots = Vec::from_iter(lots.filter(|&lot| self.may_move(layout, lot)));
             let batches = lots.iter().filter_map(|&lot| self.batch(layout, lot));
             if let Some(batch) = batches.min_by(|a, b| a.price.total_cmp(&b.price)) {
                 for (lot, threads) in batch.lots {
                     layout.send(lot, batch.to, threads, reason);
                 }
-            } else if let Some((lot, other)) = self.exchange(layout, from, &lots) {
+            } else if let Some((lot, other)) = self.exchange(layout, from, &lots, &is_chosen) {
                 layout.send(lot, layout.survey.lots[other].at, 1, reason);
                 layout.send(other, from, 1, reason);
             } else {
@@ -132,25 +161,27 @@ impl Scale {
         let (job, site) = (layout.job_of(index), layout.survey.lots[index].at);
         if !layout.may_move(index)
             || job.young
-            || job.is_resting
+            || (job.rigid && job.is_unmeasured)
             || self.of(&layout.each[index]) < 1e-9
         {
             return false;
         }
         // A large job that is still filling its memory has yet to show how it runs.
-        if job.is_growing && job.threads as f64 >= MANY_THREADS * job.nodes as f64 {
+        if job.is_growing && job.is_dense() {
             return false;
         }
         if self.is_firm {
-            return true;
+            return job.rigid || !job.is_resting();
         }
         // Firm threads get what they are due where they are, so they make way only for a borrower,
         // or while weights are failing.
         let is_in_the_way = layout.homes.iter().enumerate().any(|(tenant, home)| {
             tenant != job.tenant && home.get(site).is_some_and(|&cpus| cpus > 0.0)
         });
-        layout.survey.tenants[job.tenant].will_contend()
-            && (!job.rigid || is_in_the_way || self.band < DEAD_BAND)
+        let tenant = &layout.survey.tenants[job.tenant];
+        tenant.will_contend()
+            && !job.is_resting()
+            && (!job.rigid || (!tenant.is_short() && (is_in_the_way || self.band < DEAD_BAND)))
     }
 
     /// Whether moving so many CPUs of load would leave both sites clearly lower than the first is now.
@@ -162,10 +193,10 @@ impl Scale {
 
     fn is_overdue(&self, layout: &Layout, lot: usize, from: usize, to: usize) -> bool {
         let lost_s = self.lost_s(layout, from).max(self.lost_s(layout, to));
-        // A borrower is where its checkpoints are, and stays unless shares or its threads go on suffering.
+        // A borrower is where its checkpoints are, and stays unless its threads go on starving.
         let job = layout.job_of(lot);
         let is_anchored = !layout.homes[job.tenant].is_empty() && !self.is_firm;
-        let suffers = self.band < DEAD_BAND || self.level(layout, from) > 1.0 + 3.0 * DEAD_BAND;
+        let suffers = self.level(layout, from) > 1.0 + 3.0 * DEAD_BAND;
         lost_s >= pause_s(layout, lot) && (!is_anchored || (suffers && lost_s >= READING_S))
     }
 
@@ -190,9 +221,11 @@ impl Scale {
             let taste = layout.distance(lot, to) + DEAD_BAND * f64::from(is_new != wants_new);
             level + if level <= 1.0 + self.band { taste - 1.0 } else { 0.0 }
         };
+        let most_firm = if job.rigid && !self.is_firm { layout.usable_part(lot.job) } else { 1.0 };
         let will_do = |to: usize| {
-            let overloads =
-                !self.is_firm && unit.firm > 0.0 && loads[to].firm + unit.firm > sites[to].cpus;
+            let overloads = !self.is_firm
+                && unit.firm > 0.0
+                && loads[to].firm + unit.firm > most_firm * sites[to].cpus;
             let idles =
                 (!job.coupled || !self.is_firm) && busy_gain(layout, from, to, unit.demand) < -1e-9;
             self.helps(layout, from, to, self.of(&unit))
@@ -214,7 +247,13 @@ impl Scale {
     }
 
     /// One of these lots and a lighter one elsewhere, of which one thread each should change places.
-    fn exchange(&self, layout: &Layout, from: usize, lots: &[usize]) -> Option<(usize, usize)> {
+    fn exchange(
+        &self,
+        layout: &Layout,
+        from: usize,
+        lots: &[usize],
+        is_chosen: impl Fn(&Work) -> bool,
+    ) -> Option<(usize, usize)> {
         if self.band > NARROW_BAND || lots.is_empty() {
             return None;
         }
@@ -226,7 +265,8 @@ impl Scale {
             });
         }
         let others = lowest.iter().take(WIDTH).flat_map(|&to| layout.staying(to));
-        let others = others.filter(|&other| self.may_move(layout, other));
+        let may_swap = |job: &Work| !job.rigid || is_chosen(job);
+        let others = others.filter(|&it| may_swap(layout.job_of(it)) && self.may_move(layout, it));
         let pairs = others.flat_map(|other| lots.iter().map(move |&lot| (lot, other)));
         let worst = |(lot, other): (usize, usize)| {
             let (to, sites) = (layout.survey.lots[other].at, &layout.survey.sites);
@@ -270,7 +310,7 @@ pub fn fill(layout: &mut Layout) {
     let may_go = |&lot: &usize| {
         let job = layout.job_of(lot);
         let is_worth_it = match job.coupled {
-            true => job.rigid && job.nodes > 1 && !job.is_resting,
+            true => job.is_wide() && !job.is_resting() && !job.is_unmeasured,
             false => {
                 !job.is_spread && (job.is_major || layout.survey.tenants[job.tenant].will_contend())
             }

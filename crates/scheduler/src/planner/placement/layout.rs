@@ -30,6 +30,16 @@ pub struct Layout {
     pub(super) is_kept: Vec<bool>,
     /// For a job and a site, its threads that are there or are bound for it, those leaving included.
     mapped: BTreeMap<(usize, usize), u64>,
+    /// For each move so far, the lot that it took threads from, and how many of those were warm.
+    origins: Vec<(usize, u64)>,
+}
+
+/// So many threads of a lot go to a site.
+pub struct Move {
+    pub lot: usize,
+    pub to: usize,
+    pub threads: u64,
+    pub reason: &'static str,
 }
 
 /// Sums over the threads that are on one node, or are bound for it.
@@ -43,8 +53,12 @@ pub struct Load {
     pub settled: f64,
     /// The CPUs that they could keep busy.
     pub demand: f64,
+    /// The part of that which belongs to lasting threads that wait for no others.
+    pub free: f64,
     /// While threads are being placed, the CPUs that borrowers will withdraw to.
     pub booked: f64,
+    /// How far packed borrowers' threads are due more than is booked for them, as far as weights can even that out.
+    pub overbooked: f64,
     /// The memory that they have or wait for.
     pub bytes: f64,
     /// Memory that is still held by threads that are bound for other nodes.
@@ -57,6 +71,7 @@ impl Load {
         self.firm += times * other.firm;
         self.settled += times * other.settled;
         self.demand += times * other.demand;
+        self.free += times * other.free;
         self.bytes += times * other.bytes;
     }
 }
@@ -94,7 +109,22 @@ impl Layout {
         for lot in lots {
             layout.push(layout.load_of_one(&lot), lot);
         }
+        layout.compare_with_bookings();
         layout
+    }
+
+    pub(super) fn compare_with_bookings(&mut self) {
+        self.loads.iter_mut().for_each(|load| load.overbooked = 0.0);
+        for (home, lots) in self.homes.iter().zip(&self.lots_of).filter(|it| !it.0.is_empty()) {
+            let mut dues = vec![0.0; home.len()];
+            for (lot, each) in lots.iter().map(|&lot| (&self.survey.lots[lot], &self.each[lot])) {
+                dues[lot.at] += each.due * lot.threads as f64;
+            }
+            for (at, booked) in home.iter().enumerate().filter(|it| *it.1 > 0.0) {
+                let most = 2.0 * DEAD_BAND * self.survey.sites[at].cpus;
+                self.loads[at].overbooked += (dues[at] - booked).clamp(-most, most);
+            }
+        }
     }
 
     /// A job's threads are firm as far as its tenant cannot use other nodes instead: because they are
@@ -105,15 +135,17 @@ impl Layout {
         let pace = tenant.waking_pace();
         // A coupled job cannot use a node's idle CPU while it waits for another node.
         let demand = lot.demand * if job.coupled && job.nodes > 1 { pace } else { 1.0 };
-        let load = Load { demand, bytes: lot.bytes + lot.wanted_bytes, ..Load::default() };
+        let free = if job.coupled || lot.is_passing { 0.0 } else { demand };
+        let load = Load { demand, free, bytes: lot.bytes + lot.wanted_bytes, ..Load::default() };
         if lot.is_passing || job.is_spread {
             return load;
         }
         let is_firm = job.rigid || tenant.peak.is_some();
         let firm_part = if is_firm { 1.0 } else { (2.0 * pace - 1.0).max(0.0) };
         let firm = lot.demand.max(job.waking_demand) * pace * firm_part;
-        let settled = if job.age_s > MEMORY_S && !job.pinned { firm.min(lot.demand) } else { 0.0 };
-        Load { due: self.survey.due(lot), firm, settled, ..load }
+        let due = self.survey.due(lot);
+        let settled = if job.age_s > MEMORY_S && !job.pinned { firm.min(due) } else { 0.0 };
+        Load { due, firm, settled, ..load }
     }
 
     /// Adds so many new threads like a lot's to a site.
@@ -151,15 +183,38 @@ impl Layout {
     pub(super) fn send(&mut self, index: usize, to: usize, threads: u64, reason: &'static str) {
         self.grow(index, -(threads as i64));
         let lot = &mut self.survey.lots[index];
-        for (_, count) in lot.warm.iter_mut().filter(|(site, _)| *site == to) {
-            *count = count.saturating_sub(threads);
+        let mut warm = 0;
+        if let Some((_, count)) = lot.warm.iter_mut().find(|(site, _)| *site == to) {
+            warm = threads.min(*count);
+            *count -= warm;
         }
+        self.origins.push((index, warm));
         let sent = Lot { at: to, threads, order: None, ..lot.clone() };
         if to != sent.from {
             self.allowance.charge(self.survey.jobs[sent.job].tenant);
         }
         let sent = self.push(self.each[index], sent);
         self.reasons.insert(sent, reason);
+    }
+
+    /// Undoes the last [`send`](Self::send).
+    pub(super) fn take_back(&mut self) -> Move {
+        let (origin, warm) = self.origins.pop().expect("threads were sent");
+        let sent = self.each.len() - 1;
+        let &Lot { from, at: to, threads, .. } = &self.survey.lots[sent];
+        let tenant = self.job_of(sent).tenant;
+        self.grow(sent, -(threads as i64));
+        self.grow(origin, threads as i64);
+        let counts = self.survey.lots[origin].warm.iter_mut().filter(|(site, _)| *site == to);
+        counts.for_each(|(_, count)| *count += warm);
+        if to != from {
+            self.allowance.refund(tenant);
+        }
+        self.survey.lots.pop();
+        self.each.pop();
+        self.lots_at[to].pop();
+        self.lots_of[tenant].pop();
+        Move { lot: origin, to, threads, reason: self.reasons.remove(&sent).expect("it was sent") }
     }
 
     /// Counts every borrower but this tenant as having withdrawn to its home already.
@@ -196,6 +251,11 @@ impl Layout {
         self.homes[tenant].get(site).is_none_or(|&cpus| cpus > 0.0)
     }
 
+    /// The part of the site's CPUs that firm threads are due.
+    pub fn firm_level(&self, site: usize) -> f64 {
+        self.loads[site].firm / self.survey.sites[site].cpus
+    }
+
     /// The part of the site's memory that is used or waited for.
     pub(super) fn fullness(&self, site: usize) -> f64 {
         self.loads[site].bytes / self.survey.sites[site].memory_bytes
@@ -205,7 +265,7 @@ impl Layout {
     /// move nobody, unless long jobs leave next to none of it. If they leave little, it keeps what it has.
     pub(super) fn open_cpus(&self, at: usize) -> Option<f64> {
         let site = &self.survey.sites[at];
-        match 1.0 - self.loads[at].settled / site.steady_cpus {
+        match 1.0 - (self.loads[at].settled / site.steady_cpus).min(site.imbalance.usual_settled) {
             _ if site.is_closed() => None,
             left if left < TOLERANCE / 2.0 => Some(0.0),
             left if left < 2.0 * DEAD_BAND => None,
@@ -248,10 +308,14 @@ impl Layout {
         fitting(free_bytes, self.each[index].bytes).min(self.room(lot, at)).min(lot.threads)
     }
 
-    /// The same for a move that could be left unmade. It keeps to the tenant's home, and leaves room to grow.
+    pub(super) fn room_to_grow(&self, index: usize, at: usize) -> u64 {
+        self.room_up_to(index, at, USABLE_MEMORY)
+    }
+
+    /// The same for a move that could be left unmade. It keeps to the tenant's home.
     pub(super) fn spare_room(&self, index: usize, at: usize) -> u64 {
         let is_allowed = self.is_at_home(self.job_of(index).tenant, at);
-        if is_allowed { self.room_up_to(index, at, USABLE_MEMORY) } else { 0 }
+        if is_allowed { self.room_to_grow(index, at) } else { 0 }
     }
 
     /// Whether it has such room for so many threads of each of these lots, all together.

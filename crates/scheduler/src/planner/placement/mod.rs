@@ -8,6 +8,7 @@
 //! | [`spread::spread`] | of a tenant with many free threads, evenly over the cluster |
 //! | [`balance::relieve`] | off nodes whose threads are due more CPU than others' are |
 //! | [`balance::fill`] | from queues to idle CPUs |
+//! | [`gaps::fill`] | of a packed or spread tenant, a few to each node whose other threads leave gaps |
 //!
 //! Invariant: the same layout gives the same moves. Each rule has a dead band, and none undoes what
 //! an earlier one wants, so nothing moves while shares, sizes and nodes stay as they are.
@@ -15,8 +16,10 @@
 mod admit;
 mod allowance;
 mod balance;
+mod gaps;
 mod layout;
 mod memory;
+mod payoff;
 mod spread;
 
 pub use admit::{Wait, place_many, place_one};
@@ -35,8 +38,10 @@ pub fn apply_rules(layout: &mut Layout) {
         spread::pack(layout, tenant);
         spread::spread(layout, tenant);
     }
+    layout.compare_with_bookings();
     balance::relieve(layout);
     balance::fill(layout);
+    gaps::fill(layout);
 }
 
 /// The first of the choices with the least `key`, among those that `will_do`. That is asked seldom.

@@ -4,9 +4,9 @@
 //! at a thread's place in each layout, so both the shrink and the way back send only what has changed.
 
 use super::{Layout, least};
-use crate::parameters::{DEAD_BAND, MANY_THREADS, TOLERANCE, WIDTH, ratio};
+use crate::parameters::{DEAD_BAND, MANY_THREADS, READING_S, TOLERANCE, WIDTH, ratio};
 use crate::planner::retreat::FAN_OUT;
-use crate::planner::survey::{Survey, Work};
+use crate::planner::survey::{Lot, Site, Survey, Work};
 use std::collections::BTreeSet;
 
 const PACKED: &str = "its tenant's share fits on fewer machines";
@@ -39,7 +39,8 @@ pub fn choose_spread_jobs(survey: &mut Survey, is_any_packed: bool) {
     let is_spread = |job: &Work| {
         let (tenant, (threads, demand)) = (&survey.tenants[job.tenant], free[job.tenant]);
         // Each node that it is on costs a worker, so a sliver of a large cluster is not spread over it all.
-        let is_wide = nodes <= WIDTH || tenant.potential > survey.cpus / 2.0;
+        let least_part = if survey.is_sparse(job) { 0.5 } else { TOLERANCE };
+        let is_wide = nodes <= WIDTH || tenant.potential > least_part * survey.cpus;
         let is_busy = ratio(job.awake_demand(), job.threads as f64)
             > TOLERANCE * ratio(demand, threads as f64);
         let is_hungry = demand >= (2.0 * tenant.potential).max(survey.cpus);
@@ -57,7 +58,9 @@ pub fn choose_spread_jobs(survey: &mut Survey, is_any_packed: bool) {
 }
 
 pub fn pack(layout: &mut Layout, tenant: usize) {
-    if layout.homes[tenant].is_empty() {
+    // It is not yet known whether such a job could do with fewer machines.
+    let is_unmeasured = |&lot: &usize| layout.job_of(lot).is_unmeasured && layout.job_of(lot).rigid;
+    if layout.homes[tenant].is_empty() || layout.lots_of[tenant].iter().any(is_unmeasured) {
         return;
     }
     // A thread counts half for its work and half for its memory, so that no link has far more to carry.
@@ -66,8 +69,17 @@ pub fn pack(layout: &mut Layout, tenant: usize) {
     let (mean_due, mean_bytes) = (mean(layout, own, due), mean(layout, own, bytes));
     let size = |it| ratio(due(it), mean_due).midpoint(ratio(bytes(it), mean_bytes)).max(1e-3);
     let booked = layout.homes[tenant].iter().zip(&layout.survey.sites);
-    let parts =
-        Vec::from_iter(booked.map(|(&cpus, site)| if site.is_closed() { 0.0 } else { cpus }));
+    // Where copying takes long, the machines that it shares take as much as the others, so all links carry alike.
+    let threads: u64 = own.iter().map(|&lot| layout.survey.lots[lot].threads).sum();
+    let cold_s = |lot: &Lot| f64::from(lot.warm.is_empty()) * layout.survey.crossing_s(lot);
+    let copying_s = threads as f64 * mean(layout, own, |lot| cold_s(&layout.survey.lots[lot]));
+    let is_slow = copying_s > READING_S * layout.loads.len() as f64;
+    let part = |(&cpus, site): (&f64, &Site)| match is_slow {
+        _ if site.is_closed() => 0.0,
+        true => site.steady_cpus.min(2.0 * cpus),
+        false => cpus,
+    };
+    let parts = Vec::from_iter(booked.map(part));
     let mut goal = Goal::new(layout, own, size, &parts, PACKED);
     // Within its home, threads are moved only to a machine that has just been added to it.
     let has_grown = layout.sites().any(|site| goal.has[site] == 0.0 && goal.wants[site] >= 2.0);
@@ -210,6 +222,12 @@ impl Goal {
         (0..self.has.len()).all(|site| self.excess(site).abs() <= self.slack(site).max(0.99))
     }
 
+    /// How many of a lot's threads may go to a site. One that should have none keeps those that it needs.
+    fn most(&self, layout: &Layout, lot: usize, to: usize) -> u64 {
+        let is_left = self.wants[layout.survey.lots[lot].at] == 0.0;
+        layout.spare_room(lot, to).min(if is_left { layout.surplus(lot) } else { u64::MAX })
+    }
+
     fn send(&mut self, layout: &mut Layout, (lot, size): (usize, f64), to: usize, threads: u64) {
         if threads > 0 {
             self.has[layout.survey.lots[lot].at] -= size * threads as f64;
@@ -225,24 +243,29 @@ impl Goal {
             let is_open = lot.order.is_some() && !lot.is_fixed;
             let is_wanted = !gives[lot.from] && self.wants[lot.from] > 0.0;
             let is_surplus = gives[lot.at] && self.excess(lot.at) > self.excess(lot.from);
-            if is_open && is_wanted && is_surplus && layout.can_keep(index) {
+            let fills_gaps = self.wants[lot.at] == 0.0 && layout.surplus(index) == 0;
+            if is_open && is_wanted && is_surplus && !fills_gaps && layout.can_keep(index) {
                 self.send(layout, (index, size), lot.from, lot.threads);
             }
         }
     }
 
     fn send_warm(&mut self, layout: &mut Layout, gives: &[bool]) {
+        // Only a change of layout may use up the dead band. A correction that did would lead to another.
+        let is_refilled =
+            Vec::from_iter(self.has.iter().zip(&self.wants).map(|(has, wants)| *has < wants / 2.0));
         for (index, size) in self.lots.clone() {
             let from = layout.survey.lots[index].at;
             if !gives[from] {
                 continue;
             }
             for (to, warm) in layout.survey.lots[index].warm.clone() {
-                let amount =
-                    (self.excess(from) + self.slack(from)).min(self.slack(to) - self.excess(to));
+                let is_change = is_refilled[to] || self.wants[from] == 0.0;
+                let slack = |site| if is_change { self.slack(site) } else { 0.5 };
+                let amount = (self.excess(from) + slack(from)).min(slack(to) - self.excess(to));
                 if !gives[to] && self.wants[to] > 0.0 && layout.may_move(index) {
                     let threads =
-                        warm.min((amount / size) as u64).min(layout.spare_room(index, to));
+                        warm.min((amount / size) as u64).min(self.most(layout, index, to));
                     self.send(layout, (index, size), to, threads);
                 }
             }
@@ -270,11 +293,11 @@ impl Goal {
                 };
                 let helps = |to: usize| {
                     let is_evener = self.excess(from) - self.excess(to) > size * (1.0 + DEAD_BAND);
-                    (is_evener || self.wants[from] == 0.0) && layout.spare_room(index, to) > 0
+                    (is_evener || self.wants[from] == 0.0) && self.most(layout, index, to) > 0
                 };
                 let Some(to) = least(takers.iter().copied(), key, helps) else { break };
                 let threads = (self.excess(from).min(-self.excess(to)) / size).round().min(batch);
-                let threads = (threads as u64).clamp(1, layout.spare_room(index, to));
+                let threads = (threads as u64).clamp(1, self.most(layout, index, to));
                 self.send(layout, (index, size), to, threads);
             }
         }
