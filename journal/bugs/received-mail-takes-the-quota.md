@@ -8,7 +8,7 @@ much was refused, and so could change a job's answer.
 **Cause.** A worker's room for mail counts against the quota. It holds mail that is kept until its receiver's next checkpoint, and it shrank only after three idle seconds.
 The ledger waited for threads' peaks before it refused, but knew nothing of rooms.
 
-**Fix.** Nodes report what their rooms can give back, and a request that would fit without that waits (`ledger/mail_room.rs`). Meanwhile the tenant's rooms are pressed: they
+**Fix.** Nodes report what their rooms can give back, and a request that would fit without that waits (`ledger/requests.rs`). Meanwhile the tenant's rooms are pressed: they
 ask receivers for checkpoints, shrink to what they hold, and do not grow. Received mail is waited for as long as that takes. That includes what a receiver read before it crashed, and
 will read again. Unreceived mail is waited for for five seconds, since it may be meant for the very thread that asks. A single message that is larger than its room waits in the same way,
 because its refusal would fail the job. A room's size is its worker's word, so no other tenant ever waits for it.

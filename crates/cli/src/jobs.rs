@@ -6,8 +6,9 @@ use crate::{
     show::{self, Format, or_dash},
     status_line,
 };
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use std::path::PathBuf;
+use std::time::Duration;
 use tidewater_client::Client;
 use tidewater_model::{
     api::{JobInfo, JobState},
@@ -44,15 +45,24 @@ impl Wait {
     }
 }
 
-fn wait_for_end(client: &Client, mut job: JobInfo) -> Result<JobInfo> {
+fn wait_for_end(client: &Client, job: JobInfo) -> Result<JobInfo> {
+    wait_until(client, job, follow::GLANCE, |job| job.state.has_ended())
+}
+
+fn wait_until(
+    client: &Client,
+    mut job: JobInfo,
+    look_every: Duration,
+    is_done: impl Fn(&JobInfo) -> bool,
+) -> Result<JobInfo> {
     let bar = show::bar("{spinner} {elapsed} {wide_msg}");
     let mut explainer = Explainer::default();
-    while !job.state.has_ended() {
+    while !is_done(&job) {
         bar.set_message(status_line::summary(&job));
         if let Some(why) = explainer.news(&job) {
             bar.suspend(|| show::note(why));
         }
-        job = client.wait_for(job.id, follow::GLANCE)?;
+        job = client.wait_for(job.id, look_every)?;
     }
     Ok(job)
 }
@@ -139,6 +149,45 @@ impl Cancel {
         let job = wait_for_end(&client.with_patience(follow::PATIENCE), job)?;
         if matches!(job.state, JobState::Succeeded | JobState::Failed) {
             show::note(format_args!("job {} had already {}", job.id, show::word(job.state)));
+        }
+        Ok(())
+    }
+}
+
+/// Put a job on disk, freeing its CPUs and memory; it loses no work, and keeps its quota
+#[derive(clap::Args)]
+pub struct Suspend {
+    #[command(flatten)]
+    job: Job,
+}
+
+impl Suspend {
+    pub fn run(self) -> Result<()> {
+        let (client, job) = self.job.attach()?;
+        let is_done = |job: &JobInfo| job.state == JobState::Suspended || !job.suspend_requested;
+        let job =
+            wait_until(&client, client.suspend(job.id)?, Duration::from_millis(100), is_done)?;
+        ensure!(
+            job.suspend_requested,
+            "job {} was resumed, or began to end, before it was on disk; see `tidewater jobs`",
+            job.id
+        );
+        Ok(())
+    }
+}
+
+/// Let a suspended job go on, as soon as there is room for it
+#[derive(clap::Args)]
+pub struct Resume {
+    #[command(flatten)]
+    job: Job,
+}
+
+impl Resume {
+    pub fn run(self) -> Result<()> {
+        let job = connect()?.resume(&self.job.job)?;
+        if job.state.has_ended() {
+            show::note(format_args!("job {} has ended", job.id));
         }
         Ok(())
     }

@@ -80,6 +80,10 @@ Examples:
     Fetch(jobs::Fetch),
     #[command(after_help = "Example: tidewater cancel 3f2a")]
     Cancel(jobs::Cancel),
+    #[command(after_help = "Example: tidewater suspend 3f2a")]
+    Suspend(jobs::Suspend),
+    #[command(after_help = "Example: tidewater resume 3f2a")]
+    Resume(jobs::Resume),
     #[command(after_help = "Example: tidewater fetch 3f2a && tidewater rm 3f2a")]
     Rm(jobs::Remove),
     /// List jobs, and say why any of them waits
@@ -202,6 +206,8 @@ impl Command {
             Self::Logs(args) => args.run(),
             Self::Fetch(args) => args.run(),
             Self::Cancel(args) => args.run(),
+            Self::Suspend(args) => args.run(),
+            Self::Resume(args) => args.run(),
             Self::Rm(args) => args.run(),
             Self::Jobs(format) => jobs::list(format),
             Self::Threads(args) => args.run(),

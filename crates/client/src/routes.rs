@@ -70,6 +70,16 @@ impl Client {
         parse(&self.bytes(Method::POST, &format!("jobs/{job}/cancel?force={force}&key={key}"))?)
     }
 
+    /// Begins to put a job on disk. Its state is `Suspended` once all of it is there.
+    pub fn suspend(&self, job: impl Display) -> Result<JobInfo, Error> {
+        parse(&self.bytes(Method::POST, &format!("jobs/{job}/suspend"))?)
+    }
+
+    /// Lets a suspended job go on, as soon as there is room for it.
+    pub fn resume(&self, job: impl Display) -> Result<JobInfo, Error> {
+        parse(&self.bytes(Method::POST, &format!("jobs/{job}/resume"))?)
+    }
+
     /// Deletes an ended job, with its output and files.
     pub fn remove_job(&self, job: impl Display) -> Result<(), Error> {
         // If the reply is lost, the repeat must not find another job by the same prefix.

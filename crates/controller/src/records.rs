@@ -119,6 +119,9 @@ pub struct History {
     pub end: Option<(Outcome, f64)>,
     /// The cluster's uptime when it ended. No wall clock has a say in when it is deleted.
     pub ended_at_uptime: Duration,
+    /// Its user has suspended it, and has not resumed it.
+    #[serde(default)]
+    pub is_suspended: bool,
 }
 
 /// A file that a client has been told is stored.

@@ -251,6 +251,7 @@ mod tests {
             cut_short: false,
             watermark: Default::default(),
             member: None,
+            suspension: None,
             extents: Vec::new(),
             extents_version: 0,
             parent: None,

@@ -9,6 +9,7 @@
 use crate::ending::{FileState, Obstacle};
 use crate::job_recovery::{Member, Point, Report};
 use crate::recovery::Watermark;
+use crate::suspension::{Saved, Suspension};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Epoch, Exit, Extent, NodeId, SessionId, ThreadId};
 
@@ -17,7 +18,7 @@ pub const MOST_EXTENTS: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
-    /// `None` while the thread waits for a node to be born or restored on.
+    /// `None` while the thread is suspended, or waits for a node to be born or restored on.
     pub owner: Option<Seat>,
     pub epoch: Epoch,
     /// Where the owner has said that it may release the thread to.
@@ -54,6 +55,9 @@ pub struct Entry {
     pub cut_short: bool,
     /// Set if its job recovers as a whole, or one of its ranks has ever voted for that.
     pub member: Option<Box<Member>>,
+    /// Set once it has ever been ordered to suspend.
+    #[serde(default)]
+    pub suspension: Option<Box<Suspension>>,
 }
 
 impl Entry {
@@ -82,6 +86,12 @@ impl Entry {
     pub fn committed(&self) -> Option<&Point> {
         let member = self.member.as_deref().filter(|member| member.job.mode.rolls_back());
         member.map(|member| &member.committed)
+    }
+
+    /// Whether a confirmed checkpoint of this cut is the one to go back to. A rank whose job recovers as a
+    /// whole goes back to the committed cut, which may be an older one.
+    pub fn would_restore_cut(&self, cut: u64) -> bool {
+        self.committed().and(self.member.as_ref()).is_none_or(|it| it.job.committed_cut == cut)
     }
 
     /// The holders that the thread would be restored from. With none, it would be born again.
@@ -178,7 +188,7 @@ pub enum Op {
     /// The owner could not store the job's files or start its worker, has suspended the thread, or has lost
     /// the disk or the node that had its pages. Like `Lost`, but it is not held against the job.
     Unstarted,
-    /// The owner has the restored thread in memory, and its charge in `Sync::leased`.
+    /// The owner has the restored thread in memory, and its charge in `Sync::reservations`.
     Restored,
     /// Replaces `holders`, if `version` is `holders_version`.
     Hold { version: u64, holders: Vec<Holder> },
@@ -222,4 +232,10 @@ pub enum Op {
     RaiseWatermarks(Vec<(ThreadId, Watermark)>),
     /// Ends the job with an error, because it cannot go on. Its threads are sound, so they catch up first.
     StopJob { reason: String },
+    /// The owner has saved the thread while it was paused, and has thrown its copy away.
+    Suspended(Saved),
+    /// A coupled rank is paused under the order to suspend that has this number, and is saved as it is now.
+    ReadyToSuspend { order: u64, saved: Saved },
+    /// From a holder of a thread that has no owner, at any epoch: its copy is damaged.
+    CopyDamaged,
 }

@@ -19,7 +19,6 @@ pub struct Roster {
     members: BTreeMap<NodeId, Member>,
     several_machines: bool,
     may_be_alone: bool,
-    is_any_away: bool,
     bad_disks: Vec<NodeId>,
     /// The best that the nodes which are up allow.
     attainable: Spread,
@@ -46,7 +45,6 @@ impl Roster {
         let mut machines = remembered.map(|member| &member.spec.machine);
         let first = machines.next();
         self.several_machines = machines.any(|machine| Some(machine) != first);
-        self.is_any_away = self.members.values().any(Member::is_away);
         self.find_attainable();
     }
 
@@ -113,10 +111,6 @@ impl Roster {
         let members = self.members.values().filter(|it| !it.forgotten && counts(it));
         let mut machines = members.map(|member| &member.spec.machine);
         machines.next().is_some_and(|first| self.copies() == 1 || machines.any(|it| it != first))
-    }
-
-    pub fn is_any_away(&self) -> bool {
-        self.is_any_away
     }
 
     pub fn get(&self, node: NodeId) -> Option<&Member> {

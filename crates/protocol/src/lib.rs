@@ -16,7 +16,8 @@
 //! | Has a node come back with an old disk? | [`disk_history`] |
 //! | What has a thread sent, received and been told? (P3) | [`thread_io`] |
 //! | How does a job end, and what becomes of its files? | [`ending`] |
-//! | How much may a tenant hold? | [`ledger`] at the leader, [`purse`] at a node |
+//! | How much may a tenant hold? | [`reservation`], [`ledger`] at the leader, [`purse`] at a node |
+//! | How is a thread put on disk with no work lost? | [`suspension`] |
 //! | What goes over the network? | [`wire`] |
 //!
 //! `docs/GLOSSARY.md` has the words.
@@ -47,6 +48,8 @@ pub mod precopy;
 pub mod purse;
 pub mod readahead;
 pub mod recovery;
+pub mod reservation;
+pub mod suspension;
 pub mod thread_io;
 pub mod time;
 pub mod warrants;

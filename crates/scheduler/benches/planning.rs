@@ -108,7 +108,7 @@ fn report(loads: &BTreeMap<JobId, u64>) -> Report {
         ..JobLoad::default()
     };
     let memory_bytes = loads.values().sum::<u64>() * THREAD_BYTES;
-    let memory = MemoryReport { used_bytes: memory_bytes, wanted_bytes: 0 };
+    let memory = MemoryReport { used_bytes: memory_bytes, ..MemoryReport::default() };
     Report { jobs: loads.iter().map(load).collect(), memory, ..Report::default() }
 }
 

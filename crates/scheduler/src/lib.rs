@@ -1,10 +1,12 @@
 //! Decides who gets which CPUs. Nothing here reads a clock or does I/O, so a simulator can drive it.
 //!
 //! A [`Governor`] divides one node's CPUs among its workers, within milliseconds. The one
-//! [`Planner`] tells each governor its weights, places new threads, and orders moves.
+//! [`Planner`] tells each governor its weights, places new threads, and orders moves. [`memory`] decides whose
+//! threads are suspended when memory is short.
 
 mod governor;
 mod max_min;
+pub mod memory;
 mod meter;
 mod parameters;
 mod planner;

@@ -93,6 +93,7 @@ pub struct Writes {
     pub serial: u64,
     pub wanted: bool,
     pub exit_saved: bool,
+    pub suspension: tidewater_protocol::suspension::Agent,
     /// The ticket of the move whose offer has been accepted, and its pages.
     pub accepted: Option<(u64, Option<Transfer>)>,
     /// Pages written since a move last scanned them.
@@ -116,6 +117,7 @@ impl Writes {
             exit_saved,
             accepted,
             since_scan: 0,
+            suspension: Default::default(),
             unsaved,
             since_capture,
             saving,
@@ -229,6 +231,7 @@ impl World {
                 keeper.join_cut(&mut save, member);
                 save.keep.take_if(|_| bug == Some(Bug::DropCommittedCut));
             }
+            copy.writes.suspension.on_save_begun();
             save.log_from = copy.guest.io.capture(Purpose::Checkpoint, clock);
             (copy.writes.wanted, copy.writes.since_capture, copy.writes.saving) =
                 (false, 0, Some((ticket, copy.guest.io.has_exited())));
@@ -303,6 +306,7 @@ impl World {
         }
         let writes = &mut self.copy(at, thread).expect("it has just been saved").writes;
         (_, writes.exit_saved) = writes.saving.take().expect("it has just been saved");
+        writes.suspension.on_saved();
         (writes.unsaved, writes.in_full) = (writes.since_capture, false);
         self.command(at, thread, Command::Saved);
     }

@@ -37,6 +37,8 @@ pub struct Coverage {
     /// Runs in which a job came to recover as a whole, and in which it went back.
     pub joined: u64,
     pub left: u64,
+    /// How often a thread was seen to be suspended.
+    pub suspensions: u64,
 }
 
 impl std::ops::Add for Coverage {
@@ -54,6 +56,7 @@ impl std::ops::Add for Coverage {
             messages: self.messages + other.messages,
             rollbacks: self.rollbacks + other.rollbacks,
             joined: self.joined + other.joined,
+            suspensions: self.suspensions + other.suspensions,
             left: self.left + other.left,
             stewarded: self.stewarded + other.stewarded,
         }

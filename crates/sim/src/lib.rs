@@ -16,6 +16,7 @@ mod guest;
 mod moves;
 mod node;
 mod stewards;
+mod suspensions;
 mod transfer;
 mod world;
 
@@ -78,6 +79,18 @@ pub fn run_with_orders(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violatio
 pub fn run_changing(seed: u64, bug: Option<Bug>) -> Result<Coverage, Violation> {
     let mut world = world::World::new(seed, bug);
     world.let_recovery_change();
+    world.run()
+}
+
+/// As [`run`], with threads suspended and resumed. The seed also decides how the job recovers.
+pub fn run_suspending(seed: u64) -> Result<Coverage, Violation> {
+    let mut world = world::World::new(seed, None);
+    match seed % 3 {
+        0 => world.couple_job(),
+        1 => world.let_recovery_change(),
+        _ => {}
+    }
+    world.suspend_at_random();
     world.run()
 }
 

@@ -121,9 +121,13 @@ impl Session {
     }
 
     pub fn lose(&mut self, thread: ThreadId) {
+        self.lose_as(thread, Op::Lost);
+    }
+
+    pub fn lose_as(&mut self, thread: ThreadId, op: Op) {
         let resident = self.admit(thread);
         (resident.copy, resident.errand) = (None, None);
-        if let Some(petition) = resident.custody.lose_copy() {
+        if let Some(petition) = resident.custody.lose_copy_as(op) {
             self.petition(thread, petition);
         }
     }
@@ -178,6 +182,7 @@ impl World {
         for thread in self.threads_at(at) {
             self.expire_errand(at, thread);
             self.start_if_due(at, thread);
+            self.serve_suspension(at, thread);
             self.serve_job_recovery(at, thread);
             self.write_if_due(at, thread);
             self.release_if_ready(at, thread);
@@ -349,7 +354,11 @@ impl World {
         if !self.may_run(at, thread) {
             return;
         }
-        let rival = (0..NODES).find(|other| *other != at && self.may_run(*other, thread));
+        let runs = |at: usize| {
+            let copy = || self.nodes[at].session.as_ref()?.threads.get(&thread)?.copy.as_ref();
+            self.may_run(at, thread) && copy().is_some_and(|it| !it.writes.suspension.is_paused())
+        };
+        let rival = (0..NODES).find(|&other| other != at && runs(at) && runs(other));
         self.checker.require(rival.is_none(), || {
             Violation::P1(format!("{thread} runs on both {at} and {rival:?}"))
         });
@@ -360,10 +369,15 @@ impl World {
         let session = self.nodes[at].session.as_mut().expect("it may run");
         let copy =
             session.threads.get_mut(&thread).and_then(|it| it.copy.as_mut()).expect("it may run");
-        self.checker.on_run(thread, &copy.guest.program, copy.keeper.history().incarnation);
+        let is_paused = copy.writes.suspension.is_paused();
+        if !is_paused {
+            self.checker.on_run(thread, &copy.guest.program, copy.keeper.history().incarnation);
+        }
         copy.guest.io.recoveries(session.recoveries, &mut fx);
         copy.guest.io.tick(&mut fx);
-        if let Poll::Ready(page) = copy.guest.step(wall_ns, &mut fx, &mut self.checker) {
+        if !is_paused
+            && let Poll::Ready(page) = copy.guest.step(wall_ns, &mut fx, &mut self.checker)
+        {
             copy.writes.mark(page);
         }
         self.carry_out(at, thread, fx);

@@ -2,7 +2,8 @@
 
 use rayon::prelude::*;
 use tidewater_sim::{
-    Bug, Coverage, Violation, run, run_changing, run_coupled, run_in_cells, run_with_orders,
+    Bug, Coverage, Violation, run, run_changing, run_coupled, run_in_cells, run_suspending,
+    run_with_orders,
 };
 
 const SEEDS: u64 = 4_000;
@@ -38,6 +39,14 @@ fn every_promise_holds_while_orders_are_withdrawn_and_threads_are_stolen() {
     let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
     let counts = [all.faults, all.moves, all.stolen, all.settled, all.restores];
     println!("{all:?}");
+    assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
+}
+
+#[test]
+fn every_promise_holds_and_no_work_is_lost_while_threads_are_suspended_and_resumed() {
+    let run = |seed| run_suspending(seed).unwrap_or_else(|why| panic!("seed {seed}: {why:?}"));
+    let all = (0..SEEDS).into_par_iter().map(run).reduce(Coverage::default, |a, b| a + b);
+    let counts = [all.faults, all.moves, all.suspensions, all.restores];
     assert!(counts.iter().all(|count| *count > SEEDS), "the runs exercise too little: {all:?}");
 }
 

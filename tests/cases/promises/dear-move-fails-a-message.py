@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A thread's message does not fit on its small node, so the thread must be moved to an empty, larger one, however slow the link.
 
 Here 200 MiB would cross a link of 20 Mbit, and the planner orders no move. An argument gives another speed.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """While one thread of 600 MiB waits for a node that is down, its tenant runs jobs of 200 MiB, one after another, under a quota of 2 GiB. All must end.
 
 With an argument, the node stays up.

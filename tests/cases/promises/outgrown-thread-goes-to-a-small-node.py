@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """A thread of 800 MiB asks for 700 more. Only node1 could hold it, and that has a thread of 1,200 MiB, which would fit on the empty node2.
 Two moves make room, so the allocation must be granted. With an argument, the other thread has 500 MiB."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent)); from rig import *

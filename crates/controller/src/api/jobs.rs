@@ -1,4 +1,4 @@
-//! Lists, awaits and cancels jobs, and describes their threads.
+//! Lists, awaits, suspends and cancels jobs, and describes their threads.
 
 use super::{Caller, Patience};
 use crate::error::Result;
@@ -54,6 +54,21 @@ pub async fn cancel(
         state.job(job)
     });
     cancelled.await.map(Json)
+}
+
+pub async fn suspend(caller: Caller, Path(job): Path<String>) -> Result<Json<JobInfo>> {
+    set_suspended(&caller, &job, true).await
+}
+
+pub async fn resume(caller: Caller, Path(job): Path<String>) -> Result<Json<JobInfo>> {
+    set_suspended(&caller, &job, false).await
+}
+
+async fn set_suspended(caller: &Caller, job: &str, is_suspended: bool) -> Result<Json<JobInfo>> {
+    let changed = caller.with_job(job, |state, job| {
+        state.set_suspended(job, is_suspended).map(|()| state.job(job))
+    });
+    changed.await?.map(Json)
 }
 
 pub async fn remove(caller: Caller, Path(job): Path<String>) -> Result<StatusCode> {

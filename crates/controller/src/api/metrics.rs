@@ -64,7 +64,11 @@ fn render(state: &State, scope: Scope) -> String {
     page.gauges("node_memory_bytes", "Memory charged to threads", "node", rows);
 
     let jobs = |state| view.jobs.iter().filter(|job| job.state == state).count();
-    let rows = [("waiting", jobs(JobState::Waiting)), ("running", jobs(JobState::Running))];
+    let rows = [
+        ("waiting", jobs(JobState::Waiting)),
+        ("running", jobs(JobState::Running)),
+        ("suspended", jobs(JobState::Suspended)),
+    ];
     page.gauges("jobs", "Jobs that have not ended", "state", rows);
     let backlog = view.moving.iter().map(|it| it.threads).sum();
     page.single("move_backlog_threads", "gauge", "Threads in orders not yet finished", backlog);

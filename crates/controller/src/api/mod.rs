@@ -45,6 +45,8 @@ fn router(controller: Arc<Controller>) -> Router {
         .route("/jobs", get(jobs::list).post(submit::submit))
         .route("/jobs/{job}", get(jobs::wait).delete(jobs::remove))
         .route("/jobs/{job}/cancel", post(jobs::cancel))
+        .route("/jobs/{job}/suspend", post(jobs::suspend))
+        .route("/jobs/{job}/resume", post(jobs::resume))
         .route("/jobs/{job}/threads", get(jobs::threads))
         .route("/jobs/{job}/log", get(output::log))
         .route("/jobs/{job}/files", get(output::files))

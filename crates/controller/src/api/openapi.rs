@@ -36,6 +36,8 @@ const ROUTES: &[(&str, &str, &str, &str)] = &[
     ("get /v1/jobs/{job}?wait_s", "-", "JobInfo", "Show a job, or wait for it to end"),
     ("delete /v1/jobs/{job}", "-", "-", "Delete an ended job, with its output and files"),
     ("post /v1/jobs/{job}/cancel", "-", "JobInfo", "Cancel a job"),
+    ("post /v1/jobs/{job}/suspend", "-", "JobInfo", "Put a job on disk"),
+    ("post /v1/jobs/{job}/resume", "-", "JobInfo", "Let a suspended job go on"),
     ("get /v1/jobs/{job}/log?offset&wait_s", "-", "bytes", "A page of output, in binary"),
     ("get /v1/jobs/{job}/files", "-", "[OutputFile]", "List the files that a job wrote"),
     ("get /v1/jobs/{job}/file?thread&name", "-", "bytes", "One of a job's files"),

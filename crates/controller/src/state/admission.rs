@@ -50,13 +50,11 @@ impl State {
         match self.ledger.admit(id, tenant, spec.ranks, birth_bytes, self.now) {
             Grant::Granted(_) => {}
             Grant::Refused(reason) => return Err(Error::Refused(reason)),
-            Grant::AfterRemains => {
-                return Err(Error::Unavailable(super::views::TOO_MANY_REMAINS.into()));
-            }
-            Grant::Later => {
-                let why = "how much quota is free is not known until every node has reported and \
-                           lost threads are restored; see `tidewater nodes`, and try again";
-                return Err(Error::Unavailable(why.into()));
+            Grant::Later(awaited) => {
+                return Err(Error::Unavailable(format!(
+                    "the job {}",
+                    super::memory::describe(awaited)
+                )));
             }
         }
         if let Err(too_many) = self.directory.add_job(id, spec.ranks, home_bytes) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewater_model::units::Size;
 use tidewater_model::{Amount, JobId, ThreadId};
 use tidewater_protocol::directory::{Outcome, Tally};
+use tidewater_protocol::ledger::Entries;
 use tokio::sync::watch;
 
 /// For living and exited threads together. It is one more than an honest tenant can reach.
@@ -84,8 +85,12 @@ impl State {
 
     pub(super) fn count_job(&mut self, id: JobId, tally: Tally) {
         let JobState { submission: Submission { job, nodes, .. }, history, .. } = &self.jobs[&id];
-        let born = Amount { threads: tally.living, bytes: tally.living * job.birth_bytes };
-        self.ledger.set_job(id, job.tenant, born, tally.restoring);
+        self.ledger.set_job(
+            id,
+            job.tenant,
+            self.entries_of(id, tally),
+            tally.restoring - tally.resuming,
+        );
         self.ledger.set_admitted_with(id, *nodes);
         self.ledger.set_remains(id, tally.exited * job.birth_bytes);
         if history.recoveries != tally.recoveries {
@@ -93,6 +98,15 @@ impl State {
             self.change_history(id, |history| {
                 (history.recoveries, history.setback) = (tally.recoveries, setback)
             });
+        }
+    }
+
+    pub(super) fn entries_of(&self, id: JobId, tally: Tally) -> Entries {
+        let birth_bytes = self.jobs[&id].submission.job.birth_bytes;
+        Entries {
+            born: Amount { threads: tally.living, bytes: tally.living * birth_bytes },
+            suspended: tally.held_suspended + tally.held_resuming,
+            on_disk_bytes: tally.held_suspended.bytes + tally.suspended * birth_bytes,
         }
     }
 

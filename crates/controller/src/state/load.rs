@@ -95,7 +95,7 @@ impl State {
                 node.drain.is_its_own = drains_itself;
                 if let Some(seat) = node.seat() {
                     self.leases.inherit(seat, node.lease);
-                    self.ledger.inherit(seat.session);
+                    self.ledger.inherit(seat.session, node.member.spec.memory_bytes);
                     self.directory.open_session(seat);
                     self.sessions.insert(seat.session, id);
                 }
@@ -141,6 +141,7 @@ impl State {
             directory: Default::default(),
             leases: Leases::new(settings.lease, last_ids.session, now),
             ledger: Default::default(),
+            memory: Default::default(),
             planner: Planner::new(now, term << 32),
             last_ids,
             tenants: Default::default(),

@@ -19,6 +19,7 @@ mod jobs;
 mod lags;
 mod load;
 mod members;
+mod memory;
 mod moves;
 mod placement;
 mod published;
@@ -101,6 +102,7 @@ pub struct State {
     directory: Directory,
     leases: Leases,
     ledger: Ledger,
+    memory: memory::Memory,
     planner: Planner,
 
     last_ids: LastIds,
@@ -176,6 +178,7 @@ impl State {
         self.end_stalled_stops();
         self.check_stalls();
         self.check_setbacks();
+        self.share_memory();
         if self.now >= self.next_capacity_check {
             self.forget_departed_nodes();
             self.review_repairs();

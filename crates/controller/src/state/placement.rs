@@ -109,20 +109,6 @@ impl State {
         })
     }
 
-    /// Says so if a request for memory may be waiting for a node that is cut off, down or draining.
-    pub(super) fn awaited_memory(&self, tenant: TenantId, is_cramped: bool) -> Option<String> {
-        let waits = is_cramped || self.ledger.awaits_nodes(tenant, self.now);
-        if is_cramped && let Some((_, cut)) = self.unreached_nodes().pop_first() {
-            return Some(format!("a request for memory finds no room while {cut}"));
-        }
-        let away = &self.nodes.values().find(|node| waits && node.member.is_away())?.member;
-        let (name, state) = (&away.spec.name, if away.draining { "drained" } else { "down" });
-        Some(format!(
-            "a request for memory finds no room while {name} is {state}; it goes on when room is made \
-             or that node is back, and is refused once it is gone for good, after `tidewater forget {name}` (see `tidewater nodes`)"
-        ))
-    }
-
     fn next_waiting_job(&self, after: Option<JobId>) -> Option<JobId> {
         let last = |job| Excluded(ThreadKey { job, thread: ThreadId(u64::MAX) });
         let mut rest = self.directory.unplaced().range((after.map_or(Unbounded, last), Unbounded));

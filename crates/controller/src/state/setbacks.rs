@@ -26,7 +26,7 @@ pub(super) struct Setbacks {
 struct Sample {
     /// The longest that a thread has gone without a checkpoint.
     unsaved_for: Duration,
-    /// A thread waits to be restored, or is on a node that has fallen silent.
+    /// A thread is suspended, waits to be restored, or is on a node that has fallen silent.
     is_interrupted: bool,
 }
 
@@ -112,7 +112,7 @@ impl State {
         }
         samples.retain(|&job, sample| {
             let Some(tally) = self.directory.tally(job) else { return false };
-            sample.is_interrupted |= tally.restoring > 0;
+            sample.is_interrupted |= tally.restoring + tally.suspended > 0;
             true
         });
         samples

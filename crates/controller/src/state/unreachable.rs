@@ -133,7 +133,7 @@ impl State {
     }
 
     /// Whether one of the job's threads could start there, were the node empty.
-    fn could_run(&self, node: &Node, job: JobId) -> bool {
+    pub(super) fn could_run(&self, node: &Node, job: JobId) -> bool {
         let (spec, job) = (&node.member.spec, self.jobs.get(&job).map(|it| &it.submission.job));
         node.is_usable()
             && job.is_none_or(|job| spec.cpu.meets(job.cpu) && spec.memory_bytes >= job.birth_bytes)

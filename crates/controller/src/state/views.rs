@@ -60,6 +60,7 @@ impl State {
             }
             let state = match entry {
                 _ if entry.exited => ThreadPhase::Exited,
+                _ if entry.is_suspended() => ThreadPhase::Suspended,
                 _ if entry.owner.is_none() => ThreadPhase::Waiting,
                 _ if entry.restoring => ThreadPhase::Restoring,
                 _ if entry.intent.is_some() => ThreadPhase::Moving,
@@ -136,7 +137,15 @@ impl State {
                 describe(&Outcome::Broken(OUTPUT_LOST.into()))
             }
             (Some((outcome, _)), _) => describe(outcome),
-            (_, Some(all)) if all.unplaced == all.living => (api::JobState::Waiting, None, None),
+            (_, Some(all)) if all.unplaced + all.suspended == all.living => {
+                let is_held =
+                    self.is_held_on_disk(id) && (all.unplaced == 0 || job.unplaceable.is_some());
+                (
+                    if is_held { api::JobState::Suspended } else { api::JobState::Waiting },
+                    None,
+                    None,
+                )
+            }
             _ => (api::JobState::Running, None, None),
         };
         JobInfo {
@@ -150,6 +159,8 @@ impl State {
                 None => submission.job.spec.recovery.unwrap_or_default(),
             },
             threads: tally.map_or(0, |tally| tally.living),
+            suspend_requested: self.is_held_on_disk(id),
+            suspended_threads: tally.map_or(0, |tally| tally.suspended),
             nodes: load.nodes,
             memory_bytes: load.memory_bytes,
             progress: history.progress,
@@ -166,13 +177,10 @@ impl State {
                         .or_else(|| self.why_unfit(id, tally.unplaced))
                         .or_else(|| self.awaited_room(id))
                         .or_else(|| why_waiting(job, tally, load.unsaved_threads))
-                        .or_else(|| self.awaited_memory(submission.job.tenant, load.is_cramped))
+                        .or_else(|| self.why_suspended(id, tally))
+                        .or_else(|| self.awaited_memory(id, load.is_cramped))
                         .or_else(|| load.is_refused_mail_room.then(|| NO_MAIL_ROOM.into()))
                         .or_else(|| self.is_forsaken(id).then(|| FORSAKEN.into()))
-                        .or_else(|| {
-                            let is_past = self.ledger.has_too_many_remains(submission.job.tenant);
-                            (is_past && tally.exited > 0).then(|| TOO_MANY_REMAINS.into())
-                        })
                 }),
             ),
             exit_status,
@@ -276,10 +284,6 @@ const FORSAKEN: &str = "its threads all wait for a message from anyone, and none
 
 const NO_MAIL_ROOM: &str = "its unreceived mail has filled its tenant's quota of memory, or the \
     cluster; it goes on when some is received, or after `tidewater tenant set NAME --max-memory SIZE`";
-
-pub(super) const TOO_MANY_REMAINS: &str = "threads that have exited and keep mail take as much as \
-    the tenant's quota of memory, so no more can start until some of that mail is received, or after \
-    `tidewater tenant set NAME --max-memory SIZE`";
 
 fn why_waiting(
     job: &JobState,

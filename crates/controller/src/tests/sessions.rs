@@ -94,16 +94,21 @@ fn quota_that_the_last_leader_leased_is_not_granted_again() {
     rig.client.set_tenant("default", &limit).unwrap();
     let tenant = rig.sync(first, vec![(rank(job, 0), BORN, Op::Ask)]).jobs[0].tenant;
     let need = Amount { threads: 3, bytes: 0 };
-    let want = Want { tenant, need, extra: Amount::ZERO, first_asked: 0, outranks_mail: true };
+    let want = Want { tenant, job, need, extra: Amount::ZERO, first_asked: 0, is_essential: true };
     let ask = |rig: &Rig, seat| rig.sync_quota(seat, vec![], vec![], vec![want]).grants.remove(0);
     assert_eq!(ask(&rig, first), Grant::Granted(need));
 
     rig.restart();
-    assert_eq!(ask(&rig, second), Grant::Later);
+    assert_eq!(ask(&rig, second), Grant::Later(Awaited::Reports));
     let answer = eventually(|| {
         rig.heartbeat(first, Vec::new());
-        rig.sync_quota(first, vec![], vec![(tenant, need)], vec![]);
-        Some(ask(&rig, second)).filter(|grant| *grant != Grant::Later)
+        rig.sync_quota(
+            first,
+            vec![],
+            vec![Reservation { tenant, job: Some(job), class: Class::Pinned, amount: need }],
+            vec![],
+        );
+        Some(ask(&rig, second)).filter(|grant| !matches!(grant, Grant::Later(_)))
     });
     assert!(
         matches!(&answer, Grant::Refused(why) if why.contains("left for 1 of 5")),
@@ -203,16 +208,17 @@ fn a_node_that_is_added_takes_no_spawn_from_jobs_that_run_already() {
     let need = Amount { threads: 1, bytes: known.birth_bytes };
     let want = Want {
         tenant: known.tenant,
+        job: known.id,
         need,
         extra: Amount::ZERO,
         first_asked: 0,
-        outranks_mail: false,
+        is_essential: false,
     };
     let spawn = |rig: &Rig| {
         eventually(|| {
             added.iter().for_each(|&seat| _ = rig.sync(seat, Vec::new()));
             let grant = rig.sync_quota(first, vec![], vec![], vec![want]).grants.remove(0);
-            Some(grant).filter(|grant| *grant != Grant::Later)
+            Some(grant).filter(|grant| !matches!(grant, Grant::Later(_)))
         })
     };
     assert_eq!(spawn(&rig), Grant::Granted(need));

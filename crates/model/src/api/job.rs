@@ -64,6 +64,12 @@ pub struct JobInfo {
     pub recovery: crate::Recovery,
     /// Living threads, spawned ones too.
     pub threads: u64,
+    /// Its user has suspended it, and has not resumed it. Its state says so once all of it is on disk.
+    #[serde(default)]
+    pub suspend_requested: bool,
+    /// How many threads are on disk, for want of memory or because the job is suspended.
+    #[serde(default)]
+    pub suspended_threads: u64,
     /// How many nodes they are on.
     pub nodes: u64,
     pub memory_bytes: u64,
@@ -95,11 +101,13 @@ pub enum JobState {
     Succeeded,
     Failed,
     Cancelled,
+    /// On disk until its user resumes it.
+    Suspended,
 }
 
 impl JobState {
     pub fn has_ended(self) -> bool {
-        !matches!(self, Self::Waiting | Self::Running)
+        !matches!(self, Self::Waiting | Self::Running | Self::Suspended)
     }
 }
 
@@ -132,6 +140,8 @@ pub enum ThreadPhase {
     Exited,
     /// Its node did not answer.
     Unreachable,
+    /// It is only on disk.
+    Suspended,
 }
 
 /// Moves a job's threads. Those already there stay.

@@ -21,6 +21,7 @@ impl Session {
         self.read_meters();
         self.watch_for_stalls(Instant::now());
         self.ping_peers();
+        let shortages = self.shortages();
         let mut also_jobs = self.node.chains.jobs();
         also_jobs.extend(self.locations.jobs());
         also_jobs.retain(|&job| !self.jobs.contains_key(&job) && !self.node.is_set_aside(job));
@@ -35,6 +36,8 @@ impl Session {
             memory: MemoryReport {
                 used_bytes: self.used_bytes(),
                 wanted_bytes: memory_wanted_bytes,
+                shortages,
+                synced: self.sync.answered(),
             },
             replicas: ReplicaReport {
                 exposed_threads: exposed.into_iter().sum(),
@@ -88,6 +91,7 @@ impl Session {
                 .worker
                 .as_ref()
                 .is_some_and(|it| it.mail_room.is_refused()),
+            mail_room_bytes: hosted.worker.as_ref().map_or(0, |it| it.mail_room.charged_bytes),
             stall: self.stall_of(hosted),
             ..JobLoad::default()
         };
@@ -111,6 +115,7 @@ impl Session {
             load.unsaved_for = load.unsaved_for.max(thread.copy.saving.age().unwrap_or_default());
             load.unsaved_threads += u64::from(thread.copy.saving.is_stuck);
             load.memory_bytes += thread.copy.charge_bytes;
+            self.count_suspension(key, thread, &mut load);
             load.largest_thread_bytes = load.largest_thread_bytes.max(thread.copy.charge_bytes);
             // A thread cannot move before it has started, so what it waits for is the node's own load.
             let wanted_bytes = if self.waits_to_start(key) { 0 } else { self.quota.wanted_by(key) };
@@ -153,7 +158,6 @@ impl Session {
             self.sync.request();
         }
         self.on_time_advice(advice.agreed_time, advice.clock_is_in_doubt);
-        self.quota.is_any_cut_off = advice.memory.is_any_cut_off;
         self.members_version = advice.members_version;
         if self.roster.set_bad_disks(advice.bad_disks) || !advice.members.is_empty() {
             self.roster.update(advice.members);
@@ -164,9 +168,7 @@ impl Session {
             self.end_job(job);
         }
         advice.jobs.into_iter().for_each(|job| self.on_job_advice(job));
-        advice.memory.recall.into_iter().for_each(|tenant| self.trim_quota(tenant));
-        self.on_pressed(advice.memory.pressed);
-        self.on_pressed_for_mail_room(&advice.memory.pressed_for_mail_room);
+        self.reclaim(&advice.memory.reclaim);
         self.on_orders(advice.transfers.orders);
     }
 
@@ -182,6 +184,7 @@ impl Session {
             is_shut_out,
             has_unplaced_thread,
             must_make_way,
+            can_never_fit,
             outgrown,
             to_give_back,
             retreat,
@@ -189,6 +192,7 @@ impl Session {
         let Some(hosted) = self.jobs.get_mut(&job) else { return };
         (hosted.weight, hosted.most_bytes, hosted.retreat) = (weight, most_bytes, retreat);
         (hosted.has_quota, hosted.is_set_back) = (has_quota, is_set_back);
+        hosted.can_never_fit = can_never_fit;
         if !std::mem::replace(&mut hosted.is_advised, true) {
             self.keys_of(job).into_iter().for_each(|key| self.stir(key));
         }

@@ -23,6 +23,7 @@ pub struct State {
     /// Children that have exited since the last request. Bounded by the threads here.
     finished: BTreeSet<ThreadKey>,
     sequence: u64,
+    answered: u64,
     in_flight: bool,
     requested: bool,
     missed_reply: bool,
@@ -36,6 +37,7 @@ impl Default for State {
             reports,
             finished,
             sequence: 0,
+            answered: 0,
             in_flight: false,
             requested: true,
             missed_reply: true,
@@ -47,6 +49,11 @@ impl State {
     /// Has a request sent even if there are no ops.
     pub fn request(&mut self) {
         self.requested = true;
+    }
+
+    /// The last request whose reply has been acted on.
+    pub fn answered(&self) -> u64 {
+        self.answered
     }
 
     /// Tells the planner at once that a child needs no more CPU.
@@ -96,13 +103,9 @@ impl Session {
             sequence: self.sync.sequence,
             everything: self.sync.missed_reply,
             ops: self.sync.take_ops(),
-            leased: self.quota.leased(),
+            reservations: self.reservations(),
             wants,
-            freeing: self.tenants_freeing_quota(),
             finished: Vec::from_iter(std::mem::take(&mut self.sync.finished)),
-            transient: self.transient_quota(),
-            transient_mail_room: self.transient_mail_room(),
-            mail_debts: self.report_mail_debts(),
             hosted: Vec::from_iter(self.jobs.keys().copied()),
         });
         let (node, handle) = (self.node.clone(), self.handle.clone());
@@ -123,6 +126,7 @@ impl Session {
             Some(Reply::Sync(mut synced)) => {
                 let grants = std::mem::take(&mut synced.grants);
                 self.on_synced(synced);
+                self.sync.answered = sent.sequence;
                 grants
             }
             Some(Reply::Expired) => return self.expired = true,

@@ -103,7 +103,7 @@ impl Session {
             }
             Event::Need(need) => {
                 (copy.wishes.need, copy.wishes.first_asked) = (Some((need, Instant::now())), None);
-                (copy.wishes.awaits_remains, copy.wishes.waited_for_room) = Default::default();
+                copy.wishes.awaited = None;
             }
             Event::Reached { round, log_end } => copy.wishes.agent.on_reached(round, log_end),
             Event::WantRound { after } => copy.wishes.agent.on_want_round(after),
@@ -226,6 +226,7 @@ impl Session {
             duty.import = Import::Streaming { parts: [].into(), left_bytes: capture.rest_bytes };
             if purpose == Purpose::Checkpoint {
                 self.thread(key).copy.note_capture(&capture);
+                self.thread(key).copy.suspension.on_captured(capture.has_output);
             }
             let _ = answer.send(capture);
         }

@@ -33,11 +33,12 @@ pub struct Hosted {
     /// A controller has said what that is.
     pub is_advised: bool,
     /// Set while its threads are unable to leave this draining node.
-    pub shut_out: Option<crate::memory::suspension::ShutOut>,
+    pub shut_out: Option<crate::memory::shut_out::ShutOut>,
     /// Its tenant has a quota, or may have for all that is known.
     pub has_quota: bool,
     /// A fault may have made any of its threads late.
     pub is_set_back: bool,
+    pub can_never_fit: bool,
     /// Where its threads would go if the tenant had to shrink, and what part to each node.
     pub retreat: Vec<(NodeId, f64)>,
     pub billets: Billets,
@@ -101,6 +102,7 @@ impl Session {
                 shut_out: None,
                 has_quota: true,
                 is_set_back: false,
+                can_never_fit: false,
                 retreat: Vec::new(),
                 billets: Billets::default(),
                 files: None,

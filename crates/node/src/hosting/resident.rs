@@ -53,6 +53,7 @@ pub struct LocalCopy {
     /// The errands whose `Freeze` the worker has yet to answer.
     pub freezes: VecDeque<(u64, Purpose)>,
     pub wishes: Wishes,
+    pub suspension: tidewater_protocol::suspension::Agent,
     /// The numbers set aside for its children, and how many of them are used.
     pub child_numbers: (Range<u64>, u64),
     /// Mail that came while the thread could not take it.
@@ -98,6 +99,7 @@ impl LocalCopy {
             frozen: None,
             freezes: VecDeque::new(),
             wishes: Wishes::default(),
+            suspension: Default::default(),
             parked: Vec::new(),
             mail_bytes: 0,
             has_luggage: false,
@@ -272,6 +274,11 @@ impl Session {
         self.claim_extents(key, Vec::new());
         self.stop_waiting_for_room(key);
         let copy = std::mem::replace(&mut self.thread(key).copy, LocalCopy::blank());
+        if copy.suspension.is_paused() {
+            // Somebody waits for its memory.
+            self.sync.request();
+            self.urge_heartbeat.notify_one();
+        }
         if copy.in_worker {
             self.drop_from_worker(key, charge_bytes);
         }
@@ -304,7 +311,7 @@ impl Session {
         } else if live && !self.thread(key).copy.is_packed() {
             self.lower_peak(key);
             self.note_need_of_checkpoint(key, now);
-            if self.serve_job_recovery(key) {
+            if self.serve_suspension(key) && self.serve_job_recovery(key) {
                 self.serve_wishes(key, now);
                 self.schedule_writes(key, now);
                 self.offer_to_batch(key, now);

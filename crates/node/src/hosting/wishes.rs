@@ -14,6 +14,7 @@ use tidewater_protocol::ending;
 use tidewater_protocol::entry::{Entry, Files, Op};
 use tidewater_protocol::job_recovery::Agent;
 use tidewater_protocol::recovery::Watermark;
+use tidewater_protocol::reservation::Awaited;
 use tidewater_protocol::wire::worker::{Command, Need};
 
 /// For a child that has run longer than this, the wait for the directory is a small part of its life.
@@ -28,10 +29,8 @@ pub struct Wishes {
     pub need: Option<(Need, Instant)>,
     /// The sync in which quota was first asked for to meet it.
     pub first_asked: Option<u64>,
-    /// The last answer was that its tenant has too many exited threads.
-    pub awaits_remains: bool,
-    /// For how long that need has waited for room on this node, while none was being made.
-    pub waited_for_room: Duration,
+    /// What the leader last said that it waits for.
+    pub awaited: Option<Awaited>,
     /// Ordinals and ids, in order.
     pub children: Vec<(u64, ThreadId)>,
     children_sent: usize,

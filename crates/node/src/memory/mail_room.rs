@@ -16,7 +16,6 @@
 
 use crate::hosting::jobs::Hosted;
 use crate::session::Session;
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tidewater_model::units::Size;
 use tidewater_model::{Amount, JobId, TenantId, ThreadKey};
@@ -37,9 +36,8 @@ const STUCK: Duration = Duration::from_secs(10);
 /// Such a send says so again well within this time.
 const STARVED_FOR: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
-/// How long a message that is larger than all the room may wait: for quota, and for the node.
+/// How long a message that is larger than all the room may wait for quota.
 const QUOTA_PATIENCE: Duration = Duration::from_secs(5);
-const NODE_PATIENCE: Duration = Duration::from_secs(60);
 /// How long a request waits for unreceived mail, which may be meant for the very thread that asks.
 const UNRECEIVED_PATIENCE: Duration = Duration::from_secs(5);
 /// A wish gets the room no more than this part of what would be free without it.
@@ -240,6 +238,13 @@ impl Session {
         lacking_bytes.saturating_sub(self.mail_beyond_room_bytes(job))
     }
 
+    /// What the job's mail cannot do without, for want of either this node's memory or the cluster's.
+    pub fn mail_shortage_bytes(&self, job: JobId) -> u64 {
+        let is_held_up = |room: &&Room| room.is_stuck() || room.message_bytes() > room.bytes();
+        let room = self.worker(job).map(|worker| &worker.mail_room).filter(is_held_up);
+        room.map_or(0, Room::lacking_bytes).saturating_sub(self.mail_beyond_room_bytes(job))
+    }
+
     pub fn on_mail_want(&mut self, job: JobId, mut want: MailWant) {
         let now = Instant::now();
         want.total_bytes = want.total_bytes.min(LARGEST_CLAIM_BYTES);
@@ -297,8 +302,8 @@ impl Session {
         let Some(growth) = self.room(job).and_then(|room| room.growth()) else { return false };
         let (tenant, most_bytes) = (self.hosted(job).job.tenant, growth.within_node(self, job));
         let purse = self.tenant_purse(tenant);
-        let granted = growth.within((purse.leased() - purse.used()).bytes).min(most_bytes);
-        purse.spend(Amount::bytes(granted)).expect("that much is spare");
+        let granted = growth.within(purse.spare().bytes).min(most_bytes);
+        purse.spend(job, Amount::bytes(granted));
         self.quota.charged_bytes += granted;
         let held_bytes = self.mail_beyond_room_bytes(job).min(granted);
         self.hosted(job).worker.as_mut().expect("it has a room").scales.uncharged_bytes -=
@@ -324,11 +329,18 @@ impl Session {
     pub fn mail_want(&mut self, job: JobId) -> Option<Want> {
         let (tenant, growth) = (self.jobs.get(&job)?.job.tenant, self.room(job)?.growth()?);
         let (most_bytes, purse) = (growth.within_node(self, job), self.tenant_purse(tenant));
-        let spare = Amount::bytes((purse.leased() - purse.used()).bytes);
+        let spare = Amount::bytes(purse.spare().bytes);
         let short = |bytes| Amount::bytes(growth.takes(bytes)) - spare;
         let need = short(growth.least_bytes.min(most_bytes));
-        let outranks_mail = self.room(job).is_some_and(|it| it.message_bytes() > it.bytes());
-        Some(Want { tenant, need, extra: short(most_bytes) - need, first_asked: 0, outranks_mail })
+        let is_essential = self.room(job).is_some_and(|it| it.message_bytes() > it.bytes());
+        Some(Want {
+            tenant,
+            job,
+            need,
+            extra: short(most_bytes) - need,
+            first_asked: 0,
+            is_essential,
+        })
     }
 
     /// What was granted is in the purse.
@@ -338,7 +350,7 @@ impl Session {
         match grant {
             Some(Grant::Granted(_)) => return room.refusal = None,
             Some(Grant::Refused(why)) => room.refusal = Some(why),
-            Some(Grant::Later | Grant::AfterRemains) | None => {}
+            Some(Grant::Later(_)) | None => {}
         }
         room.not_before = Some(Instant::now() + RETRY);
     }
@@ -355,8 +367,7 @@ impl Session {
 
     fn fail_if_hopeless(&mut self, job: JobId, message_bytes: u64, now: Instant) {
         let (name, free_bytes) = (self.node.spec.name.clone(), self.free_bytes());
-        let since = self.room(job).and_then(|room| room.hopeless_since).unwrap_or(now);
-        let is_in_vain = self.quota.waited_in_vain(since, now) > NODE_PATIENCE;
+        let is_in_vain = self.hosted(job).can_never_fit;
         let Some(room) = self.room(job).filter(|room| message_bytes > room.bytes()) else { return };
         if room.hopeless_since.is_none() {
             // That was the answer to another question.
@@ -423,17 +434,13 @@ impl Session {
         }
     }
 
-    /// What each tenant's rooms here can give back, with the spare quota that lets them grow.
-    pub fn transient_mail_room(&self) -> Vec<(TenantId, u64)> {
-        let mut tenants = BTreeMap::new();
-        for hosted in self.jobs.values() {
-            let (Some(worker), tenant) = (&hosted.worker, hosted.job.tenant) else { continue };
-            if worker.mail_room.charged_bytes > 0 || worker.mail_room.want.is_some() {
-                *tenants.entry(tenant).or_insert(self.quota.spare_bytes(tenant)) +=
-                    worker.mail_room.transient_bytes(unreceived_bytes(hosted));
-            }
-        }
-        tenants.into_iter().filter(|(_, bytes)| *bytes > 0).collect()
+    /// What each room that is charged for, or wants to grow, can give back.
+    pub fn releasable_mail_room(&self) -> impl Iterator<Item = (JobId, u64)> {
+        self.jobs.iter().filter_map(|(&job, hosted)| {
+            let room = &hosted.worker.as_ref()?.mail_room;
+            let is_in_use = room.charged_bytes > 0 || room.want.is_some();
+            is_in_use.then(|| (job, room.transient_bytes(unreceived_bytes(hosted))))
+        })
     }
 
     /// The job has stood still for so long. Room that this worker has no use for may be all that another lacks.
@@ -450,7 +457,7 @@ impl Session {
         self.set_mail_charge(job, |charged| charged - freed);
         self.quota.charged_bytes -= freed;
         let tenant = self.hosted(job).job.tenant;
-        self.tenant_purse(tenant).refund(Amount::bytes(freed));
+        self.tenant_purse(tenant).refund(job, Amount::bytes(freed));
     }
 }
 

@@ -2,10 +2,11 @@
 //!
 //! | about | modules |
 //! |---|---|
+//! | what the leader is told, and reclaims | [`reservations`] |
 //! | threads | [`quota`], [`peaks`] |
 //! | messages | [`mail_room`], [`mail_debt`], [`unread`], [`stalls`] |
 //! | the node's own | [`overhead`], [`log_room`], [`file_caches`], [`kept_programs`] |
-//! | when it runs short | [`shortage`], [`mappings`], [`suspension`] |
+//! | when it runs short | [`shortage`], [`mappings`], [`suspension`], [`shut_out`] |
 //! | workers that take more | [`warden`] |
 //! | the timer for all of them | [`upkeep`] |
 
@@ -18,7 +19,9 @@ pub mod mappings;
 pub mod overhead;
 pub mod peaks;
 pub mod quota;
+pub mod reservations;
 pub mod shortage;
+pub mod shut_out;
 pub mod stalls;
 pub mod suspension;
 pub mod unread;

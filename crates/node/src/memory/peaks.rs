@@ -5,8 +5,8 @@
 
 use crate::hosting::resident::{LocalCopy, Resident};
 use crate::session::Session;
-use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::{Amount, TenantId, ThreadKey};
+use std::collections::BTreeSet;
+use tidewater_model::{Amount, JobId, TenantId, ThreadKey};
 use tidewater_protocol::peak::Peak;
 
 #[derive(Default)]
@@ -30,10 +30,8 @@ impl LocalCopy {
 }
 
 impl Resident {
-    /// A rank whose job recovers as a whole goes back to the committed cut, which may be an older one.
     pub fn is_checkpoint_committed(&self) -> bool {
-        let (entry, cut) = (self.entry(), self.copy.keeper.history().cut);
-        entry.committed().and(entry.member.as_ref()).is_none_or(|it| it.job.committed_cut == cut)
+        self.entry().would_restore_cut(self.copy.keeper.history().cut)
     }
 }
 
@@ -55,7 +53,7 @@ impl Session {
         let beyond = Amount::bytes(peak.bytes().saturating_sub(thread.copy.charge_bytes));
         thread.copy.peak = peak;
         thread.quota += beyond;
-        self.purse(key).bring(beyond);
+        self.purse(key).bring(key.job, beyond);
         self.peaks.raised.extend((peak.bytes() > 0).then_some(key));
     }
 
@@ -86,7 +84,7 @@ impl Session {
         }
         // It does not stay here as spare, since the controller has been promised it.
         if freed != Amount::ZERO {
-            self.purse(key).hand_over(freed);
+            self.purse(key).hand_over(key.job, freed);
             self.sync.request();
         }
     }
@@ -112,14 +110,11 @@ impl Session {
         }
     }
 
-    /// What each tenant's threads hold now, and will have given back after their replays and a checkpoint.
-    pub fn transient_quota(&self) -> Vec<(TenantId, u64)> {
-        let mut tenants = BTreeMap::new();
-        for key in &self.peaks.raised {
+    /// What threads hold now, and will have given back after their replays and a checkpoint.
+    pub fn peak_bytes(&self) -> impl Iterator<Item = (JobId, u64)> {
+        self.peaks.raised.iter().map(|key| {
             let thread = &self.threads[key];
-            *tenants.entry(self.jobs[&key.job].job.tenant).or_default() +=
-                thread.copy.transient_bytes().min(thread.quota.bytes);
-        }
-        tenants.into_iter().filter(|(_, bytes)| *bytes > 0).collect()
+            (key.job, thread.copy.transient_bytes().min(thread.quota.bytes))
+        })
     }
 }

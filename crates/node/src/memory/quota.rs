@@ -12,6 +12,7 @@ use tidewater_model::units::Size;
 use tidewater_model::{Amount, JobId, Recovery, TenantId, ThreadId, ThreadKey};
 use tidewater_protocol::custody::Phase;
 use tidewater_protocol::purse::Purse;
+use tidewater_protocol::reservation::Awaited;
 use tidewater_protocol::wire::control::{Grant, Want};
 use tidewater_protocol::wire::worker::{Command, Need};
 
@@ -23,51 +24,35 @@ const MOST_JOINED: usize = 256;
 /// Nobody waits for such exits, so they are saved and recorded in batches, this far apart.
 const JOINED_BATCH: Duration = Duration::from_millis(50);
 const RETRY: Duration = Duration::from_millis(50);
-/// If no room has been made by then, with the whole cluster there and no move under way, none can be.
-const PATIENCE: Duration = Duration::from_secs(60);
-/// A longer time between two steps of the governor is a pause of this node.
-const LONGEST_STEP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct State {
     purses: BTreeMap<TenantId, Purse>,
     /// Threads whose request the purse cannot meet.
     pub short: BTreeSet<ThreadKey>,
-    /// Every thread that waits to spawn until some remains are gone, and perhaps some that have.
-    blocked_parents: BTreeSet<ThreadKey>,
     pub short_of_mail_room: BTreeSet<JobId>,
     /// Threads that the node lacks room for, and how much each wants.
     cramped: BTreeMap<ThreadKey, u64>,
-    /// When a node or the controller was last away, so that room could not be made.
-    away_at: Option<Instant>,
-    /// As the leader last advised.
-    pub is_any_cut_off: bool,
+    /// Every thread whose request the leader has put off, and perhaps some that have since had an answer.
+    put_off: BTreeSet<ThreadKey>,
     pub charged_bytes: u64,
     children: u64,
     /// Threads whose parents have heard of exits that the directory does not have yet.
     joined: BTreeSet<ThreadKey>,
     /// When the latest of them are to be saved.
     save_joined_at: Option<Instant>,
-    /// Threads that have been released. Their destinations count their quota too, until they are gone from here.
+    /// Threads that have been released or suspended. Their quota counts elsewhere too, until they are gone from here.
     pub released: BTreeSet<ThreadKey>,
 }
 
 impl State {
-    /// For how long a request that was made at `since` has waited with the whole cluster there.
-    pub fn waited_in_vain(&self, since: Instant, now: Instant) -> Duration {
-        now.saturating_duration_since(self.away_at.map_or(since, |at| at.max(since)))
+    pub fn purses(&self) -> impl Iterator<Item = (TenantId, &Purse)> {
+        self.purses.iter().map(|(tenant, purse)| (*tenant, purse))
     }
 
-    pub fn leased(&self) -> Vec<(TenantId, Amount)> {
-        self.purses
-            .iter()
-            .map(|(tenant, purse)| (*tenant, purse.leased()))
-            .filter(|(_, it)| *it != Amount::ZERO)
-            .collect()
-    }
-
-    pub fn spare_bytes(&self, tenant: TenantId) -> u64 {
-        self.purses.get(&tenant).map_or(0, |purse| purse.spare().bytes)
+    /// The threads that may be waiting for this node's memory or the cluster's.
+    pub fn waiting(&self) -> BTreeSet<ThreadKey> {
+        self.cramped.keys().chain(&self.put_off).copied().collect()
     }
 
     pub fn wanted_bytes(&self) -> u64 {
@@ -151,7 +136,7 @@ impl Session {
         let amount = heap + self.tickets(key, tickets);
         self.set_charge(key, charge_bytes);
         self.thread(key).quota += amount;
-        self.purse(key).bring(amount);
+        self.purse(key).bring(key.job, amount);
     }
 
     /// A promised child is about to have an entry, which accounts for it from then on.
@@ -159,12 +144,12 @@ impl Session {
         let count = self.thread(key).quota.threads.min(1);
         let ticket = self.tickets(key, count);
         self.thread(key).quota -= ticket;
-        self.purse(key).hand_over(ticket);
+        self.purse(key).hand_over(key.job, ticket);
     }
 
     pub fn hand_over_quota(&mut self, key: ThreadKey) {
         let amount = std::mem::take(&mut self.thread(key).quota);
-        self.purse(key).hand_over(amount);
+        self.purse(key).hand_over(key.job, amount);
     }
 
     /// Whether a child's parent may hear of its exit before the directory does, and notes it if so.
@@ -186,30 +171,33 @@ impl Session {
         is_allowed
     }
 
-    pub fn tenants_freeing_quota(&mut self) -> Vec<TenantId> {
+    /// For each job with threads that the directory is about to account for, what they hold here.
+    pub fn quota_in_transit(&mut self) -> BTreeMap<JobId, Amount> {
         self.quota.joined.retain(|key| {
             let entry = self.threads.get(key).and_then(|thread| thread.entry.as_ref());
             entry.is_some_and(|entry| !entry.exited)
         });
         self.quota.released.retain(|key| {
             self.threads.get(key).is_some_and(|thread| {
-                thread.quota != Amount::ZERO
-                    && matches!(thread.custody.phase(), Phase::Released | Phase::Awaiting)
+                let has_left = matches!(thread.custody.phase(), Phase::Released | Phase::Awaiting);
+                thread.quota != Amount::ZERO && (has_left || thread.copy.suspension.is_paused())
             })
         });
-        let freeing = self.quota.joined.iter().chain(&self.quota.released);
-        let tenants = freeing.map(|key| self.jobs[&key.job].job.tenant);
-        Vec::from_iter(BTreeSet::from_iter(tenants))
+        let mut jobs = BTreeMap::new();
+        for key in self.quota.joined.union(&self.quota.released) {
+            *jobs.entry(key.job).or_default() += self.threads[key].quota;
+        }
+        jobs
     }
 
     /// How many of each job's threads wait to spawn until some remains are gone.
     pub fn count_blocked_parents(&mut self) -> BTreeMap<JobId, u64> {
         let mut counts = BTreeMap::new();
-        self.quota.blocked_parents.retain(|key| {
+        self.quota.put_off.retain(|key| {
             let wishes = self.threads.get(key).map(|thread| &thread.copy.wishes);
-            let is_blocked = wishes.is_some_and(|it| it.awaits_remains && it.need.is_some());
-            *counts.entry(key.job).or_default() += u64::from(is_blocked);
-            is_blocked
+            let awaited = wishes.and_then(|it| it.need.and(it.awaited));
+            *counts.entry(key.job).or_default() += u64::from(awaited == Some(Awaited::Remains));
+            awaited.is_some()
         });
         counts
     }
@@ -223,25 +211,6 @@ impl Session {
             }
         }
         self.sync.request();
-    }
-
-    /// Time in which a node or the controller is away or cut off does not count towards a refusal.
-    /// Nor does time in which the planner is moving threads off this node, however slowly they go.
-    pub fn count_waits_for_room(&mut self, now: Instant, step: Duration) {
-        let is_any_away =
-            self.fence.is_fenced() || self.roster.is_any_away() || self.quota.is_any_cut_off;
-        if is_any_away {
-            self.quota.away_at = Some(now);
-        }
-        for key in self.quota.cramped.keys() {
-            let Some(thread) = self.threads.get_mut(key) else { continue };
-            let waited = &mut thread.copy.wishes.waited_for_room;
-            if is_any_away {
-                *waited = Duration::ZERO;
-            } else if self.node.lanes.outgoing() == 0 || !self.moves.has_orders() {
-                *waited += step.min(LONGEST_STEP);
-            }
-        }
     }
 
     /// What the thread's request would take from the purse.
@@ -261,6 +230,9 @@ impl Session {
         else {
             return;
         };
+        if self.thread(key).copy.suspension.is_paused() {
+            return self.stop_waiting_for_room(key);
+        }
         if need == Need::Child && self.hosted(key.job).job.spec.recovery == Some(Recovery::Job) {
             let why =
                 "a job that recovers as a whole cannot spawn; run it with `--recovery thread`";
@@ -297,8 +269,7 @@ impl Session {
         if matches!(need, Need::Memory { is_exact: false, .. }) && more_bytes > self.free_bytes() {
             return self.refuse(key, "the node is full".into());
         }
-        let mut purse = *self.purse(key);
-        if purse.spend(price).is_err() {
+        if !price.fits_in(self.purse(key).spare()) {
             if self.thread(key).copy.not_before.is_none() {
                 self.quota.short.insert(key);
             }
@@ -314,9 +285,7 @@ impl Session {
             let charge_bytes = self.thread(key).copy.charge_bytes + more_bytes;
             self.set_charge(key, charge_bytes);
             Command::Memory(Ok(()))
-        } else if more_bytes > self.free_bytes()
-            && self.thread(key).copy.wishes.waited_for_room > PATIENCE
-        {
+        } else if more_bytes > self.free_bytes() && self.hosted(key.job).can_never_fit {
             let (name, free) = (&self.node.spec.name, Size(self.free_bytes()));
             let why = format!(
                 "{name} has {free} free of the {} wanted, and no room could be made",
@@ -326,7 +295,7 @@ impl Session {
         } else {
             return;
         };
-        *self.purse(key) = purse;
+        self.purse(key).spend(key.job, price);
         let thread = self.thread(key);
         thread.quota += price;
         thread.copy.wishes.need = None;
@@ -343,19 +312,20 @@ impl Session {
 
     /// What to ask the controller for, and for whom, in the sync with this number.
     pub fn take_wants(&mut self, sequence: u64) -> Vec<(Asker, Want)> {
-        let mut purses = BTreeMap::new();
+        let mut spares = BTreeMap::new();
         let mut wants = Vec::new();
         for key in std::mem::take(&mut self.quota.short) {
             let Some(price) = self.price(key) else { continue };
             let tenant = self.hosted(key.job).job.tenant;
-            let first = !purses.contains_key(&tenant);
-            let purse: &mut Purse = purses.entry(tenant).or_insert(*self.purse(key));
-            let Err(need) = purse.spend(price) else {
+            let first = !spares.contains_key(&tenant);
+            let spare: &mut Amount = spares.entry(tenant).or_insert(self.purse(key).spare());
+            let need = price - *spare;
+            if need == Amount::ZERO {
+                *spare -= price;
                 self.stir_at(key, Instant::now());
                 continue;
-            };
-            let spare_threads = purse.spare().threads;
-            purse.trim();
+            }
+            let spare_threads = std::mem::take(spare).threads;
             let ahead = if price.threads > 0 {
                 // A node that is short only of bytes would otherwise hoard ever more threads.
                 let threads = AHEAD_THREADS.saturating_sub(spare_threads);
@@ -364,10 +334,10 @@ impl Session {
                 Amount::bytes(AHEAD_BYTES)
             };
             let asked = self.thread(key).copy.wishes.need;
-            let outranks_mail = !matches!(asked, Some((Need::Memory { is_exact: false, .. }, _)));
+            let is_essential = !matches!(asked, Some((Need::Memory { is_exact: false, .. }, _)));
             let first_asked = *self.thread(key).copy.wishes.first_asked.get_or_insert(sequence);
             let extra = if first { ahead } else { Amount::ZERO };
-            let want = Want { tenant, need, extra, first_asked, outranks_mail };
+            let want = Want { tenant, job: key.job, need, extra, first_asked, is_essential };
             wants.push((Asker::Thread(key, asked), want));
         }
         for job in std::mem::take(&mut self.quota.short_of_mail_room) {
@@ -388,20 +358,24 @@ impl Session {
         let still_asking =
             self.threads.get_mut(&key).filter(|thread| thread.copy.wishes.need == need);
         let Some(thread) = still_asking.filter(|thread| !thread.copy.is_packed()) else { return };
-        let is_blocked = grant == Some(Grant::AfterRemains);
-        let was_blocked = std::mem::replace(&mut thread.copy.wishes.awaits_remains, is_blocked);
-        if is_blocked {
-            self.quota.blocked_parents.insert(key);
-            if !was_blocked {
+        if let Some(Grant::Later(awaited)) = grant
+            && thread.copy.wishes.awaited.replace(awaited) != Some(awaited)
+        {
+            self.quota.put_off.insert(key);
+            match awaited {
                 // Most remains are of children whose exits their parent has yet to save.
-                thread.copy.saving.want(true);
+                Awaited::Remains => thread.copy.saving.want(true),
+                Awaited::Jobs => self.urge_heartbeat.notify_one(),
+                _ => {}
             }
         }
         match grant {
             Some(Grant::Granted(_)) => self.serve_from_quota(key, Instant::now()),
             Some(Grant::Refused(why)) => self.refuse(key, why),
-            Some(Grant::Later | Grant::AfterRemains) | None => {
-                thread.copy.not_before = Some(Instant::now() + RETRY / 5);
+            Some(Grant::Later(_)) | None => {
+                let waited = need.map_or(Duration::ZERO, |(_, since)| since.elapsed());
+                thread.copy.not_before =
+                    Some(Instant::now() + (waited / 16).clamp(RETRY / 5, 4 * RETRY));
                 self.quota.short.remove(&key);
             }
         }

@@ -1,11 +1,16 @@
-//! Works out how much memory to report as wanted, which has the planner treat this node as full.
+//! Works out how much memory to report as wanted, which has the planner treat this node as full,
+//! and lists the requests for which the leader may have to suspend threads.
 //!
 //! Invariant: wants are workers' words, so a tenant's together count for no more than its quota.
 
 use crate::session::Session;
 use std::collections::BTreeMap;
-use tidewater_model::TenantId;
-use tidewater_protocol::wire::control::JobLoad;
+use tidewater_model::{TenantId, ThreadKey};
+use tidewater_protocol::wire::control::{JobLoad, Shortage};
+use tidewater_protocol::wire::worker::Need;
+
+/// Those of a job's requests that are left out of a report come into a later one.
+const MOST_LISTED: usize = 64;
 
 /// What one tenant's workers say that they are waiting for.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -22,6 +27,45 @@ impl Wants {
 }
 
 impl Session {
+    pub fn shortages(&mut self) -> Vec<Shortage> {
+        let (mut shortages, mut counts) = (Vec::new(), BTreeMap::new());
+        for key in self.quota.waiting() {
+            let listed: &mut usize = counts.entry(key.job).or_default();
+            if let Some(shortage) = (*listed < MOST_LISTED).then(|| self.shortage_of(key)).flatten()
+            {
+                shortages.push(shortage);
+                *listed += 1;
+            }
+        }
+        for &job in self.jobs.keys() {
+            let bytes = self.mail_shortage_bytes(job).min(self.node.spec.memory_bytes);
+            shortages.extend((bytes > 0).then_some(Shortage {
+                job,
+                thread: None,
+                bytes,
+                has_quota: false,
+            }));
+        }
+        shortages
+    }
+
+    fn shortage_of(&mut self, key: ThreadKey) -> Option<Shortage> {
+        let price = self.price(key);
+        let copy = Some(&self.threads.get(&key)?.copy).filter(|it| !it.suspension.is_paused())?;
+        let bytes = self.quota.wanted_by(key).max(price.map_or(0, |it| it.bytes));
+        let is_ahead = matches!(copy.wishes.need, Some((Need::Memory { is_exact: false, .. }, _)));
+        let thread = copy.started.then_some((key.thread, copy.charge_bytes));
+        let has_quota = price.is_none_or(|it| it.bytes == 0);
+        let is_possible =
+            bytes <= self.roster.largest_memory_bytes().max(self.node.spec.memory_bytes);
+        (bytes > 0 && is_possible && !is_ahead).then_some(Shortage {
+            job: key.job,
+            thread,
+            bytes,
+            has_quota,
+        })
+    }
+
     /// Returns what the node is short of, and cuts the wants in `loads` down to what is believed.
     pub fn shortage_bytes(&self, loads: &mut [JobLoad]) -> u64 {
         let mut tenants = BTreeMap::<TenantId, (Wants, Option<u64>)>::new();
@@ -45,6 +89,13 @@ impl Session {
                 let part = believed.thread_bytes as f64 / said.thread_bytes as f64;
                 own.for_each(|load| scale_wants(load, part));
             }
+        }
+        // Nothing need move for memory that suspensions are about to free.
+        let suspending_bytes: u64 = loads.iter().map(|load| load.suspending.bytes).sum();
+        let are_saving = suspending_bytes > 0 && loads.iter().all(|load| load.unsaved_threads == 0);
+        if are_saving && thread_bytes <= suspending_bytes + self.soon_free_bytes() {
+            thread_bytes = 0;
+            loads.iter_mut().for_each(|load| scale_wants(load, 0.0));
         }
         let mail_bytes = mail_bytes.min(self.node.spec.memory_bytes);
         thread_bytes.saturating_add(mail_bytes.saturating_sub(self.soon_free_bytes()))

@@ -22,10 +22,8 @@ impl Upkeep {
 impl Session {
     /// Returns when it must next be called.
     pub fn account_memory(&mut self, now: Instant) -> Instant {
-        let elapsed = now - self.upkeep.ran_at;
-        if elapsed >= SHORTEST_INTERVAL {
+        if now - self.upkeep.ran_at >= SHORTEST_INTERVAL {
             self.upkeep.ran_at = now;
-            self.count_waits_for_room(now, elapsed);
             self.trim_mail_rooms(now);
             self.pay_mail_debts(now);
         }

@@ -10,8 +10,9 @@ use crate::session::Session;
 use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
-use tidewater_model::{NodeId, ThreadKey};
+use tidewater_model::{Epoch, NodeId, ThreadKey};
 use tidewater_protocol::chain::Stamp;
+use tidewater_protocol::entry::Op;
 use tidewater_protocol::wire::cell::Question;
 use tidewater_protocol::wire::control::{Location, Reply};
 use tidewater_protocol::wire::peer::Notice;
@@ -80,14 +81,18 @@ pub async fn locate(node: &Node, keys: &[ThreadKey]) -> Option<Vec<(ThreadKey, L
 /// `corrupt` is in order.
 fn show_owners(node: &Node, located: Vec<(ThreadKey, Location)>, corrupt: &[ThreadKey]) {
     let mut by_owner: BTreeMap<NodeId, Vec<ThreadKey>> = BTreeMap::new();
+    let mut unattended = Vec::new();
     for (key, location) in located {
         match location {
             Location::At(owner, _) => by_owner.entry(owner).or_default().push(key),
             Location::Gone => node.chains.forget(key, Stamp::LAST),
-            Location::Nowhere => {}
+            Location::Nowhere => unattended.extend(corrupt.binary_search(&key).map(|_| key)),
         }
     }
     let Some(session) = node.session.lock().clone() else { return };
+    for key in unattended {
+        session.post(move |session| session.petition(key, (Epoch(0), Op::CopyDamaged)));
+    }
     for (owner, keys) in by_owner {
         let (corrupt, sound) = keys.into_iter().partition(|key| corrupt.binary_search(key).is_ok());
         session.post(move |session| {

@@ -23,9 +23,10 @@ impl Directory {
             return self.hear_alone(from, report);
         }
         if matches!(report, Report::Vote { .. }) {
-            // A rollback could take back neither a birth nor a recorded exit.
+            // A rollback could take back neither a birth nor a recorded exit, and a cut needs every rank.
             let may_join = |(thread, entry): (ThreadId, &Entry)| {
-                thread.rank().is_some() && entry.spawned == 0 && !entry.exited
+                let is_away = entry.is_suspended() || entry.suspension_order().is_some();
+                thread.rank().is_some() && entry.spawned == 0 && !entry.exited && !is_away
             };
             if !self.entries(from.job).all(may_join) {
                 return;

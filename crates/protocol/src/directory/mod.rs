@@ -12,6 +12,7 @@ mod members;
 mod ops;
 mod replicas;
 mod stopping;
+mod suspension;
 #[cfg(test)]
 mod tests;
 
@@ -24,15 +25,19 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use tidewater_address::{Addresses, NotFree, SPACE_BYTES, home_class};
-use tidewater_model::{Epoch, Exit, JobId, ThreadId, ThreadKey};
+use tidewater_model::{Amount, Epoch, Exit, JobId, ThreadId, ThreadKey};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Directory {
     jobs: BTreeMap<JobId, Threads>,
     sessions: BTreeMap<Seat, Session>,
-    /// Entries with no owner.
+    /// Entries that wait for an owner.
     unplaced: BTreeSet<ThreadKey>,
     replicas: replicas::Replicas,
+    /// Those that are suspended, each with the number of its order.
+    suspended: BTreeSet<(JobId, u64, ThreadId)>,
+    /// No entry has had a higher one.
+    last_suspension_order: u64,
     /// The threads whose workers have died lately, and how often that is held against each.
     losses: BTreeMap<ThreadKey, u32>,
     /// What each thread needs that a node has found no room to restore. It need not be saved.
@@ -72,8 +77,17 @@ pub struct Tally {
     /// Threads that have exited, and still have entries.
     pub exited: u64,
     pub restoring: u64,
-    /// Living threads that have no owner.
+    /// Living threads that wait for an owner.
     pub unplaced: u64,
+    /// Threads that have been ordered to suspend, and how many of those are saved and wait for other ranks.
+    pub suspending: u64,
+    pub saved_for_suspension: u64,
+    pub suspended: u64,
+    /// Those of `restoring` that were suspended, and not lost.
+    pub resuming: u64,
+    /// What suspended threads hold of their quota beyond their births, and what resuming ones do.
+    pub held_suspended: Amount,
+    pub held_resuming: Amount,
     /// Living threads that hold files.
     pub with_files: u64,
     /// Those of them that have not been asked to catch up, and those that are at it.
@@ -197,9 +211,9 @@ impl Directory {
         self.sessions.contains_key(&seat)
     }
 
-    /// Gives a thread that has no owner to a live session. Otherwise does nothing.
+    /// Gives a thread that waits for an owner to a live session. Otherwise does nothing.
     pub fn place(&mut self, key: ThreadKey, seat: Seat) {
-        if let Some(entry) = self.entry(key).filter(|entry| entry.owner.is_none())
+        if let Some(entry) = self.entry(key).filter(|_| self.unplaced.contains(&key))
             && self.is_live(seat)
         {
             let epoch = entry.epoch.settled();
@@ -351,6 +365,9 @@ impl Directory {
                 threads.obstacles.remove(&key.thread);
             }
             self.unplaced.remove(&key);
+            if let Some(suspension) = &old.suspension {
+                self.suspended.remove(&(key.job, suspension.order, key.thread));
+            }
             for seat in seats(&old) {
                 let session = self.sessions.get_mut(&seat).expect("entries name live sessions");
                 session.named_in.remove(&key);
@@ -361,7 +378,11 @@ impl Directory {
         }
         if let Some(new) = new {
             threads.tally.count(key.thread, &new, 1);
-            if new.owner.is_none() {
+            let order = new.suspension.as_ref().map_or(0, |it| it.order);
+            self.last_suspension_order = self.last_suspension_order.max(order);
+            if new.is_suspended() {
+                self.suspended.insert((key.job, order, key.thread));
+            } else if new.owner.is_none() {
                 self.unplaced.insert(key);
             }
             for seat in seats(&new) {
@@ -396,9 +417,20 @@ impl Tally {
             (&mut self.catching_up, entry.is_catching_up()),
             (&mut self.told_to_stop, entry.must_stop),
             (&mut self.awaited, entry.is_awaited()),
-            (&mut self.unplaced, living && entry.owner.is_none()),
+            (&mut self.unplaced, living && entry.owner.is_none() && !entry.is_suspended()),
+            (&mut self.suspending, entry.suspension_order().is_some()),
+            (&mut self.saved_for_suspension, entry.saved_for_suspension().is_some()),
+            (&mut self.suspended, entry.is_suspended()),
+            (&mut self.resuming, entry.is_resuming()),
         ] {
             *count = count.strict_add_signed(if applies { by } else { 0 });
+        }
+        if let Some(saved) = entry.on_disk() {
+            let held = match entry.is_suspended() {
+                true => &mut self.held_suspended,
+                false => &mut self.held_resuming,
+            };
+            *held = if by > 0 { *held + saved.held } else { *held - saved.held };
         }
     }
 }

@@ -13,6 +13,9 @@ impl Directory {
     pub fn apply(&mut self, asker: Seat, key: ThreadKey, epoch: Epoch, op: &Op) {
         let Some(session) = self.sessions.get_mut(&asker) else { return };
         session.unseen.insert(key);
+        if *op == Op::CopyDamaged {
+            return self.note_damaged_copy(key, asker.node);
+        }
         let Some(entry) = self.entry(key).filter(|entry| entry.epoch == epoch) else { return };
         let entitled = match op {
             Op::Ask => false,
@@ -26,6 +29,7 @@ impl Directory {
         if entitled {
             self.carry_out(asker, key, entry.clone(), op);
             self.step_ending(key.job, &Event::Changed);
+            self.take_saved_ranks(key.job);
         }
     }
 
@@ -52,11 +56,11 @@ impl Directory {
                 entry.epoch = entry.epoch.moved();
                 entry.unbroken_since = None;
                 entry.moves += 1;
-                entry.restoring = false;
+                entry.note_restored();
             }
             Op::Restored if entry.restoring => {
                 self.sizes.remove(&key);
-                entry.restoring = false;
+                entry.note_restored();
             }
             Op::Hold { version, holders } if *version == entry.holders_version => {
                 entry.holders.clone_from(holders);
@@ -94,6 +98,9 @@ impl Directory {
                 self.give_up(key, asker);
                 return self.roll_back(key.job);
             }
+            &Op::Unhoused { bytes } if entry.is_resuming() && self.may_stay_on_disk(key) => {
+                return self.suspend_again(key, &entry, bytes);
+            }
             Op::Unhoused { bytes } => {
                 self.sizes.insert(key, *bytes);
                 // This copy has never run, so it has shown nothing.
@@ -124,6 +131,10 @@ impl Directory {
             }
             Op::StopJob { reason } => {
                 return self.stop_job(key.job, Outcome::Broken(reason.clone()));
+            }
+            &Op::Suspended(saved) => return self.note_suspended(key, asker, saved),
+            &Op::ReadyToSuspend { order, saved } if entry.suspension_order() == Some(order) => {
+                return self.note_saved(key, entry.epoch, saved);
             }
             Op::Report(report) => return self.hear(key, report),
             Op::RollBack if entry.member.is_some() && entry.intent.is_none() => {
@@ -193,7 +204,7 @@ impl Directory {
         let addresses = &mut self.threads(key.job).addresses;
         entry.extents.drain(..).for_each(|extent| addresses.release(extent));
         entry.extents_version += 1;
-        self.put(key, Some(Entry { exited: true, restoring: false, ..entry }));
+        self.put(key, Some(Entry { exited: true, restoring: false, suspension: None, ..entry }));
         let Some(rank) = key.thread.rank() else { return };
         if exit.status != 0 {
             self.stop_job(key.job, Outcome::RankFailed { rank, exit: exit.clone() });

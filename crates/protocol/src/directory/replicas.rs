@@ -48,6 +48,16 @@ impl Directory {
         &self.replicas.unattended
     }
 
+    /// Takes the holder to have restarted, so that it is not believed alone, and its copy is made again.
+    pub(super) fn note_damaged_copy(&mut self, key: ThreadKey, node: NodeId) {
+        let Some(entry) = self.entry(key) else { return };
+        let doubt = |&it: &Holder| if it.node == node { Holder { boot: 0, ..it } } else { it };
+        let holders = Vec::from_iter(entry.restored_from().iter().map(doubt));
+        if holders != entry.restored_from() {
+            self.record_repair(key, entry.epoch, holders);
+        }
+    }
+
     /// Records where a thread's copies now are. Does nothing if it has had an owner since `epoch`,
     /// which may have written what the new holder lacks.
     pub fn record_repair(&mut self, key: ThreadKey, epoch: Epoch, holders: Vec<Holder>) {

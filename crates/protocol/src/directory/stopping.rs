@@ -32,8 +32,12 @@ impl Directory {
                 Action::RecordOutcome(outcome) => {
                     self.threads(job).stopping = Some(outcome.clone());
                     self.stopping.push((job, outcome));
+                    self.end_suspensions(job);
                 }
-                Action::AskToCatchUp => self.ask_to_catch_up(job),
+                Action::AskToCatchUp => {
+                    self.end_suspensions(job);
+                    self.ask_to_catch_up(job);
+                }
                 Action::TellToStop => self.tell_to_stop(job),
                 Action::RemoveThreads(outcome) => self.remove_job(job, outcome),
                 Action::RecordEnd(_) => unreachable!("job {job} still has threads"),
@@ -160,10 +164,12 @@ impl Threads {
     /// The entries as they are once the job is stopping.
     fn told_to_stop(&self) -> impl Iterator<Item = (ThreadId, Entry)> {
         self.entries.iter().map(|(&thread, entry)| {
-            let stopped = entry.stopped || self.finished.contains(&thread);
+            let stopped = entry.stopped
+                || self.finished.contains(&thread)
+                || entry.is_suspended_with_nothing_to_deliver();
             let mut entry = Entry { must_stop: true, stopped, ..entry.clone() };
             let is_lost = entry.restoring || (entry.owner.is_none() && entry.epoch > Epoch(0));
-            entry.cut_short |= is_lost && entry.may_have_more();
+            entry.cut_short |= is_lost && entry.may_have_more() && entry.on_disk().is_none();
             (thread, entry)
         })
     }

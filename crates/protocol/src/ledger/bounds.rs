@@ -1,7 +1,7 @@
 //! Leaves the next leader a *bound* on what each tenant with a quota has leased and is owed.
 //!
 //! Only a leader knows what a lost thread held. Its successor learns what the living have leased, and takes
-//! the lost to be owed the rest of the bound.
+//! the lost to be owed the rest of the bound. Until all have reported, it takes the whole bound to be in use.
 //!
 //! Invariant: no grant is shown before a bound that covers it is saved. Bounds move in steps, so few grants wait.
 
@@ -15,21 +15,34 @@ impl Ledger {
     /// Takes the bound that an earlier leader saved.
     pub fn inherit_bound(&mut self, tenant: TenantId, bound: Amount) {
         if let Some(account) = self.accounts.get_mut(&tenant) {
-            (account.bound, self.has_inherited_bounds) = (Some(bound), true);
+            (account.bound, account.saved_bound) = (Some(bound), Some(bound));
+            self.has_inherited_bounds = true;
         }
     }
 
     /// The bounds that must be saved before anything that has been decided is shown.
     pub fn take_changed_bounds(&mut self) -> Vec<(TenantId, Amount)> {
-        if !self.unreported.is_empty() {
-            return Vec::new();
-        }
         self.apply_inherited_bounds();
-        let change = |(tenant, account): (&TenantId, &mut Account)| {
-            let (saved, bound) = (account.bound.unwrap_or(ANYTHING), account.next_bound());
-            (bound != saved).then(|| (*tenant, *account.bound.insert(bound)))
+        let changed = std::mem::take(&mut self.changed);
+        let change = |tenant| {
+            let account = self.accounts.get_mut(&tenant)?;
+            if self.unreported.is_empty() {
+                account.bound = Some(account.next_bound(self.table.usage(Some(tenant)).leased()));
+            }
+            let bound = account.bound?;
+            (account.saved_bound.replace(bound).unwrap_or(ANYTHING) != bound)
+                .then_some((tenant, bound))
         };
-        self.accounts.iter_mut().filter_map(change).collect()
+        changed.into_iter().filter_map(change).collect()
+    }
+
+    /// The tenant's leases have grown. While their sum is not known, the inherited bound grows with them.
+    pub(super) fn cover(&mut self, tenant: TenantId, growth: Amount) {
+        self.changed.insert(tenant);
+        let bound = self.accounts.get_mut(&tenant).and_then(|account| account.bound.as_mut());
+        if let Some(bound) = bound.filter(|_| !self.unreported.is_empty()) {
+            *bound += growth;
+        }
     }
 
     /// Acts once, when every inherited session has reported or ended.
@@ -37,9 +50,10 @@ impl Ledger {
         if !self.unreported.is_empty() || !std::mem::take(&mut self.has_inherited_bounds) {
             return;
         }
-        for account in self.accounts.values_mut().filter(|it| it.restoring > 0) {
+        self.changed.extend(self.accounts.keys());
+        for (&tenant, account) in self.accounts.iter_mut().filter(|it| it.1.restoring > 0) {
             let Some(bound) = account.bound else { continue };
-            let rest = bound - account.leased;
+            let rest = bound - self.table.usage(Some(tenant)).leased();
             if bound.threads != ANYTHING.threads {
                 account.owed.threads = rest.threads;
             }
@@ -51,8 +65,8 @@ impl Ledger {
 }
 
 impl Account {
-    fn next_bound(&self) -> Amount {
-        let (saved, total) = (self.bound.unwrap_or(ANYTHING), self.leased + self.owed);
+    fn next_bound(&self, leased: Amount) -> Amount {
+        let (saved, total) = (self.bound.unwrap_or(ANYTHING), leased + self.owed);
         Amount {
             threads: next_bound(saved.threads, total.threads, self.quota.threads),
             bytes: next_bound(saved.bytes, total.bytes, self.quota.bytes),

@@ -1,38 +1,40 @@
 //! Quota: how many threads and how much memory each tenant holds, and whether it may have more.
 //!
-//! A tenant holds what its living entries count (one thread and `birth_bytes` each) and what nodes
-//! have leased for it. Every grant is made here, one at a time, and counts from that instant.
+//! A tenant holds what its [entries](Entries) count, and what nodes have leased for it. The leases are one
+//! [`table`] of [reservations](crate::reservation). Every grant is made here, one at a time, and counts from that
+//! instant. [`requests`] has the rule, and [`reclaim`] gets reservations released.
 //!
 //! Its workers' own memory has an allowance beside the quota: see [`workers`]. So do its threads that have
 //! exited: see [`remains`].
 //!
-//! Invariant: no grant takes a tenant past its quota or the cluster past its capacity. While a
-//! number may be too low, because a session has not reported to this leader or because the charge
-//! of a lost thread is in nobody's lease, the answer is `Later` unless it fits even at the worst.
+//! Invariants:
+//! - No grant takes a tenant past its quota or the cluster past its capacity. While a number may be too low,
+//!   because a session has not reported to this leader or because the charge of a lost thread is in nobody's
+//!   lease, the answer is `Later` unless it fits even at the worst.
+//! - The work for one sync depends on that session's reservations, and not on how many nodes or tenants there are.
 
 mod bounds;
-mod mail_room;
+mod cluster;
 mod recall;
+mod reclaim;
 mod remains;
+mod requests;
+mod table;
 #[cfg(test)]
 mod tests;
-mod waits;
 mod workers;
 
+use crate::reservation::{Class, Reservation};
 use crate::wire::control::{Grant, Want};
-use recall::{Recalls, Round};
+use recall::Recalls;
+use requests::{Asker, Pending, Wait};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tidewater_model::units::Size;
+use table::{Scope, Table};
 use tidewater_model::{Amount, JobId, SessionId, TenantId};
-use waits::Waits;
 
 /// This part of the cluster's memory is never granted, so that moves have somewhere to go.
 const HEADROOM_DIVISOR: u64 = 16;
-/// For this long a finished recall stands. An asker that is still waiting then needs another.
-const TICKET_LIFE: Duration = Duration::from_secs(5);
-/// A tenant is pressed for this long after somebody last had to wait for its memory.
-const PRESS_LIFE: Duration = Duration::from_millis(500);
 /// Time enough for moves to make room for a lost thread, if they can.
 const STRANDED_AFTER: Duration = Duration::from_secs(10);
 const ANYTHING: Amount = Amount { threads: u64::MAX, bytes: u64::MAX };
@@ -40,47 +42,54 @@ const ANYTHING: Amount = Amount { threads: u64::MAX, bytes: u64::MAX };
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ledger {
     accounts: BTreeMap<TenantId, Account>,
-    /// Each job's tenant, what its entries count, and how many of them are being restored.
-    jobs: BTreeMap<JobId, (TenantId, Amount, u64)>,
-    /// The bytes that each job's exited threads take, if any.
-    remains: BTreeMap<JobId, u64>,
-    /// How many nodes there were when each job was admitted.
-    admitted_with: BTreeMap<JobId, u64>,
-    leases: BTreeMap<SessionId, BTreeMap<TenantId, Amount>>,
-    /// Of the leases, the bytes that threads hold only for a while: see [`crate::peak`].
-    transient: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
-    /// And those that rooms for mail can give back: see [`mail_room`].
-    transient_mail_room: BTreeMap<SessionId, Vec<(TenantId, u64)>>,
-    /// For each job, the mail that has moved to a session, and that is in no lease.
-    mail_debts: BTreeMap<SessionId, Vec<(JobId, u64)>>,
-    /// Sessions from before this leader that have yet to say what they hold.
-    unreported: BTreeSet<SessionId>,
+    /// Sums over the accounts.
+    entry_bytes: u64,
+    kept_free_bytes: u64,
+    jobs: BTreeMap<JobId, JobAccount>,
+    table: Table,
+    capacity: Capacity,
+    /// Sessions from before this leader that have yet to say what they hold, with their nodes' memory.
+    unreported: BTreeMap<SessionId, u64>,
+    unreported_bytes: u64,
     /// An earlier leader's [`bounds`] have yet to be applied.
     has_inherited_bounds: bool,
-    capacity: Capacity,
-    recall: Recalls,
-    /// Askers that did not fit.
-    tickets: BTreeMap<(Asker, TenantId), Ticket>,
-    waits: Waits,
+    /// The tenants whose bounds may have to be saved again.
+    changed: BTreeSet<TenantId>,
+    earmarks: BTreeMap<JobId, u64>,
+    earmarked_bytes: u64,
+    recalls: Recalls,
+    cluster_recalled_at: Option<Duration>,
+    pressed_until: BTreeMap<(Scope, Class), Duration>,
+    pending: BTreeMap<(TenantId, Asker), Pending>,
+    waits: BTreeMap<JobId, Wait>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Ticket {
-    /// The recall that it waits for, and when it last had to.
-    round: Round,
-    asked: Duration,
-    /// The request has since looked as if it would fit in time, so that recall cannot justify a refusal.
-    was_promising: bool,
-    /// The cluster is full, and some of its nodes are away.
-    awaits_nodes: bool,
+/// What the directory's entries count, for one job or for all of a tenant's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Entries {
+    /// One thread and `birth_bytes` for each that lives.
+    pub born: Amount,
+    /// What threads hold beyond that from their suspension until they are restored.
+    pub suspended: Amount,
+    /// The part of those two that needs no node's memory for now.
+    pub on_disk_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct JobAccount {
+    tenant: TenantId,
+    entries: Entries,
+    restoring: u64,
+    remains_bytes: u64,
+    /// How many nodes there were when it was admitted.
+    admitted_with: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Account {
     name: String,
     quota: Amount,
-    born: Amount,
-    leased: Amount,
+    entries: Entries,
     restoring: u64,
     /// How many its jobs could have.
     workers: u64,
@@ -91,14 +100,11 @@ struct Account {
     stranded_since: Option<Duration>,
     /// That has lasted so long that the cluster keeps nothing free for them. Its quota still does.
     is_stranded: bool,
-    /// Until when somebody is taken to be waiting for its transient bytes.
-    pressed_until: Duration,
-    /// The same for its rooms for mail.
-    mail_pressed_until: Duration,
-    /// The most that its restoring threads can be owed: all that leases have fallen by meanwhile.
+    /// The most that its restoring threads can be owed: all that their jobs' leases have fallen by meanwhile.
     owed: Amount,
-    /// What was last saved for the next leader: see [`bounds`].
+    /// For the next leader, and as it was last saved: see [`bounds`].
     bound: Option<Amount>,
+    saved_bound: Option<Amount>,
 }
 
 /// The memory that nodes have declared.
@@ -117,24 +123,12 @@ pub struct Capacity {
     pub nodes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Asker {
-    /// With [`Want::first_asked`].
-    Node(SessionId, u64),
-    Submission(JobId),
-}
-
-/// Which limit a request is past, with the numbers and the next step.
-enum Shortfall {
-    Quota(String),
-    Cluster(String),
-}
-
 impl Ledger {
     /// Adds a tenant or changes its quota. Lowering it takes nothing away that is in use.
     pub fn set_tenant(&mut self, tenant: TenantId, name: &str, quota: Amount) {
         let account = self.accounts.entry(tenant).or_default();
         (account.name, account.quota) = (name.into(), quota);
+        self.changed.insert(tenant);
     }
 
     /// The tenant must have no jobs.
@@ -148,15 +142,17 @@ impl Ledger {
         }
     }
 
-    /// Records what a job's entries count, and how many of them are being restored.
-    pub fn set_job(&mut self, job: JobId, tenant: TenantId, born: Amount, restoring: u64) {
-        let known = self.jobs.insert(job, (tenant, born, restoring));
-        let (_, was_born, was_restoring) = known.unwrap_or_default();
-        if let Some(account) = self.accounts.get_mut(&tenant) {
-            account.born = account.born - was_born + born;
-            account.workers -= self.capacity.workers_for(was_born.threads);
-            account.workers += self.capacity.workers_for(born.threads);
-            account.restoring = account.restoring - was_restoring + restoring;
+    /// Records what a job's entries count, and how many of them were lost and are being restored.
+    pub fn set_job(&mut self, job: JobId, tenant: TenantId, entries: Entries, restoring: u64) {
+        let known = self.jobs.get(&job).copied();
+        let (was, capacity) = (known.unwrap_or_default(), self.capacity);
+        self.jobs.insert(job, JobAccount { tenant, entries, restoring, ..was });
+        self.cover(tenant, was.entries.suspended - entries.suspended);
+        self.change_account(tenant, |account| {
+            account.entries.replace_part(was.entries, entries);
+            account.workers -= capacity.workers_for(was.entries.born.threads);
+            account.workers += capacity.workers_for(entries.born.threads);
+            account.restoring = account.restoring - was.restoring + restoring;
             if account.restoring == 0 {
                 (account.lost_bytes, account.owed) = (0, Amount::ZERO);
                 (account.stranded_since, account.is_stranded) = (None, false);
@@ -164,64 +160,51 @@ impl Ledger {
                 // They were lost under an earlier leader, which alone knew what they had.
                 account.owed = ANYTHING;
             }
-        }
+        });
     }
 
     /// Notes the tenants none of whose lost threads can be restored just now. They may be waiting for
     /// running jobs to end, so those must not wait for them.
     pub fn set_stranded(&mut self, tenants: &BTreeSet<TenantId>, now: Duration) {
-        for (tenant, account) in &mut self.accounts {
-            let since = tenants.contains(tenant).then(|| account.stranded_since.unwrap_or(now));
-            account.is_stranded = since.is_some_and(|since| now >= since + STRANDED_AFTER);
-            account.stranded_since = since;
+        let restoring = self.accounts.iter().filter(|(_, account)| account.restoring > 0);
+        for tenant in Vec::from_iter(restoring.map(|(tenant, _)| *tenant)) {
+            self.change_account(tenant, |account| {
+                let since =
+                    tenants.contains(&tenant).then(|| account.stranded_since.unwrap_or(now));
+                account.is_stranded = since.is_some_and(|since| now >= since + STRANDED_AFTER);
+                account.stranded_since = since;
+            });
         }
     }
 
     pub fn remove_job(&mut self, job: JobId) {
-        if let Some(&(tenant, ..)) = self.jobs.get(&job) {
-            self.set_job(job, tenant, Amount::ZERO, 0);
+        if let Some(&JobAccount { tenant, .. }) = self.jobs.get(&job) {
+            self.set_job(job, tenant, Entries::default(), 0);
             self.set_remains(job, 0);
             self.jobs.remove(&job);
-            self.admitted_with.remove(&job);
         }
     }
 
-    /// Notes a session that an earlier leader may have granted anything to.
-    pub fn inherit(&mut self, session: SessionId) {
-        self.unreported.insert(session);
+    /// Notes a session that an earlier leader may have granted anything to, up to its node's memory.
+    pub fn inherit(&mut self, session: SessionId, memory_bytes: u64) {
+        self.unreported.insert(session, memory_bytes);
+        self.unreported_bytes += memory_bytes;
     }
 
     /// Call [`Ledger::set_job`] first for the jobs that lost threads with it.
     pub fn end_session(&mut self, session: SessionId) {
-        for (tenant, amount) in self.leases.remove(&session).unwrap_or_default() {
-            if let Some(account) = self.accounts.get_mut(&tenant) {
-                account.leased -= amount;
-                account.lost_bytes += if account.restoring > 0 { amount.bytes } else { 0 };
-                account.note_fall(amount);
-            }
+        for row in self.table.remove(session).iter().filter(|row| row.class != Class::MailDebt) {
+            self.change_account(row.tenant, |account| {
+                account.lost_bytes += if account.restoring > 0 { row.amount.bytes } else { 0 };
+                account.note_fall(row.amount);
+            });
         }
-        if self.unreported.remove(&session) {
+        if self.note_reported(session) {
             // Only an earlier leader knew what it had.
             self.accounts.values_mut().for_each(|account| account.note_fall(ANYTHING));
         }
-        self.transient.remove(&session);
-        self.transient_mail_room.remove(&session);
-        self.mail_debts.remove(&session);
-        self.recall.forget(session);
-        self.start_recall();
-    }
-
-    /// Notes whose quota the session is about to free. No recall of theirs is complete until it has.
-    pub fn set_freeing(&mut self, session: SessionId, tenants: &[TenantId]) {
-        self.recall.set_freeing(session, tenants);
-    }
-
-    /// Notes what the session's threads will give back. A request that only this crowds out waits for it.
-    pub fn set_transient(&mut self, session: SessionId, bytes: &[(TenantId, u64)]) {
-        match bytes {
-            [] => self.transient.remove(&session),
-            _ => self.transient.insert(session, bytes.into()),
-        };
+        self.recalls.forget(session);
+        self.recalls.start(&self.table);
     }
 
     /// Takes a session's word for what it holds, then answers its wants. Call
@@ -229,42 +212,41 @@ impl Ledger {
     pub fn sync(
         &mut self,
         session: SessionId,
-        leased: &[(TenantId, Amount)],
+        held: &[Reservation],
         wants: &[Want],
         now: Duration,
     ) -> Vec<Grant> {
-        for (tenant, amount) in self.leases.remove(&session).unwrap_or_default() {
-            let kept =
-                leased.iter().find(|(it, _)| *it == tenant).map_or(Amount::ZERO, |(_, it)| *it);
-            self.accounts.entry(tenant).and_modify(|account| {
-                account.leased -= amount;
-                account.note_fall(amount - kept);
-            });
+        let before = self.table.remove(session);
+        self.note_falls(&before, held);
+        for &row in held.iter().filter(|row| self.accounts.contains_key(&row.tenant)) {
+            self.table.add(session, row);
         }
-        leased.iter().for_each(|&(tenant, amount)| self.lease(session, tenant, amount));
-        self.unreported.remove(&session);
+        self.changed.extend(before.iter().chain(held).map(|row| row.tenant));
+        self.note_reported(session);
         self.apply_inherited_bounds();
-        self.recall.reported(session);
-        self.start_recall();
+        let in_transit = held.iter().filter(|row| row.class == Class::InTransit);
+        let freeing = BTreeSet::from_iter(in_transit.flat_map(|row| [Some(row.tenant), None]));
+        self.recalls.reported(session, |scope| freeing.contains(&scope));
+        self.recalls.start(&self.table);
 
         let asker = |want: &Want| Asker::Node(session, want.first_asked);
         let mut grants = Vec::with_capacity(wants.len());
         for want in wants {
-            let grant = self.decide(asker(want), want, want.need.bytes, now);
+            let grant = self.answer(asker(want), want, want.need.bytes, now);
             if let Grant::Granted(amount) = grant {
-                self.lease(session, want.tenant, amount);
-                self.note_grant_to_mail(session, want, amount.bytes);
+                self.lease(session, want, amount);
             }
             grants.push(grant);
         }
-        let answered = wants.iter().zip(&grants).filter(|(_, grant)| **grant != Grant::Later);
-        answered.for_each(|(want, _)| _ = self.tickets.remove(&(asker(want), want.tenant)));
-        // What was granted goes to the node's purse, and may meet its other wants unasked.
-        for (want, _) in wants.iter().zip(&grants).filter(|(_, it)| matches!(it, Grant::Granted(_)))
-        {
-            self.tickets.retain(|&(asker, tenant), _| {
-                tenant != want.tenant || !matches!(asker, Asker::Node(of, _) if of == session)
-            });
+        for (want, grant) in wants.iter().zip(&grants) {
+            let key = |first_asked| (want.tenant, Asker::Node(session, first_asked));
+            let answered = match grant {
+                // What was granted goes to the node's purse, and may meet its other wants unasked.
+                Grant::Granted(_) => key(0)..=key(u64::MAX),
+                Grant::Refused(_) => key(want.first_asked)..=key(want.first_asked),
+                Grant::Later(_) => continue,
+            };
+            self.pending.extract_if(answered, |_, _| true).for_each(drop);
         }
         grants
     }
@@ -279,251 +261,110 @@ impl Ledger {
         now: Duration,
     ) -> Grant {
         let need = Amount { threads: ranks, bytes: ranks.saturating_mul(birth_bytes) };
-        let asker = Asker::Submission(job);
-        let want = Want { tenant, need, extra: Amount::ZERO, first_asked: 0, outranks_mail: true };
-        let grant = self.decide(asker, &want, birth_bytes, now);
+        let (asker, extra) = (Asker::Submission(job), Amount::ZERO);
+        let want = Want { tenant, job, need, extra, first_asked: 0, is_essential: true };
+        let grant = self.answer(asker, &want, birth_bytes, now);
         if let Grant::Granted(_) = grant {
-            self.set_job(job, tenant, need, 0);
+            self.set_job(job, tenant, Entries { born: need, ..Entries::default() }, 0);
         }
-        if grant != Grant::Later {
-            self.tickets.remove(&(asker, tenant));
+        if !matches!(grant, Grant::Later(_)) {
+            self.pending.remove(&(tenant, asker));
         }
         grant
     }
 
-    /// The tenants whose unused quota the reply to this heartbeat should recall.
-    pub fn heartbeat(&mut self, session: SessionId) -> Vec<TenantId> {
-        let mut tenants = self.recall.heartbeat(session);
-        let is_past = |it: &Account| !it.held().fits_in(it.quota) || it.has_too_many_remains();
-        tenants.extend(self.tenants_at(session, is_past));
-        tenants
-    }
-
-    /// The tenants whose threads there should take checkpoints, to give back their transient bytes.
-    pub fn pressed(&self, session: SessionId, now: Duration) -> Vec<TenantId> {
-        let is_pressed = |it: &Account| now < it.pressed_until || it.held().bytes > it.quota.bytes;
-        self.tenants_at(session, is_pressed).collect()
-    }
-
-    fn tenants_at(
+    /// The [debts](Class::MailDebt) that these jobs have in all other sessions.
+    pub fn mail_debts_elsewhere(
         &self,
         session: SessionId,
-        is_wanted: impl Fn(&Account) -> bool,
-    ) -> impl Iterator<Item = TenantId> {
-        let tenants = self.leases.get(&session).into_iter().flat_map(BTreeMap::keys).copied();
-        tenants.filter(move |tenant| self.accounts.get(tenant).is_some_and(&is_wanted))
-    }
-
-    /// Whether the ledger is waiting for this session to sync.
-    pub fn awaits_report(&self, session: SessionId) -> bool {
-        self.unreported.contains(&session) || self.recall.awaits_report(session)
-    }
-
-    /// Sessions that have news or are waited for: to sync if [`Ledger::awaits_report`], else to heartbeat.
-    pub fn take_pokes(&mut self) -> BTreeSet<SessionId> {
-        self.recall.take_pokes()
-    }
-
-    /// Whether a running job of the tenant's waits for memory that nodes which are away would bring.
-    pub fn awaits_nodes(&self, tenant: TenantId, now: Duration) -> bool {
-        self.tickets.iter().any(|(&(asker, of), ticket)| {
-            let is_waiting = ticket.awaits_nodes && now < ticket.asked + TICKET_LIFE;
-            is_waiting && of == tenant && matches!(asker, Asker::Node(..))
-        })
+        jobs: impl IntoIterator<Item = JobId>,
+    ) -> Vec<(JobId, u64)> {
+        let own = self.table.rows(session).iter().filter(|row| row.class == Class::MailDebt);
+        let own = BTreeMap::from_iter(own.map(|row| (row.job, row.amount)));
+        let elsewhere = |job| {
+            let here = own.get(&Some(job)).copied().unwrap_or_default();
+            (job, (self.table.job_usage(job)[Class::MailDebt] - here).bytes)
+        };
+        jobs.into_iter().map(elsewhere).filter(|(_, bytes)| *bytes > 0).collect()
     }
 
     /// All that a tenant holds, with what nodes have leased for it and not used.
     pub fn held(&self, tenant: TenantId) -> Amount {
-        self.accounts.get(&tenant).map_or(Amount::ZERO, Account::held)
+        let entries = self.accounts.get(&tenant).map_or(Amount::ZERO, |it| it.entries.held());
+        entries + self.table.usage(Some(tenant)).leased()
+    }
+
+    /// What is left of its quota.
+    pub fn left(&self, tenant: TenantId) -> Amount {
+        self.accounts.get(&tenant).map_or(Amount::ZERO, |it| it.quota) - self.held(tenant)
     }
 
     /// The tenant's threads that are in the directory.
     pub fn born(&self, tenant: TenantId) -> Amount {
-        self.accounts.get(&tenant).map_or(Amount::ZERO, |account| account.born)
+        self.accounts.get(&tenant).map_or(Amount::ZERO, |account| account.entries.born)
     }
 
-    fn lease(&mut self, session: SessionId, tenant: TenantId, amount: Amount) {
-        if let Some(account) = self.accounts.get_mut(&tenant).filter(|_| amount != Amount::ZERO) {
-            account.leased += amount;
-            *self.leases.entry(session).or_default().entry(tenant).or_default() += amount;
+    /// The session says only in its next sync what a grant went to. A refusal might come first, so one that
+    /// may be for mail is taken to be.
+    fn lease(&mut self, session: SessionId, want: &Want, granted: Amount) {
+        let class = if want.is_essential { Class::Pinned } else { Class::MailRoom };
+        let parts = [(Some(want.job), class, want.need), (None, Class::Spare, granted - want.need)];
+        for (job, class, amount) in parts.into_iter().filter(|it| it.2 != Amount::ZERO) {
+            self.table.add(session, Reservation { tenant: want.tenant, job, class, amount });
         }
+        self.cover(want.tenant, granted);
     }
 
-    /// `piece_bytes` is the part of the need that must lie on one node.
-    fn decide(&mut self, asker: Asker, want: &Want, piece_bytes: u64, now: Duration) -> Grant {
-        self.tickets.retain(|_, ticket| now < ticket.asked + TICKET_LIFE);
-        let Some(account) = self.accounts.get(&want.tenant) else {
-            return Grant::Refused("the tenant has been removed".into());
-        };
-        let Capacity { usable_bytes, mut absent_bytes, mut largest_node_bytes, .. } = self.capacity;
-        if matches!(asker, Asker::Node(..)) && want.outranks_mail {
-            absent_bytes = absent_bytes.max(self.capacity.away_bytes);
-            largest_node_bytes = largest_node_bytes.max(self.capacity.largest_away_bytes);
-        }
-        if piece_bytes > largest_node_bytes {
-            return Grant::Refused(format!(
-                "a thread asked for {} but the largest node has {}; divide the work among more \
-                 threads, or add a larger node",
-                Size(piece_bytes),
-                Size(largest_node_bytes)
-            ));
-        }
-        if let Some(reason) = self.lack_of_workers(want.tenant, asker, want.need.threads) {
-            return Grant::Refused(reason);
-        }
-        if want.need.threads > 0 && account.has_too_many_remains() {
-            return Grant::AfterRemains;
-        }
-        let mut at_worst = want.need + account.owed;
-        at_worst.threads *= want.need.threads.min(1);
-        if account.is_stranded {
-            at_worst.threads *= u64::from(account.quota.threads != ANYTHING.threads);
-            at_worst.bytes *= u64::from(account.quota.bytes != ANYTHING.bytes);
-        }
-        let in_doubt = account.restoring > 0
-            && (!at_worst.fits_in(account.left()) || at_worst.bytes == u64::MAX);
-        if !self.unreported.is_empty() || in_doubt {
-            return Grant::Later;
-        }
-        let key = (asker, want.tenant);
-        let Some(shortfall) = self.shortfall(account, want.need, usable_bytes) else {
-            self.waits.end(key);
-            return Grant::Granted(want.need + self.spare(account, want));
-        };
-        let waits_for_others =
-            matches!(shortfall, Shortfall::Cluster(_)) && self.waits.is_patient(key, now);
-        let fits_without = |mail_bytes: u64| match shortfall {
-            Shortfall::Quota(_) => {
-                let peak_bytes = self.transient_bytes(Some(want.tenant));
-                let lasting =
-                    account.leased - Amount::bytes(peak_bytes) - Amount::bytes(mail_bytes);
-                want.need.fits_in(account.quota - account.born - lasting)
-            }
-            Shortfall::Cluster(_) => {
-                let only = (!waits_for_others).then_some(want.tenant);
-                let is_awaited = |(tenant, account): (&TenantId, &Account)| {
-                    account.kept_free_bytes() > 0 && only.is_none_or(|it| it == *tenant)
-                };
-                let coming_bytes = absent_bytes + self.transient_bytes(only) + mail_bytes;
-                self.accounts.iter().any(is_awaited)
-                    || want.need.bytes <= self.free_bytes(usable_bytes + coming_bytes)
-            }
-        };
-        let fits_in_time = fits_without(self.mail_room_bytes_for(want));
-        let awaits_nodes =
-            fits_in_time && absent_bytes > 0 && matches!(shortfall, Shortfall::Cluster(_));
-        let needs_mail_room = fits_in_time && !fits_without(0);
-        let (hoarders, reason) = match shortfall {
-            Shortfall::Quota(reason) => (vec![want.tenant], reason),
-            Shortfall::Cluster(reason) => (self.accounts.keys().copied().collect(), reason),
-        };
-        if needs_mail_room {
-            self.press_for_mail_room(want.tenant, now);
-        }
-
-        if fits_in_time {
-            self.press(&hoarders, now);
-        } else if self.tickets.get(&key).is_some_and(|ticket| ticket.was_promising) {
-            self.tickets.remove(&key);
-        }
-        let ticket = self.tickets.entry(key).or_insert_with(|| Ticket {
-            round: self.recall.request(hoarders),
-            asked: now,
-            was_promising: false,
-            awaits_nodes,
-        });
-        (ticket.was_promising, ticket.awaits_nodes) = (fits_in_time, awaits_nodes);
-        let round = ticket.round;
-        if !self.recall.is_complete(round) {
-            ticket.asked = now;
-        }
-        self.start_recall();
-        if self.recall.is_complete(round) && !fits_in_time {
-            self.waits.end(key);
-            Grant::Refused(reason)
-        } else {
-            Grant::Later
+    /// What a job with lost threads has given up in a session may be those threads' charges. So may the spare
+    /// quota there, which they may have spent since the last sync.
+    fn note_falls(&mut self, before: &[Reservation], after: &[Reservation]) {
+        let is_restoring = |job| self.jobs.get(&job).is_some_and(|it| it.restoring > 0);
+        let concerned = before.iter().filter(|row| row.job.is_some_and(is_restoring));
+        for tenant in BTreeSet::from_iter(concerned.map(|row| row.tenant)) {
+            let sum = |rows: &[Reservation]| {
+                let own =
+                    rows.iter().filter(|it| it.tenant == tenant && it.class != Class::MailDebt);
+                let theirs = own.filter(|row| row.job.is_none_or(is_restoring));
+                theirs.fold(Amount::ZERO, |sum, row| sum + row.amount)
+            };
+            let fall = sum(before) - sum(after);
+            self.accounts.entry(tenant).and_modify(|account| account.note_fall(fall));
         }
     }
 
-    fn press(&mut self, tenants: &[TenantId], now: Duration) {
-        let mut news = BTreeSet::new();
-        for (&session, transient) in &self.transient {
-            for (tenant, _) in transient.iter().filter(|(it, _)| tenants.contains(it)) {
-                let Some(account) = self.accounts.get_mut(tenant) else { continue };
-                news.extend((account.pressed_until <= now).then_some(*tenant));
-                account.pressed_until = now + PRESS_LIFE;
-                if news.contains(tenant) {
-                    self.recall.poke(session);
-                }
-            }
-        }
+    /// Returns whether the session had not reported before.
+    fn note_reported(&mut self, session: SessionId) -> bool {
+        self.unreported.remove(&session).inspect(|bytes| self.unreported_bytes -= bytes).is_some()
     }
 
-    fn shortfall(&self, account: &Account, need: Amount, cluster_bytes: u64) -> Option<Shortfall> {
-        let (name, quota) = (&account.name, account.quota);
-        let (left, free_bytes) = (account.left(), self.free_bytes(cluster_bytes));
-        let next = "see what is running with `tidewater jobs`";
-        if need.threads > left.threads {
-            Some(Shortfall::Quota(format!(
-                "tenant {name} asked for {} more threads but has quota left for {} of {}; ask for \
-                 fewer, {next}, or raise it with `tidewater tenant set {name} --max-threads N`",
-                need.threads, left.threads, quota.threads
-            )))
-        } else if need.bytes > left.bytes {
-            Some(Shortfall::Quota(format!(
-                "tenant {name} asked for {} more memory but has quota left for {} of {}; ask for \
-                 less, {next}, or raise it with `tidewater tenant set {name} --max-memory SIZE`",
-                Size(need.bytes),
-                Size(left.bytes),
-                Size(quota.bytes)
-            )))
-        } else if need.bytes > free_bytes {
-            Some(Shortfall::Cluster(format!(
-                "tenant {name} asked for {} more memory but the cluster has room for {} of {}; \
-                 ask for less, {next}, or add nodes",
-                Size(need.bytes),
-                Size(free_bytes),
-                Size(cluster_bytes)
-            )))
-        } else {
-            None
-        }
+    fn change_account(&mut self, tenant: TenantId, change: impl FnOnce(&mut Account)) {
+        let Some(account) = self.accounts.get_mut(&tenant) else { return };
+        self.entry_bytes -= account.entries.resident_bytes();
+        self.kept_free_bytes -= account.kept_free_bytes();
+        change(account);
+        self.entry_bytes += account.entries.resident_bytes();
+        self.kept_free_bytes += account.kept_free_bytes();
+        self.changed.insert(tenant);
+    }
+}
+
+fn grantable_bytes(cluster_bytes: u64) -> u64 {
+    cluster_bytes - cluster_bytes / HEADROOM_DIVISOR
+}
+
+impl Entries {
+    fn held(&self) -> Amount {
+        self.born + self.suspended
     }
 
-    /// As much of `extra` as leaves plenty for every other node, unless somebody is short.
-    fn spare(&self, account: &Account, want: &Want) -> Amount {
-        if !self.tickets.is_empty() || account.restoring > 0 || account.has_too_many_remains() {
-            return Amount::ZERO;
-        }
-        let left = account.left();
-        let free_bytes = self.free_bytes(self.capacity.usable_bytes);
-        let left = Amount { bytes: left.bytes.min(free_bytes), ..left } - want.need;
-        let parts = 4 * (self.leases.len() as u64 + 1);
-        Amount {
-            threads: want.extra.threads.min(left.threads / parts),
-            bytes: want.extra.bytes.min(left.bytes / parts),
-        }
+    fn resident_bytes(&self) -> u64 {
+        self.held().bytes - self.on_disk_bytes
     }
 
-    fn free_bytes(&self, cluster_bytes: u64) -> u64 {
-        let held = |account: &Account| account.born.bytes + account.leased.bytes;
-        let taken: u64 = self.accounts.values().map(|one| held(one) + one.kept_free_bytes()).sum();
-        (cluster_bytes - cluster_bytes / HEADROOM_DIVISOR).saturating_sub(taken)
-    }
-
-    /// One tenant's, or all tenants'.
-    fn transient_bytes(&self, tenant: Option<TenantId>) -> u64 {
-        let all = self.transient.values().flatten();
-        all.filter(|(of, _)| tenant.is_none_or(|it| it == *of)).map(|(_, bytes)| bytes).sum()
-    }
-
-    fn start_recall(&mut self) {
-        self.recall.start(|tenants| {
-            let holders = self.leases.iter();
-            let holders = holders.filter(|(_, held)| held.keys().any(|of| tenants.contains(of)));
-            holders.map(|(&session, _)| session).collect()
-        });
+    fn replace_part(&mut self, old: Self, new: Self) {
+        self.born = self.born - old.born + new.born;
+        self.suspended = self.suspended - old.suspended + new.suspended;
+        self.on_disk_bytes = self.on_disk_bytes - old.on_disk_bytes + new.on_disk_bytes;
     }
 }
 
@@ -536,13 +377,5 @@ impl Account {
         if self.restoring > 0 {
             self.owed += amount;
         }
-    }
-
-    fn held(&self) -> Amount {
-        self.born + self.leased
-    }
-
-    fn left(&self) -> Amount {
-        self.quota - self.born - self.leased
     }
 }

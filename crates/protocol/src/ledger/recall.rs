@@ -1,23 +1,25 @@
 //! Gets unused quota back from the nodes, so that a refusal is never owed to a hoard.
 //!
-//! Invariant: when a round is complete, every session that held quota of its tenants has reported
+//! Invariant: when a round is complete, every session that held quota in its scope has reported
 //! what it holds after hearing of the round. A node has heard once it sends a second heartbeat,
 //! since it acts on one reply before it asks for the next.
 
+use super::table::{Scope, Table};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
-use tidewater_model::{SessionId, TenantId};
+use tidewater_model::SessionId;
 
 /// A tenant's worker can keep its node freeing quota for a long while. So the recalls of each tenant's
 /// own quota run apart from one another, and from those that make room in the cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Recalls {
     by_scope: BTreeMap<Scope, Recall>,
+    /// How far each session has got in the rounds that wait for it.
+    steps: BTreeMap<SessionId, BTreeMap<Scope, Step>>,
+    /// The scopes in which a round may be able to start.
+    due: BTreeSet<Scope>,
     pokes: BTreeSet<SessionId>,
 }
-
-/// One tenant, or `None` for several.
-type Scope = Option<TenantId>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Round(Scope, u64);
@@ -26,9 +28,8 @@ pub(super) struct Round(Scope, u64);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Recall {
     started: u64,
-    tenants: BTreeSet<TenantId>,
-    awaited: BTreeMap<SessionId, Step>,
-    next_tenants: BTreeSet<TenantId>,
+    awaited_sessions: usize,
+    is_requested: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,73 +42,75 @@ enum Step {
 }
 
 impl Recalls {
-    /// Returns the round that will cover these tenants.
-    pub fn request(&mut self, tenants: Vec<TenantId>) -> Round {
-        let scope = tenants.first().copied().filter(|_| tenants.len() == 1);
+    /// Returns the round that will cover this scope.
+    pub fn request(&mut self, scope: Scope) -> Round {
         let recall = self.by_scope.entry(scope).or_default();
-        recall.next_tenants.extend(tenants);
+        recall.is_requested = true;
+        self.due.insert(scope);
         Round(scope, recall.started + 1)
     }
 
     /// Starts each round that was requested, if none of its scope is running.
-    pub fn start(&mut self, holders: impl Fn(&BTreeSet<TenantId>) -> Vec<SessionId>) {
-        for recall in self.by_scope.values_mut() {
-            if recall.awaited.is_empty() && !recall.next_tenants.is_empty() {
+    pub fn start(&mut self, table: &Table) {
+        for scope in take(&mut self.due) {
+            let recall = self.by_scope.get_mut(&scope).expect("it has been requested");
+            if recall.awaited_sessions == 0 && take(&mut recall.is_requested) {
                 recall.started += 1;
-                recall.tenants = take(&mut recall.next_tenants);
-                let holders = holders(&recall.tenants);
-                recall.awaited = holders.iter().map(|&it| (it, Step::Untold)).collect();
-                self.pokes.extend(holders);
+                for session in table.holders(scope) {
+                    recall.awaited_sessions += 1;
+                    self.steps.entry(session).or_default().insert(scope, Step::Untold);
+                    self.pokes.insert(session);
+                }
             }
         }
     }
 
     pub fn is_complete(&self, Round(scope, number): Round) -> bool {
         let recall = &self.by_scope[&scope];
-        number < recall.started || (number == recall.started && recall.awaited.is_empty())
+        number < recall.started || (number == recall.started && recall.awaited_sessions == 0)
     }
 
-    /// The tenants to name in the reply to this heartbeat.
-    pub fn heartbeat(&mut self, session: SessionId) -> Vec<TenantId> {
-        let mut tenants = Vec::new();
-        for recall in self.by_scope.values_mut() {
-            let Some(step) = recall.awaited.get_mut(&session) else { continue };
+    /// The scopes to recall in the reply to this heartbeat.
+    pub fn heartbeat(&mut self, session: SessionId) -> BTreeSet<Scope> {
+        let Some(steps) = self.steps.get_mut(&session) else { return BTreeSet::new() };
+        for step in steps.values_mut() {
             if matches!(step, Step::Untold | Step::Told) {
                 self.pokes.insert(session);
             }
             *step = if *step == Step::Untold { Step::Told } else { Step::Heard };
-            tenants.extend(&recall.tenants);
         }
-        tenants
+        steps.keys().copied().collect()
     }
 
-    pub fn set_freeing(&mut self, session: SessionId, tenants: &[TenantId]) {
-        for recall in self.by_scope.values_mut() {
-            if let Some(step @ (Step::Heard | Step::Freeing)) = recall.awaited.get_mut(&session) {
-                let is_freeing = tenants.iter().any(|tenant| recall.tenants.contains(tenant));
-                *step = if is_freeing { Step::Freeing } else { Step::Heard };
+    /// The session has said what it holds.
+    pub fn reported(&mut self, session: SessionId, is_freeing: impl Fn(Scope) -> bool) {
+        let Some(mut steps) = self.steps.remove(&session) else { return };
+        steps.retain(|&scope, step| {
+            if matches!(step, Step::Untold | Step::Told) {
+                return true;
             }
-        }
-    }
-
-    pub fn reported(&mut self, session: SessionId) {
-        let mut has_answered = false;
-        for recall in self.by_scope.values_mut().filter(|it| it.awaits_report(session)) {
-            recall.awaited.remove(&session);
-            has_answered = true;
-        }
-        if has_answered && !self.by_scope.values().any(|it| it.awaited.contains_key(&session)) {
+            *step = Step::Freeing;
+            let is_freeing = is_freeing(scope);
+            if !is_freeing {
+                self.strike_off(scope);
+            }
+            is_freeing
+        });
+        if steps.is_empty() {
             self.pokes.remove(&session);
+        } else {
+            self.steps.insert(session, steps);
         }
     }
 
     pub fn forget(&mut self, session: SessionId) {
-        self.by_scope.values_mut().for_each(|recall| _ = recall.awaited.remove(&session));
+        let steps = self.steps.remove(&session).unwrap_or_default();
+        steps.into_keys().for_each(|scope| self.strike_off(scope));
         self.pokes.remove(&session);
     }
 
     pub fn awaits_report(&self, session: SessionId) -> bool {
-        self.by_scope.values().any(|recall| recall.awaits_report(session))
+        self.steps.get(&session).is_some_and(|steps| steps.values().any(|it| *it == Step::Heard))
     }
 
     pub fn poke(&mut self, session: SessionId) {
@@ -117,10 +120,9 @@ impl Recalls {
     pub fn take_pokes(&mut self) -> BTreeSet<SessionId> {
         take(&mut self.pokes)
     }
-}
 
-impl Recall {
-    fn awaits_report(&self, session: SessionId) -> bool {
-        self.awaited.get(&session) == Some(&Step::Heard)
+    fn strike_off(&mut self, scope: Scope) {
+        self.by_scope.get_mut(&scope).expect("its round is running").awaited_sessions -= 1;
+        self.due.insert(scope);
     }
 }

@@ -13,10 +13,9 @@ use tidewater_model::{JobId, TenantId};
 impl Ledger {
     /// Call [`Ledger::set_job`] first.
     pub fn set_remains(&mut self, job: JobId, bytes: u64) {
-        let Some((tenant, ..)) = self.jobs.get(&job) else { return };
-        let before = self.remains.remove(&job).unwrap_or(0);
-        self.remains.extend((bytes > 0).then_some((job, bytes)));
-        if let Some(account) = self.accounts.get_mut(tenant) {
+        let Some(job) = self.jobs.get_mut(&job) else { return };
+        let before = std::mem::replace(&mut job.remains_bytes, bytes);
+        if let Some(account) = self.accounts.get_mut(&job.tenant) {
             account.remains_bytes = account.remains_bytes - before + bytes;
         }
     }

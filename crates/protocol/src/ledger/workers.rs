@@ -31,24 +31,24 @@ impl Ledger {
     }
 
     pub fn set_admitted_with(&mut self, job: JobId, nodes: u64) {
-        self.admitted_with.insert(job, nodes);
+        self.jobs.entry(job).and_modify(|job| job.admitted_with = Some(nodes));
     }
 
     /// Whether the tenant's jobs, as they are now, fit in a cluster that one of them was admitted to.
     fn fits_as_admitted(&self, tenant: TenantId, spare_workers: u64) -> bool {
-        let jobs = Vec::from_iter(self.jobs.iter().filter(|(_, (of, ..))| *of == tenant));
-        let sizes = jobs.iter().filter_map(|(job, _)| self.admitted_with.get(job));
-        BTreeSet::from_iter(sizes).into_iter().any(|&nodes| {
-            let workers: u64 = jobs.iter().map(|(_, (_, born, _))| born.threads.min(nodes)).sum();
+        let jobs = Vec::from_iter(self.jobs.values().filter(|job| job.tenant == tenant));
+        let sizes = jobs.iter().filter_map(|job| job.admitted_with);
+        BTreeSet::from_iter(sizes).into_iter().any(|nodes| {
+            let workers: u64 = jobs.iter().map(|job| job.entries.born.threads.min(nodes)).sum();
             workers <= spare_workers + nodes
         })
     }
 
     pub(super) fn recount_workers(&mut self) {
         self.accounts.values_mut().for_each(|account| account.workers = 0);
-        for (tenant, born, _) in self.jobs.values() {
-            let workers = self.capacity.workers_for(born.threads);
-            self.accounts.entry(*tenant).and_modify(|account| account.workers += workers);
+        for job in self.jobs.values() {
+            let workers = self.capacity.workers_for(job.entries.born.threads);
+            self.accounts.entry(job.tenant).and_modify(|account| account.workers += workers);
         }
     }
 

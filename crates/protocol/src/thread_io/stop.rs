@@ -19,6 +19,10 @@ impl ThreadIo {
         matches!(self.life, Life::Stopping | Life::Stopped)
     }
 
+    pub fn has_unstored_output(&self) -> bool {
+        !self.output.is_stored()
+    }
+
     /// Whether a replay has strayed.
     pub fn is_broken(&self) -> bool {
         self.life == Life::Broken

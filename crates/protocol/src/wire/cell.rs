@@ -18,7 +18,6 @@ pub type Sender = String;
 
 /// A request that only the leader can answer, and that a steward passes on with others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "most questions are syncs")]
 pub enum Question {
     Sync(Sync),
     Locate(Vec<ThreadKey>),

@@ -136,6 +136,8 @@ pub enum Command {
     Progress(Progress),
     /// The next capture for a checkpoint is for this cut.
     Cut(u64),
+    /// Sets whether the thread is kept from running. Its mailbox stays alive. It may come before `Land`.
+    Pause(bool),
 }
 
 /// The thread's job is ending. Either may be repeated.
@@ -319,6 +321,8 @@ pub struct Capture {
     pub unused: Vec<Extent>,
     /// The thread has exited, so it has no pages.
     pub exited: bool,
+    /// Some of what it has printed is not yet stored.
+    pub has_output: bool,
     /// How many of a worker's mappings it takes.
     pub mappings: u64,
 }

@@ -79,6 +79,7 @@ pub enum Input {
 pub struct Seat {
     pub occupant: Occupant,
     frozen: Option<Purpose>,
+    is_paused: bool,
     /// What was sent ahead of the thread that is expected, and the record that is arriving.
     luggage: Luggage,
     arriving: Reader,
@@ -120,7 +121,7 @@ pub enum Occupant {
 impl Seat {
     pub fn wants_cpu(&self) -> bool {
         let alive = matches!(&self.occupant, Occupant::Thread(thread) if thread.is_alive());
-        alive && !self.blocked && self.frozen.is_none()
+        alive && !self.blocked && self.frozen.is_none() && !self.is_paused
     }
 
     /// How many mappings the other threads leave. The counts are rough, so a thread that is alone may try.
@@ -267,7 +268,7 @@ impl Seat {
             Command::NextPart => self.export.send_part(&mut fx.events),
             Command::DropCapture => self.export = Export::default(),
             Command::Drop => {
-                (self.luggage, self.arriving, self.export) = Default::default();
+                (self.luggage, self.arriving, self.export, self.is_paused) = Default::default();
                 drop(self.vacate(world));
                 fx.events.push(Event::Dropped);
             }
@@ -282,6 +283,7 @@ impl Seat {
                     self.export = Export::start(rest, thread.io.mail_bytes(), &mut fx.events);
                 }
             }
+            Command::Pause(is_paused) => self.is_paused = is_paused,
             Command::Thaw => {
                 if let (Some(Purpose::Move), Some(thread)) = (self.frozen.take(), self.thread()) {
                     thread.io.thaw(fx);

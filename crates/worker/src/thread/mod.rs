@@ -278,7 +278,8 @@ impl Thread {
         let unused =
             if purpose == Purpose::Checkpoint { self.give_up_extents() } else { Vec::new() };
         let (exited, mappings) = (self.io.has_exited(), self.mappings());
-        (Capture { record, rest_bytes, log_end, unused, exited, mappings }, rest)
+        let has_output = self.io.has_unstored_output();
+        (Capture { record, rest_bytes, log_end, unused, exited, has_output, mappings }, rest)
     }
 
     /// Whether it may ever run again.

@@ -61,6 +61,7 @@ fn a_malformed_frame_costs_only_its_own_worker() {
         log_end: 0,
         unused: vec![],
         exited: false,
+        has_output: false,
         mappings: 0,
     };
     let too_large = FromWorker::Mail(vec![packet(ThreadId(0), ThreadId(0), 1 << 20)]);
@@ -225,6 +226,7 @@ fn random_event(rng: &mut StdRng) -> Event {
             log_end: b,
             unused,
             exited: flag,
+            has_output: false,
         }),
         1 => Event::Started {
             charge_bytes: a,

@@ -232,8 +232,9 @@ impl Session {
         if !thread.copy.may_write() {
             return;
         }
-        // A copy that has been lost is replaced whatever it costs.
-        if is_overspent && thread.copy.saving.wanted.is_some() && !thread.copy.keeper.must_save() {
+        // A copy that has been lost is replaced whatever it costs, and others wait for a suspension.
+        let is_forced = thread.copy.keeper.must_save() || thread.copy.suspension.is_paused();
+        if is_overspent && thread.copy.saving.wanted.is_some() && !is_forced {
             self.stir_at(key, now + RETRY);
         } else if thread.is_free_to_save()
             && let Some(urgency) = thread.copy.saving.wanted.map(usize::from)
@@ -312,6 +313,7 @@ impl Session {
             let mut save = thread.copy.keeper.begin_save(thread.custody.epoch(), &holders);
             save.base.take_if(|_| thread.copy.saving.in_full);
             thread.copy.saving.hurry = hurry.clone();
+            thread.copy.suspension.on_save_begun();
             bytes += thread.copy.charge_bytes;
             if let Some(member) = thread.entry().member_in_cuts().cloned() {
                 thread.copy.keeper.join_cut(&mut save, &member);
@@ -407,6 +409,7 @@ impl Session {
         extents.surplus.append(&mut extents.withheld);
         copy.tracker.lock().confirm_capture();
         copy.peak.confirm();
+        copy.suspension.on_saved();
         self.counters.checkpoints += 1;
         self.end_errand(key);
         self.command(key, Command::Saved);

@@ -1,0 +1,180 @@
+//! Suspends and resumes threads: for their users, and as [`MemoryShares`] decides.
+//!
+//! Invariant: no plan is made from a report that does not show the last plan's orders, unless its node has
+//! fallen silent. Otherwise memory would be freed twice for one request, or be given out twice.
+
+mod snapshot;
+mod waits;
+
+pub(super) use waits::describe;
+
+use super::State;
+use crate::clock;
+use crate::error::{Error, Result};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewater_model::{JobId, NodeId, ThreadId, ThreadKey};
+use tidewater_protocol::ending::Phase;
+use tidewater_protocol::entry::Entry;
+use tidewater_scheduler::memory::{Group, MemoryShares, Plan, Snapshot};
+
+const PERIOD: Duration = Duration::from_millis(50);
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+/// Sharing memory takes no more than this part of the leader's time.
+const TIME_DIVISOR: u32 = 10;
+/// A node that has not shown its orders in this time is not waited for.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Memory {
+    shares: MemoryShares,
+    next_plan: Duration,
+    next_review: Duration,
+    /// The nodes that have yet to report on their orders, each with its last sync before those, and the time.
+    ordered: BTreeMap<NodeId, (u64, Duration)>,
+    /// Since when requests have been waiting.
+    short_since: Option<Duration>,
+    hopeless: BTreeSet<(JobId, NodeId)>,
+}
+
+impl State {
+    /// Puts a job on disk until it is resumed, or lets it go on. Either may be repeated.
+    pub fn set_suspended(&mut self, job: JobId, is_suspended: bool) -> Result<()> {
+        if is_suspended && !self.may_run_on(job) {
+            return Err(Error::Refused(format!(
+                "job {job} is ending or has ended; see `tidewater jobs`"
+            )));
+        }
+        if self.jobs[&job].history.is_suspended != is_suspended {
+            tracing::info!(%job, "job {}", if is_suspended { "suspended" } else { "resumed" });
+            self.change_history(job, |history| history.is_suspended = is_suspended);
+            match is_suspended {
+                true => self.suspend_whole(job),
+                false => self.directory.call_off_suspension(job),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether its user wants the job on disk.
+    pub(super) fn is_held_on_disk(&self, job: JobId) -> bool {
+        self.jobs.get(&job).is_some_and(|it| it.history.is_suspended) && self.may_run_on(job)
+    }
+
+    pub(super) fn can_never_fit(&self, job: JobId, node: NodeId) -> bool {
+        self.memory.hopeless.contains(&(job, node))
+    }
+
+    pub(super) fn share_memory(&mut self) {
+        if self.now < self.memory.next_plan || self.awaits_memory_reports() {
+            return;
+        }
+        let began = clock::now();
+        self.ledger.expire(self.now);
+        if self.now >= self.memory.next_review {
+            self.memory.next_review = self.now + REVIEW_EVERY;
+            self.review_orders();
+        }
+        let plan = match self.take_snapshot() {
+            Some(snapshot) => {
+                let plan = self.memory.shares.plan(&snapshot);
+                self.carry_out(&plan, &snapshot);
+                plan
+            }
+            None => {
+                self.memory.shares = MemoryShares::default();
+                Plan::default()
+            }
+        };
+        self.ledger.set_earmarks(plan.earmarks);
+        self.memory.hopeless = plan.hopeless;
+        self.memory.next_plan = self.now + PERIOD.max((clock::now() - began) * TIME_DIVISOR);
+    }
+
+    fn may_run_on(&self, job: JobId) -> bool {
+        self.directory.ending(job).is_some_and(|ending| ending.phase() == Phase::Running)
+    }
+
+    fn suspend_whole(&mut self, job: JobId) {
+        let threads = Vec::from_iter(self.directory.entries(job).map(|(thread, _)| thread));
+        self.directory.suspend(job, &threads);
+    }
+
+    fn awaits_memory_reports(&mut self) -> bool {
+        self.memory.ordered.retain(|id, (last_sync, _)| {
+            let node = self.nodes.get(id).filter(|node| node.member.session.is_some());
+            node.is_some_and(|node| node.report.memory.synced <= *last_sync)
+        });
+        let awaited = self.memory.ordered.iter().filter(|(_, it)| self.now < it.1 + REPORT_TIMEOUT);
+        let awaited = Vec::from_iter(awaited.map(|(id, _)| *id));
+        self.poke_to_heartbeat.extend(&awaited);
+        !awaited.is_empty()
+    }
+
+    /// Suspends the threads that a job on disk has had since it was put there, such as its last children. Lets
+    /// others run on if they cannot be saved, since whoever waits for their memory must look elsewhere.
+    fn review_orders(&mut self) {
+        let loads = self.nodes.values().flat_map(|node| &node.report.jobs);
+        let (mut strays, mut stuck) = (BTreeSet::new(), BTreeSet::new());
+        for load in loads {
+            if self.is_held_on_disk(load.job) {
+                strays.extend((load.threads > load.suspending.threads).then_some(load.job));
+            } else if load.suspending.threads > 0 && !self.can_be_saved(load) {
+                stuck.insert(load.job);
+            }
+        }
+        strays.into_iter().for_each(|job| self.suspend_whole(job));
+        stuck.into_iter().for_each(|job| self.directory.call_off_suspension(job));
+    }
+
+    fn carry_out(&mut self, plan: &Plan, snapshot: &Snapshot) {
+        for &(index, count) in &plan.suspend {
+            let group = &snapshot.groups[index];
+            let node = snapshot.nodes[group.node].id;
+            let threads = self.choose_threads(snapshot, group, count as usize);
+            tracing::debug!(job = %group.job, "suspending {count} threads on {}", self.name_of(node));
+            self.directory.suspend(group.job, &threads);
+            self.note_orders(node);
+        }
+        for (&job, places) in &plan.resume {
+            tracing::debug!(%job, "resuming {} threads", places.len());
+            self.directory.resume(job, &Vec::from_iter(places.iter().map(|(thread, _)| *thread)));
+            for &(thread, node) in places {
+                self.give(ThreadKey { job, thread }, node);
+                self.note_orders(node);
+            }
+        }
+        plan.turned_away.iter().for_each(|&job| self.ledger.turn_away(job));
+        self.absorb_directory();
+    }
+
+    /// Some of the group, for choice of those that are at rest.
+    fn choose_threads(&self, snapshot: &Snapshot, group: &Group, count: usize) -> Vec<ThreadId> {
+        if let Some(thread) = group.thread {
+            return vec![thread];
+        }
+        let (node, job) = (&self.nodes[&snapshot.nodes[group.node].id], group.job);
+        let loads = node.report.jobs.iter().filter(|load| load.job == job);
+        let large = BTreeSet::from_iter(loads.flat_map(|it| &it.notable).map(|it| it.thread));
+        let is_free = |entry: &&Entry| {
+            entry.owner == node.seat() && !entry.exited && entry.suspension_order().is_none()
+        };
+        let keys = node.seat().into_iter().flat_map(|seat| self.directory.named_in(seat));
+        let keys = keys.filter(|key| key.job == job && !large.contains(&key.thread));
+        let mut ranked = Vec::from_iter(keys.filter_map(|key| {
+            let entry = self.directory.entry(key).filter(is_free)?;
+            Some((
+                entry.intent.is_some() || entry.restoring,
+                snapshot.lot(key.thread.0),
+                key.thread,
+            ))
+        }));
+        ranked.sort();
+        ranked.into_iter().take(count).map(|(.., thread)| thread).collect()
+    }
+
+    fn note_orders(&mut self, node: NodeId) {
+        self.memory.ordered.insert(node, (self.nodes[&node].last_sync.unwrap_or(0), self.now));
+        self.poke_to_sync.insert(node);
+    }
+}

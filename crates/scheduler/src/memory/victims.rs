@@ -1,0 +1,155 @@
+//! Whose threads a claim may have suspended.
+
+use super::clocks::Clocks;
+use super::room::Room;
+use super::{Group, Job, RELOCATE_AFTER_S, Snapshot};
+use crate::parameters::{HORIZON_S, READING_S, TOLERANCE};
+use crate::{Claim, MaxMin};
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use tidewater_model::{JobId, TenantId};
+
+/// What a node is taken to write out and read back in a second. A turn is long enough to make that a small part.
+const SWAPPED_BYTES_PER_S: f64 = 200e6;
+/// Threads that have been idle for this long have done all that they can without those on disk.
+const IDLE_TURN_S: f64 = 2.0 * READING_S;
+/// Swapping those costs no work, so it may take this part of the disks' time.
+const IDLE_SWAP_PART: f64 = 0.25;
+
+/// The better grounds come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Ground {
+    /// The victim's tenant is beyond its share, and the claimant's stays within its own.
+    Weight,
+    /// The victim's job waits for memory too, and is younger.
+    Deadlock,
+    /// The victim is the same tenant's, and has had its turn.
+    Turn,
+}
+
+/// A job that waits for memory, and what its claim in hand may do.
+#[derive(Clone, Copy)]
+pub(super) struct Claimant<'a> {
+    pub id: JobId,
+    pub job: &'a Job,
+    pub waited_s: f64,
+    /// It may have any thread suspended for which another node has room.
+    pub may_relocate: bool,
+    snapshot: &'a Snapshot,
+    clocks: &'a Clocks,
+    /// Bytes for each unit of weight: that its tenant has, and that each would have if it wanted everything.
+    level: f64,
+    fair_level: f64,
+    is_within_share: bool,
+    may_displace_own_job: bool,
+    /// How long it takes to swap its threads in.
+    swap_s: f64,
+}
+
+impl<'a> Claimant<'a> {
+    pub fn all(snapshot: &'a Snapshot, clocks: &'a Clocks, room: &Room) -> Vec<Self> {
+        let mut claims = BTreeMap::<TenantId, Claim>::new();
+        for job in snapshot.jobs.values() {
+            let claim =
+                claims.entry(job.tenant).or_insert(Claim { weight: job.weight, demand: 0.0 });
+            claim.demand += (job.resident_bytes + job.wanted_bytes()) as f64;
+        }
+        let shares = MaxMin::new(snapshot.pool_bytes as f64, claims.values().copied());
+        let claimant = |(&id, job): (&JobId, &'a Job)| {
+            let level = room.resident_bytes(job.tenant) as f64 / job.weight;
+            let fair_level = shares.potential(claims[&job.tenant]) / job.weight;
+            Self {
+                id,
+                job,
+                waited_s: clocks.waited_s(id).unwrap_or(0.0),
+                may_relocate: false,
+                snapshot,
+                clocks,
+                level,
+                fair_level,
+                is_within_share: level + job.unborn_bytes as f64 / job.weight <= fair_level,
+                may_displace_own_job: false,
+                swap_s: 0.0,
+            }
+        };
+        snapshot.jobs.iter().filter(|(_, job)| job.wanted_bytes() > 0).map(claimant).collect()
+    }
+
+    pub fn precedence(&self, other: &Self) -> Ordering {
+        let overdue_s =
+            |it: &Self| f64::from(it.job.suspended_bytes > 0) * (it.waited_s - HORIZON_S).max(0.0);
+        (self.level.total_cmp(&other.level))
+            .then(overdue_s(other).total_cmp(&overdue_s(self)))
+            .then(self.job.submitted_at_s.total_cmp(&other.job.submitted_at_s))
+    }
+
+    /// For a claim of so many bytes, for which no move has been under way for `unhelped_s`.
+    ///
+    /// A job that is whole in memory begins to take turns with itself only for a thread's sake, and not while it
+    /// may just be short of a node.
+    pub fn asking(&self, room: &Room, bytes: u64, is_for_thread: bool, unhelped_s: f64) -> Self {
+        let level = (room.resident_bytes(self.job.tenant) + bytes) as f64 / self.job.weight;
+        let each_node_bytes = self.job.suspended_bytes / self.snapshot.nodes.len().max(1) as u64;
+        let ranks = if self.job.is_coupled { self.job.suspended.len().max(1) as u64 } else { 1 };
+        Self {
+            is_within_share: level <= self.fair_level && !self.clocks.is_sitting_out(self.id),
+            may_relocate: unhelped_s >= RELOCATE_AFTER_S,
+            may_displace_own_job: !self.job.is_suspending
+                && (self.job.suspended_bytes > 0 || is_for_thread && !self.snapshot.is_any_away),
+            swap_s: (bytes / ranks).max(each_node_bytes) as f64 / SWAPPED_BYTES_PER_S,
+            ..*self
+        }
+    }
+
+    /// Enough of its threads are being resumed for one turn.
+    pub fn begin_turn(&mut self) {
+        (self.waited_s, self.may_relocate) = (0.0, false);
+    }
+
+    /// Orders the choices of a claim that takes turns, at random. Mail passes only between threads that are both
+    /// in memory, and in a fixed rotation two might never be.
+    pub fn lot(&self, choice: usize) -> u64 {
+        let takes_turns = self.may_displace_own_job && self.waited_s >= IDLE_TURN_S;
+        u64::from(takes_turns) * self.snapshot.lot(choice as u64)
+    }
+
+    pub fn may_touch(&self, group: &Group) -> bool {
+        self.snapshot.jobs[&group.job].may_suspend && !(group.job == self.id && self.job.is_coupled)
+    }
+
+    /// How far the tenant of this job is beyond its share.
+    pub fn excess_bytes(&self, room: &Room, victim: &Job) -> u64 {
+        (room.resident_bytes(victim.tenant) as f64 - self.fair_level * victim.weight) as u64
+    }
+
+    pub fn ground(&self, room: &Room, group: &Group) -> Option<Ground> {
+        let victim = Some(&self.snapshot.jobs[&group.job]).filter(|_| self.may_touch(group))?;
+        let is_own_tenant = victim.tenant == self.job.tenant;
+        if !is_own_tenant && self.is_within_share && self.excess_bytes(room, victim) > 0 {
+            return Some(Ground::Weight);
+        }
+        let is_blocked = !victim.shortages.is_empty();
+        let is_held_up = group.is_idle && victim.wanted_bytes() > 0;
+        let (turn_s, resident_s) = match is_held_up {
+            true => (IDLE_TURN_S.max(self.swap_s / IDLE_SWAP_PART), IDLE_TURN_S),
+            false => [HORIZON_S.max(self.swap_s / TOLERANCE); 2].into(),
+        };
+        if self.waited_s < turn_s || self.clocks.resident_s(group.job) < resident_s {
+            return None;
+        }
+        if group.job == self.id {
+            return self.may_displace_own_job.then_some(Ground::Turn);
+        }
+        let is_younger = (victim.submitted_at_s, group.job) > (self.job.submitted_at_s, self.id);
+        let is_stuck = |job: &Job| job.is_idle || !job.shortages.is_empty();
+        let are_stuck = match is_own_tenant {
+            true => is_blocked || group.is_idle,
+            false => is_stuck(victim) && is_stuck(self.job),
+        };
+        if is_younger && are_stuck && self.clocks.short_for_s(group.job) >= Some(turn_s) {
+            return Some(Ground::Deadlock);
+        }
+        // A request waits for its tenant's running jobs to end. Otherwise all would start, and fill the disks.
+        (is_own_tenant && self.job.suspended_bytes > 0).then_some(Ground::Turn)
+    }
+}

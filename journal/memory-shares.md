@@ -1,0 +1,34 @@
+# Sharing memory by suspension
+
+Memory is lent as CPU is, and is taken back by suspending threads to their checkpoints.
+
+## The problem
+
+A tenant of weight 1 slept on most of the memory, and the job of a tenant of weight 100 stood still for minutes and then failed. In a batch of
+jobs that did not all fit, all but the first few failed, though room was seconds away.
+
+## The mechanism
+
+| option | verdict |
+|---|---|
+| Drop a running thread once it has a recent checkpoint, as a blocked drain does | It repeats the work since the capture. |
+| Drop only its pages, and keep its mailbox on the node | Mail would pass between threads on disk. But it keeps a worker and ties up a node, and needs userfaultfd. Not built. |
+| Pause, checkpoint, drop, and restore as after a loss | Chosen. The only new thing in a worker is the pause. |
+
+At first the directory took any saved thread from its live node, which dropped the copy when it heard. A failure in the simulator pointed at
+that window: the old mailbox could acknowledge mail after senders had been told to ask again. So a thread is now dropped first. A coupled job's ranks cannot be,
+since each is needed until all are in one cut, but their new incarnation ignores the old mailboxes.
+
+## The policy
+
+A tenant's share is what weighted max-min would give it if it wanted everything. Shares of present demand would not do: on three nodes that each
+hold one large borrower, every demand fits the sum, so nobody would be beyond a share, and yet the owner fits nowhere.
+
+| tried | what happened | now |
+|---|---|---|
+| The job that has waited longest breaks a deadlock | By reading: each grant restarts a wait, so a batch would end up all half started on disk. | The oldest does. |
+| A deadlock's victim keeps its claim by weight | Two tenants' rings of two ranks, with room for one ring, swapped every 5 s. One made 3 rounds in 37 s, and the other none. | The victim sits out a turn. |
+| Threads take turns first in, first out | By reading: mail passes only between two threads that are both in memory, and in a fixed rotation they may never be. | At most half leave in a turn, chosen at random. |
+| A waiting allocation displaces its tenant's running jobs after a turn | Not built. Every job of a batch would start, and fill the disks. | It waits for them to end. |
+
+While threads are on disk, a thirty-second of the memory is kept free, so that a small job need wait for no checkpoint.
