@@ -1,4 +1,4 @@
-//! The tenants: they submit jobs, retry, follow their output, and keep asking for moves.
+//! The tenants: they submit jobs, retry, follow their output, and keep asking for moves and suspensions.
 
 use super::audit::Audit;
 use super::calm;
@@ -129,6 +129,27 @@ impl<'a> Clients<'a> {
             }
             thread::sleep(Duration::from_millis(rng.random_range(0..150)));
         }
+    }
+
+    /// Suspends one talker after another. Some are resumed before they are on disk, and some outlast faults there.
+    pub fn suspend(&self, mut rng: SmallRng) {
+        while !self.audit.is_ending() {
+            let jobs = self.audit.jobs.lock().clone();
+            let talkers = Vec::from_iter(jobs.iter().filter(|(_, job)| job.role == Role::Talker));
+            if let Some(&(id, _)) = talkers.choose(&mut rng) {
+                self.insist(|client| client.suspend(id));
+                thread::sleep(Duration::from_secs_f64(4.0 * rng.random::<f64>().powi(3)));
+                self.resume(*id);
+            }
+            thread::sleep(Duration::from_millis(rng.random_range(0..1000)));
+        }
+    }
+
+    fn resume(&self, id: JobId) {
+        if self.client().job(id).is_ok_and(|info| info.state == JobState::Suspended) {
+            self.audit.recorder.note(Event::Suspended { job: id.to_string() });
+        }
+        self.insist(|client| client.resume(id));
     }
 
     /// Lets the tenants' last jobs end, with every fault healed, and then takes stock.

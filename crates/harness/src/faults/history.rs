@@ -42,6 +42,10 @@ pub enum Event {
         succeeded: bool,
         reason: Option<String>,
     },
+    /// A job was seen to be all on disk.
+    Suspended {
+        job: String,
+    },
     /// At the very end: a job in the list, and a hash of each thread's output read afresh.
     Listed {
         job: String,

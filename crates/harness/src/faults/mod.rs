@@ -151,7 +151,9 @@ fn run(args: &Args) -> Result<PathBuf> {
         for rng in [rng(), rng(), rng()] {
             scope.spawn(move || clients.shuffle(rng));
         }
-        let outcome = strike(args, &campaign, rng(), &path)
+        let (faults, suspensions) = (rng(), rng());
+        scope.spawn(move || clients.suspend(suspensions));
+        let outcome = strike(args, &campaign, faults, &path)
             .and_then(|is_well| if is_well { clients.see_out(&tenants) } else { Ok(()) });
         audit.stop();
         // Requests that are being held return at once.

@@ -34,6 +34,13 @@ pub fn check(history: &[Entry], outputs: &Outputs, verdict: &mut Verdict) {
                     format!("{job} failed by {at_s:.1} s: {reason}")
                 });
             }
+            Event::Suspended { job } => {
+                let ends =
+                    |it: &Entry| matches!(&it.event, Event::Ended { job: id, .. } if id == job);
+                verdict.judge(Promise::CarriesOn, "suspensions", history.iter().any(ends), || {
+                    format!("{job} was on disk at {at_s:.1} s, and never ended")
+                });
+            }
             Event::Listed { job, key, outputs: stored } => {
                 jobs_by_key.entry(key).or_default().insert(job);
                 listed.insert(&job[..]);
