@@ -250,6 +250,9 @@ pub struct View {
     pub nodes: Vec<NodeView>,
     /// For each tenant, its living threads according to the directory.
     pub threads: Vec<u64>,
+    /// How many threads of any tenant are on disk.
+    #[serde(default)]
+    pub suspended_threads: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -91,6 +91,9 @@ pub struct SpikeFigures {
     pub floor_s: Option<f64>,
     pub share_s: Option<f64>,
     pub regrow_s: Option<f64>,
+    /// The most threads that were on disk at once, and how long after the spike all were in memory again.
+    pub most_suspended: u64,
+    pub all_back_s: Option<f64>,
     /// The part of the handover that is about placement and memory.
     pub packed_s: Option<f64>,
     /// The same, overlooking what the nodes' own processes and files hold.
@@ -212,6 +215,9 @@ impl SpikeFigures {
         let trips = |kind, span| delays::bystander_p99_ms(trace, kind, &busy, span);
         let moved_by = |at| trace.view_at(at).sent().bytes_moved;
 
+        let most_suspended = trace.views.iter().map(|it| it.suspended_threads).max().unwrap_or(0);
+        let back_at = recovered::all_back_at(trace, spike).filter(|_| most_suspended > 0);
+
         let describe = |borrower: &borrower::Borrower| BorrowerFigures {
             tenant: trace.tenants[borrower.tenant].name.clone(),
             machines_before: borrower.machines_before,
@@ -230,6 +236,8 @@ impl SpikeFigures {
             floor_s: floor.seconds,
             share_s: gained.kept_s,
             regrow_s: last_borrower(placement::spread_at, spike.until),
+            most_suspended,
+            all_back_s: back_at.map(|at| at - spike.until),
             packed_s,
             emptied_s,
             share_first_s: gained.first_s,

@@ -3,7 +3,7 @@
 //! A thread may run before all its pages are loaded, so being packed proves neither.
 
 use super::ledger::Ledger;
-use crate::trace::{Span, Trace};
+use crate::trace::{Span, Trace, View};
 
 const ENOUGH_WORK: f64 = 0.9;
 /// Progress is reported only a few times a second, so its rate is taken over this long.
@@ -56,4 +56,16 @@ pub fn resident_at(trace: &Trace, tenant: usize, spike: Span, from: f64) -> Opti
     };
     let later = trace.views_during(Span { from, ..spike }).iter().map(|view| view.at);
     [from].into_iter().chain(later).find(is_resident)
+}
+
+/// The first moment after the spike from which no thread is suspended, and at which all have their pages loaded.
+pub fn all_back_at(trace: &Trace, spike: Span) -> Option<f64> {
+    let views = trace.views_during(Span { from: spike.until, until: trace.cycle.until });
+    let resumed = views.rsplit(|view| view.suspended_threads > 0).next()?;
+    let is_loaded = |view: &&View| {
+        let loads = view.nodes.iter().flat_map(|node| node.loads.values());
+        loads.map(|load| load.threads).sum::<u64>() >= view.threads.iter().sum()
+            && view.nodes.iter().all(|node| !node.up || node.unloaded_bytes == Some(0))
+    };
+    resumed.iter().find(is_loaded).map(|view| view.at)
 }

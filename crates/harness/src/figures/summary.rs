@@ -87,6 +87,11 @@ impl Figures {
                 shown(spike.regrow_s, 2),
                 Vec::from_iter(borrowers.take(MOST_LISTED)).join("; "),
             ),
+            (
+                "all_back_s",
+                shown(spike.all_back_s, 2),
+                format!("up to {} threads were suspended", spike.most_suspended),
+            ),
             ("useful_work", shown(self.useful_work, 3), doubts),
             ("pause_p99_ms", shown(self.pause_p99_ms, 1), Vec::from_iter(by_size).join(", ")),
             (
@@ -189,6 +194,7 @@ impl Figures {
             ("share_lapses", spike.share_lapses, 3),
             ("net_lapses", net.net_lapses, 3),
             ("regrow_s", spike.regrow_s, 2),
+            ("all_back_s", spike.all_back_s, 2),
             ("share_error", self.share_error, 3),
             ("fair_error", self.fair_error, 3),
             ("net_error", net.net_error, 3),

@@ -36,6 +36,7 @@ impl Figures {
             ("net_share_s", self.net.net_share_s, has_spike && is_net),
             ("overhead", self.net.overhead, is_real && is_net),
             ("regrow_s", spike.regrow_s, has_spike),
+            ("all_back_s", spike.all_back_s, spike.most_suspended > 0),
             ("floor_s", spike.floor_s, was_pushed_back && has_links),
             ("useful_work", self.useful_work, is_real && has_spike),
             ("pause_p99_ms", self.pause_p99_ms, is_real && spike.handover_bytes_moved > 0),

@@ -47,7 +47,7 @@ pub fn view(world: &World, at: f64) -> View {
     });
     let nodes = nodes.collect();
     world.homeless.iter().for_each(|(job, _)| threads[world.jobs[job].job.tenant.0 as usize] += 1);
-    View { at, nodes, threads }
+    View { at, nodes, threads, suspended_threads: 0 }
 }
 
 pub fn census(world: &World) -> Vec<PlacedThread> {

@@ -68,7 +68,8 @@ fn record(recorder: &Recorder, nodes: Vec<NodeView>, jobs: &[JobInfo]) {
         threads[job.tenant] += info.threads;
         job.add_progress(at, info.progress);
     }
-    trace.views.push(View { at, nodes, threads });
+    let suspended_threads = jobs.iter().map(|info| info.suspended_threads).sum();
+    trace.views.push(View { at, nodes, threads, suspended_threads });
 }
 
 impl History {

@@ -50,7 +50,7 @@ fn run() -> Trace {
             cpu_s: vec![8.0 * at - owner_s, owner_s],
             ..Sample::default()
         });
-        trace.views.push(View { at, nodes: vec![], threads: vec![80, 0] });
+        trace.views.push(View { at, threads: vec![80, 0], ..View::default() });
     }
     place(&mut trace, 0.0..121.0, [10; 8]);
     place(&mut trace, 40.0..95.0, [40, 40, 0, 0, 0, 0, 0, 0]);
