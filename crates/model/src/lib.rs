@@ -22,6 +22,6 @@ pub use ids::{
 pub use job::{
     Exit, Input, Job, JobSpec, Recovery, STDIN_FILE_NAME, STDIN_PIPE_NAME, STDIN_VARIABLE,
 };
-pub use memory::{EXTENT_SPACE, Extent, INPUT_SPACE, MIN_EXTENT_BYTES, PAGE_BYTES};
+pub use memory::{EXTENT_SPACE, Extent, INLINE_SPACE, INPUT_SPACE, MIN_EXTENT_BYTES, PAGE_BYTES};
 pub use node::{Cpu, CpuNeed, LinkMemoryName, Member, NodeSpec};
 pub use page_set::PageSet;

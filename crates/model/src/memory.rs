@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 pub const PAGE_BYTES: u64 = 4096;
+/// For children that run inline, and so never leave their worker.
+pub const INLINE_SPACE: Range<u64> = 1 << 38..1 << 40;
 pub const INPUT_SPACE: Range<u64> = 1 << 40..4 << 40;
 pub const EXTENT_SPACE: Range<u64> = 4 << 40..84 << 40;
 

@@ -52,6 +52,7 @@ pub struct Session {
 
     pub cpu: cpu::State,
     pub links: direct::State,
+    pub loans: crate::hosting::loans::Loans,
     pub mail: mail::State,
     pub mail_debts: crate::memory::mail_debt::State,
     pub moves: moves::State,
@@ -142,6 +143,7 @@ impl Session {
             alarms: Default::default(),
             serial: 0,
             links: Default::default(),
+            loans: Default::default(),
             mail: Default::default(),
             mail_debts: Default::default(),
             moves: Default::default(),

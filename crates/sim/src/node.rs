@@ -403,6 +403,7 @@ impl World {
     fn carry_out(&mut self, at: usize, thread: ThreadId, fx: Effects) {
         fx.packets.into_iter().for_each(|packet| self.route(at, packet));
         let (mut needs_child, may_change_recovery) = (false, self.checker.may_change_recovery);
+        let mut needs_loan = false;
         let seat = self.session(at).seat;
         let is_replaced = !self.controller.directory.is_live(seat);
         let blames_a_sender = |why: &str| {
@@ -416,6 +417,7 @@ impl World {
                 }
                 Event::WantSave { .. } => copy.writes.wanted = true,
                 Event::Need(Need::Child) => needs_child = true,
+                Event::Need(Need::Loan(_)) => needs_loan = true,
                 Event::Spawn { ordinal, child } => copy.wishes.children.push((ordinal, child)),
                 Event::Output(chunk) => copy.wishes.output.push(chunk),
                 Event::Exited { exit, holds_mail } => {
@@ -436,6 +438,9 @@ impl World {
                     .checker
                     .require(false, || Violation::P3(format!("{thread} says {other:?}"))),
             }
+        }
+        if needs_loan {
+            self.command(at, thread, Command::Loan(None));
         }
         if needs_child {
             let child = ThreadId::spawned(self.session(at).seat.session, self.serial());

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 # Runs alone.
-# Expected to fail.
-"""A job that always has a thread to run must get its share, though each is a child of a few milliseconds. The time that the runtime takes
-to start and end them is lost to it, and goes to its neighbour. The miss is steady, so a part of a minute shows it. It needs four idle cores."""
+"""A job that always has a thread to run must get its share, though each is a child of a few milliseconds. Any time that it waits for the runtime
+to start and end them would go to its neighbour. Such a miss is steady, so a part of a minute shows it. It needs four idle cores."""
 import sys, pathlib; sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent.parent))
 from kernel_shares import *
 

@@ -138,6 +138,8 @@ impl Session {
                     self.sync.note_finish(key);
                 }
             }
+            Event::LoanSpent { children } => self.spend_loan(key, children),
+            Event::LoanReturned => self.end_loan(key, true),
             Event::Watermarks(peers) => copy.wishes.watermarks = peers,
             Event::Drained => copy.wishes.drained |= copy.wishes.exit.is_some(),
             Event::Broken(reason) => copy.wishes.broken = Some(reason),

@@ -4,13 +4,14 @@
 //! |---|---|
 //! | a job | [`jobs`], [`blobs`], [`unfit`] |
 //! | its worker | [`workers`], [`claims`], [`stop`]; [`events`] checks what it says |
-//! | a thread | [`resident`], [`wishes`], [`ending`] |
+//! | a thread | [`resident`], [`wishes`], [`loans`], [`ending`] |
 
 pub mod blobs;
 pub mod claims;
 pub mod ending;
 pub mod events;
 pub mod jobs;
+pub mod loans;
 pub mod resident;
 pub mod stop;
 pub mod unfit;

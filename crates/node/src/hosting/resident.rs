@@ -269,6 +269,7 @@ impl Session {
         self.leave_batch(key);
         let charge_bytes = self.thread(key).copy.charge_bytes;
         self.set_replay(key, None);
+        self.end_loan(key, false);
         self.forget_peak(key);
         self.set_charge(key, 0);
         self.claim_extents(key, Vec::new());

@@ -138,7 +138,9 @@ impl Session {
         let thread = self.thread(key);
         let settled = thread.custody.is_settled();
         match thread.copy.wishes.need {
-            Some((Need::Memory { .. } | Need::Child, _)) => self.serve_from_quota(key, now),
+            Some((Need::Memory { .. } | Need::Child | Need::Loan(_), _)) => {
+                self.serve_from_quota(key, now)
+            }
             Some((Need::Regain { charge_bytes }, since)) => {
                 self.regain(key, charge_bytes, now - since)
             }

@@ -36,7 +36,7 @@ pub struct State {
     /// Every thread whose request the leader has put off, and perhaps some that have since had an answer.
     put_off: BTreeSet<ThreadKey>,
     pub charged_bytes: u64,
-    children: u64,
+    pub children: u64,
     /// Threads whose parents have heard of exits that the directory does not have yet.
     joined: BTreeSet<ThreadKey>,
     /// When the latest of them are to be saved.
@@ -75,13 +75,17 @@ impl Session {
     fn name_child(&mut self, parent: ThreadKey) -> ThreadId {
         let (mut run, mut used) = self.thread(parent).copy.child_numbers.clone();
         if run.start + used == run.end {
-            let first = self.quota.children + 1;
-            self.quota.children += (2 * used).max(1);
-            (run, used) = (first..self.quota.children + 1, 0);
+            (run, used) = (self.take_child_numbers((2 * used).max(1)), 0);
         }
         let child = ThreadId::spawned(self.seat.session, run.start + used);
         self.thread(parent).copy.child_numbers = (run, used + 1);
         child
+    }
+
+    pub fn take_child_numbers(&mut self, count: u64) -> std::ops::Range<u64> {
+        let first = self.quota.children + 1;
+        self.quota.children += count;
+        first..first + count
     }
 
     pub fn purse(&mut self, key: ThreadKey) -> &mut Purse {
@@ -187,6 +191,9 @@ impl Session {
         for key in self.quota.joined.union(&self.quota.released) {
             *jobs.entry(key.job).or_default() += self.threads[key].quota;
         }
+        for (key, lent) in self.recalled_loans() {
+            *jobs.entry(key.job).or_default() += lent.quota;
+        }
         jobs
     }
 
@@ -221,6 +228,7 @@ impl Session {
                 Some(Amount::bytes(charge_bytes.saturating_sub(copy.quota_bytes())))
             }
             Need::Child => Some(self.tickets(key, 1)),
+            Need::Loan(size) => Some(self.price_of_loan(key, size)),
             Need::Regain { .. } | Need::Extent { .. } | Need::Files => None,
         }
     }
@@ -269,11 +277,17 @@ impl Session {
         if matches!(need, Need::Memory { is_exact: false, .. }) && more_bytes > self.free_bytes() {
             return self.refuse(key, "the node is full".into());
         }
+        if matches!(need, Need::Loan(_)) && !self.may_lend(key, price) {
+            return self.refuse(key, String::new());
+        }
         if !price.fits_in(self.purse(key).spare()) {
             if self.thread(key).copy.not_before.is_none() {
                 self.quota.short.insert(key);
             }
             return;
+        }
+        if let Need::Loan(size) = need {
+            return self.grant_loan(key, size);
         }
         // The purse was filled before any restores came, and their sizes may be forged.
         if need != Need::Child && !self.is_within_overdraft(key.job, more_bytes) {
@@ -306,6 +320,7 @@ impl Session {
         self.stop_waiting_for_room(key);
         match self.thread(key).copy.wishes.need.take() {
             Some((Need::Child, _)) => self.command(key, Command::Child(Err(why))),
+            Some((Need::Loan(_), _)) => self.command(key, Command::Loan(None)),
             _ => self.command(key, Command::Memory(Err(why))),
         }
     }
@@ -334,7 +349,8 @@ impl Session {
                 Amount::bytes(AHEAD_BYTES)
             };
             let asked = self.thread(key).copy.wishes.need;
-            let is_essential = !matches!(asked, Some((Need::Memory { is_exact: false, .. }, _)));
+            let is_essential =
+                !matches!(asked, Some((Need::Memory { is_exact: false, .. } | Need::Loan(_), _)));
             let first_asked = *self.thread(key).copy.wishes.first_asked.get_or_insert(sequence);
             let extra = if first { ahead } else { Amount::ZERO };
             let want = Want { tenant, job: key.job, need, extra, first_asked, is_essential };
@@ -358,6 +374,10 @@ impl Session {
         let still_asking =
             self.threads.get_mut(&key).filter(|thread| thread.copy.wishes.need == need);
         let Some(thread) = still_asking.filter(|thread| !thread.copy.is_packed()) else { return };
+        // Nobody waits for a loan.
+        if matches!(need, Some((Need::Loan(_), _))) && !matches!(grant, Some(Grant::Granted(_))) {
+            return self.refuse(key, String::new());
+        }
         if let Some(Grant::Later(awaited)) = grant
             && thread.copy.wishes.awaited.replace(awaited) != Some(awaited)
         {

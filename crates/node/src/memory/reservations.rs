@@ -37,7 +37,10 @@ impl Session {
 
     pub fn reclaim(&mut self, reclaimed: &[(TenantId, Class)]) {
         let of = |class| Vec::from_iter(reclaimed.iter().filter(|it| it.1 == class).map(|it| it.0));
-        of(Class::Spare).into_iter().for_each(|tenant| self.trim_quota(tenant));
+        for tenant in of(Class::Spare) {
+            self.recall_loans(tenant);
+            self.trim_quota(tenant);
+        }
         self.on_pressed(of(Class::Peak));
         self.on_pressed_for_mail_room(&of(Class::MailRoom));
     }

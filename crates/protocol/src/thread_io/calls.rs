@@ -81,20 +81,26 @@ impl ThreadIo {
             if io.children.is_full() || io.must_wait_to_spawn() {
                 return Poll::Pending;
             }
-            match ready!(io.ask_node(Need::Child, fx)) {
-                Entry::Child(Ok(child)) => {
-                    io.children.add(child, io.log.need());
-                    io.inbox.on_spawn(child);
-                    io.family_mail.on_spawn(child);
-                    io.gather_until.get_or_insert(fx.now + super::limits::GATHER_CHILDREN);
-                    Poll::Ready(Some(child))
-                }
-                Entry::Child(Err(refusal)) => {
-                    io.refusal = refusal;
-                    Poll::Ready(None)
-                }
-                _ => io.asked_otherwise(fx),
-            }
+            let child = match ready!(io.try_spawn_inline(fx)) {
+                Some(child) => child,
+                None => match ready!(io.ask_node(Need::Child, fx)) {
+                    Entry::Child(Ok(child)) if io.is_foreseen(child) => child,
+                    Entry::Child(Ok(child)) => {
+                        io.children.add(child, io.log.need());
+                        io.gather_until.get_or_insert(fx.now + super::limits::GATHER_CHILDREN);
+                        child
+                    }
+                    Entry::Child(Err(refusal)) => {
+                        io.refusal = refusal;
+                        return Poll::Ready(None);
+                    }
+                    _ => return io.asked_otherwise(fx),
+                },
+            };
+            io.inbox.on_spawn(child);
+            io.family_mail.on_spawn(child);
+            io.inlining().policy.on_spawn(child, fx.now);
+            Poll::Ready(Some(child))
         })
     }
 
@@ -128,6 +134,10 @@ impl ThreadIo {
             return self.write_after_stop(stream, bytes, fx);
         }
         self.call(fx, |io, fx| {
+            if io.is_inline() {
+                io.fail_inline(0, fx);
+                return Poll::Pending;
+            }
             io.output.is_rationed = fx.is_rationed();
             if io.output.is_full() {
                 return Poll::Pending;
@@ -220,7 +230,8 @@ impl ThreadIo {
     /// How many children the thread has been granted since its birth, heard of yet or not.
     pub fn promised_children(&self) -> u64 {
         let unheard = self.log.unread().chain(self.answer.clone());
-        let unheard = unheard.filter(|entry| matches!(entry, Entry::Child(Ok(_))));
+        let unheard =
+            unheard.filter(|entry| matches!(entry, &Entry::Child(Ok(it)) if !self.is_foreseen(it)));
         self.children.spawned() + unheard.count() as u64
     }
 

@@ -50,9 +50,21 @@ impl Children {
         self.unrecorded.drain(..self.unrecorded.len() - left);
     }
 
-    pub fn flush(&mut self, log: &Log, events: &mut Vec<Event>) {
+    /// Forgets a child that the node has not been given, and returns the ordinal that it had. Those
+    /// after it move up, so they wait until the log has its end too.
+    pub fn withdraw(&mut self, child: ThreadId, log_end: u64) -> Option<u64> {
+        let at = self.unrecorded.iter().rposition(|&(_, it)| it == child)?;
+        self.unrecorded.remove(at);
+        self.unrecorded.range_mut(at..).for_each(|(offset, _)| *offset = log_end);
+        self.spawned -= 1;
+        Some(self.recorded + at as u64)
+    }
+
+    /// Stops short of `inline`.
+    pub fn flush(&mut self, log: &Log, inline: Option<ThreadId>, events: &mut Vec<Event>) {
         while let Some(&(offset, child)) = self.unrecorded.get((self.sent - self.recorded) as usize)
             && log.is_safe(offset)
+            && inline != Some(child)
         {
             events.push(Event::Spawn { ordinal: self.sent, child });
             self.sent += 1;
@@ -63,4 +75,17 @@ impl Children {
     pub fn repeat(&mut self) {
         self.sent = self.recorded;
     }
+}
+
+#[test]
+fn a_child_takes_the_ordinal_of_an_inline_one_only_once_that_ones_end_is_safe() {
+    let (mut children, mut log, mut events) = (Children::default(), Log::default(), Vec::new());
+    [7, 8].into_iter().for_each(|id| children.add(ThreadId(id), log.end()));
+    log.append(&super::log::Entry::Inlined(ThreadId(7), Vec::new()));
+    children.withdraw(ThreadId(7), log.end());
+    children.flush(&log, None, &mut events);
+    assert!(events.is_empty());
+    log.logged(log.end());
+    children.flush(&log, None, &mut events);
+    assert!(matches!(events[..], [Event::Spawn { ordinal: 0, child: ThreadId(8) }]));
 }

@@ -65,6 +65,9 @@ impl ThreadIo {
         if self.life != Life::Running {
             return;
         }
+        if self.is_inline() {
+            return self.exit_inline(&exit, fx);
+        }
         self.step(fx, |io, fx| {
             if io.log.is_replaying() {
                 return io.diverged(io.me(), "ended sooner", fx);

@@ -19,6 +19,9 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 use tidewater_model::ThreadId;
 
+/// A port that no program may use. Its spent senders are the children that have run inline.
+const INLINED: u64 = tidewater_abi::port::FIRST_FREE - 1;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inbox {
     streams: BTreeMap<Key, Incoming>,
@@ -140,6 +143,14 @@ impl Inbox {
             let arrival = self.next_serial();
             self.change(key, |stream| stream.set_arrivals(arrival));
         }
+    }
+
+    pub fn note_inlined(&mut self, child: ThreadId) {
+        self.spent.entry(INLINED).or_default().insert(child);
+    }
+
+    pub fn inlined(&self) -> Option<&IdSet> {
+        self.spent.get(&INLINED)
     }
 
     pub fn has_ended(&self, key: Key) -> bool {

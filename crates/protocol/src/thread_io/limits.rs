@@ -129,3 +129,10 @@ impl Backoff {
         Duration::from_millis((self.first_ms << tries.min(16)).min(self.longest_ms))
     }
 }
+
+/// An inline child that is older than this is thrown away.
+pub const INLINE_LIFE: Duration = Duration::from_millis(300);
+/// The most that one may send its parent, which logs it all. It may be sent eight times as much.
+pub const INLINE_MAIL_BYTES: u64 = 256 * KIB;
+/// A loan that has not been used for this long is returned.
+pub const LOAN_LINGER: Duration = Duration::from_millis(200);

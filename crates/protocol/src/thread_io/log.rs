@@ -45,6 +45,8 @@ pub enum Entry {
     Preempted,
     /// So many times [`Entry::TimedOut`], which is how a reader is shown each. It keeps a poller's log short.
     Timeouts(u8),
+    /// A child has ended, having sent these messages to these ports. It is no answer: see `inline`.
+    Inlined(ThreadId, Vec<(u64, Bytes)>),
 }
 
 impl Entry {
@@ -189,8 +191,13 @@ impl Log {
 
     /// Something is about to wait for all that is logged so far. Returns the offset to wait for.
     pub fn need(&mut self) -> u64 {
+        self.needed = self.mark();
+        self.end
+    }
+
+    /// An offset that stands for all that is logged so far.
+    pub fn mark(&mut self) -> u64 {
         self.end_run();
-        self.needed = self.end;
         self.end
     }
 

@@ -23,6 +23,7 @@ mod family_mail;
 mod id_set;
 mod inbox;
 mod incoming;
+mod inline;
 mod limits;
 mod log;
 mod luggage;
@@ -43,6 +44,7 @@ mod stop;
 #[cfg(test)]
 mod tests;
 
+pub use inline::Note;
 pub(crate) use log::final_charge;
 pub use luggage::{LostLuggage, Luggage};
 pub use receive::{Envelope, UNTIL_NEWS};
@@ -97,6 +99,12 @@ pub struct ThreadIo {
     results: Results,
     children: Children,
     family_mail: FamilyMail,
+    /// Set once it has spawned here.
+    #[serde(skip)]
+    inlining: Option<Box<inline::Inlining>>,
+    /// Set if it is itself a child that runs inline.
+    #[serde(skip)]
+    inline_run: Option<Box<inline::Run>>,
     /// Until when its log waits for more children, so that one write and one commit cover them all.
     #[serde(skip)]
     gather_until: Option<Duration>,
@@ -173,6 +181,8 @@ pub struct Effects {
     pub buffered_bytes: u64,
     pub packets: Vec<Packet>,
     pub events: Vec<Event>,
+    /// For other threads of this worker, or for itself. They must be on their way before the events are.
+    pub notes: Vec<(ThreadId, Note)>,
     /// A call that was blocked should be made again, though it may block again.
     pub wake: bool,
 }
@@ -236,6 +246,8 @@ impl ThreadIo {
             results: Results::default(),
             children: Children::default(),
             family_mail: FamilyMail::new(parent),
+            inlining: None,
+            inline_run: None,
             gather_until: None,
             saves: Saves::default(),
             coupling: None,
@@ -358,6 +370,7 @@ impl ThreadIo {
             // The log may hold this answer already, or the node that gave it may be gone.
             self.answer = None;
         }
+        self.foresee_inline_children();
         self.thaw(fx);
     }
 
@@ -400,6 +413,8 @@ impl ThreadIo {
                 (Command::FilesRecorded, Some(Need::Files)) => {
                     (io.need, io.results.are_recorded, fx.wake) = (None, true, true);
                 }
+                (Command::Loan(loan), Some(Need::Loan(_))) => io.on_loan(loan, fx),
+                (Command::RecallLoan, _) => io.on_recall(fx),
                 (Command::Epoch(epoch), _) => io.set_epoch(epoch),
                 (Command::Logged(offset), _) => {
                     fx.wake |= io.log.buffered_bytes() >= limits::RATION_BYTES;
@@ -540,6 +555,7 @@ impl ThreadIo {
             .flatten()
             .chain(self.gather_until)
             .chain(self.call_off_at)
+            .chain(self.inlining.as_ref().and_then(|inlining| inlining.timer()))
             .min()
             .filter(|_| !self.life.is_silent())
     }
@@ -588,9 +604,13 @@ impl ThreadIo {
         if self.life.is_silent() {
             return None;
         }
-        let first_packet = fx.packets.len();
+        let (first_event, first_packet) = (fx.events.len(), fx.packets.len());
         let was_replaying = self.log.is_replaying();
         let result = change(self, fx);
+        if self.is_inline() {
+            self.confine(first_event, first_packet, fx);
+            return (!self.life.is_silent()).then_some(result);
+        }
         self.check_sends(fx);
         if was_replaying && !self.log.is_replaying() {
             fx.events.push(Event::Replayed);
@@ -601,7 +621,8 @@ impl ThreadIo {
         if self.life != Life::Broken {
             self.release_mail(fx);
             self.answer_log_requests(fx);
-            self.children.flush(&self.log, &mut fx.events);
+            let inline = self.tend_loan(fx);
+            self.children.flush(&self.log, inline, &mut fx.events);
             self.flush_output(fx);
             self.advance_exit(fx);
             self.catch_up(fx);
@@ -620,6 +641,7 @@ impl ThreadIo {
             let unborn = |packet: &mut Packet| self.children.is_unrecorded(packet.to);
             fx.packets.extract_if(first_packet.., unborn).for_each(drop);
         }
+        self.answer_for_ended_children(first_packet, fx);
         let position = self.coupling.as_ref().and_then(Coupling::position);
         if self.coupling.is_some() && position.is_none() {
             // It has been restored, and does not know in which incarnation.
@@ -653,15 +675,26 @@ impl ThreadIo {
 
     /// Keeps a message, to leave once all that it may depend on is safe.
     fn hold(&mut self, key: Key, message: &[u8], fx: &mut Effects) {
+        if self.is_inline() {
+            return self.send_inline(key, message, fx);
+        }
+        let is_shown = self.send_to_inline(key, message, fx);
         let digest = self.sends.add(key, message);
         self.family_mail.on_send(key, message.len() as u64, self.is_v1);
         // Its hash may as well go in a write that it waits for anyway.
-        let is_logged =
-            self.mode() == Mode::Thread && self.log.has_unsent() && !self.log.is_replaying();
+        let is_logged = self.mode() == Mode::Thread
+            && self.log.has_unsent()
+            && !self.log.is_replaying()
+            && !is_shown;
         if is_logged {
             self.log_sends();
         }
-        let log_offset = if self.mode() == Mode::Job { 0 } else { self.log.need() };
+        let log_offset = match self.mode() {
+            Mode::Job => 0,
+            // It is kept in case the child is thrown away, and only then needs the log.
+            _ if is_shown => self.log.mark(),
+            _ => self.log.need(),
+        };
         let children = self.children.spawned();
         let output_offset = if self.parent.is_some() { self.output.end_of_lines() } else { 0 };
         let held = Held { log_offset, children, output_offset, key, upto: 0, is_logged };

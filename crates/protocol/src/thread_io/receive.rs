@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::mem;
 use std::task::{Poll, ready};
 use std::time::Duration;
-use tidewater_abi::{Receive, port};
+use tidewater_abi::{Receive, join, port};
 use tidewater_model::ThreadId;
 
 const UNTIL_STALLED: Duration = Duration::from_nanos(Receive::UNTIL_STALLED);
@@ -112,6 +112,9 @@ impl ThreadIo {
             io.inbox.take(key, into, &mut fx.post(io.identity));
             if key.is_join() {
                 io.family_mail.on_join(from, io.is_v1);
+                if into.first() == Some(&join::EXITED) {
+                    io.inlining().policy.on_join(from, fx.now);
+                }
             }
         });
     }

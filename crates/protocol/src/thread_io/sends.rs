@@ -74,15 +74,21 @@ impl ThreadIo {
         }
     }
 
-    /// Compares a replay's sends with the log, if it has come to a hash of them.
+    /// Compares a replay's sends with the log, if it has come to a hash of them. It also takes the ends of inline children.
     pub(super) fn check_sends(&mut self, fx: &mut Effects) {
-        let Some(Entry::Sent { count, hash }) = self.log.unread().next() else { return };
-        if count <= self.sends.count {
-            self.log.read();
-            self.sends.logged_count = count;
-            if (count, hash) != (self.sends.count, self.sends.hash) {
-                self.diverged(self.me(), "sent other messages", fx);
+        while self.log.is_replaying() {
+            let next = self.log.unread().next();
+            match next {
+                Some(Entry::Sent { count, hash }) if count <= self.sends.count => {
+                    self.sends.logged_count = count;
+                    if (count, hash) != (self.sends.count, self.sends.hash) {
+                        self.diverged(self.me(), "sent other messages", fx);
+                    }
+                }
+                Some(Entry::Inlined(child, mail)) => self.take_inline_mail(child, &mail, fx),
+                _ => return,
             }
+            self.log.read();
         }
     }
 }

@@ -42,6 +42,7 @@ impl FromWorker {
             | Event::Need(
                 Need::Memory { charge_bytes: number, .. } | Need::Regain { charge_bytes: number },
             ) => *number < LARGEST_NUMBER,
+            Event::Need(Need::Loan(size)) => size.is_allowed(),
             Event::Fault { wanted, .. } => !wanted.is_empty() && wanted.end <= EXTENT_SPACE.end,
             Event::Watermarks(peers) => peers.len() <= MOST_WATERMARKS,
             _ => true,

@@ -138,6 +138,10 @@ pub enum Command {
     Cut(u64),
     /// Sets whether the thread is kept from running. Its mailbox stays alive. It may come before `Land`.
     Pause(bool),
+    /// Answers `Need::Loan`.
+    Loan(Option<Loan>),
+    /// The tenant needs the quota elsewhere.
+    RecallLoan,
 }
 
 /// The thread's job is ending. Either may be repeated.
@@ -290,6 +294,12 @@ pub enum Event {
     },
     /// Just before the thread is drained: what it knows to be saved of its peers.
     Watermarks(Vec<(ThreadId, Watermark)>),
+    /// So many inline children have been thrown away, and will be spawned with quota from the loan.
+    LoanSpent {
+        children: u64,
+    },
+    /// The rest of the loan is free, and no crash can bring back a child that used it.
+    LoanReturned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -305,6 +315,34 @@ pub enum Need {
     Files,
     /// A replay has come to a grant of this charge. It may have to wait, but cannot be refused.
     Regain { charge_bytes: u64 },
+    /// Room for children that run inline. The answer is not logged, since the thread cannot tell it.
+    Loan(LoanSize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoanSize {
+    /// How many may run at once, and the highest charge of each.
+    pub children: u64,
+    pub child_bytes: u64,
+    /// How many there may be in all.
+    pub ids: u64,
+}
+
+impl LoanSize {
+    pub const MOST: Self = Self { children: 32, child_bytes: 256 << 20, ids: 1 << 16 };
+
+    pub fn is_allowed(self) -> bool {
+        (1..=Self::MOST.children).contains(&self.children)
+            && self.child_bytes <= Self::MOST.child_bytes
+            && self.ids <= Self::MOST.ids
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loan {
+    pub size: LoanSize,
+    pub ids: Range<u64>,
+    pub node_cpus: f64,
 }
 
 /// All of a thread that is not in its pages.

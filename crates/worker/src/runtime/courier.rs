@@ -13,7 +13,7 @@ use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use tidewater_model::ThreadId;
-use tidewater_protocol::thread_io::Effects;
+use tidewater_protocol::thread_io::{Effects, Note};
 use tidewater_protocol::wire::worker::{
     Command, Event, FromWorker, MAIL_REPORT_BYTES, Packet, ToWorker,
 };
@@ -46,10 +46,14 @@ impl Courier {
 
     pub fn command(&mut self, id: ThreadId, command: Command) {
         let urgent = matches!(command, Command::Freeze(_) | Command::Drop);
+        self.post_to(id, Input::Command(command), urgent);
+    }
+
+    fn post_to(&mut self, id: ThreadId, input: Input, urgent: bool) {
         // The input goes in under the table's lock, so that the slot cannot be removed first.
         let mut slots = self.world.slots.write();
         let slot = slots.entry(id).or_insert_with(|| Arc::new(Slot::new(id))).clone();
-        slot.push(Input::Command(command));
+        slot.push(input);
         self.world.slot_count.store(slots.len() as u64, Relaxed);
         drop(slots);
         let runner = slot.runner.load(SeqCst);
@@ -194,6 +198,10 @@ impl Courier {
     /// Drains the effects of whatever was just done to the thread in `seat`.
     pub fn dispatch(&mut self, slot: &Arc<Slot>, seat: &mut Seat) {
         seat.blocked &= !mem::take(&mut self.fx.wake);
+        for (to, note) in mem::take(&mut self.fx.notes) {
+            let urgent = to != slot.id && matches!(note, Note::Cancel);
+            self.post_to(to, Input::Note(note), urgent);
+        }
         // The node stops reserving a thread's mappings when it hears that the thread has started.
         seat.publish_mappings(self.world.page);
         for event in self.fx.events.drain(..) {
@@ -258,7 +266,7 @@ impl Courier {
                 thread.io.mail_bytes(),
                 thread.io.received_mail_bytes(self.fx.now),
                 thread.io.buffered_bytes(),
-                mem::take(&mut thread.progress),
+                if thread.io.is_tentative() { 0 } else { mem::take(&mut thread.progress) },
             ),
             _ => (0, 0, 0, 0),
         };

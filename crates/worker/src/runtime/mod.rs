@@ -11,6 +11,7 @@ mod control;
 mod courier;
 mod direct;
 mod export;
+mod inline;
 mod mail_room;
 mod pacer;
 mod porter;
@@ -49,6 +50,7 @@ struct World {
     recoveries: AtomicU64,
     /// About how much output and log its threads have waiting.
     buffered_bytes: AtomicU64,
+    homes: inline::Homes,
     queue: run_queue::RunQueue,
     mail_room: mail_room::MailRoom,
     pacer: pacer::Pacer,

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::{io, mem, time::Duration};
 use tidewater_model::ThreadId;
-use tidewater_protocol::thread_io::{Effects, Luggage, ThreadIo, Waiting};
+use tidewater_protocol::thread_io::{Effects, Luggage, Note, ThreadIo, Waiting};
 use tidewater_protocol::wire::worker::{Command, Event, Packet, Purpose, Stop};
 
 pub struct Slot {
@@ -62,6 +62,7 @@ impl Slot {
 pub enum Input {
     Command(Command),
     Packet(Packet),
+    Note(Note),
     Gone(ThreadId),
     Recoveries,
     Cramped,
@@ -78,6 +79,8 @@ pub enum Input {
 #[derive(Default)]
 pub struct Seat {
     pub occupant: Occupant,
+    /// Set while an inline child has the seat.
+    pub home: Option<super::inline::Home>,
     frozen: Option<Purpose>,
     is_paused: bool,
     /// What was sent ahead of the thread that is expected, and the record that is arriving.
@@ -191,6 +194,7 @@ impl Seat {
         }
         match (input, self.thread()) {
             (Input::Command(command), _) => self.obey(id, command, world, fx),
+            (Input::Note(note), _) => self.take_note(id, note, world, fx),
             (Input::Packet(packet), None) => return Some(packet),
             (_, None) => {}
             (Input::Packet(packet), Some(thread)) => thread.io.packet(packet, fx),
@@ -214,6 +218,16 @@ impl Seat {
 
     fn obey(&mut self, id: ThreadId, command: Command, world: &'static World, fx: &mut Effects) {
         let program = &world.program;
+        if let (
+            Command::Drop
+            | Command::Pause(true)
+            | Command::Stop(Stop::Now { .. })
+            | Command::Freeze(Purpose::Move),
+            Some(thread),
+        ) = (&command, self.thread())
+        {
+            thread.io.stop_inlining(fx);
+        }
         match command {
             Command::Prepare { extents } => {
                 let mut backing = self.vacate(world);
@@ -315,13 +329,15 @@ impl Seat {
     }
 
     /// Frees any thread, and returns the memory that was prepared for the next, or else none.
-    fn vacate(&mut self, world: &'static World) -> Backing {
+    pub fn vacate(&mut self, world: &'static World) -> Backing {
         (self.frozen, self.blocked, self.reported_mail_bytes) = (None, false, 0);
         world.page.thread_times.release(&mut self.stopwatch);
-        match mem::take(&mut self.occupant) {
+        let backing = match mem::take(&mut self.occupant) {
             Occupant::Expected(backing) => backing,
             _ => Backing::new(world.tracker.as_ref()),
-        }
+        };
+        self.home = None;
+        backing
     }
 
     fn start(

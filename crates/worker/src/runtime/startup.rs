@@ -71,6 +71,7 @@ fn start() -> Result<Infallible> {
         slot_count: Default::default(),
         chute_buffer: Default::default(),
         mail_room: Default::default(),
+        homes: Default::default(),
         gone: Default::default(),
         buffered_bytes: Default::default(),
         recoveries: Default::default(),

@@ -9,7 +9,7 @@
 use crate::kernel::tracker::Tracker;
 use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
 use std::{fs::File, io, ops::Range, ptr};
-use tidewater_model::{EXTENT_SPACE, Extent, PAGE_BYTES};
+use tidewater_model::{EXTENT_SPACE, Extent, INLINE_SPACE, PAGE_BYTES};
 
 pub struct Backing {
     tracker: Option<&'static Tracker>,
@@ -26,9 +26,9 @@ impl Backing {
         if self.extents.contains(&extent) {
             return Ok(());
         }
-        if extent.base < EXTENT_SPACE.start
-            || extent.base.saturating_add(extent.len) > EXTENT_SPACE.end
-        {
+        let holds =
+            |it: &Range<u64>| it.contains(&extent.base) && extent.len <= it.end - extent.base;
+        if ![EXTENT_SPACE, INLINE_SPACE].iter().any(holds) {
             return Err(io::Error::other(format!("{extent:x?} is not among threads' addresses")));
         }
         self.map_zeros(extent.range(), ProtFlags::empty())?;

@@ -4,7 +4,7 @@ use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
 use crate::space::Window;
 use tidewater_model::units::Size;
-use tidewater_model::{EXTENT_SPACE, Exit, PAGE_BYTES};
+use tidewater_model::{EXTENT_SPACE, Exit, INLINE_SPACE, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
@@ -54,7 +54,7 @@ impl Thread {
     pub(super) fn has_leapt_to_a_neighbour(&self) -> bool {
         let pointer = self.state.registers[Reg::Rsp];
         let mut extents = self.space.layout().extents().iter().map(|extent| extent.range());
-        EXTENT_SPACE.contains(&pointer)
+        (EXTENT_SPACE.contains(&pointer) || INLINE_SPACE.contains(&pointer))
             && !extents.any(|range| (range.start..=range.end).contains(&pointer))
     }
 

@@ -314,6 +314,7 @@ impl Thread {
 
     pub fn add_cpu_time(&mut self, time: Duration) {
         self.state.process.add_cpu_time(time);
+        self.io.add_cpu_time(time);
         self.space.tend_tables(time);
         self.use_time_slice(time);
     }

@@ -10,6 +10,7 @@ use crate::wire::worker::{Command, Event};
 use program::{Call, Program, receive, send};
 use std::iter::{repeat_n, repeat_with};
 use std::panic::catch_unwind;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::{Epoch, ThreadId};
 use world::{Weather, World};
@@ -510,4 +511,16 @@ fn mail_for_a_restored_thread_is_counted_on_only_until_it_polls_in_vain_for_othe
     };
     assert!(is_late_after(35), "its first poll was before the mail came");
     assert!(!is_late_after(20));
+}
+
+#[test]
+fn what_a_parent_has_shown_of_its_inline_children_is_never_taken_back() {
+    let round = [Call::Fork(3), Call::Print("STATE\n".into()), Call::Fork(1), send(1, 8)];
+    let programs = [Program::of(times(60, &round)), Program::of(times(60, &[receive(0)]))];
+    let inlined_in_storms = AtomicU64::new(0);
+    in_all_weathers(&programs, |world| {
+        assert_eq!(world.threads[&ThreadId(0)].output.split(|&it| it == b'\n').count(), 61);
+        inlined_in_storms.fetch_add(world.counts.inlined * world.counts.crashes.min(1), Relaxed);
+    });
+    assert!(inlined_in_storms.into_inner() > 1000);
 }

@@ -14,6 +14,8 @@ use twox_hash::XxHash3_64;
 
 /// In place of a token's count of hops: it has made its last.
 const RETIRED: u64 = u64::MAX;
+/// In place of a count of generations: the child only answers.
+const QUIET: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug)]
 pub enum Call {
@@ -39,6 +41,8 @@ pub enum Call {
         retired: u64,
     },
     Spawn,
+    /// Spawns so many children, of which nearly all only answer, and then joins them.
+    Fork(u64),
     /// Spawns and joins a child that has this many generations below it. All but the last send to ranks 0 and 1.
     Raise(u64),
     /// Does as the parent's first message says.
@@ -132,6 +136,15 @@ impl Program {
                     return Poll::Ready(vec![start, result, Call::Join(child)]);
                 }
             }
+            Call::Fork(0) => {}
+            Call::Fork(count) => {
+                let Some(child) = ready!(io.try_spawn(fx)) else { return Poll::Ready(vec![call]) };
+                self.learn(child.0);
+                let hops = if self.state.is_multiple_of(16) { 0 } else { QUIET };
+                let start = Call::Send { to: child, port: port::START, len: 9, hops };
+                let result = Call::Receive { from: Some(child), port: port::JOIN };
+                return Poll::Ready(vec![start, Call::Fork(count - 1), result, Call::Join(child)]);
+            }
             Call::Raise(generations) => {
                 let Some(child) = ready!(io.try_spawn(fx)) else { return Poll::Ready(vec![call]) };
                 let start = Call::Send { to: child, port: port::START, len: 9, hops: generations };
@@ -142,6 +155,10 @@ impl Program {
                 let hops = ready!(self.receive(Some(parent), port::START, None, io, fx)).unwrap();
                 return Poll::Ready(match hops {
                     0 => Vec::new(),
+                    QUIET => {
+                        self.calls.retain(|call| !matches!(call, Call::Print(_)));
+                        Vec::new()
+                    }
                     _ => vec![send(1, 8), Call::Raise(hops - 1), send(0, 20_000)],
                 });
             }

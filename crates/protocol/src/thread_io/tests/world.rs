@@ -4,8 +4,8 @@
 
 use super::program::Program;
 use crate::recovery::{Watermark, lost_state};
-use crate::thread_io::{Effects, Luggage, ThreadIo};
-use crate::wire::worker::{Command, Event, Need, Packet, Purpose};
+use crate::thread_io::{Effects, Luggage, Note, ThreadIo};
+use crate::wire::worker::{Command, Event, Loan, Need, Packet, Purpose};
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -24,6 +24,7 @@ pub struct World {
     agenda: BTreeMap<(Duration, u64), (ThreadId, Due)>,
     serial: u64,
     recoveries: u64,
+    inline: BTreeMap<ThreadId, (ThreadIo, Program)>,
     /// Every fragment that has left a thread, by sender, receiver, port and number.
     fragments: BTreeMap<(ThreadId, ThreadId, u64, u64), Bytes>,
 }
@@ -51,6 +52,7 @@ pub struct Counts {
     pub checkpoints: u64,
     pub moves: u64,
     pub crashes: u64,
+    pub inlined: u64,
     pub largest_inbox_bytes: u64,
     pub largest_outbox_bytes: u64,
     pub longest_log_bytes: u64,
@@ -96,6 +98,7 @@ enum Due {
 enum Local {
     Run,
     Tick,
+    RunInline(ThreadId),
     Request(Event),
     Answer(Command),
     Written(Box<Checkpoint>),
@@ -115,6 +118,7 @@ impl World {
             agenda: BTreeMap::new(),
             serial: 0,
             recoveries: 0,
+            inline: BTreeMap::new(),
             fragments: BTreeMap::new(),
         };
         for (rank, program) in (0..).zip(programs) {
@@ -181,6 +185,7 @@ impl World {
             }
             Due::Local(epoch, _) if epoch != self.thread(id).epoch => {}
             Due::Local(_, Local::Run) => self.run_thread(id),
+            Due::Local(_, Local::RunInline(child)) => self.run_inline(id, child),
             Due::Local(_, Local::Tick) => {
                 let now = self.now;
                 if self.thread(id).alarm.take_if(|at| *at <= now).is_some() {
@@ -219,6 +224,7 @@ impl World {
                 self.crash(neighbour);
             }
         } else if self.rng.random_bool(self.weather.moves) {
+            self.act(id, |io, _, fx| io.stop_inlining(fx));
             let thread = self.thread(id);
             let mut io = thread.io.take().unwrap();
             io.capture(Purpose::Move, now);
@@ -254,6 +260,32 @@ impl World {
         }
     }
 
+    fn run_inline(&mut self, parent: ThreadId, child: ThreadId) {
+        let mut fx = Effects { now: self.now, ..Effects::default() };
+        let Some((io, program)) = self.inline.get_mut(&child) else { return };
+        _ = program.step(io, &mut fx);
+        assert!(fx.events.is_empty() && fx.packets.is_empty(), "an inline child was heard of");
+        fx.notes.into_iter().for_each(|(to, note)| self.pass_note(to, note));
+        self.local(500, parent, Local::RunInline(child));
+    }
+
+    fn pass_note(&mut self, to: ThreadId, note: Note) {
+        let fx = &mut Effects { now: self.now, ..Effects::default() };
+        match note {
+            Note::Start { parent, most_bytes } => {
+                let io = ThreadIo::new_inline(to, self.ranks, parent, most_bytes, fx);
+                self.inline.insert(to, (io, Program::child_of(parent)));
+                self.local(500, parent, Local::RunInline(to));
+            }
+            Note::Cancel => _ = self.inline.remove(&to),
+            Note::Mail { .. } => _ = self.inline.get_mut(&to).map(|(io, _)| io.note(note, fx)),
+            _ => {
+                self.counts.inlined += u64::from(matches!(note, Note::Finished { .. }));
+                self.act(to, |io, _, fx| io.note(note, fx))
+            }
+        }
+    }
+
     /// Does what a thread asked of its node.
     fn serve(&mut self, id: ThreadId, event: Event) {
         let grant = self.rng.random_bool(0.8).then_some(()).ok_or_else(|| "no quota".to_string());
@@ -285,6 +317,11 @@ impl World {
                 Command::Spawned(children.len() as u64)
             }
             Event::Need(Need::Child) => Command::Child(grant.map(|()| fresh_id)),
+            Event::Need(Need::Loan(size)) => {
+                self.serial += 20;
+                let loan = Loan { size, ids: fresh_id.0..fresh_id.0 + 20, node_cpus: 2.0 };
+                Command::Loan(self.rng.random_bool(0.98).then_some(loan))
+            }
             Event::Need(Need::Regain { .. }) => Command::Memory(Ok(())),
             Event::Need(_) => Command::Memory(grant),
             Event::WantSave { .. } => {
@@ -407,10 +444,11 @@ impl World {
             );
         }
         fx.packets.into_iter().for_each(|packet| self.transmit(packet));
+        fx.notes.into_iter().for_each(|(to, note)| self.pass_note(to, note));
     }
 
     fn transmit(&mut self, packet: Packet) {
-        assert!(self.threads.contains_key(&packet.to), "mail for a child that is not recorded");
+        assert!(self.threads.contains_key(&packet.to), "mail for no recorded child: {packet:?}");
         if let Some(offer) = packet.head.offer.filter(|offer| offer.fragment.is_some()) {
             let key = (packet.from, packet.to, offer.port, offer.number);
             let first = self.fragments.entry(key).or_insert_with(|| packet.body.clone());

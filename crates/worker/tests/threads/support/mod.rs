@@ -286,7 +286,10 @@ impl Rig {
             Event::ShowsFiles { .. } => Vec::new(),
             Event::Stopped { .. } | Event::CaughtUp { .. } => panic!("no thread is stopped here"),
             Event::Need(Need::Files) => vec![Command::FilesRecorded],
-            Event::Spawn { .. } | Event::Need(Need::Child) => panic!("these programs do not spawn"),
+            Event::Spawn { .. }
+            | Event::LoanSpent { .. }
+            | Event::LoanReturned
+            | Event::Need(Need::Child | Need::Loan(_)) => panic!("these programs do not spawn"),
             Event::Log { from, bytes } => {
                 let range = from as usize..from as usize + bytes.len();
                 seen.log.resize(seen.log.len().max(range.end), 0);

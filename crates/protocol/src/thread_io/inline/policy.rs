@@ -1,0 +1,107 @@
+//! Whether a thread's next child should run inline, going by those before it.
+//!
+//! It should if the thread joins its children soon, if its node gets through as many as it has at once before
+//! other nodes could, and if little has been wasted on children that had to be thrown away.
+
+use crate::thread_io::limits::INLINE_LIFE;
+use crate::wire::worker::{Loan, LoanSize};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tidewater_model::ThreadId;
+
+/// About what the ordinary way adds to a child's life.
+const DELAY_S: f64 = 0.01;
+/// What may be wasted for each short child that went the ordinary way.
+const TRIAL_S: f64 = DELAY_S / 40.0;
+const MOST_SAVED_S: f64 = 1.0;
+const WIDTH_MEMORY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct Policy {
+    /// The latest children that have not been joined, and when they were spawned.
+    young: VecDeque<(ThreadId, Duration)>,
+    /// The most of those that there have lately been, and when.
+    width: (u64, Duration),
+    /// The time that inlining has saved, less what it has wasted.
+    balance_s: f64,
+    /// A moving mean of the children's CPU time.
+    child_s: f64,
+    node_cpus: f64,
+    size: LoanSize,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        let (young, width) = Default::default();
+        let size = LoanSize { children: 0, child_bytes: 0, ids: 1024 };
+        Self { young, width, balance_s: -1.5 * TRIAL_S, child_s: 0.0, node_cpus: f64::MAX, size }
+    }
+}
+
+impl Policy {
+    /// The loan that the next child needs, if it should run inline.
+    pub fn wanted(&mut self, now: Duration) -> Option<LoanSize> {
+        self.forget_old(now);
+        let width = self.young.len() as u64 + 1;
+        if width >= self.width.0 || now > self.width.1 + WIDTH_MEMORY {
+            self.width = (width, now);
+        }
+        let size = LoanSize { children: self.width.0, ..self.size };
+        let queued = size.children as f64 / self.node_cpus - self.node_cpus.recip().max(1.0);
+        (self.balance_s >= 0.0 && queued * self.child_s < DELAY_S && size.is_allowed())
+            .then_some(size)
+    }
+
+    fn forget_old(&mut self, now: Duration) {
+        while self.young.pop_front_if(|(_, at)| *at + INLINE_LIFE / 2 < now).is_some() {}
+    }
+
+    pub fn on_spawn(&mut self, child: ThreadId, now: Duration) {
+        if self.young.len() as u64 > LoanSize::MOST.children {
+            self.young.pop_front();
+        }
+        self.young.push_back((child, now));
+    }
+
+    pub fn on_join(&mut self, child: ThreadId, now: Duration) {
+        self.forget_old(now);
+        let at = self.young.iter().position(|&(id, _)| id == child);
+        if let Some((_, spawned_at)) = at.and_then(|at| self.young.remove(at)) {
+            self.child_s = self.child_s.min(now.saturating_sub(spawned_at).as_secs_f64());
+            self.add(TRIAL_S);
+        }
+    }
+
+    pub fn on_finish(&mut self, cpu_time: Duration) {
+        self.child_s += (cpu_time.as_secs_f64() - self.child_s) / 8.0;
+        self.add(DELAY_S / self.width.0 as f64);
+    }
+
+    pub fn on_waste(&mut self, time: Duration) {
+        self.add(-time.as_secs_f64() - DELAY_S / self.width.0 as f64);
+    }
+
+    pub fn on_shortage(&mut self, charge_bytes: u64) {
+        let ample_bytes = charge_bytes.saturating_add(charge_bytes / 2);
+        if ample_bytes <= LoanSize::MOST.child_bytes {
+            self.size.child_bytes = self.size.child_bytes.max(ample_bytes);
+        }
+    }
+
+    pub fn on_loan(&mut self, loan: Option<&Loan>) {
+        match loan {
+            Some(loan) => self.node_cpus = loan.node_cpus,
+            // The quota is tight, and asking again would make others wait.
+            None => self.balance_s = -5.0 * DELAY_S,
+        }
+    }
+
+    pub fn on_return(&mut self, loan: &Loan) {
+        let used = self.size.ids.saturating_sub(loan.ids.end - loan.ids.start);
+        self.size.ids = (8 * used).clamp(1024, LoanSize::MOST.ids);
+    }
+
+    fn add(&mut self, seconds: f64) {
+        self.balance_s = (self.balance_s + seconds).min(MOST_SAVED_S);
+    }
+}
