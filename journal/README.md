@@ -69,7 +69,8 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [Its earlier figures](one-planner-figures.md) | What the planner measured before it was steadied. |
 | [Reservations](reservations.md) | Serving some tenants first kept P4 no more often than weights do. It lists why P4 is still missed. |
 | [Lending the gaps](lending-gaps.md) | What a bursty tenant leaves goes to borrowers in the kernel's idle class, and nobody spins beside them. |
-| [Short children](short-children.md) | A parent hears of a short child's exit at once, and the exit is recorded later. |
+| [Short children](short-children.md) | A short child runs in its parent's worker, and becomes one entry of its log. |
+| [Starts, clocks and acks](cheap-threads.md) | A template skips glibc's CPUID traps, and a vDSO calls the gate. |
 | [Charging](charging.md) | On a full machine, a tenant pays for the node's work on its behalf. |
 | [Fair share](fair-share.md) | CPU is handed over by weights, and threads move only to make possible what weights cannot do. |
 | [Shrinking](shrinking.md) | Each tenant gives up machines in a fixed order, so its checkpoints can lie where it will go. |

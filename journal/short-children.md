@@ -32,7 +32,7 @@ On VMs of 8 cores, the job alone now uses 2.7 to 3.2 CPUs, which is hardly more 
 Beside the spinner of `share-spawners` it gets 2.7 to 3.2 CPUs, where it got 2.0 to 2.4, but [other changes](lending-gaps.md) share in that.
 The batches were kept for the commits that they save, which were not counted.
 
-## What is left
+## What that left
 
 A child still starts about 4.5 ms after its spawn: 1.5 for the log, 2.5 for the directory and 0.5 for its birth. Children are also
 heaped up, at times eight on one node and none on another, because the planner places them by a survey that still counts
@@ -43,4 +43,35 @@ To come near the native figure, a child must start on its parent's node before t
 
 `starved/spawner-waits-for-the-runtime.py` has one parent with one child of 5 ms at a time, and asks that the job use 0.9 CPUs. That leaves 0.55 ms for a spawn and a join, and they take about 9.
 The job is not short of CPU: its neighbour gets only what it leaves, so no weight or placement helps. A child may run only once its parent's log is synced and the directory has recorded it, and those two waits for a disk alone take 4 ms.
-To pass, a child would have to run before it is recorded, and be undone if that fails. That was not tried.
+To pass, a child would have to run before it is recorded, and be undone if that fails.
+
+## Inline children
+
+| option | verdict |
+|---|---|
+| Make the four writes faster | One `fdatasync` is over the whole budget. |
+| Start the child at once, and let its records follow | Not built. Each round's records wait for the last round's, so the backlog grows, and every child still costs a checkpoint and three commits. Parent and child would also have to roll back together. |
+| Promote a running child when it needs the directory | Not built. It needs addresses that are reserved everywhere, and a handover inside the worker. |
+| **Run the child where nobody can see it, and log its mail as one entry of its parent's. Throw it away if it wants more** | Chosen. The directory, moves and recovery do not change. |
+
+Since the child never leaves its worker, it needs no extent and no dirty tracking. The parent keeps what an ordinary spawn would have kept, so a capture, a move or a crash simply makes an
+ordinary child of it. Its quota is a loan that is returned only once the log is safe, which is what [the earlier shortcut](bugs/joined-child-takes-quota.md) lacked, so tenants with quotas gain too.
+A parent tries it after two quick joins, and may waste on children that are thrown away only what it has saved, and 0.25 ms more for each short child.
+
+On a crowded machine, with two nodes:
+
+| | before | inline | and with [the template](cheap-threads.md) |
+|---|---|---|---|
+| spawn and join, one at a time | 6,160 µs | 640 | 330 |
+| the same, 100 at a time, which do not run inline | 580 | 630 | |
+| the case: CPUs, of one that is due | 0.57 | 0.99 | |
+| `share-spawners`: `net_error` | 0.82 | 0.18 | 0.08, once the planner knew that a parent can want several CPUs |
+
+The case's program had lacked `tw_main`, so each child ran `main` and spawned the next, and none computed. The figures above are with that mended.
+
+**What the simulated faults found.** Both would have needed a crash at one moment.
+
+- A parent that had moved sent an ack to a child that had ended inline. Its node would remember that there is no such thread, though a crash could still make one. The parent's record now lists those children.
+- Of two inline children, the first ended and the second was thrown away. The second took the first's ordinal once its own spawn was in the safe log, but the first's end was not. After a crash the first counted as recorded. It showed in seed 590, and 4,000 pass now.
+
+**What is left.** A child that prints, spawns, talks to a third thread or waits for an answer takes the ordinary way, and so do batches of more than 32, and those that other nodes would finish sooner.

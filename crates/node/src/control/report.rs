@@ -105,6 +105,8 @@ impl Session {
                 continue;
             }
             load.threads += 1;
+            load.inline_threads +=
+                self.loans.get(&key).map_or(0, |lent| lent.quota.threads.saturating_sub(1));
             load.restoring_threads += u64::from(state_of(thread) == Some(ThreadState::Restoring));
             // Otherwise a job that is slow to start would seem to have come and gone.
             let unborn = !thread.copy.started

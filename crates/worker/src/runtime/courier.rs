@@ -198,9 +198,11 @@ impl Courier {
     /// Drains the effects of whatever was just done to the thread in `seat`.
     pub fn dispatch(&mut self, slot: &Arc<Slot>, seat: &mut Seat) {
         seat.blocked &= !mem::take(&mut self.fx.wake);
-        for (to, note) in mem::take(&mut self.fx.notes) {
-            let urgent = to != slot.id && matches!(note, Note::Cancel);
-            self.post_to(to, Input::Note(note), urgent);
+        if !self.fx.notes.is_empty() {
+            for (to, note) in mem::take(&mut self.fx.notes) {
+                let urgent = to != slot.id && matches!(note, Note::Cancel);
+                self.post_to(to, Input::Note(note), urgent);
+            }
         }
         // The node stops reserving a thread's mappings when it hears that the thread has started.
         seat.publish_mappings(self.world.page);
@@ -256,7 +258,9 @@ impl Courier {
         if mem::replace(&mut seat.counted_runnable, runnable) != runnable {
             self.world.queue.count_runnable(runnable, self.fx.now);
             if seat.blocked
-                && seat.thread().is_some_and(|it| it.alarm().is_none() && !it.io.is_checkpointing())
+                && seat.thread().is_some_and(|it| {
+                    it.alarm().is_none() && !it.io.is_checkpointing() && !it.io.is_inlining()
+                })
             {
                 page.waits.fetch_add(1, Relaxed);
             }

@@ -81,6 +81,11 @@ impl ThreadIo {
         self.inlining.get_or_insert_default()
     }
 
+    /// Whether any wait of the thread is only for work of its own, which is done inline.
+    pub fn is_inlining(&self) -> bool {
+        self.is_inline() || self.inlining.as_ref().is_some_and(|it| !it.running.is_empty())
+    }
+
     fn runs_inline(&self, child: ThreadId) -> bool {
         self.inlining.as_ref().is_some_and(|it| it.running.contains_key(&child))
     }
