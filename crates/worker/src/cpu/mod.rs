@@ -5,6 +5,7 @@ pub mod cpuid;
 pub mod instruction;
 mod registers;
 mod switch;
+pub mod vdso;
 
 pub use registers::{Reg, Registers};
 pub use switch::{Fault, INTERRUPT_SIGNAL, Station, Trap, install_gate_and_handlers};

@@ -20,7 +20,7 @@ use super::registers::{
     DEFAULT_MXCSR, DEFAULT_X87_CONTROL, FORMAT, GENERAL_COUNT, IN_USE, MXCSR, PLAIN_FLAGS,
     TRAP_FLAG, Zeroing,
 };
-use super::{Reg, Registers};
+use super::{Reg, Registers, vdso};
 use crate::kernel::{check, counter};
 use crate::probe::{ARCH_SET_CPUID, PR_SET_SYSCALL_USER_DISPATCH};
 use rustix::mm::{self, MapFlags, MprotectFlags, ProtFlags};
@@ -218,12 +218,13 @@ pub fn install_gate_and_handlers(on_absent_page: fn(u64) -> bool) -> io::Result<
     }
     // While CPUID still works everywhere.
     std::sync::LazyLock::force(&FORMAT);
-    let (page, len) = (GATE_ADDRESS as *mut _, PAGE_BYTES as usize);
+    let (page, len) = (GATE_ADDRESS as *mut _, 2 * PAGE_BYTES as usize);
     // SAFETY: the mapping replaces nothing, and the handler keeps the module's invariant.
     unsafe {
         let flags = MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE;
         mm::mmap_anonymous(page, len, ProtFlags::READ | ProtFlags::WRITE, flags)?;
         page.cast::<[u8; 9]>().write(GATE_CODE);
+        ptr::write(vdso::ADDRESS as *mut _, *vdso::image());
         mm::mprotect(page, len, MprotectFlags::READ | MprotectFlags::EXEC)?;
 
         let mut action: libc::sigaction = mem::zeroed();

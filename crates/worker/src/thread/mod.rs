@@ -330,6 +330,12 @@ impl Thread {
             _ if self.has_leapt_to_a_neighbour() => self.on_leap(),
             None => self.on_spin(),
             Some(Trap::Interrupt) => self.on_interrupt(),
+            Some(Trap::Gate)
+                if self.behaves_as(Behaviour::V2)
+                    && crate::cpu::vdso::take_call(&mut self.state.registers) =>
+            {
+                Next::Syscall
+            }
             Some(Trap::Gate) => Next::Gate,
             Some(Trap::Syscall32) if self.behaves_as(Behaviour::V2) => Next::Syscall32,
             Some(Trap::Syscall | Trap::Syscall32) => Next::Syscall,

@@ -3,17 +3,16 @@
 //! ```text
 //! stack pointer ▶ argc │ argv… 0 │ envp… 0 │ auxv… 0 0 │ random bytes │ strings │ ◀ the stack's end
 //! ```
-//!
-//! There is no vDSO among the auxiliary values, since its address differs between workers.
 
 use super::linux;
+use crate::cpu::vdso;
 use crate::program::{FIRST_STACK_BYTES, Image};
 use crate::space::Space;
 use std::iter;
-use tidewater_model::{Job, PAGE_BYTES, ThreadId};
+use tidewater_model::{Behaviour, Job, PAGE_BYTES, ThreadId};
 
 const RANDOM_BYTES: usize = 16;
-/// There is one more after `execve`.
+/// There is one more after `execve`, and one for a vDSO.
 const AUXILIARY_COUNT: usize = 14;
 
 pub struct Start {
@@ -21,6 +20,7 @@ pub struct Start {
     pub env: Vec<Vec<u8>>,
     /// What was given to `execve`, if that starts the program.
     pub path: Option<Vec<u8>>,
+    pub has_vdso: bool,
 }
 
 impl Start {
@@ -38,6 +38,7 @@ impl Start {
             args: iter::once(&spec.name).chain(&spec.args).cloned().map(Vec::from).collect(),
             env: env.map(Vec::from).collect(),
             path: None,
+            has_vdso: job.behaviour >= Behaviour::V2,
         }
     }
 
@@ -47,7 +48,8 @@ impl Start {
     }
 
     fn table_bytes(&self) -> u64 {
-        let auxiliary_count = AUXILIARY_COUNT + usize::from(self.path.is_some());
+        let auxiliary_count =
+            AUXILIARY_COUNT + usize::from(self.path.is_some()) + usize::from(self.has_vdso);
         8 * (1 + self.args.len() + 1 + self.env.len() + 1 + 2 * auxiliary_count) as u64
     }
 
@@ -94,6 +96,9 @@ impl Start {
             [libc::AT_NULL, 0],
         ];
         table.extend(self.path.iter().flat_map(|_| [libc::AT_BASE, loader_base]));
+        table.extend(
+            self.has_vdso.then_some([libc::AT_SYSINFO_EHDR, vdso::ADDRESS]).iter().flatten(),
+        );
         table.extend(auxiliary.as_flattened());
         let written = space.put_words(table_at, &table).and(space.put(data_at, &data));
         written.expect("the stack was sized for them");

@@ -67,7 +67,7 @@ impl Thread {
         let mut args = self.read_strings(args, &mut left_bytes)?;
         args.resize(args.len().max(1), Vec::new());
         let env = self.read_strings(env, &mut left_bytes)?;
-        self.execute(&path, Start { args, env, path: None }, fx).and(Ok(0))
+        self.execute(&path, Start { args, env, path: None, has_vdso: true }, fx).and(Ok(0))
     }
 
     fn execute(&mut self, path: &str, mut start: Start, fx: &mut Effects) -> Outcome<()> {
