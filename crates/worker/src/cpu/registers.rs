@@ -53,6 +53,24 @@ impl Registers {
     pub fn general(&self) -> &[u64] {
         &self.general
     }
+
+    /// The general registers, and the vector registers that are in use.
+    pub fn words(&self) -> Vec<u32> {
+        let general = self.general.map(u64::to_le_bytes);
+        let vectors = self.vectors.used().map(|(_, place)| &self.vectors.bytes()[place]);
+        let parts = [general.as_flattened()].into_iter().chain(vectors);
+        parts.flat_map(|part| part.as_chunks().0).map(|&word| u32::from_le_bytes(word)).collect()
+    }
+
+    /// Takes as many as [`Self::words`] gives, and returns the rest.
+    pub fn set_words<'a>(&mut self, mut words: &'a [u32]) -> &'a [u32] {
+        let mut next = || *words.split_off_first().expect("there are enough");
+        self.general.fill_with(|| u64::from(next()) | u64::from(next()) << 32);
+        for (_, place) in self.vectors.used() {
+            self.vectors.bytes_mut()[place].as_chunks_mut().0.fill_with(|| next().to_le_bytes());
+        }
+        words
+    }
 }
 
 /// Equal in all that a program can see.
@@ -180,10 +198,14 @@ impl Vectors {
 type Portable = ([u8; 4], Vec<(u8, bytes::Bytes)>);
 
 impl Vectors {
+    fn used(&self) -> impl Iterator<Item = (u8, Range<usize>)> + use<> {
+        let in_use = self.in_use();
+        FORMAT.components.iter().filter(move |(bit, _)| in_use >> bit & 1 == 1).cloned()
+    }
+
     fn portable(&self) -> Portable {
         let bytes = self.bytes();
-        let used = FORMAT.components.iter().filter(|(bit, _)| self.in_use() >> bit & 1 == 1);
-        let used = used.map(|(bit, place)| (*bit, bytes[place.clone()].to_vec().into()));
+        let used = self.used().map(|(bit, place)| (bit, bytes[place].to_vec().into()));
         (bytes[MXCSR].try_into().expect("four bytes"), used.collect())
     }
 }

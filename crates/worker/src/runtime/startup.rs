@@ -64,7 +64,7 @@ fn start() -> Result<Infallible> {
         FileCache::new(cache.into(), &greeting.job.spec.inputs, page, greeting.has_userfault)?;
     let files = JobFiles::open(&greeting.program, &greeting.job.spec, &greeting.inputs, cache)?;
     let world = &*Box::leak(Box::new(World {
-        program: Program { job: greeting.job, files, page },
+        program: Program { job: greeting.job, files, page, templates: Default::default() },
         tracker,
         page,
         slots: Default::default(),

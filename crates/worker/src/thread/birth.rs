@@ -42,6 +42,9 @@ impl Thread {
         if program.files.may_read_counter {
             thread.watch_counter();
         }
+        if program.files.inputs.image.is_none() {
+            thread.begin_prelude();
+        }
         Ok(thread)
     }
 }

@@ -68,10 +68,11 @@ impl Thread {
     }
 
     fn answer_cpuid(&mut self) -> bool {
-        let registers = &mut self.state.registers;
-        if !self.space.bytes(registers[Reg::Rip], 2).is_ok_and(|code| code == CPUID) {
+        if !self.space.bytes(self.state.registers[Reg::Rip], 2).is_ok_and(|code| code == CPUID) {
             return false;
         }
+        self.skip_prelude();
+        let registers = &mut self.state.registers;
         let answer = cpuid::answer(
             &self.program.job,
             registers[Reg::Rax] as u32,

@@ -16,6 +16,7 @@ mod faults;
 mod gate;
 mod linux;
 mod start;
+mod template;
 
 use crate::cpu::{Reg, Registers, Station, Trap};
 use crate::job_files::JobFiles;
@@ -44,6 +45,7 @@ pub struct Program {
     pub job: Job,
     pub files: JobFiles,
     pub page: &'static SharedPage,
+    pub templates: template::Templates,
 }
 
 pub struct Thread {
@@ -59,6 +61,7 @@ pub struct Thread {
     executable: Option<String>,
     /// Extents that are the thread's but hold nothing. A replay never looks here.
     spare_extents: Vec<Extent>,
+    prelude: Option<Box<template::Prelude>>,
     stalls: Stalls,
     spins: linux::SpinDetector,
     /// Work reported since it was last collected.
@@ -232,6 +235,7 @@ impl Thread {
             counter,
             modes,
             undelivered: None,
+            prelude: None,
             executable: None,
             spare_extents,
             stalls,
@@ -340,6 +344,9 @@ impl Thread {
             Some(Trap::Syscall32) if self.behaves_as(Behaviour::V2) => Next::Syscall32,
             Some(Trap::Syscall | Trap::Syscall32) => Next::Syscall,
         };
+        if self.prelude.is_some() && !matches!(self.state.next, Next::Resume) {
+            self.end_prelude();
+        }
     }
 
     /// Answers whatever the thread is waiting for, as far as that is possible now.
