@@ -51,6 +51,7 @@ Most figures were taken on a shared and busy machine, and say so. [docs/RESULTS.
 | [The user's side](the-users-side.md) | Every request is short and safe to repeat, so a client outlives its controller. |
 | [The SDK's encoding](sdk-encoding.md) | Fields and variants go by name, in CBOR. No ready-made bridge from serde kept every value. |
 | [The time-stamp counter](time-stamp-counter.md) | `rdtsc` faults and is logged, but only in programs that have it, since the switch alone is dear. |
+| [Processes](processes.md) | A thread's processes take turns in its own extents, and forks of one another change places there. |
 | [Dynamic programs](dynamic-programs.md) | A program brings its own loader and libraries, whose code is mapped from the worker's cache and never moved. |
 | [Scale](scale.md) | What broke on the way to 1,000 nodes, in order, and how each was mended. |
 | [Separate machines](fleet.md) | What 16 and 100 VMs showed that one machine had not, and a checkpoint carried from Intel to AMD. |

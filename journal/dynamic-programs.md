@@ -61,5 +61,3 @@ the cost is due to dynamic linking is not known, since no static bwa was measure
 
 - The loader reads the time-stamp counter, so it is always [logged](time-stamp-counter.md) for such threads, which slows their messages.
 - Every start hashes the whole image and asks `ldd` about all its code. That takes seconds for a conda environment.
-- `execve` takes any free addresses, so programs that are started by `fork` could lie side by side. Only `Space::start_afresh` and
-  `reset_process` assume that a thread has one process: they would free one process's regions, and give it a stack and a heap of its own.

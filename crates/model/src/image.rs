@@ -18,8 +18,8 @@ use std::{fs::Metadata, os::unix::fs::MetadataExt};
 pub const MANIFEST: &str = "/manifest";
 pub const CODE: &str = "/code";
 pub const DATA: &str = "/data";
-/// Holds the [`InputAttributes`]. A job with no image may have it too.
-pub const ATTRIBUTES: &str = "/attributes";
+/// The input that holds the [`InputAttributes`], which threads do not see. It is no part of the image.
+pub const ATTRIBUTES: &str = ".tidewater-attributes";
 
 /// As on Linux, for one path and for one `execve`.
 pub const MOST_LINKS: usize = 40;
@@ -74,11 +74,9 @@ impl Manifest {
     }
 }
 
-/// Whether an input of this name is one of those above.
+/// Whether an input of this name belongs to the image.
 pub fn includes(input_name: &str) -> bool {
-    [MANIFEST, ATTRIBUTES].contains(&input_name)
-        || is_code(input_name)
-        || input_name.starts_with(DATA)
+    input_name == MANIFEST || is_code(input_name) || input_name.starts_with(DATA)
 }
 
 pub fn is_code(input_name: &str) -> bool {

@@ -3,7 +3,7 @@
 //! The manifest is a tenant's. A file that it lists and that was not sent does not exist.
 
 use std::collections::BTreeMap;
-use tidewater_model::image::{Attributes, CODE, DATA, Entry, MOST_LINKS, Manifest};
+use tidewater_model::image::{Attributes, CODE, DATA, Entry, Manifest};
 
 pub struct ImageFiles {
     pub manifest: Manifest,
@@ -32,49 +32,8 @@ impl ImageFiles {
         entries.into_iter().flatten().map(|(name, _)| name.as_str())
     }
 
-    /// The absolute path that `path` means in `folder`, with no link before its last part. If
-    /// `follows_last`, that is none either. `None` if links go round in a circle.
-    pub fn real_path(&self, folder: &str, path: &str, follows_last: bool) -> Option<String> {
-        let start = if path.starts_with('/') { "" } else { folder };
-        let mut ahead = Vec::from_iter(path.rsplit('/').chain(start.rsplit('/')));
-        let (mut real, mut links) = (String::new(), 0);
-        while let Some(part) = ahead.pop() {
-            let folder_len = real.len();
-            match part {
-                "" | "." => continue,
-                ".." => real.truncate(real.rfind('/').unwrap_or(0)),
-                name => real.extend(["/", name]),
-            }
-            if let Some(Entry::Link(target)) = self.manifest.entry(&real)
-                && (follows_last || !ahead.is_empty())
-            {
-                links += 1;
-                if links > MOST_LINKS || target.len() > libc::PATH_MAX as usize {
-                    return None;
-                }
-                real.truncate(if target.starts_with('/') { 0 } else { folder_len });
-                ahead.extend(target.rsplit('/'));
-            }
-        }
-        Some(if real.is_empty() { "/".into() } else { real })
-    }
-}
-
-#[test]
-fn links_are_followed_as_linux_follows_them() {
-    let links = [("lib", "usr/lib"), ("top", "/"), ("loop", "./loop")];
-    let top = links.map(|(name, target)| (name.into(), Entry::Link(target.into())));
-    let manifest = Manifest { folders: [("".into(), top.into())].into(), ..Manifest::default() };
-    let image = ImageFiles::new(manifest, &BTreeMap::new());
-    for (path, follows_last, real) in [
-        ("../lib/a", false, Some("/usr/lib/a")),
-        ("/lib/../a", true, Some("/usr/a")),
-        ("/top/top/lib", false, Some("/lib")),
-        ("/lib/", false, Some("/usr/lib")),
-        ("/top/..", true, Some("/")),
-        ("/loop", true, None),
-    ] {
-        assert_eq!(image.real_path("/job", path, follows_last).as_deref(), real, "{path}");
+    pub fn link_at(&self, path: &str) -> Option<&str> {
+        if let Entry::Link(target) = self.manifest.entry(path)? { Some(target) } else { None }
     }
 }
 

@@ -16,7 +16,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::{fs::File, io, ops::Range};
 use tidewater_model::image::{ATTRIBUTES, Attributes, CODE, DATA, InputAttributes, MANIFEST};
-use tidewater_model::{Input, JobSpec, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack, stored};
+use tidewater_model::{
+    Behaviour, Input, Job, PAGE_BYTES, STDIN_FILE_NAME, STDIN_PIPE_NAME, pack, stored,
+};
 
 /// The node's copy of a program or an input.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,7 +59,7 @@ pub struct JobFiles {
 impl JobFiles {
     pub fn open(
         program: &JobFile,
-        spec: &JobSpec,
+        Job { spec, behaviour, .. }: &Job,
         inputs: &[JobFile],
         cache: FileCache,
     ) -> io::Result<Self> {
@@ -65,6 +67,9 @@ impl JobFiles {
         let mut inputs = Inputs::list(&spec.inputs, MAPPED.get_or_init(|| mapped))?;
         if let Some(name @ (STDIN_FILE_NAME | STDIN_PIPE_NAME)) = spec.stdin_name() {
             inputs.by_name.remove(name);
+        }
+        if *behaviour >= Behaviour::V2 {
+            inputs.take_attributes(&spec.inputs)?;
         }
         let program_bytes = inputs.contents(inputs.program());
         let image = Image::parse(program_bytes).map_err(io::Error::other)?;
@@ -181,14 +186,19 @@ impl Inputs {
         }
         let manifest = this.decode(specs, MANIFEST)?;
         this.image = manifest.map(|manifest| ImageFiles::new(manifest, &this.by_name));
-        let InputAttributes { by_name } = this.decode(specs, ATTRIBUTES)?.unwrap_or_default();
+        Ok(this)
+    }
+
+    fn take_attributes(&mut self, specs: &[Input]) -> io::Result<()> {
+        self.by_name.remove(ATTRIBUTES);
+        let InputAttributes { by_name } = self.decode(specs, ATTRIBUTES)?.unwrap_or_default();
         for (name, attributes) in by_name {
-            match this.by_name.get(&name) {
-                Some(&nth) => this.file_attributes.insert(nth, attributes),
-                None => this.folder_attributes.insert(name, attributes),
+            match self.by_name.get(&name) {
+                Some(&nth) => self.file_attributes.insert(nth, attributes),
+                None => self.folder_attributes.insert(name, attributes),
             };
         }
-        Ok(this)
+        Ok(())
     }
 
     /// `None` if the job has no input of this name.

@@ -19,7 +19,7 @@ pub(crate) const USUAL_STACK_BYTES: u64 = 16 << 20;
 /// The stack that a thread is born with.
 pub(crate) const FIRST_STACK_BYTES: u64 = 64 << 10;
 /// Below the stack's room lies a gap, which catches a large frame that leaps the limit.
-const STACK_GAP_BYTES: u64 = 8 << 20;
+pub(crate) const STACK_GAP_BYTES: u64 = 8 << 20;
 /// A large first extent spares an eighth of itself, up to this, for the gap and a deeper stack.
 const MOST_SPARED_BYTES: u64 = 1 << 30;
 /// Covers glibc's first `brk`, so that a small program never has to ask for memory.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A script that needs a pipe must give its native answer, or fail. If the call only failed, bash would go on with an empty value."""
+"""A script that needs a pipe must give its native answer. If the call failed, bash would go on with an empty value."""
 import sys
 from pathlib import Path
 
@@ -11,4 +11,4 @@ with Cluster(nodes=2) as cluster:
                       for step in ["x=4", "x=$(echo 4)", "read x <<< 4"])
 if plain != (0, "5\n"):
     cannot_tell(f"with no pipe, the status and the output were {plain}")
-verdict(all(status or out == "5\n" for status, out in others), f"5 is right, and the statuses and outputs were {others}")
+verdict(others == [plain, plain], f"5 is right, and the statuses and outputs were {others}")

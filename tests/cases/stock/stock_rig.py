@@ -11,7 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from rig import SCRATCH, WITHOUT_USERFAULTFD, Cluster, cannot_tell, skip, until, verdict
 
-__all__ = ["SCRATCH", "Cluster", "until", "verdict"]
+__all__ = ["SCRATCH", "Cluster", "skip", "until", "verdict"]
 
 Word = str | int | Path
 HERE = Path(__file__).resolve().parent

@@ -225,7 +225,7 @@ static void overflow(void) { exit(recurse(&(uint64_t){0})); }
 /* Tries what a thread may not do, and lives to say so. */
 static void trespass(void) {
     for (int i = 0; i < 100; i++) require(socket(AF_INET, SOCK_STREAM, 0) < 0, "refusing a socket");
-    require(fork() < 0, "refusing a fork");
+    require(chroot("/") < 0, "refusing another root");
     require(open("/etc/passwd", O_RDONLY) < 0, "hiding the node's files");
     say("all refused");
 }

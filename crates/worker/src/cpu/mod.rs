@@ -7,5 +7,5 @@ mod registers;
 mod switch;
 pub mod vdso;
 
-pub use registers::{Reg, Registers};
+pub use registers::{FRAME_VECTOR_BYTES, Reg, Registers};
 pub use switch::{Fault, INTERRUPT_SIGNAL, Station, Trap, install_gate_and_handlers};

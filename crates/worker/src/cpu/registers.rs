@@ -73,6 +73,66 @@ impl Registers {
     }
 }
 
+/// A signal's frame has each component of the vector registers at the same place on every processor. The
+/// first two are where Linux has them.
+const FRAME_PLACES: [(u8, usize); 7] =
+    [(0, X87.start), (1, SSE.start), (2, 512), (5, 768), (6, 832), (7, 1344), (19, 2368)];
+pub const FRAME_VECTOR_BYTES: usize = 2496;
+
+impl Registers {
+    /// The general and the vector registers, as a signal's frame holds them.
+    pub fn to_frame(&self) -> ([u64; GENERAL_COUNT], [u8; FRAME_VECTOR_BYTES]) {
+        let (mut general, mut frame) = (self.general, [0; FRAME_VECTOR_BYTES]);
+        general[Reg::Flags as usize] &= !RESUME_FLAG;
+        frame[..2].copy_from_slice(&DEFAULT_X87_CONTROL.to_le_bytes());
+        for (bit, own, place) in frame_places() {
+            if self.vectors.in_use() >> bit & 1 == 1 {
+                frame[place].copy_from_slice(&self.vectors.bytes()[own]);
+            }
+        }
+        // Processors differ in what they keep here: the last x87 instruction, and which bits MXCSR has.
+        frame[5..32].fill(0);
+        frame[MXCSR].copy_from_slice(&self.vectors.bytes()[MXCSR]);
+        (general, frame)
+    }
+
+    /// A handler begins with the flags and the vector registers of a new process.
+    pub fn begin_handler(&mut self, handler: u64, stack: u64) {
+        (self[Reg::Rip], self[Reg::Rsp], self[Reg::Flags]) =
+            (thread_address(handler), stack, PLAIN_FLAGS);
+        self.vectors = Vectors::new();
+    }
+
+    /// Undoes [`Self::to_frame`]. The thread may have put anything there.
+    pub fn return_to_frame(&mut self, general: &[u64], frame: &[u8]) {
+        const PROGRAMS_FLAGS: u64 = 0x40cd5;
+        self.general.copy_from_slice(&general[..GENERAL_COUNT]);
+        self[Reg::Rip] = thread_address(self[Reg::Rip]);
+        self[Reg::Flags] = self[Reg::Flags] & PROGRAMS_FLAGS | PLAIN_FLAGS;
+        self.vectors = Vectors::new();
+        for (bit, own, place) in
+            frame_places().filter(|it| frame[it.2.clone()].iter().any(|&byte| byte != 0))
+        {
+            self.vectors.bytes_mut()[own].copy_from_slice(&frame[place]);
+            self.vectors.set_in_use(self.vectors.in_use() | 1 << bit);
+        }
+        self.vectors.bytes_mut()[MXCSR.start + 2..MXCSR.end].fill(0);
+    }
+}
+
+/// Each component of this processor's, with its place in [`Vectors`] and in a signal's frame.
+fn frame_places() -> impl Iterator<Item = (u8, Range<usize>, Range<usize>)> {
+    FORMAT.components.iter().filter_map(|(bit, own)| {
+        let (_, start) = FRAME_PLACES.into_iter().find(|place| place.0 == *bit)?;
+        Some((*bit, own.clone(), start..start + own.len()))
+    })
+}
+
+/// An address at which no thread has code becomes one that faults.
+fn thread_address(address: u64) -> u64 {
+    if address < tidewater_model::EXTENT_SPACE.end { address } else { 0 }
+}
+
 /// Equal in all that a program can see.
 impl PartialEq for Registers {
     fn eq(&self, other: &Self) -> bool {

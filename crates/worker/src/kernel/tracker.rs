@@ -2,19 +2,31 @@
 
 use super::pagemap::{Pagemap, Writes};
 use super::userfault::Userfault;
-use std::{fs::File, io, ops::Range};
+use std::{fs::File, io, ops::Range, sync::LazyLock};
 use tidewater_model::PAGE_BYTES;
+
+/// `None` unless the kernel can scan it. [`Tracker::new`] opens it, before the sandbox closes.
+static OWN_PAGEMAP: LazyLock<Option<Pagemap>> = LazyLock::new(|| {
+    let pagemap = Pagemap(File::open("/proc/self/pagemap").ok()?);
+    pagemap.scan(0..PAGE_BYTES, Writes::Peek, |_, _| ()).ok().and(Some(pagemap))
+});
+
+/// The parts of the anonymous `range` that may hold anything but zeros.
+pub fn touched_parts(range: Range<u64>) -> Vec<Range<u64>> {
+    let mut parts = Vec::new();
+    let scan = |it: &Pagemap| it.scan(range.clone(), Writes::Assume, |run, _| parts.push(run)).ok();
+    OWN_PAGEMAP.as_ref().and_then(scan).map_or_else(|| vec![range], |()| parts)
+}
 
 pub struct Tracker {
     pub faults: Userfault,
-    pagemap: Pagemap,
+    pagemap: &'static Pagemap,
 }
 
 impl Tracker {
     /// `None` unless the kernel has, and allows, all that tracking takes.
     pub fn new() -> Option<Self> {
-        let pagemap = Pagemap(File::open("/proc/self/pagemap").ok()?);
-        pagemap.scan(0..PAGE_BYTES, Writes::Peek, |_, _| ()).ok()?;
+        let pagemap = OWN_PAGEMAP.as_ref()?;
         Some(Self { faults: Userfault::new().ok()?, pagemap })
     }
 

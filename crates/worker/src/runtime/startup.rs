@@ -62,7 +62,7 @@ fn start() -> Result<Infallible> {
     let cache = sent.next().ok_or("it was sent no cache")?;
     let cache =
         FileCache::new(cache.into(), &greeting.job.spec.inputs, page, greeting.has_userfault)?;
-    let files = JobFiles::open(&greeting.program, &greeting.job.spec, &greeting.inputs, cache)?;
+    let files = JobFiles::open(&greeting.program, &greeting.job, &greeting.inputs, cache)?;
     let world = &*Box::leak(Box::new(World {
         program: Program { job: greeting.job, files, page, templates: Default::default() },
         tracker,

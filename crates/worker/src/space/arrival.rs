@@ -33,7 +33,8 @@ impl Space {
         let all: PageSet = self.layout.extents.iter().map(|extent| extent.range()).collect();
         let mapped = regions().map(|(range, _)| range).chain([stack.clone()]).collect();
         let image = self.layout.extents[0].base..self.image_base() + self.files.image.private_from;
-        let free: PageSet = self.layout.gaps.all().collect();
+        let reserved = self.layout.families.reserved.values().flat_map(|set| set.runs().to_vec());
+        let free = self.layout.gaps.all().chain(reserved).collect::<PageSet>().difference(&mapped);
         let files = all.difference(&mapped).difference(&free.union(&PageSet::from_iter([image])));
         let zeros = readable.chain([stack]).collect::<PageSet>().union(&files).difference(present);
         for extent in self.layout.extents.clone() {

@@ -6,7 +6,7 @@
 //! which would hide a change from the node's scans. Every change is checked to lie in extents that
 //! this value mapped, so none can touch another thread or the worker.
 
-use crate::kernel::tracker::Tracker;
+use crate::kernel::tracker::{Tracker, touched_parts};
 use rustix::mm::{self, Advice, MapFlags, MprotectFlags, ProtFlags};
 use std::{fs::File, io, ops::Range, ptr};
 use tidewater_model::{EXTENT_SPACE, Extent, INLINE_SPACE, PAGE_BYTES};
@@ -131,17 +131,7 @@ impl Backing {
             }
             // The kernel could not move what comes next. Copy some, and let it try again.
             let stride = done..len.min(done + STRIDE_BYTES);
-            for offset in stride.clone().step_by(PAGE_BYTES as usize) {
-                type Page = [u64; PAGE_BYTES as usize / 8];
-                let (source, target) =
-                    ((from.start + offset) as *const Page, (to + offset) as *mut Page);
-                // SAFETY: `own` checked both ranges, and the caller their protection.
-                unsafe {
-                    if (*source).iter().any(|&word| word != 0) {
-                        ptr::copy_nonoverlapping(source, target, 1);
-                    }
-                }
-            }
+            self.copy(from.start + stride.start..from.start + stride.end, to + stride.start);
             if !stride.is_empty() {
                 self.discard(from.start + stride.start..from.start + stride.end)?;
             }
@@ -149,6 +139,24 @@ impl Backing {
         }
         // A page that was moved while swapped out would keep its old mark.
         self.tracker.map_or(Ok(()), |tracker| tracker.faults.mark(to..to + len, true))
+    }
+
+    /// Copies the readable `from` to zeroed, writable pages at `to`.
+    pub fn copy(&mut self, from: Range<u64>, to: u64) {
+        type Page = [u64; PAGE_BYTES as usize / 8];
+        self.own(&from);
+        self.own(&(to..to + (from.end - from.start)));
+        for page in
+            touched_parts(from.clone()).into_iter().flat_map(|it| it.step_by(PAGE_BYTES as usize))
+        {
+            let (source, target) = (page as *const Page, (to + (page - from.start)) as *mut Page);
+            // SAFETY: `own` checked both ranges, and the caller their protection.
+            unsafe {
+                if (*source).iter().any(|&word| word != 0) {
+                    ptr::copy_nonoverlapping(source, target, 1);
+                }
+            }
+        }
     }
 
     fn map_zeros(&self, range: Range<u64>, also: ProtFlags) -> io::Result<()> {

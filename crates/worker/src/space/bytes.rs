@@ -32,8 +32,8 @@ impl Space {
     ) -> Result<(), BadAddress> {
         let source = self.block_mut(block)[offset as usize..][..len as usize].as_ptr();
         let target = self.bytes_mut(address, len)?;
-        // SAFETY: both were checked, and no block is part of a region.
-        unsafe { ptr::copy_nonoverlapping(source, target.as_mut_ptr(), target.len()) };
+        // SAFETY: both were checked.
+        unsafe { ptr::copy(source, target.as_mut_ptr(), target.len()) };
         Ok(())
     }
 
@@ -47,8 +47,8 @@ impl Space {
     ) -> Result<(), BadAddress> {
         let source = self.bytes(address, len)?.as_ptr();
         let target = &mut self.block_mut(block)[offset as usize..][..len as usize];
-        // SAFETY: both were checked, and no block is part of a region.
-        unsafe { ptr::copy_nonoverlapping(source, target.as_mut_ptr(), target.len()) };
+        // SAFETY: both were checked.
+        unsafe { ptr::copy(source, target.as_mut_ptr(), target.len()) };
         Ok(())
     }
 
@@ -87,18 +87,29 @@ impl Space {
         Ok(())
     }
 
-    fn check(&self, address: u64, len: u64, need: i32) -> Result<(), BadAddress> {
-        let range = address..address.checked_add(len).ok_or(BadAddress::Forbidden)?;
+    /// Whether the running process could itself use all of `range` in that way.
+    pub fn allows(&self, range: Range<u64>, need: i32) -> bool {
+        let len = range.end - range.start;
         let Range { start, mut end } = self.stack();
         if need == libc::PROT_READ {
             end += self.files.image.private_from;
         }
         let fixed = range.end.min(end).saturating_sub(range.start.max(start));
-        let allowed = fixed == len
+        fixed == len
             || fixed + self.layout.mapped_bytes(range.clone(), |a| a.protection & need != 0) == len
-            || need == libc::PROT_READ && self.files.inputs.hold(&range);
+            || need == libc::PROT_READ && self.files.inputs.hold(&range)
+            || self
+                .layout
+                .families
+                .shared
+                .iter()
+                .any(|it| it.start <= range.start && range.end <= it.end)
+    }
+
+    fn check(&self, address: u64, len: u64, need: i32) -> Result<(), BadAddress> {
+        let range = address..address.checked_add(len).ok_or(BadAddress::Forbidden)?;
         match self.missing_in(range.clone()) {
-            _ if !allowed => Err(BadAddress::Forbidden),
+            _ if !self.allows(range.clone(), need) => Err(BadAddress::Forbidden),
             Some(wanted) => Err(BadAddress::Missing(wanted)),
             None => {
                 self.make_uncharged_zeros(range)

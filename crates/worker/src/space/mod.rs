@@ -6,6 +6,7 @@
 mod arrival;
 mod backing;
 mod bytes;
+mod families;
 mod gaps;
 mod regions;
 mod tables;
@@ -13,6 +14,7 @@ mod windows;
 
 pub use backing::Backing;
 pub use bytes::BadAddress;
+pub use families::{Family, SavedFamilies, Snapshot};
 pub use regions::Access;
 pub use windows::Window;
 
@@ -39,14 +41,20 @@ pub struct Layout {
     /// A library has asked for that, or a program that the thread has executed.
     #[serde(skip)]
     pub executable_stack: bool,
+    #[serde(skip)]
+    families: families::Families,
 }
 
-/// Addresses that hold part of a file. The thread has not mapped them, so it cannot unmap or
+/// Addresses that hold part of a file, a pipe or a snapshot. The thread has not mapped them, so it cannot unmap or
 /// protect them.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Block(Range<u64>);
 
 impl Block {
+    pub fn addresses(&self) -> Range<u64> {
+        self.0.clone()
+    }
+
     pub fn len(&self) -> u64 {
         self.0.end - self.0.start
     }
@@ -204,12 +212,10 @@ impl Space {
         self.backing.protect(self.stack(), Access::PLAIN.protection | libc::PROT_EXEC)
     }
 
-    /// Frees all that a program had, and leaves an empty stack that reaches at least to `stack_start`.
+    /// Once a program has been unmapped, leaves a stack that reaches at least to `stack_start`.
     pub fn start_afresh(&mut self, stack_start: u64, executable_stack: bool) -> io::Result<()> {
-        self.unmap(0..u64::MAX)?;
         // The program may have strayed onto free addresses.
         self.layout.gaps.all().try_for_each(|gap| self.backing.discard(gap))?;
-        self.backing.discard(self.stack())?;
         if stack_start < self.layout.stack.start {
             self.grow_stack(stack_start)?;
         }
@@ -238,7 +244,7 @@ impl Space {
         if range.is_empty() {
             return Ok(());
         }
-        self.layout.gaps.take(range.clone());
+        self.layout.take_addresses(range.clone());
         self.record(range, access, Access::PLAIN)
     }
 
@@ -251,7 +257,7 @@ impl Space {
                 self.backing.protect(part.clone(), Access::PLAIN.protection)?;
             }
             self.backing.discard(part.clone())?;
-            self.layout.gaps.give(part);
+            self.layout.give_addresses(part);
         }
         Ok(())
     }
@@ -276,7 +282,7 @@ impl Space {
 
     /// Turns the private, anonymous memory in `range` to zeros.
     pub fn discard(&mut self, range: Range<u64>) -> io::Result<()> {
-        let parts = self.layout.regions.within(range).filter(|(_, access)| !access.lasting);
+        let parts = self.layout.own_regions(range).filter(|(_, access)| !access.lasting);
         for (part, access) in Vec::from_iter(parts) {
             self.backing.discard(part.clone())?;
             if access.has_pages() {
@@ -305,14 +311,18 @@ impl Space {
             self.make_zeros(range.clone())?;
         }
         self.layout.used_bytes += u64::from(access.charged) * (range.end - range.start);
-        self.layout.regions.insert(range, access);
+        self.layout
+            .regions
+            .insert(range, Access { family: self.layout.families.current, ..access });
         self.tables.note(access);
         Ok(())
     }
 
     fn forget(&mut self, range: Range<u64>) -> Vec<(Range<u64>, Access)> {
         self.layout.used_bytes -= self.layout.mapped_bytes(range.clone(), |access| access.charged);
-        self.layout.regions.remove(range)
+        let parts = Vec::from_iter(self.layout.own_regions(range));
+        parts.iter().for_each(|(part, _)| drop(self.layout.regions.remove(part.clone())));
+        parts
     }
 
     pub fn take_block(&mut self, free: Range<u64>) -> io::Result<Block> {
@@ -343,25 +353,22 @@ impl Layout {
         self.gaps.find(len)
     }
 
-    pub fn is_free(&self, range: &Range<u64>) -> bool {
-        self.gaps.contains(range)
-    }
-
     /// How many bytes of `range` are mapped with an access that passes `test`.
     pub fn mapped_bytes(&self, range: Range<u64>, test: impl Fn(Access) -> bool) -> u64 {
-        self.regions.bytes(range, test)
+        let passing = self.own_regions(range).filter(|&(_, access)| test(access));
+        passing.map(|(part, _)| part.end - part.start).sum()
     }
 
     /// The access of `range`, if it is all one region.
     pub fn access(&self, range: Range<u64>) -> Option<Access> {
-        let (part, access) = self.regions.within(range.clone()).next()?;
+        let (part, access) = self.own_regions(range.clone()).next()?;
         (part == range).then_some(access)
     }
 
     /// Whether all of `range` would be free once it was unmapped.
     pub fn can_replace(&self, range: Range<u64>) -> bool {
         let mut at = range.start;
-        for (part, _) in self.regions.within(range.clone()) {
+        for (part, _) in self.own_regions(range.clone()) {
             if at < part.start && !self.is_free(&(at..part.start)) {
                 return false;
             }

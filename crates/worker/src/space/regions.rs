@@ -1,5 +1,6 @@
 //! What a thread has mapped, and with what protection: its own view of its memory.
 
+use super::Family;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZeroU64, ops::Range};
 
@@ -17,6 +18,9 @@ pub struct Access {
     /// It is a [window](super::windows) on the input that lies this far below it.
     #[serde(skip)]
     pub window: Option<NonZeroU64>,
+    /// Whose it is. That is set as it is mapped.
+    #[serde(skip)]
+    pub family: Family,
 }
 
 impl Access {
@@ -26,6 +30,7 @@ impl Access {
         lasting: false,
         shares_file: false,
         window: None,
+        family: Family::HOME,
     };
 
     pub fn new(protection: i32) -> Self {
@@ -69,8 +74,8 @@ impl Regions {
     }
 
     /// Marks the region that begins at `start`, which has just been decoded.
-    pub fn set_window(&mut self, start: u64, window: Option<NonZeroU64>) {
-        self.map.entry(start).and_modify(|(_, access)| access.window = window);
+    pub fn amend(&mut self, start: u64, mark: impl FnOnce(&mut Access)) {
+        self.map.entry(start).and_modify(|(_, access)| mark(access));
     }
 
     fn is_protected_from(&self, start: u64) -> bool {
@@ -108,12 +113,6 @@ impl Regions {
                 (start.max(range.start)..end.min(range.end), access)
             })
             .filter(|(part, _)| !part.is_empty())
-    }
-
-    /// How many bytes of `range` are mapped with an access that passes `test`.
-    pub fn bytes(&self, range: Range<u64>, test: impl Fn(Access) -> bool) -> u64 {
-        let passing = self.within(range).filter(|&(_, access)| test(access));
-        passing.map(|(part, _)| part.end - part.start).sum()
     }
 
     /// Adds a range of which no part is mapped.

@@ -43,7 +43,8 @@ impl Layout {
     /// Puts back what a record holds beside the layout.
     pub fn restore_windows(&mut self, windows: Vec<Window>) {
         for Window { range, source } in windows {
-            self.regions.set_window(range.start, (range.start - source).try_into().ok());
+            self.regions
+                .amend(range.start, |it| it.window = (range.start - source).try_into().ok());
         }
     }
 }
@@ -57,13 +58,13 @@ impl Space {
     /// Shows the code from `source` on at `range`, in place of whatever is mapped there.
     pub fn map_window(&mut self, range: Range<u64>, source: u64, access: Access) -> io::Result<()> {
         let window = (range.start - source).try_into().ok();
-        let access = Access { window, ..access.for_window() };
+        let access = Access { window, family: self.layout.families.current, ..access.for_window() };
         // A loader maps a whole library, and then each segment again.
         if range.is_empty() || self.layout.access(range.clone()) == Some(access) {
             return Ok(());
         }
         self.unmap(range.clone())?;
-        self.layout.gaps.take(range.clone());
+        self.layout.take_addresses(range.clone());
         self.layout.regions.insert(range.clone(), access);
         self.list_windows();
         let len = range.end - range.start;

@@ -26,7 +26,7 @@ impl Thread {
             (Registers::at_entry(0, base), Next::Execute)
         } else {
             space.load_data()?;
-            let stack_pointer = start.write(&mut space, &mut process, (image, base), 0);
+            let stack_pointer = start.write(&mut space, base, &mut process, (image, base), 0);
             (Registers::at_entry(base + image.entry, stack_pointer), Next::Resume)
         };
         io.set_size(job.birth_bytes);

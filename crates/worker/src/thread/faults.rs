@@ -1,14 +1,16 @@
-//! What a fault means: a stack to grow, a block of a file to load, an instruction to answer, or the thread's end.
+//! What a fault means: a stack to grow, a block of a file to load, an instruction to answer, or a signal.
 
 use super::{Next, Outcome, Stop, Thread};
 use crate::cpu::{Fault, Reg, cpuid};
-use crate::space::Window;
+use crate::program::STACK_GAP_BYTES;
+use crate::space::{Access, Window};
+use std::ops::Range;
 use tidewater_model::units::Size;
 use tidewater_model::{EXTENT_SPACE, Exit, INLINE_SPACE, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
-const RED_ZONE_BYTES: u64 = 128;
+pub(super) const RED_ZONE_BYTES: u64 = 128;
 const LEAST_GROWTH_BYTES: u64 = 32 << 10;
 const MOST_GROWTH_BYTES: u64 = 2 << 20;
 
@@ -47,7 +49,7 @@ impl Thread {
             libc::SIGFPE => "arithmetic exception, such as a division by zero".into(),
             _ => "breakpoint or trap".into(),
         };
-        Next::Exit(killed(signal, format!("{what}, {}", self.whereabouts())))
+        self.signal_fault(fault, format!("{what}, {}", self.whereabouts()))
     }
 
     /// A frame that was built without probes can land in a neighbour, where nothing faults.
@@ -59,11 +61,22 @@ impl Thread {
     }
 
     pub(super) fn on_leap(&self) -> Next {
-        Next::Exit(killed(libc::SIGSEGV, format!("{}, {}", self.overflow(), self.whereabouts())))
+        self.on_exit(killed(libc::SIGSEGV, format!("{}, {}", self.overflow(), self.whereabouts())))
+    }
+
+    /// The running process's, as far as it has grown.
+    pub(super) fn stack(&self) -> Range<u64> {
+        let rooms = self.system.address_spaces.running.rooms.as_ref();
+        rooms.map_or_else(|| self.space.stack(), |rooms| rooms.stack.clone())
+    }
+
+    fn stack_room_bytes(&self) -> u64 {
+        let rooms = self.system.address_spaces.running.rooms.as_ref();
+        rooms.map_or_else(|| self.space.stack_room_bytes(), |rooms| rooms.stack_room_bytes)
     }
 
     fn overflow(&self) -> String {
-        let room = Size(self.space.stack_room_bytes());
+        let room = Size(self.stack_room_bytes());
         format!("stack overflow (it has room for {room}; `-Wl,-z,stack-size=BYTES` gives more)")
     }
 
@@ -86,17 +99,19 @@ impl Thread {
     }
 
     fn stack_may_reach(&self, address: u64) -> bool {
-        let stack = self.space.stack();
-        (stack.end - self.space.stack_room_bytes()..stack.start).contains(&address)
+        let stack = self.stack();
+        (stack.end - self.stack_room_bytes()..stack.start).contains(&address)
     }
 
     fn has_overflowed(&self, address: u64) -> bool {
-        let stack = self.space.stack();
+        let stack = self.stack();
         let pointer = self.state.registers[Reg::Rsp];
         // One huge frame can leap the gap, taking the stack pointer with it.
-        let lowest = self.space.layout().extents()[0]
-            .base
-            .min(pointer.saturating_sub(RED_ZONE_BYTES).max(PAGE_BYTES));
+        let gap_start = match &self.system.address_spaces.running.rooms {
+            Some(rooms) => stack.end - rooms.stack_room_bytes - STACK_GAP_BYTES,
+            None => self.space.layout().extents()[0].base,
+        };
+        let lowest = gap_start.min(pointer.saturating_sub(RED_ZONE_BYTES).max(PAGE_BYTES));
         (lowest..stack.start).contains(&address)
     }
 
@@ -110,11 +125,19 @@ impl Thread {
     }
 
     pub(super) fn grow_stack(&mut self, address: u64, fx: &mut Effects) -> Outcome<()> {
-        let stack = self.space.stack();
+        let stack = self.stack();
         let ahead = ((stack.end - stack.start) / 8).clamp(LEAST_GROWTH_BYTES, MOST_GROWTH_BYTES);
-        let lowest = stack.end - self.space.stack_room_bytes();
+        let lowest = stack.end - self.stack_room_bytes();
         let down_to = ((address - ahead) & !(PAGE_BYTES - 1)).max(lowest);
         match self.afford(stack.start - down_to, fx) {
+            Ok(()) if let Some(rooms) = &mut self.system.address_spaces.running.rooms => {
+                rooms.stack.start = down_to;
+                let access = self.space.layout().access(stack.start..stack.start + 1);
+                Ok(self.space.protect(
+                    down_to..stack.start,
+                    access.filter(|it| it.charged).unwrap_or(Access::PLAIN),
+                )?)
+            }
             Ok(()) => Ok(self.space.grow_stack(down_to)?),
             Err(Stop::Errno(_)) => {
                 let (size, place) = (Size(stack.end - stack.start), self.whereabouts());

@@ -23,7 +23,7 @@ use crate::job_files::JobFiles;
 use crate::kernel::counter;
 use crate::record::{Reader, Writer};
 use crate::shared_page::SharedPage;
-use crate::space::{Backing, BadAddress, Layout, Space, Window};
+use crate::space::{Backing, BadAddress, Layout, SavedFamilies, Space, Window};
 use arrival::Stalls;
 use budget::Budget;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,7 @@ pub struct Thread {
     state: State,
     counter: linux::Counter,
     modes: linux::Modes,
+    system: Box<linux::System>,
     /// Set once it has begun to deliver its files after a stop.
     undelivered: Option<Box<linux::Undelivered>>,
     /// The real path of the program that it last executed. `None` while it is in the job's static program.
@@ -72,7 +73,7 @@ pub struct Thread {
 ///
 /// New state goes at the end of this struct, and not into those inside it: see [`tidewater_model::stored`].
 #[derive(Serialize, Deserialize)]
-struct Trailer<S = State, L = Layout, I = ThreadIo, M = linux::Modes> {
+struct Trailer<S = State, L = Layout, I = ThreadIo, M = linux::Modes, Y = Box<linux::System>> {
     state: S,
     layout: L,
     io: I,
@@ -86,6 +87,12 @@ struct Trailer<S = State, L = Layout, I = ThreadIo, M = linux::Modes> {
     windows: Vec<Window>,
     #[serde(default)]
     executable_stack: bool,
+    #[serde(default)]
+    system: Y,
+    #[serde(default)]
+    tasks: Vec<linux::Task>,
+    #[serde(default)]
+    families: SavedFamilies,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,6 +138,12 @@ enum Next {
     },
     /// It is newly born, and must execute the command of its job's image.
     Execute,
+    /// A fibre has been given the turn, and its process's memory must be put in place.
+    BeginTurn,
+    /// The fibre that has the turn must act on a signal.
+    Signal,
+    /// One of several processes ends, with this status for `wait`.
+    EndProcess(i32),
 }
 
 /// Where a thread stands once its calls have been answered as far as they can be.
@@ -151,7 +164,9 @@ enum Stop {
     Blocked,
     /// It will be made again once pages have arrived.
     Missing(Range<u64>),
-    /// The thread ends.
+    /// It will be made again once its fibre has been woken.
+    Waits,
+    /// The process ends.
     Exit(Exit),
     /// The kernel failed the worker. That is not the same on every machine, so the thread must
     /// not learn of it.
@@ -203,20 +218,24 @@ impl Thread {
         spare_mappings: u64,
     ) -> io::Result<Self> {
         let (payloads, trailer) = record.finish::<Trailer>()?;
-        let Trailer { state, mut layout, mut io, counter, modes, executable, .. } = trailer;
+        let Trailer { state, mut layout, mut io, counter, modes, executable, system, .. } = trailer;
         layout.restore_windows(trailer.windows);
+        layout.restore_families(trailer.families);
         layout.executable_stack = trailer.executable_stack;
         io.attach(payloads).map_err(io::Error::other)?;
         if !layout.extents().iter().all(|extent| extents.contains(extent)) {
             return Err(io::Error::other("it uses addresses that are no longer its own"));
         }
         let space = Space::land(&program.files, backing, layout, present, missing, spare_mappings)?;
-        Ok(Self {
+        let mut this = Self {
             counter,
             modes,
             executable,
+            system,
             ..Self::assemble(program, io, space, state, extents)
-        })
+        };
+        this.restore_tasks(trailer.tasks);
+        Ok(this)
     }
 
     fn assemble(
@@ -234,6 +253,7 @@ impl Thread {
             state,
             counter,
             modes,
+            system: Box::default(),
             undelivered: None,
             prelude: None,
             executable: None,
@@ -260,6 +280,7 @@ impl Thread {
             Writer::new(charge_bytes, bodies, &packing)
         } else {
             self.swap_undelivered();
+            let tasks = self.tasks();
             let mut light = (purpose == Purpose::Move).then(|| self.io.without_luggage()).flatten();
             let io = light.as_mut().unwrap_or(&mut self.io);
             let payloads = io.detach();
@@ -272,6 +293,9 @@ impl Thread {
                 executable: self.executable.clone(),
                 windows: self.space.windows().to_vec(),
                 executable_stack: self.space.layout().executable_stack,
+                system: &self.system,
+                tasks,
+                families: self.space.layout().save_families(),
             };
             let writer = Writer::new(charge_bytes, payloads.clone(), &trailer);
             io.attach(payloads).expect("they are its own");
@@ -364,7 +388,8 @@ impl Thread {
                 }
                 Err(Stop::Missing(wanted)) => self.park(wanted, fx),
                 Err(Stop::Errno(errno)) => self.finish_call(-i64::from(errno) as u64),
-                Err(Stop::Exit(exit)) => self.state.next = Next::Exit(exit),
+                Err(Stop::Waits) => self.state.next = Next::Switch,
+                Err(Stop::Exit(exit)) => self.state.next = self.on_exit(exit),
                 Err(Stop::Broken(error)) => {
                     fx.events.push(broken("change its memory", &error));
                     self.state.next = Next::Nothing;
@@ -416,6 +441,9 @@ impl Thread {
             Next::Execute => self.execute_command(fx)?,
             Next::Preempt => self.preempt(fx)?,
             Next::Switch => self.switch_fibres(fx)?,
+            Next::BeginTurn => self.begin_turn(fx)?,
+            Next::Signal => self.act_on_signal(fx)?,
+            Next::EndProcess(status) => self.end_process(status, fx)?,
             Next::Cancel => self.enter_cancel_handler(fx)?,
             Next::GrowStack(address) => {
                 self.grow_stack(address, fx)?;
@@ -428,6 +456,7 @@ impl Thread {
                     self.notice("backtrace", || format!("backtrace:{frames}"));
                 }
                 self.explain_refused_file();
+                self.explain_undelivered_link();
                 if exit.status != 0 {
                     self.explain_missed_file();
                 }
@@ -446,7 +475,8 @@ impl Thread {
     fn finish_call(&mut self, result: u64) {
         self.state.registers[Reg::Rax] = result;
         let is_leaving = self.state.process.fibres.leaving.is_some();
-        self.state.next = if is_leaving { Next::Switch } else { Next::Resume };
+        self.state.next = if is_leaving { Next::Switch } else { self.signal_or_resume() };
+        self.expect_stores_to_files();
     }
 
     /// Puts a line on the thread's standard error, unless one about `topic` has been.

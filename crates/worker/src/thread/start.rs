@@ -63,11 +63,12 @@ impl Start {
     pub fn write(
         &self,
         space: &mut Space,
+        stack_end: u64,
         process: &mut linux::Process,
         (image, base): (&Image, u64),
         loader_base: u64,
     ) -> u64 {
-        let table_at = space.stack().end - self.bytes();
+        let table_at = stack_end - self.bytes();
         let data_at = table_at + self.table_bytes();
         let (mut table, mut data) = (vec![self.args.len() as u64], vec![0; RANDOM_BYTES]);
         process.random.fill(&mut data);

@@ -159,7 +159,8 @@ static void clone_and_exit(const uint64_t *args) {
 /* Makes calls at random, with arguments that are often nearly right. */
 static void fuzz(void) {
     static const int spared[] = {SYS_exit, SYS_exit_group, SYS_kill, SYS_tkill, SYS_tgkill, SYS_arch_prctl, SYS_brk,
-        SYS_pause, SYS_rt_sigsuspend, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_futex, SYS_nanosleep, SYS_clock_nanosleep};
+        SYS_pause, SYS_rt_sigsuspend, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_futex, SYS_nanosleep, SYS_clock_nanosleep,
+        SYS_rt_sigreturn, SYS_vfork};
     static const int favoured[] = {SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_open, SYS_write, SYS_read,
         SYS_pwrite64, SYS_ftruncate, SYS_lseek, SYS_rename, SYS_unlink, SYS_mkdir, SYS_dup2, SYS_close, SYS_getdents64};
     static const struct timespec no_time;
@@ -176,6 +177,16 @@ static void fuzz(void) {
         if (ranged && args[1] >> 40 && !(args[1] >> 47)) continue;
         /* It would rightly wait for ever. */
         if (call == SYS_rt_sigtimedwait) args[2] = (uint64_t)&no_time;
+        if (call == SYS_epoll_wait || call == SYS_epoll_pwait) args[3] = 0;
+        if (call == SYS_epoll_pwait2) args[3] = (uint64_t)&no_time;
+        if (call == SYS_creat) call = SYS_open, args[1] = O_CREAT | O_WRONLY | O_TRUNC;
+        if (call == SYS_open || call == SYS_openat) args[1 + (call == SYS_openat)] |= O_NONBLOCK;
+        if (call == SYS_flock) args[1] |= LOCK_NB;
+        fcntl(args[0], F_SETFL, fcntl(args[0], F_GETFL) | O_NONBLOCK);
+        /* A child's end may send any signal. */
+        syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(uint64_t){-1}, NULL, 8);
+        if (call == SYS_fork) call = SYS_clone, args[0] = SIGCHLD;
+        if (call == SYS_clone && ((args[0] & 0xff) == SIGKILL || (args[0] & 0xff) == SIGSTOP)) continue;
         if (call == SYS_clone) clone_and_exit(args);
         else syscall(call, args[0], args[1], args[2], args[3], args[4], args[5]);
     }

@@ -3,10 +3,10 @@
 //! Invariant: a call that meets a missing page has done nothing yet, since it will be made again from
 //! the start. So each call first waits for all that it could touch, and at worst for a little more.
 
-use super::Args;
+use super::{Args, table};
 use crate::thread::{Outcome, Thread};
 use syscalls::Sysno;
-use tidewater_model::PAGE_BYTES;
+use tidewater_model::{Behaviour, PAGE_BYTES};
 
 /// More than any path or structure that an argument can point to.
 const POINTEE_BYTES: u64 = libc::PATH_MAX as u64 + 1;
@@ -19,6 +19,8 @@ impl Thread {
         // Mappings change by whole pages.
         let pages_of = |len: u64| len.saturating_add(PAGE_BYTES - 1) & !(PAGE_BYTES - 1);
         match call {
+            // A sleep that a signal ends says how much of it was left.
+            Sysno::nanosleep | Sysno::clock_nanosleep if self.pending_signals() != 0 => {}
             // These are frequent, and meet any missing page before they do anything.
             Sysno::nanosleep | Sysno::clock_nanosleep | Sysno::futex | Sysno::pause => {
                 return Ok(());
@@ -52,6 +54,8 @@ impl Thread {
                 buffers.into_iter().try_for_each(|[address, len]| self.require(address, len))?;
             }
             Sysno::exit => self.require(self.state.process.fibres.id_address(), 4)?,
+            // Some of these follow pointers that are not among their arguments.
+            _ if table::level_of(call) > Some(Behaviour::V1) => return self.require(0, u64::MAX),
             _ => {}
         }
         args.into_iter().try_for_each(|address| self.require(address, POINTEE_BYTES))?;

@@ -1,13 +1,22 @@
 //! `execve`, which is also how a thread of a job with an image begins.
 //!
 //! The new program and its loader go wherever there is room, and the loader maps the libraries itself.
-//! The stack and the heap begin afresh where they were. Files, mail and the log are the thread's, and stay.
+//! The stack and the heap begin afresh where they were, unless another process needs those addresses. Then all is new:
+//!
+//! ```text
+//! │ guard │ room to grow ◀── stack │ program │ loader │ brk ──▶ room to grow │
+//! ```
+//!
+//! Files, mail and the log are the thread's, and stay.
 //!
 //! Invariant: the old program is untouched until nothing can fail or block.
 
+use super::address_spaces::Rooms;
+use super::folders::PathArg;
+use super::shared_mappings::SharedMapping;
 use super::{fail, tree::Node};
 use crate::cpu::Registers;
-use crate::program::{BadProgram, HEAD_BYTES, Image, Segment};
+use crate::program::{BadProgram, HEAD_BYTES, Image, STACK_GAP_BYTES, Segment};
 use crate::space::Access;
 use crate::thread::{Next, Outcome, Stop, Thread, start::Start};
 use std::io;
@@ -18,6 +27,17 @@ use tidewater_protocol::thread_io::Effects;
 /// For all arguments and variables, with their pointers. It is what glibc works out from the stack's limit.
 const MOST_ARGUMENT_BYTES: u64 = crate::program::USUAL_STACK_BYTES / 4;
 const STATUS_CANNOT_EXECUTE: u8 = 126;
+
+/// The room of a stack at fresh addresses, unless the thread's first has less or the process's limit is more.
+const STACK_ROOM_BYTES: u64 = 256 << 20;
+
+/// What a program and its loader take.
+struct Needs {
+    private_bytes: u64,
+    room_bytes: u64,
+    stack_bytes: u64,
+    executable_stack: bool,
+}
 
 /// A checked ELF file.
 struct Executable {
@@ -62,8 +82,23 @@ impl Thread {
         }
     }
 
-    pub(super) fn execve(&mut self, path: u64, args: u64, env: u64, fx: &mut Effects) -> Outcome {
-        let (path, mut left_bytes) = (self.read_path(path)?, MOST_ARGUMENT_BYTES);
+    pub(super) fn execve(
+        &mut self,
+        at: PathArg,
+        args: u64,
+        env: u64,
+        flags: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
+        let path = match self.read_path(at.1) {
+            given if at.0 as i32 == libc::AT_FDCWD && flags == 0 => {
+                self.resolve(at, true).and(given)?
+            }
+            _ if matches!(self.lookup(at, flags)?, Node::Link { .. }) => return fail(libc::ELOOP),
+            Ok(_) => self.resolve(at, false)?,
+            Err(_) => format!("/dev/fd/{}", at.0 as i32),
+        };
+        let mut left_bytes = MOST_ARGUMENT_BYTES;
         let mut args = self.read_strings(args, &mut left_bytes)?;
         args.resize(args.len().max(1), Vec::new());
         let env = self.read_strings(env, &mut left_bytes)?;
@@ -78,28 +113,81 @@ impl Thread {
         let loader = self.find_loader(&program)?;
 
         let both = || loader.iter().chain([&program]);
-        let stack = self.space.stack();
-        let stack_start = stack.start.min(stack.end - start.stack_bytes());
-        let new_bytes = both().map(Executable::private_bytes).sum::<u64>();
-        let freed_bytes = self.space.layout().mapped_bytes(0..u64::MAX, |access| access.charged);
-        self.afford((new_bytes + (stack.start - stack_start)).saturating_sub(freed_bytes), fx)?;
-        let room = self.find_room(both().map(Executable::room_bytes).sum(), fx)?;
-
-        self.space.start_afresh(stack_start, program.image.executable_stack)?;
-        let base = self.load(&program, room.start)?;
+        let needs = Needs {
+            private_bytes: both().map(Executable::private_bytes).sum(),
+            room_bytes: both().map(Executable::room_bytes).sum(),
+            stack_bytes: start.stack_bytes(),
+            executable_stack: program.image.executable_stack,
+        };
+        let (room_start, unmapped) = match self.has_home_to_itself() {
+            true => self.clear_home(needs, fx)?,
+            false => self.take_fresh_addresses(needs, fx)?,
+        };
+        let base = self.load(&program, room_start)?;
         let (mut entry, mut loader_base) = (base + program.image.entry, 0);
         if let Some(loader) = &loader {
-            loader_base = self.load(loader, room.start + program.room_bytes())?;
+            loader_base = self.load(loader, room_start + program.room_bytes())?;
             entry = loader_base + loader.image.entry;
         }
+        self.free_unmapped_files(unmapped, fx)?;
         self.reset_process(fx)?;
+        let stack_end = self.stack().end;
         let (space, process) = (&mut self.space, &mut self.state.process);
-        let stack_pointer = start.write(space, process, (&program.image, base), loader_base);
+        let stack_pointer =
+            start.write(space, stack_end, process, (&program.image, base), loader_base);
         self.state.registers = Registers::at_entry(entry, stack_pointer);
         self.executable = Some(program.path);
         self.watch_counter();
         self.settle(fx);
         Ok(())
+    }
+
+    /// Frees the old program, and returns where the new one goes, with the shared mappings that are gone.
+    fn clear_home(&mut self, needs: Needs, fx: &mut Effects) -> Outcome<(u64, Vec<SharedMapping>)> {
+        let stack = self.space.stack();
+        let stack_start = stack.start.min(stack.end - needs.stack_bytes);
+        self.afford_instead(needs.private_bytes + (stack.start - stack_start), fx)?;
+        let room = self.find_room(needs.room_bytes, fx)?;
+        let unmapped = self.release_memory()?;
+        self.space.start_afresh(stack_start, needs.executable_stack)?;
+        self.start_address_space(None);
+        Ok((room.start, unmapped))
+    }
+
+    /// As [`Self::clear_home`].
+    fn take_fresh_addresses(
+        &mut self,
+        needs: Needs,
+        fx: &mut Effects,
+    ) -> Outcome<(u64, Vec<SharedMapping>)> {
+        let most_bytes = self.space.stack_room_bytes();
+        let stack_room_bytes = self.limits(libc::RLIMIT_STACK)[0]
+            .max(STACK_ROOM_BYTES)
+            .min(most_bytes)
+            .next_multiple_of(PAGE_BYTES);
+        let (below, heap_bytes) =
+            (STACK_GAP_BYTES + stack_room_bytes, most_bytes.min(STACK_ROOM_BYTES));
+        self.require_mappings(fx)?;
+        self.afford_instead(needs.private_bytes + needs.stack_bytes, fx)?;
+        let room = self.find_room(below + needs.room_bytes + heap_bytes, fx)?;
+
+        let unmapped = self.release_memory()?;
+        let stack = room.start + below - needs.stack_bytes..room.start + below;
+        let heap = room.end - heap_bytes..room.end;
+        self.start_address_space(Some(Rooms { stack: stack.clone(), stack_room_bytes, heap }));
+        let executable = if needs.executable_stack { libc::PROT_EXEC } else { 0 };
+        self.space.map(room.start..stack.start, Access::new(libc::PROT_NONE))?;
+        self.space.map(stack.clone(), Access::new(Access::PLAIN.protection | executable))?;
+        Ok((stack.end, unmapped))
+    }
+
+    /// Makes sure that the process may have so much once it has given up what it has now.
+    fn afford_instead(&mut self, bytes: u64, fx: &mut Effects) -> Outcome<()> {
+        let is_freed = |access: Access| access.charged && !self.shares_address_space();
+        self.afford(
+            bytes.saturating_sub(self.space.layout().mapped_bytes(0..u64::MAX, is_freed)),
+            fx,
+        )
     }
 
     /// Finds the ELF file that runs `path`, and puts each interpreter on the way before the arguments.
@@ -176,10 +264,10 @@ impl Thread {
     }
 
     fn reset_process(&mut self, fx: &mut Effects) -> Outcome<()> {
-        let heap_start = self.space.image_base() + self.program.files.image.private_from;
+        self.reset_fibres();
+        self.delete_timers(false);
+        self.system.processes.running.has_executed = true;
         let process = &mut self.state.process;
-        process.heap = heap_start..heap_start;
-        process.fibres.keep_only_running();
         process.signals.forget_handlers();
         self.spins = Default::default();
         let closing = process.descriptors.closing_on_exec();

@@ -1,7 +1,7 @@
 //! A program's own OS threads, run as fibres that take turns inside its one thread.
 //!
 //! Invariant: which fibre runs follows from the program's calls and its log alone, so a replay
-//! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, the
+//! interleaves them in the same way. A turn therefore ends only at a call: a wait for a lock, a pipe or a child, the
 //! release of one that another fibre is starved of, a sleep, a yield, an exit, the start of one fibre too many, or the last of many
 //! calls. Any other call that blocks, blocks all, but see `receiving`. It also ends in a loop that only another fibre can end: see `spinning`.
 //! The one exception is a turn that lasts too long, which is never replayed: see `preemption`.
@@ -9,8 +9,10 @@
 //! The running fibre's registers are the thread's. The others' are here, and so in the record.
 
 use super::preemption::{TimeSlice, Watched};
+use super::processes::Life;
 use super::receiving::Deadline;
 use super::signals::FibreSignals;
+use super::waiting::Task;
 use super::{Args, fail};
 use crate::cpu::{Reg, Registers};
 use crate::space::{BadAddress, Space};
@@ -18,7 +20,7 @@ use crate::thread::{Next, Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, mem};
 use syscalls::Sysno;
-use tidewater_model::EXTENT_SPACE;
+use tidewater_model::{Behaviour, EXTENT_SPACE};
 use tidewater_protocol::thread_io::Effects;
 
 /// They are in the record, which is not charged.
@@ -29,11 +31,14 @@ const CLOCK_READS_PER_TURN: u32 = 64;
 const LOOKS_PER_TURN: u32 = 64;
 /// So must one that works until it is told to stop, whatever calls it makes.
 const CALLS_PER_TURN: u32 = 256;
+/// Turns that were all as long could each end at one place in a loop, and under a lock that others need, such
+/// as Python's. So those of a busy fibre go through every length, by this step.
+const CALLS_STRIDE: u32 = 97;
 /// But it may hold a lock that the next one spins on. So that bound is multiplied by this when another
 /// fibre has to be preempted, and each turn that it ends takes an eighth off again.
 const MORE_CALLS_FACTOR: u32 = 16;
 pub(super) const SYSCALL_INSTRUCTION_BYTES: u64 = 2;
-const THREAD_FLAGS: i32 = libc::CLONE_VM | libc::CLONE_THREAD | libc::CLONE_SETTLS;
+pub(super) const THREAD_FLAGS: i32 = libc::CLONE_VM | libc::CLONE_THREAD | libc::CLONE_SETTLS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Fibres {
@@ -53,6 +58,9 @@ pub struct Fibres {
     pub(super) has_preempted: bool,
     /// Why the running fibre is giving up its turn, until it has.
     pub leaving: Option<Leaving>,
+    /// When the first of the [timers](super::timers) expires.
+    #[serde(skip)]
+    pub(super) expiry_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -91,12 +99,14 @@ pub(super) struct Fibre {
     pub has_looked_in_vain: bool,
     /// It has given up its turn in the call in hand, to make room for another fibre.
     has_made_way: bool,
+    #[serde(skip)]
+    pub task: Task,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Wait {
     pub on: Awaited,
-    until_ns: Option<u64>,
+    pub until_ns: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -107,6 +117,13 @@ pub(super) enum Awaited {
     Ownership(u64),
     FileLock,
     Signal,
+    /// A change in one that its call watches.
+    Objects,
+    Child,
+    /// For this child to execute a program or end.
+    Vfork(u32),
+    /// For its stopped process to be continued.
+    Continue,
 }
 
 impl Fibres {
@@ -121,15 +138,26 @@ impl Fibres {
         all.find(|fibre| u64::from(fibre.number) == number).filter(|_| self.started > 0)
     }
 
-    /// For `execve`. The running fibre becomes the first, and keeps only its signals and its CPU time.
-    pub(super) fn keep_only_running(&mut self) {
-        let Fibre { mut signals, cpu_ns, .. } = mem::take(self).running;
-        signals.interrupted = None;
-        self.running = Fibre { signals, cpu_ns, ..Fibre::default() };
+    /// Whether the running fibre has to take turns: with another, or with a timer.
+    pub fn are_several(&self) -> bool {
+        !self.others.is_empty() || self.expiry_ns.is_some()
     }
 
-    pub fn are_several(&self) -> bool {
-        !self.others.is_empty()
+    /// Whether the running process has another.
+    pub(super) fn has_siblings(&self) -> bool {
+        self.others.iter().any(|(fibre, _)| fibre.task.process == self.running.task.process)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.others.len() + 1 >= MOST_FIBRES
+    }
+
+    pub(super) fn has_had(&self, number: u32) -> bool {
+        number <= self.started
+    }
+
+    pub(super) fn wake_all(&mut self, is_meant: impl Fn(&Fibre) -> bool) {
+        self.all_mut().filter(|fibre| is_meant(fibre)).for_each(|fibre| fibre.wait = None);
     }
 
     /// Whether another fibre could use the turn, now or once its time has come.
@@ -140,14 +168,16 @@ impl Fibres {
     pub(super) fn has_rival_by(&self, at_ns: u64) -> bool {
         let is_over = |wait: Wait| wait.until_ns.is_some_and(|ns| ns <= at_ns);
         self.others.iter().any(|(fibre, _)| fibre.wait.is_none_or(is_over))
+            || self.expiry_ns.is_some_and(|ns| ns <= at_ns)
     }
 
     /// Whether another fibre gave up its turn to wait for some time that has come, or to look for mail again.
     pub(super) fn is_one_overdue(&self, now_ns: u64) -> bool {
-        self.others.iter().any(|(fibre, _)| match fibre.wait {
-            Some(wait) => wait.until_ns.is_some_and(|ns| ns <= now_ns),
-            None => fibre.has_timed_out || fibre.has_looked_in_vain || fibre.deadline.is_some(),
-        })
+        self.expiry_ns.is_some_and(|ns| ns <= now_ns)
+            || self.others.iter().any(|(fibre, _)| match fibre.wait {
+                Some(wait) => wait.until_ns.is_some_and(|ns| ns <= now_ns),
+                None => fibre.has_timed_out || fibre.has_looked_in_vain || fibre.deadline.is_some(),
+            })
     }
 
     /// Whether another fibre is ready, and might have run by now if no turn had been ended early. A
@@ -159,10 +189,11 @@ impl Fibres {
 
     /// Whether nothing but mail, or the running fibre, can give another anything to do.
     pub(super) fn others_need_mail(&self) -> bool {
-        self.others.iter().all(|(fibre, _)| match fibre.wait {
-            Some(wait) => wait.until_ns.is_none(),
-            None => fibre.has_looked_in_vain && !fibre.signals.is_cancelled(),
-        })
+        self.expiry_ns.is_none()
+            && self.others.iter().all(|(fibre, _)| match fibre.wait {
+                Some(wait) => wait.until_ns.is_none(),
+                None => fibre.has_looked_in_vain && !fibre.is_cancelled(),
+            })
     }
 
     pub(super) fn is_one_preempted(&self) -> bool {
@@ -190,8 +221,11 @@ impl Fibres {
     pub(super) fn repeat_calls(&mut self, on: Awaited, call: Sysno) -> bool {
         let mut has_woken = false;
         for (fibre, registers) in self.others.iter_mut().filter(|(fibre, _)| fibre.awaits(on)) {
-            registers[Reg::Rip] -= SYSCALL_INSTRUCTION_BYTES;
-            (registers[Reg::Rax], fibre.wait, has_woken) = (call.id() as u64, None, true);
+            if fibre.task.call.is_none() {
+                registers[Reg::Rip] -= SYSCALL_INSTRUCTION_BYTES;
+                registers[Reg::Rax] = call.id() as u64;
+            }
+            (fibre.wait, has_woken) = (None, true);
         }
         has_woken
     }
@@ -216,8 +250,14 @@ impl Fibres {
 
     /// The waker keeps its turn, since it may hold a spin lock that the woken fibre takes next. But it
     /// gives way to one that is starved, or it could take the lock back every time.
-    fn wake(&mut self, word: u64, value: Option<u32>, most: usize) -> u64 {
-        let waits = |fibre: &Fibre| fibre.awaits(Awaited::Futex(word));
+    fn wake(
+        &mut self,
+        word: u64,
+        value: Option<u32>,
+        most: usize,
+        shares: impl Fn(&Fibre) -> bool,
+    ) -> u64 {
+        let waits = |fibre: &Fibre| fibre.awaits(Awaited::Futex(word)) && shares(fibre);
         let mut woken = 0;
         for (fibre, _) in self.others.iter_mut().filter(|(fibre, _)| waits(fibre)).take(most) {
             (fibre.wait, fibre.woken_on) = (None, value.map(|value| (word, value)));
@@ -229,13 +269,18 @@ impl Fibres {
         woken
     }
 
-    fn wait(&mut self, wait: Wait) {
+    pub(super) fn wait(&mut self, wait: Wait) {
         self.running.is_cut_short =
             wait.on != Awaited::Time && self.others.iter().any(|(fibre, _)| fibre.is_cut_short);
         (self.running.wait, self.leaving) = (Some(wait), Some(Leaving::ForNow));
     }
 
-    fn all(&self) -> impl Iterator<Item = &Fibre> {
+    /// This includes one that has ended, until its turn has.
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Fibre> {
+        self.others.iter_mut().map(|(fibre, _)| fibre).chain([&mut self.running])
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = &Fibre> {
         let running = (self.leaving != Some(Leaving::ForGood)).then_some(&self.running);
         self.others.iter().map(|(fibre, _)| fibre).chain(running)
     }
@@ -246,10 +291,23 @@ impl Fibre {
         self.wait.is_some_and(|wait| wait.on == on)
     }
 
+    pub fn watches(&self, object: u64) -> bool {
+        self.awaits(Awaited::Objects)
+            && self.task.call.as_ref().is_some_and(|call| call.watched.contains(&object))
+    }
+
+    /// A fibre that this one starts in its own process.
+    pub fn offspring(&self, number: u32, id_address: u64) -> Self {
+        let mut new = Self { number, id_address, ..Self::default() };
+        (new.signals.mask, new.task.process) = (self.signals.mask, self.task.process);
+        new
+    }
+
     fn time_out(&mut self, registers: &mut Registers, now_ns: u64) {
         let due = self.wait.take_if(|wait| wait.until_ns.is_some_and(|ns| ns <= now_ns));
         self.has_timed_out |= due.is_some();
         match due.map(|wait| wait.on) {
+            Some(_) if let Some(call) = &mut self.task.call => call.has_timed_out = true,
             None | Some(Awaited::Time) => {}
             Some(Awaited::Signal) => registers[Reg::Rax] = -libc::EAGAIN as u64,
             Some(_) => registers[Reg::Rax] = -libc::ETIMEDOUT as u64,
@@ -258,78 +316,109 @@ impl Fibre {
 }
 
 impl Thread {
-    /// Leaves to the other families all that a program of one fibre asks, but for starting another.
-    pub(super) fn fibre_call(
+    pub(super) fn set_tid_address(&mut self, address: u64) -> Outcome {
+        self.state.process.fibres.running.id_address = address;
+        Ok(self.fibre_id())
+    }
+
+    pub(super) fn set_robust_list(&mut self, head: u64) -> Outcome {
+        self.state.process.fibres.running.robust_list = head;
+        Ok(0)
+    }
+
+    pub(super) fn sched_yield(&mut self) -> Outcome {
+        let process = &mut self.state.process;
+        if process.fibres.are_several() {
+            process.fibres.leaving = Some(Leaving::ForNow);
+        }
+        process.yielded = true;
+        Ok(0)
+    }
+
+    pub(super) fn count_clock_read(&mut self) {
+        self.state.process.fibres.count_clock_read();
+    }
+
+    pub(super) fn futex_call(
         &mut self,
-        call: Sysno,
-        args: Args,
+        [word, operation, value, timeout, ..]: Args,
         fx: &mut Effects,
-    ) -> Option<Outcome> {
-        let [a, b, c, d, ..] = args;
-        Some(match call {
-            Sysno::clone if a as i32 & THREAD_FLAGS == THREAD_FLAGS => self.start_fibre(args),
-            Sysno::gettid => Ok(self.fibre_id()),
-            Sysno::set_tid_address => {
-                self.state.process.fibres.running.id_address = a;
-                Ok(self.fibre_id())
+    ) -> Outcome {
+        let (operation, value) = (operation as i32, value as u32);
+        match self.inheriting_mutex_call(word, operation, timeout, fx) {
+            Some(outcome) => outcome,
+            None if self.state.process.fibres.are_several() => {
+                self.futex_among_fibres(word, operation, value, timeout, fx)
             }
-            Sysno::set_robust_list => {
-                self.state.process.fibres.running.robust_list = a;
-                Ok(0)
-            }
-            Sysno::futex if let Some(outcome) = self.inheriting_mutex_call(a, b as i32, d, fx) => {
-                outcome
-            }
-            _ if !self.state.process.fibres.are_several() => return None,
-            Sysno::exit => self.end_fibre(),
-            Sysno::futex => self.futex_among_fibres(a, b as i32, c as u32, d, fx),
-            Sysno::clock_nanosleep if b as i32 & libc::TIMER_ABSTIME != 0 => {
-                self.timeout(c).and_then(|at_ns| self.wait_as_fibre(Awaited::Time, at_ns, true, fx))
-            }
-            Sysno::sched_yield => {
-                self.state.process.fibres.leaving = Some(Leaving::ForNow);
-                return None;
-            }
-            Sysno::clock_gettime
-            | Sysno::gettimeofday
-            | Sysno::time
-            | Sysno::times
-            | Sysno::getrusage => self
-                .clock_call(call, args, fx)?
-                .inspect(|_| self.state.process.fibres.count_clock_read()),
-            _ => return None,
-        })
+            None => self.futex(word, operation, value, timeout, fx),
+        }
     }
 
     /// Gives the turn to the next fibre that can use it. If none can, waits for the first timeout.
     pub(in crate::thread) fn switch_fibres(&mut self, fx: &mut Effects) -> Outcome<()> {
         self.note_starved_fibres()?;
         let fibres = &self.state.process.fibres;
-        let first_timeout = fibres.all().filter_map(|fibre| fibre.wait?.until_ns).min();
+        let timeouts = fibres.all().filter_map(|fibre| fibre.wait?.until_ns);
+        let (first_timeout, has_timers) =
+            (timeouts.chain(fibres.expiry_ns).min(), fibres.expiry_ns.is_some());
         let any_is_ready = fibres.all().any(|fibre| fibre.wait.is_none());
         let now_ns = match (first_timeout, any_is_ready) {
             (None, true) => 0,
             (Some(_), true) => self.now_ns(fx)?,
-            (Some(at_ns), false) => self.sleep_until(at_ns, fx).and(Ok(at_ns))?,
+            _ if self.system.processes.are_leftovers => {
+                self.end_leftovers();
+                return Ok(());
+            }
+            (Some(at_ns), false) => {
+                self.sleep_until(at_ns, fx)?;
+                if has_timers { self.now_ns(fx)?.max(at_ns) } else { at_ns }
+            }
             (None, false) => {
-                self.notice("futex", || "its OS threads all wait for one another, for ever".into());
+                let who = if self.system.processes.others.is_empty() {
+                    "OS threads"
+                } else {
+                    "processes"
+                };
+                self.notice("futex", || format!("its {who} all wait for one another, for ever"));
                 return Err(Stop::Blocked);
             }
         };
+        if has_timers {
+            self.expire_timers(now_ns);
+        }
         let (fibres, registers) = (&mut self.state.process.fibres, &mut self.state.registers);
+        let is_v2 = self.program.job.behaviour >= Behaviour::V2;
+        let Fibre { task, wait, .. } = &mut fibres.running;
+        task.busy_turns = task.busy_turns.wrapping_add((is_v2 && wait.is_none()).into());
         fibres.running.time_out(registers, now_ns);
         fibres.others.iter_mut().for_each(|(fibre, theirs)| fibre.time_out(theirs, now_ns));
         let next = fibres.others.iter().position(|(fibre, _)| fibre.wait.is_none());
         if let Some((fibre, theirs)) = next.and_then(|at| fibres.others.remove(at)) {
             let left = (mem::replace(&mut fibres.running, fibre), mem::replace(registers, theirs));
             fibres.others.extend(Some(left).filter(|_| fibres.leaving == Some(Leaving::ForNow)));
+        } else if fibres.all().all(|fibre| fibre.wait.is_some()) {
+            // A timer has expired, and has woken nobody.
+            return Ok(());
         }
         let running = &mut fibres.running;
         (running.is_cut_short, running.has_looked_in_vain, running.has_timed_out) =
             Default::default();
-        let next = if fibres.running.signals.is_cancelled() { Next::Cancel } else { Next::Resume };
-        (fibres.leaving, fibres.calls, self.state.next) = (None, 0, next);
+        let forfeited = running.task.busy_turns.wrapping_mul(CALLS_STRIDE) % CALLS_PER_TURN;
+        (fibres.leaving, fibres.calls, self.state.next) = (None, forfeited, Next::BeginTurn);
+        self.enter_process(self.state.process.fibres.running.task.process);
+        self.begin_turn(fx)
+    }
+
+    pub(in crate::thread) fn begin_turn(&mut self, fx: &mut Effects) -> Outcome<()> {
+        self.put_memory_in_place(fx)?;
         self.begin_time_slice();
+        self.expect_stores_to_files();
+        let fibre = &self.state.process.fibres.running;
+        self.state.next = match self.system.processes.running.life {
+            _ if fibre.is_cancelled() => Next::Cancel,
+            Life::Living if fibre.task.call.is_some() => Next::Syscall,
+            _ => self.signal_or_resume(),
+        };
         Ok(())
     }
 
@@ -351,7 +440,10 @@ impl Thread {
         self.pid() + u64::from(self.state.process.fibres.running.number)
     }
 
-    fn start_fibre(&mut self, [flags, stack, parent_copy, own_copy, locals, _]: Args) -> Outcome {
+    pub(super) fn start_fibre(
+        &mut self,
+        [flags, stack, parent_copy, own_copy, locals, _]: Args,
+    ) -> Outcome {
         let has = |flag: i32| flags as i32 & flag != 0;
         if locals >= EXTENT_SPACE.end {
             return fail(libc::EINVAL);
@@ -367,11 +459,9 @@ impl Thread {
                 self.state.registers[Reg::Rip] -= SYSCALL_INSTRUCTION_BYTES;
                 return Ok(Sysno::clone.id() as u64);
             }
-            return self
-                .unsupported(&format!("having over {MOST_FIBRES} OS threads"), libc::EAGAIN);
+            return self.refuse_another_fibre();
         }
-        // A mutex keeps its owner's id in 30 bits.
-        let number = self.state.process.fibres.started % (1 << 29) + 1;
+        let number = self.next_fibre_number();
         let id = self.pid() + u64::from(number);
         for (flag, address) in
             [(libc::CLONE_PARENT_SETTID, parent_copy), (libc::CLONE_CHILD_SETTID, own_copy)]
@@ -383,16 +473,9 @@ impl Thread {
         let mut registers = self.state.registers.clone();
         (registers[Reg::Rax], registers[Reg::Rsp], registers.fs_base) = (0, stack, locals);
         let id_address = if has(libc::CLONE_CHILD_CLEARTID) { own_copy } else { 0 };
+        self.count_fibre(number);
         let fibres = &mut self.state.process.fibres;
-        if fibres.started == 0 {
-            // Until now it has been shown the whole thread's time, and must not go back from that.
-            fibres.running.cpu_ns = self.state.process.clocks.cpu_ns;
-        }
-        fibres.started = number;
-        let signals = fibres.running.signals.inherited();
-        fibres
-            .others
-            .push_back((Fibre { number, id_address, signals, ..Fibre::default() }, registers));
+        fibres.others.push_back((fibres.running.offspring(number, id_address), registers));
         if fibres.others.len() + 1 == MOST_FIBRES {
             // This one has taken the room that they made way for, so they may do so again.
             fibres.others.iter_mut().for_each(|(fibre, _)| fibre.has_made_way = false);
@@ -400,19 +483,76 @@ impl Thread {
         Ok(id)
     }
 
-    fn end_fibre(&mut self) -> Outcome {
-        let list = self.state.process.fibres.running.robust_list;
-        for word in self.abandon_mutexes(list, self.fibre_id() as u32)? {
-            self.state.process.fibres.wake(word, None, 1);
+    pub(super) fn refuse_another_fibre(&mut self) -> Outcome {
+        let and = if self.system.processes.others.is_empty() { "" } else { " and processes" };
+        self.unsupported(&format!("having over {MOST_FIBRES} OS threads{and}"), libc::EAGAIN)
+    }
+
+    pub(super) fn next_fibre_number(&self) -> u32 {
+        // A mutex keeps its owner's id in 30 bits.
+        let mut numbers = (self.state.process.fibres.started..).map(|last| last % (1 << 29) + 1);
+        numbers
+            .find(|&number| self.system.processes.get(number).is_none())
+            .expect("processes are far fewer")
+    }
+
+    pub(super) fn count_fibre(&mut self, number: u32) {
+        let fibres = &mut self.state.process.fibres;
+        if fibres.started == 0 {
+            // Until now it has been shown the whole thread's time, and must not go back from that.
+            fibres.running.cpu_ns = self.state.process.clocks.cpu_ns;
+        }
+        fibres.started = number;
+    }
+
+    pub(super) fn end_fibre(&mut self) -> Outcome {
+        let Fibre { robust_list, id_address, .. } = self.state.process.fibres.running;
+        for word in self.abandon_mutexes(robust_list, self.fibre_id() as u32)? {
+            self.wake_sharers(word, None, 1);
             self.hand_mutex_over(word, libc::FUTEX_OWNER_DIED)?;
         }
-        let fibres = &mut self.state.process.fibres;
         // As on Linux, a bad address is ignored.
-        if self.space.put(fibres.running.id_address, &[0; 4]).is_ok() {
-            fibres.wake(fibres.running.id_address, None, usize::MAX);
+        if self.space.put(id_address, &[0; 4]).is_ok() {
+            self.wake_sharers(id_address, None, usize::MAX);
         }
-        fibres.leaving = Some(Leaving::ForGood);
+        self.state.process.fibres.leaving = Some(Leaving::ForGood);
         Ok(0)
+    }
+
+    /// Ends those of the running process.
+    pub(super) fn end_other_fibres(&mut self) {
+        let Fibres { running, others, .. } = &mut self.state.process.fibres;
+        others.retain(|(fibre, _)| fibre.task.process != running.task.process);
+    }
+
+    /// For `execve`. The running fibre becomes its process's first, and keeps only its signals and its CPU time.
+    pub(super) fn reset_fibres(&mut self) {
+        self.end_other_fibres();
+        let fibres = &mut self.state.process.fibres;
+        let Fibre { signals, cpu_ns, mut task, .. } = mem::take(&mut fibres.running);
+        (task.alternate_stack, task.last_fault) = (None, None);
+        let number = task.process;
+        fibres.running = Fibre { number, signals, cpu_ns, task, ..Fibre::default() };
+        fibres.wake_all(|fibre| fibre.awaits(Awaited::Vfork(number)));
+        // Its parent is likely to need only a moment, and would otherwise get that by a preemption.
+        fibres.leaving = fibres.has_rival_by(0).then_some(Leaving::ForNow);
+    }
+
+    /// Tells which fibres see the same memory at `word` as the running one.
+    pub(super) fn sharers_of(&self, word: u64) -> impl Fn(&Fibre) -> bool + use<> {
+        let processes = &self.system.processes;
+        let is_shared = self.shared_mapping(&(word..word.saturating_add(1))).is_some();
+        let apart = processes
+            .others
+            .values()
+            .filter(|it| !is_shared && it.address_space != processes.running.address_space);
+        let apart = Vec::from_iter(apart.map(|it| it.number));
+        move |fibre| apart.binary_search(&fibre.task.process).is_err()
+    }
+
+    fn wake_sharers(&mut self, word: u64, value: Option<u32>, most: usize) -> u64 {
+        let shares = self.sharers_of(word);
+        self.state.process.fibres.wake(word, value, most, shares)
     }
 
     /// A waiter must expect to be woken for nothing, so bit sets and requeueing just wake all.
@@ -448,13 +588,7 @@ impl Thread {
 
     fn wake_futex(&mut self, word: u64, most: usize) -> Outcome {
         let value = futex_value(&self.space, word)?;
-        Ok(self.state.process.fibres.wake(word, value, most))
-    }
-
-    /// The fibre makes its call again once some lock has been given up.
-    pub(super) fn wait_for_file_lock(&mut self) -> Outcome {
-        self.state.process.fibres.wait(Wait { on: Awaited::FileLock, until_ns: None });
-        Ok(0)
+        Ok(self.wake_sharers(word, value, most))
     }
 
     /// Returns what the call gives a fibre that is woken, or that has slept its time.

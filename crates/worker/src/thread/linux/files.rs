@@ -1,32 +1,41 @@
 //! Descriptors, and the calls that take one but move no bytes.
 
+use super::fail;
+use super::locks::Owner;
 use super::tree::{self, Node};
-use super::{USER_ID, fail};
 use crate::thread::{Outcome, Stop, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::STDIN_PIPE_NAME;
-use tidewater_model::image::Attributes;
+use tidewater_model::{Behaviour, STDIN_PIPE_NAME};
 use tidewater_protocol::thread_io::Effects;
 
+/// For each process.
 pub const MOST_DESCRIPTORS: u32 = 4096;
+/// For all of a thread's. They are in the record.
+const MOST_OPEN_FILES: usize = 8192;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Descriptors {
-    /// Each leads to a key of `open`. Duplicates lead to the same one, and so share its position.
+    /// The running process's. Each leads to a key of `open`. Duplicates lead to the same one, and so share
+    /// its position.
     numbers: BTreeMap<u32, u64>,
+    /// Every process's.
     open: BTreeMap<u64, OpenFile>,
     /// The numbers that have `FD_CLOEXEC`.
     close_on_exec: BTreeSet<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// What a process has of its own in [`Descriptors`].
+#[derive(Default, Serialize, Deserialize)]
+pub struct Numbers(BTreeMap<u32, u64>, BTreeSet<u32>);
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct OpenFile {
     pub node: Node,
     pub position: u64,
     pub flags: i32,
     /// `LOCK_SH` or `LOCK_EX`, if it holds an `flock`.
-    lock: Option<i32>,
+    pub lock: Option<i32>,
 }
 
 impl Descriptors {
@@ -43,16 +52,24 @@ impl Descriptors {
         this
     }
 
-    pub(in crate::thread) fn lowest_free(&self, from: u32) -> Outcome<u32> {
-        (from..MOST_DESCRIPTORS)
-            .find(|number| !self.numbers.contains_key(number))
-            .ok_or(Stop::Errno(libc::EMFILE))
-    }
-
+    /// `flags` may have `O_CLOEXEC`.
     pub fn install(&mut self, number: u32, node: Node, flags: i32) {
         let key = self.open.last_key_value().map_or(0, |(last, _)| last + 1);
-        self.open.insert(key, OpenFile { node, position: 0, flags, lock: None });
+        self.open.insert(
+            key,
+            OpenFile { node, position: 0, flags: flags & !libc::O_CLOEXEC, lock: None },
+        );
         self.numbers.insert(number, key);
+        self.set_close_on_exec(number, flags & libc::O_CLOEXEC != 0);
+    }
+
+    pub fn copy_numbers(&self) -> Numbers {
+        Numbers(self.numbers.clone(), self.close_on_exec.clone())
+    }
+
+    pub fn swap_numbers(&mut self, other: &mut Numbers) {
+        std::mem::swap(&mut self.numbers, &mut other.0);
+        std::mem::swap(&mut self.close_on_exec, &mut other.1);
     }
 
     pub fn set_close_on_exec(&mut self, number: u32, is_set: bool) {
@@ -76,51 +93,142 @@ impl Descriptors {
         }
     }
 
-    fn key(&self, descriptor: u64) -> Outcome {
+    pub(in crate::thread) fn key(&self, descriptor: u64) -> Outcome {
         self.numbers.get(&(descriptor as u32)).copied().ok_or(Stop::Errno(libc::EBADF))
+    }
+
+    pub(in crate::thread) fn get(&self, descriptor: u64) -> Outcome<&OpenFile> {
+        Ok(self.by_key(self.key(descriptor)?))
+    }
+
+    pub fn by_key(&self, key: u64) -> &OpenFile {
+        &self.open[&key]
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = u64> {
+        self.open.keys().copied()
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &OpenFile> {
+        self.open.values()
     }
 }
 
 impl Thread {
+    /// The lowest from `from` on.
+    pub(super) fn free_descriptor(&self, from: u32) -> Outcome<u32> {
+        let descriptors = &self.state.process.descriptors;
+        if descriptors.open.len() >= MOST_OPEN_FILES {
+            return fail(libc::ENFILE);
+        }
+        let mut allowed = from..self.descriptor_limit();
+        allowed
+            .find(|number| !descriptors.numbers.contains_key(number))
+            .ok_or(Stop::Errno(libc::EMFILE))
+    }
+
+    fn descriptor_limit(&self) -> u32 {
+        self.limits(libc::RLIMIT_NOFILE)[0] as u32
+    }
+
     pub(super) fn open_file(&mut self, descriptor: u64) -> Outcome<&mut OpenFile> {
         let descriptors = &mut self.state.process.descriptors;
         let key = descriptors.key(descriptor)?;
         Ok(descriptors.open.get_mut(&key).expect("every number leads to an open file"))
     }
 
+    /// As [`Self::open_file`], for a call that needs more than `O_PATH` gives.
+    pub(super) fn usable_file(&mut self, descriptor: u64) -> Outcome<&mut OpenFile> {
+        let file = self.open_file(descriptor)?;
+        if file.flags & libc::O_PATH == 0 { Ok(file) } else { fail(libc::EBADF) }
+    }
+
     pub(super) fn close(&mut self, descriptor: u64, fx: &mut Effects) -> Outcome {
-        let descriptors = &mut self.state.process.descriptors;
+        let (descriptors, processes) =
+            (&mut self.state.process.descriptors, &self.system.processes);
         let key = descriptors.key(descriptor)?;
         descriptors.numbers.remove(&(descriptor as u32));
         descriptors.set_close_on_exec(descriptor as u32, false);
-        if !descriptors.numbers.values().any(|&other| other == key)
-            && let Some(file) = descriptors.open.remove(&key)
-        {
-            if file.lock.is_some() {
-                self.state.process.fibres.wake_for_file_lock();
+        let others = processes.others.values().map(|it| &it.context.descriptors.0);
+        let is_last =
+            !others.chain([&descriptors.numbers]).flatten().any(|(_, other)| *other == key);
+        let file = descriptors.open[&key].clone();
+        self.release_locks(&file.node, Owner::Process(processes.running.number));
+        if !is_last {
+            return Ok(0);
+        }
+        self.state.process.descriptors.open.remove(&key);
+        self.release_locks(&file.node, Owner::OpenFile(key));
+        self.stop_watching(key);
+        if file.lock.is_some() {
+            self.state.process.fibres.wake_for_file_lock();
+        }
+        if let (Node::Object(id), 0) = (&file.node, file.flags & libc::O_PATH) {
+            self.close_end(*id, file.flags, fx)?;
+        }
+        self.free_if_unreachable(&file.node, fx).and(Ok(0))
+    }
+
+    pub(super) fn close_range(
+        &mut self,
+        first: u32,
+        last: u32,
+        flags: u32,
+        fx: &mut Effects,
+    ) -> Outcome {
+        if first > last || flags & !(libc::CLOSE_RANGE_CLOEXEC | libc::CLOSE_RANGE_UNSHARE) != 0 {
+            return fail(libc::EINVAL);
+        }
+        let numbers = self.state.process.descriptors.numbers.range(first..=last);
+        for number in Vec::from_iter(numbers.map(|(number, _)| *number)) {
+            match flags & libc::CLOSE_RANGE_CLOEXEC {
+                0 => _ = self.close(number.into(), fx)?,
+                _ => self.state.process.descriptors.set_close_on_exec(number, true),
             }
-            self.free_if_unreachable(&file.node, fx)?;
         }
         Ok(0)
     }
 
-    /// Frees a written file that has neither a name nor a descriptor.
+    /// Frees a written file or an object that has no name, descriptor or mapping.
     pub(super) fn free_if_unreachable(&mut self, node: &Node, fx: &mut Effects) -> Outcome<()> {
-        let process = &self.state.process;
-        if let Node::Written(file) = *node
-            && !process.tree.contents[&file].named
-            && !process.descriptors.open.values().any(|open| open.node == *node)
-        {
-            self.resize(file, 0, fx)?;
+        let (process, spaces) = (&self.state.process, &self.system.address_spaces);
+        let is_nameless = match node {
+            Node::Written(file) => (process.tree.contents.get(file)).is_some_and(|it| {
+                !it.named && !it.blocks.iter().any(|block| spaces.has_mapped(block))
+            }),
+            Node::Object(_) => self.modes.names(node) == 0,
+            _ => false,
+        };
+        if !is_nameless || process.descriptors.files().any(|open| open.node == *node) {
+            return Ok(());
+        } else if let Node::Written(file) = *node {
+            self.free_blocks(file, 0, fx)?;
+            self.io.note_changed_file();
             self.state.process.tree.contents.remove(&file);
-            self.modes.forget(node);
+        } else if let Node::Object(id) = *node {
+            self.free_object(id)?;
         }
+        self.forget_attributes(node);
         Ok(())
+    }
+
+    pub(super) fn duplicate(
+        &mut self,
+        descriptor: u64,
+        from: u32,
+        closes_on_exec: bool,
+    ) -> Outcome {
+        let key = self.state.process.descriptors.key(descriptor)?;
+        let (number, descriptors) =
+            (self.free_descriptor(from)?, &mut self.state.process.descriptors);
+        descriptors.numbers.insert(number, key);
+        descriptors.set_close_on_exec(number, closes_on_exec);
+        Ok(number.into())
     }
 
     pub(super) fn dup2(&mut self, old: u64, new: u64, fx: &mut Effects) -> Outcome {
         let (key, number) = (self.state.process.descriptors.key(old)?, new as u32);
-        if number >= MOST_DESCRIPTORS {
+        if number >= self.descriptor_limit() {
             return fail(libc::EBADF);
         }
         if number != old as u32 && self.open_file(new).is_ok() {
@@ -139,41 +247,19 @@ impl Thread {
         Ok(number)
     }
 
-    /// The lock belongs to the open file, so it keeps the thread's own fibres apart.
-    pub(super) fn flock(&mut self, descriptor: u64, operation: i32) -> Outcome {
-        let wanted = match operation & !libc::LOCK_NB {
-            lock @ (libc::LOCK_SH | libc::LOCK_EX) => Some(lock),
-            libc::LOCK_UN => None,
-            _ => return fail(libc::EINVAL),
-        };
-        let file = self.open_file(descriptor)?;
-        if file.lock == wanted {
-            return Ok(0);
-        }
-        // As on Linux, a lock that changes its kind is given up first.
-        let node = file.node.clone();
-        if file.lock.take().is_some() {
-            self.state.process.fibres.wake_for_file_lock();
-        }
-        let open = self.state.process.descriptors.open.values();
-        let mut held = open.filter(|other| other.node == node).filter_map(|other| other.lock);
-        if !wanted.is_some_and(|ours| held.any(|theirs| [ours, theirs].contains(&libc::LOCK_EX))) {
-            self.open_file(descriptor)?.lock = wanted;
-            Ok(0)
-        } else if operation & libc::LOCK_NB != 0 {
-            fail(libc::EWOULDBLOCK)
-        } else {
-            self.wait_for_file_lock()
-        }
-    }
-
-    pub(super) fn fcntl(&mut self, descriptor: u64, command: i32, value: u64) -> Outcome {
+    pub(super) fn fcntl(
+        &mut self,
+        descriptor: u64,
+        command: i32,
+        value: u64,
+        fx: &mut Effects,
+    ) -> Outcome {
         let flags = &mut self.open_file(descriptor)?.flags;
         match command {
             libc::F_GETFL => return Ok(*flags as u64),
             libc::F_SETFL => {
-                *flags =
-                    *flags & libc::O_ACCMODE | value as i32 & (libc::O_APPEND | libc::O_NONBLOCK)
+                *flags = *flags & (libc::O_ACCMODE | libc::O_PATH)
+                    | value as i32 & (libc::O_APPEND | libc::O_NONBLOCK)
             }
             libc::F_GETFD => {
                 let close_on_exec = &self.state.process.descriptors.close_on_exec;
@@ -183,32 +269,72 @@ impl Thread {
                 let is_set = value as i32 & libc::FD_CLOEXEC != 0;
                 self.state.process.descriptors.set_close_on_exec(descriptor as u32, is_set);
             }
-            // Nobody else can hold a lock.
-            libc::F_SETLK | libc::F_SETLKW => {}
-            libc::F_GETLK => self.space.put(value, &(libc::F_UNLCK as i16).to_le_bytes())?,
+            libc::F_GETLK..=libc::F_SETLKW | libc::F_OFD_GETLK..=libc::F_OFD_SETLKW => {
+                return self.lock_range(descriptor, command, value, fx);
+            }
             libc::F_DUPFD | libc::F_DUPFD_CLOEXEC => {
-                let descriptors = &mut self.state.process.descriptors;
-                let number = descriptors.lowest_free(value as u32)?;
-                descriptors.numbers.insert(number, descriptors.key(descriptor)?);
-                descriptors.set_close_on_exec(number, command == libc::F_DUPFD_CLOEXEC);
-                return Ok(number.into());
+                if value as u32 >= self.descriptor_limit() && self.behaves_as(Behaviour::V2) {
+                    return fail(libc::EINVAL);
+                }
+                return self.duplicate(descriptor, value as u32, command == libc::F_DUPFD_CLOEXEC);
+            }
+            libc::F_GETPIPE_SZ => {
+                return self.pipe_of(descriptor).map(|id| self.pipe(id).capacity());
+            }
+            libc::F_SETPIPE_SZ => {
+                return self
+                    .pipe_of(descriptor)
+                    .and_then(|id| self.resize_pipe(id, value as u32, fx));
             }
             _ => return self.unsupported(&format!("`fcntl` command {command}"), libc::EINVAL),
         }
         Ok(0)
     }
 
+    /// Nothing is a terminal.
+    pub(super) fn ioctl(&mut self, descriptor: u64, request: u32, address: u64) -> Outcome {
+        let OpenFile { node, position, flags, .. } = self.usable_file(descriptor)?.clone();
+        match request.into() {
+            request @ (libc::FIOCLEX | libc::FIONCLEX) => {
+                self.state
+                    .process
+                    .descriptors
+                    .set_close_on_exec(descriptor as u32, request == libc::FIOCLEX);
+            }
+            libc::FIONBIO => {
+                let flag =
+                    if self.space.bytes(address, 4)? == [0; 4] { 0 } else { libc::O_NONBLOCK };
+                self.open_file(descriptor)?.flags = flags & !libc::O_NONBLOCK | flag;
+            }
+            libc::FIONREAD => {
+                let unread_bytes = match self.pipe_of(descriptor) {
+                    Ok(id) => self.pipe(id).unread_bytes(),
+                    Err(_) => self.node_len(&node).saturating_sub(position),
+                };
+                self.space
+                    .put(address, &i32::try_from(unread_bytes).unwrap_or(i32::MAX).to_le_bytes())?;
+            }
+            _ => return fail(libc::ENOTTY),
+        }
+        Ok(0)
+    }
+
     pub(super) fn lseek(&mut self, descriptor: u64, offset: i64, whence: i32) -> Outcome {
-        let node = self.open_file(descriptor)?.node.clone();
+        let node = self.usable_file(descriptor)?.node.clone();
         if self.is_pipe(&node) {
             return fail(libc::ESPIPE);
         }
-        let len = self.node_len(&node);
+        let (len, knows_holes) = (self.node_len(&node), self.behaves_as(Behaviour::V2));
         let position = &mut self.open_file(descriptor)?.position;
         let from = match whence {
             libc::SEEK_SET => 0,
             libc::SEEK_CUR => *position,
             libc::SEEK_END => len,
+            libc::SEEK_DATA | libc::SEEK_HOLE if knows_holes && offset as u64 >= len => {
+                return fail(libc::ENXIO);
+            }
+            libc::SEEK_DATA if knows_holes => 0,
+            libc::SEEK_HOLE if knows_holes => len - offset as u64,
             _ => return fail(libc::EINVAL),
         };
         *position = from
@@ -218,54 +344,12 @@ impl Thread {
         Ok(*position)
     }
 
-    pub(super) fn fstat(&mut self, descriptor: u64, into: u64) -> Outcome {
-        let node = self.open_file(descriptor)?.node.clone();
-        self.describe(&node, into)
-    }
-
-    /// Writes a `stat`.
-    pub(super) fn describe(&mut self, node: &Node, into: u64) -> Outcome {
-        const BLOCK_BYTES: u64 = 4096;
-        let node = if self.is_piped_input(node) { &Node::Stdin } else { node };
-        let ((inode, mode), len) = (identify(node), self.node_len(node));
-        let mode = self.permissions(node).map_or(mode, |shown| mode & libc::S_IFMT | shown);
-        let mut stat = [0; size_of::<libc::stat>() / 8];
-        let (device, links, mode_and_user) = (1, 1, u64::from(mode) | USER_ID << 32);
-        let known =
-            [device, inode, links, mode_and_user, USER_ID, 0, len, BLOCK_BYTES, len.div_ceil(512)];
-        stat[..known.len()].copy_from_slice(&known);
-        if let Some(Attributes { modified_s, modified_ns, .. }) = self.attributes(node) {
-            let times = [[modified_s as u64, modified_ns.into()]; 3];
-            stat[known.len()..][..6].copy_from_slice(times.as_flattened());
-        }
-        self.space.put_words(into, &stat)?;
-        Ok(0)
-    }
-
-    /// `None` unless it is an input, or a file of the job's image.
-    pub(super) fn attributes(&self, node: &Node) -> Option<Attributes> {
-        let inputs = &self.program.files.inputs;
-        match node {
-            Node::Input(nth) => inputs.attributes(*nth),
-            Node::Folder(path) => {
-                inputs.folder_attributes.get(path.strip_prefix(tree::JOB_FOLDER)?).copied()
-            }
-            _ => None,
-        }
-    }
-
-    fn permissions(&self, node: &Node) -> Option<u32> {
-        self.modes.shown(node).or_else(|| Some(self.attributes(node)?.mode))
-    }
-
-    /// An input that came with no permissions may be.
-    pub(super) fn may_execute(&self, node: &Node) -> bool {
-        self.permissions(node).is_none_or(|mode| mode & 0o111 != 0)
-    }
-
+    /// Whether it has no position.
     pub(super) fn is_pipe(&self, node: &Node) -> bool {
-        matches!(node, Node::Stdin | Node::UnsentStdin | Node::Stdout | Node::Stderr)
-            || self.is_piped_input(node)
+        matches!(
+            node,
+            Node::Stdin | Node::UnsentStdin | Node::Stdout | Node::Stderr | Node::Object(_)
+        ) || self.is_piped_input(node)
     }
 
     /// Whether it is the copy of what was piped into the job.
@@ -281,48 +365,5 @@ impl Thread {
             Node::Link { target, .. } => target.len() as u64,
             _ => 0,
         }
-    }
-
-    /// Nothing here can block, so whatever is asked about is ready.
-    pub(super) fn poll(
-        &mut self,
-        list: u64,
-        count: u64,
-        timeout_ns: Option<u64>,
-        fx: &mut Effects,
-    ) -> Outcome {
-        if count > MOST_DESCRIPTORS.into() {
-            return fail(libc::EINVAL);
-        }
-        let mut ready = 0;
-        for address in (0..count).map(|nth| list.wrapping_add(8 * nth)) {
-            let [entry] = self.space.words(address)?;
-            let events = match self.open_file(entry) {
-                _ if (entry as i32) < 0 => 0,
-                Ok(_) => (entry >> 32) as i16 & (libc::POLLIN | libc::POLLOUT),
-                Err(_) => libc::POLLNVAL,
-            };
-            self.space.put(address + 6, &events.to_le_bytes())?;
-            ready += u64::from(events != 0);
-        }
-        if ready == 0 { self.sleep_for(timeout_ns, fx) } else { Ok(ready) }
-    }
-}
-
-/// A node's inode number and mode. Fortran tells its units apart by the former.
-pub fn identify(node: &Node) -> (u64, u32) {
-    let (pipe, device) = (libc::S_IFIFO | 0o600, libc::S_IFCHR | 0o666);
-    let by_path = |path: &str| 1 << 62 | xxhash_rust::xxh3::xxh3_64(path.as_bytes()) >> 2;
-    match node {
-        Node::Stdin | Node::UnsentStdin => (1, pipe),
-        Node::Stdout => (2, pipe),
-        Node::Stderr => (3, pipe),
-        Node::Null => (4, device),
-        Node::Zero => (5, device),
-        Node::Random => (6, device),
-        Node::Input(nth) => (1 << 32 | *nth as u64, libc::S_IFREG | 0o444),
-        Node::Written(file) => (1 << 48 | file, libc::S_IFREG | 0o644),
-        Node::Folder(path) => (by_path(path), libc::S_IFDIR | 0o755),
-        Node::Link { path, .. } => (by_path(path), libc::S_IFLNK | 0o777),
     }
 }

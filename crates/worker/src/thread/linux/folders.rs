@@ -1,14 +1,14 @@
 //! The calls that take a path.
 
-use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER};
-use super::{fail, files::identify};
+use super::tree::{self, JOB_FOLDER, Node, PROGRAM_PATH, SCRATCH_FOLDER, SHARED_MEMORY_FOLDER};
+use super::{attributes::identify, fail};
 use crate::thread::{Outcome, Stop, Thread, ready};
 use tidewater_model::Behaviour;
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
 /// A folder's descriptor or `AT_FDCWD`, and the address of a path that starts there.
-type PathArg = (u64, u64);
+pub(super) type PathArg = (u64, u64);
 
 /// Bounds a whole path too, however it was reached, so that any file can be delivered.
 const LONGEST_PATH_BYTES: usize = Stream::LONGEST_NAME_BYTES;
@@ -16,6 +16,9 @@ const LONGEST_PART_BYTES: usize = 255;
 const CHANGING_AN_INPUT: &str = "changing an input in place, or appending to one,";
 /// Names are in the record, which is not charged.
 const MOST_NAMES: usize = 4096;
+/// Those of `open` that last.
+const KEPT_FLAGS: i32 =
+    libc::O_ACCMODE | libc::O_APPEND | libc::O_CLOEXEC | libc::O_NONBLOCK | libc::O_PATH;
 /// Runtimes look for settings under these, and do without.
 const SYSTEM_FOLDERS: [&str; 7] = ["/proc/", "/sys/", "/etc/", "/usr/", "/dev/", "/lib", "/var/"];
 
@@ -27,27 +30,46 @@ impl Thread {
         mode: u64,
         fx: &mut Effects,
     ) -> Outcome {
-        if flags & libc::O_TMPFILE == libc::O_TMPFILE {
+        if let Some(fifo) = self.call_progress() {
+            return self.await_other_end(fifo, fx);
+        }
+        let flags = match flags & libc::O_PATH {
+            _ if !self.behaves_as(Behaviour::V2) => flags & !(libc::O_PATH | libc::O_NONBLOCK),
+            0 => flags,
+            _ => flags & (libc::O_PATH | libc::O_CLOEXEC | libc::O_DIRECTORY | libc::O_NOFOLLOW),
+        };
+        let (has, writes) =
+            (|flag| flags & flag == flag, flags & libc::O_ACCMODE != libc::O_RDONLY);
+        if has(libc::O_TMPFILE) && !self.behaves_as(Behaviour::V2) {
             return fail(libc::EOPNOTSUPP);
+        } else if has(libc::O_TMPFILE) {
+            return match self.lookup(path, 0)? {
+                Node::Folder(_) if writes => self.open_nameless(flags, mode),
+                Node::Folder(_) => fail(libc::EINVAL),
+                _ => fail(libc::ENOTDIR),
+            };
         }
         let asked = self.read_path(path.1)?;
         if flags & libc::O_CREAT != 0 && asked.ends_with('/') {
             return fail(libc::EISDIR);
         }
-        let path = self.resolve_from(path.0, &asked, flags & libc::O_NOFOLLOW == 0)?;
-        let writes = flags & libc::O_ACCMODE != libc::O_RDONLY;
-        let number = self.state.process.descriptors.lowest_free(0)?;
-        let has = |flag| flags & flag == flag;
+        let path = self.resolve_from(
+            path.0,
+            &asked,
+            !has(libc::O_NOFOLLOW) && !has(libc::O_CREAT | libc::O_EXCL),
+        )?;
+        let number = self.free_descriptor(0)?;
         if let Some(descriptor) = self.linked_descriptor(&path).filter(|_| !writes)
             && self.follow(&path).is_ok_and(|node| self.is_piped_input(&node))
         {
             // What has been read from a pipe is gone, however the pipe is reached.
-            let command = if has(libc::O_CLOEXEC) { libc::F_DUPFD_CLOEXEC } else { libc::F_DUPFD };
-            return self.fcntl(descriptor, command, 0);
+            return self.duplicate(descriptor, 0, has(libc::O_CLOEXEC));
         }
         let node = match self.follow(&path) {
             Ok(_) if has(libc::O_CREAT | libc::O_EXCL) => return fail(libc::EEXIST),
-            Ok(Node::Link { .. }) => return fail(libc::ELOOP),
+            Ok(Node::Link { .. }) if !has(libc::O_PATH) && !has(libc::O_DIRECTORY) => {
+                return fail(libc::ELOOP);
+            }
             Ok(Node::Folder(_)) if writes => return fail(libc::EISDIR),
             Ok(folder @ Node::Folder(_)) => folder,
             Ok(_) if has(libc::O_DIRECTORY) => return fail(libc::ENOTDIR),
@@ -60,7 +82,7 @@ impl Thread {
                     self.notice("replace", text);
                 }
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
-                self.create(path.clone(), mode)
+                self.create(path.clone(), mode)?
             }
             // Fortran tries to update every file that it opens, and then settles for reading it.
             Ok(Node::Input(_)) if has(libc::O_RDWR) && !has(libc::O_APPEND) => {
@@ -74,15 +96,20 @@ impl Thread {
                 self.set_len(file, 0, fx)?;
                 Node::Written(file)
             }
+            Ok(Node::Object(id)) if !has(libc::O_PATH) => return self.open_pipe(id, flags, fx),
+            Ok(Node::ProcFile) if writes => return fail(libc::EACCES),
+            Ok(Node::ProcFile) => self.copy_proc_file(&path, fx)?,
             Ok(node) => node,
             Err(_) if has(libc::O_CREAT) => {
                 self.check_can_make(&path, fx)?;
-                self.create(path.clone(), mode)
+                self.create(path.clone(), mode)?
             }
             Err(missing) => {
-                if is_writable(&path) {
+                if self.is_writable(&path) {
                     self.state.process.tree.last_missed = Some(path);
-                } else if let Some((topic, text)) = missing_system_data(&path) {
+                } else if let Some((topic, text)) =
+                    missing_system_data(&path, self.program.job.behaviour)
+                {
                     self.notice(topic, || text.into());
                 } else if SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)) {
                     return Err(missing);
@@ -103,20 +130,29 @@ impl Thread {
             self.note_search(&asked, true);
         }
         self.state.process.tree.last_refused.take_if(|refused| *refused == path);
-        self.state.process.descriptors.install(
-            number,
-            node,
-            flags & (libc::O_ACCMODE | libc::O_APPEND),
-        );
-        self.state.process.descriptors.set_close_on_exec(number, has(libc::O_CLOEXEC));
+        self.state.process.descriptors.install(number, node, flags & KEPT_FLAGS);
         Ok(number.into())
     }
 
-    fn create(&mut self, path: String, mode: u64) -> Node {
-        self.io.note_changed_file();
-        let node = self.state.process.tree.create(path);
+    fn create(&mut self, path: String, mode: u64) -> Outcome<Node> {
+        let node = Node::Written(self.state.process.tree.create_nameless());
         self.set_first_mode(node.clone(), mode);
-        node
+        self.add_name(path, node.clone()).and(Ok(node))
+    }
+
+    fn open_nameless(&mut self, flags: i32, mode: u64) -> Outcome {
+        let number = self.free_descriptor(0)?;
+        let node = Node::Written(self.state.process.tree.create_nameless());
+        self.set_first_mode(node.clone(), mode);
+        self.state.process.descriptors.install(number, node, flags & KEPT_FLAGS);
+        Ok(number.into())
+    }
+
+    pub(super) fn memfd_create(&mut self, name: u64, flags: u32) -> Outcome {
+        self.space.bytes(name, 1)?;
+        self.check_flags(flags as i32, (libc::MFD_CLOEXEC | libc::MFD_ALLOW_SEALING) as i32)?;
+        let closing = if flags & libc::MFD_CLOEXEC == 0 { 0 } else { libc::O_CLOEXEC };
+        self.open_nameless(libc::O_RDWR | closing, 0o777)
     }
 
     /// A loader or a shell tries one folder after another, so a name that it finds in the end was not missed.
@@ -160,34 +196,25 @@ impl Thread {
         }
     }
 
-    pub(super) fn stat(&mut self, (folder, path): PathArg, into: u64, flags: i32) -> Outcome {
-        if flags & libc::AT_EMPTY_PATH != 0 && (path == 0 || self.space.bytes(path, 1)? == [0]) {
-            return self.fstat(folder, into);
-        }
-        let path = self.resolve((folder, path), flags & libc::AT_SYMLINK_NOFOLLOW == 0)?;
-        let node = self.follow(&path)?;
-        self.describe(&node, into)
-    }
-
-    pub(super) fn access(&mut self, path: PathArg, mode: i32) -> Outcome {
-        match self.lookup(path)? {
-            Node::Input(_) if mode & libc::W_OK != 0 => fail(libc::EACCES),
-            node @ Node::Input(_) if mode & libc::X_OK != 0 && !self.may_execute(&node) => {
-                fail(libc::EACCES)
-            }
-            _ => Ok(0),
-        }
-    }
-
-    pub(super) fn chmod(&mut self, path: PathArg, mode: u64) -> Outcome {
-        match self.lookup(path)? {
-            Node::Input(_) => fail(libc::EACCES),
-            node => self.change_mode(node, mode),
+    pub(in crate::thread) fn explain_undelivered_link(&mut self) {
+        let mut links = self
+            .state
+            .process
+            .tree
+            .made
+            .iter()
+            .filter(|(_, node)| matches!(node, Node::Link { .. }));
+        if let Some(name) = links.find_map(|(path, _)| path.strip_prefix(JOB_FOLDER)) {
+            let text = format!("symbolic links, such as {name:?}, are not delivered");
+            self.notice("link", || text);
         }
     }
 
     /// A static program has no path but [`PROGRAM_PATH`], so there that link leads to itself.
     pub(super) fn readlink(&mut self, path: PathArg, into: u64, capacity: u64) -> Outcome {
+        if capacity as i32 <= 0 && self.behaves_as(Behaviour::V2) {
+            return fail(libc::EINVAL);
+        }
         let path = self.resolve(path, false)?;
         let target = match self.find(&path)? {
             _ if path == PROGRAM_PATH => self.executable.clone().unwrap_or(path),
@@ -200,17 +227,15 @@ impl Thread {
     }
 
     pub(super) fn mkdir(&mut self, path: PathArg, mode: u64, fx: &mut Effects) -> Outcome {
-        let path = self.resolve(path, false)?;
-        if self.find(&path).is_ok() {
-            return fail(libc::EEXIST);
-        }
-        self.check_can_make(&path, fx)?;
+        let path = self.new_name(path, fx)?;
+        self.note_changed_name(&path);
         self.state.process.tree.made.insert(path.clone(), Node::Folder(path.clone()));
         self.set_first_mode(Node::Folder(path), mode);
         Ok(0)
     }
 
     pub(super) fn unlink(&mut self, path: PathArg, flags: i32, fx: &mut Effects) -> Outcome {
+        self.check_flags(flags, libc::AT_REMOVEDIR)?;
         let is_dot = self.read_path(path.1)?.trim_end_matches('/').rsplit('/').next() == Some(".");
         let (path, tree) = (self.resolve(path, false)?, flags & libc::AT_REMOVEDIR != 0);
         let is_own = self.state.process.tree.made.contains_key(&path);
@@ -218,16 +243,18 @@ impl Thread {
             (Node::Folder(_), false) => fail(libc::EISDIR),
             (Node::Folder(_), true) if is_dot => fail(libc::EINVAL),
             (Node::Folder(_), true) if !self.list(&path).is_empty() => fail(libc::ENOTEMPTY),
-            (Node::Folder(_), true) | (Node::Written(_), false) if is_own => {
-                self.forget_name(&path, fx)
+            (Node::Folder(_), true) | (_, false) if is_own => self.forget_name(&path, fx),
+            (Node::Written(_) | Node::Input(_) | Node::Link { .. } | Node::Object(_), true) => {
+                fail(libc::ENOTDIR)
             }
-            (Node::Written(_) | Node::Input(_), true) => fail(libc::ENOTDIR),
             // As a compressor does once it has finished.
-            (Node::Input(_), false) if is_writable(&path) && self.behaves_as(Behaviour::V2) => {
+            (Node::Input(_), false)
+                if self.is_writable(&path) && self.behaves_as(Behaviour::V2) =>
+            {
                 self.state.process.tree.hide_input(&path, &self.program.files.inputs);
                 Ok(0)
             }
-            _ if is_writable(&path) => self.unsupported("removing an input", libc::EACCES),
+            _ if self.is_writable(&path) => self.unsupported("removing an input", libc::EACCES),
             _ => fail(libc::EACCES),
         }
     }
@@ -247,8 +274,11 @@ impl Thread {
             (Ok(Node::Folder(_)), true) if !self.list(&to).is_empty() => {
                 return fail(libc::ENOTEMPTY);
             }
-            (Ok(Node::Written(_) | Node::Input(_)), true) => return fail(libc::ENOTDIR),
-            (Ok(Node::Written(_)), false) => {}
+            (Ok(Node::Written(_) | Node::Input(_) | Node::Link { .. } | Node::Object(_)), true) => {
+                return fail(libc::ENOTDIR);
+            }
+            (Ok(other), false) if self.state.process.tree.made[&from] == other => return Ok(0),
+            (Ok(_), false) if self.state.process.tree.made.contains_key(&to) => {}
             (Ok(Node::Link { .. }), _) => return fail(libc::EROFS),
             _ => self.check_can_make(&to, fx)?,
         }
@@ -258,14 +288,13 @@ impl Thread {
         }
         self.forget_name(&to, fx)?;
         self.state.process.tree.hide_input(&to, &self.program.files.inputs);
-        self.state.process.tree.rename(&from, &to);
-        self.state.process.descriptors.follow_rename(&from, &to);
-        self.modes.follow_rename(&from, &to);
+        self.move_name(&from, &to);
+        self.note_changed_name(&from);
         Ok(0)
     }
 
     pub(super) fn truncate(&mut self, path: PathArg, len: u64, fx: &mut Effects) -> Outcome {
-        match self.lookup(path)? {
+        match self.lookup(path, 0)? {
             Node::Written(file) => self.set_len(file, len, fx),
             Node::Input(_) => self.unsupported(CHANGING_AN_INPUT, libc::EACCES),
             _ => fail(libc::EACCES),
@@ -290,7 +319,7 @@ impl Thread {
     }
 
     pub(super) fn chdir(&mut self, path: PathArg) -> Outcome {
-        let Node::Folder(path) = self.lookup(path)? else { return fail(libc::ENOTDIR) };
+        let Node::Folder(path) = self.lookup(path, 0)? else { return fail(libc::ENOTDIR) };
         self.state.process.tree.current_folder = path;
         Ok(0)
     }
@@ -336,22 +365,45 @@ impl Thread {
         Ok(entries.len() as u64)
     }
 
+    pub(super) fn move_name(&mut self, from: &str, to: &str) {
+        self.state.process.tree.rename(from, to);
+        self.state.process.descriptors.follow_rename(from, to);
+        self.system.processes.follow_rename(from, to);
+        self.modes.follow_rename(from, to);
+        tree::rename_keys(&mut self.system.file_times.by_node, from, to);
+    }
+
     fn forget_name(&mut self, path: &str, fx: &mut Effects) -> Outcome {
         self.io.note_changed_file();
-        self.modes.forget(&Node::Folder(path.into()));
-        let tree = &mut self.state.process.tree;
-        if let Some(node @ Node::Written(file)) = tree.made.remove(path) {
-            tree.contents.entry(file).and_modify(|contents| contents.named = false);
-            self.free_if_unreachable(&node, fx)?;
+        self.note_changed_name(path);
+        match self.state.process.tree.made.remove(path) {
+            Some(node @ (Node::Written(_) | Node::Object(_))) => {
+                let has_another = self.discount_name(&node);
+                if let Node::Written(file) = node {
+                    self.contents(file).named = has_another;
+                }
+                self.free_if_unreachable(&node, fx)?;
+            }
+            Some(node) => self.forget_attributes(&node),
+            None => {}
         }
         Ok(0)
     }
 
-    fn check_can_make(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
-        if path.starts_with(JOB_FOLDER) {
-            ready(self.io.try_record_files(fx))?;
-        }
-        if !is_writable(path) {
+    /// Must come before anything is put at `path`.
+    pub(super) fn record_files_in(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
+        if path.starts_with(JOB_FOLDER) { ready(self.io.try_record_files(fx)) } else { Ok(()) }
+    }
+
+    fn is_writable(&self, path: &str) -> bool {
+        path.starts_with(JOB_FOLDER)
+            || path.starts_with(SCRATCH_FOLDER)
+            || path.starts_with(SHARED_MEMORY_FOLDER) && self.behaves_as(Behaviour::V2)
+    }
+
+    pub(super) fn check_can_make(&mut self, path: &str, fx: &mut Effects) -> Outcome<()> {
+        self.record_files_in(path, fx)?;
+        if !self.is_writable(path) {
             self.notice("write", || {
                 format!("it cannot write {path}: give a relative path, or one in /tmp")
             });
@@ -370,8 +422,26 @@ impl Thread {
         self.state.process.tree.list(folder, &self.program.files.inputs)
     }
 
-    fn lookup(&mut self, path: PathArg) -> Outcome<Node> {
-        self.resolve(path, true).and_then(|path| self.follow(&path))
+    /// `flags` may have `AT_EMPTY_PATH` and `AT_SYMLINK_NOFOLLOW`.
+    pub(super) fn lookup(&mut self, (folder, path): PathArg, flags: i32) -> Outcome<Node> {
+        self.check_flags(flags, libc::AT_EMPTY_PATH | libc::AT_SYMLINK_NOFOLLOW)?;
+        if flags & libc::AT_EMPTY_PATH == 0 || path != 0 && self.space.bytes(path, 1)? != [0] {
+            let path = self.resolve((folder, path), flags & libc::AT_SYMLINK_NOFOLLOW == 0)?;
+            self.follow(&path)
+        } else if folder as i32 == libc::AT_FDCWD && self.behaves_as(Behaviour::V2) {
+            Ok(Node::Folder(self.state.process.tree.current_folder.clone()))
+        } else {
+            Ok(self.open_file(folder)?.node.clone())
+        }
+    }
+
+    /// Refuses any that is not `known`.
+    pub(super) fn check_flags(&self, flags: i32, known: i32) -> Outcome<()> {
+        if flags & !known != 0 && self.behaves_as(Behaviour::V2) {
+            fail(libc::EINVAL)
+        } else {
+            Ok(())
+        }
     }
 
     pub(super) fn follow(&mut self, path: &str) -> Outcome<Node> {
@@ -393,12 +463,21 @@ impl Thread {
         }
     }
 
-    fn find(&self, path: &str) -> Outcome<Node> {
-        self.state
-            .process
-            .tree
-            .find(path, &self.program.files.inputs)
-            .ok_or(Stop::Errno(libc::ENOENT))
+    pub(super) fn find(&self, path: &str) -> Outcome<Node> {
+        let find = |path| self.state.process.tree.find(path, &self.program.files.inputs);
+        let mut folders = path.rmatch_indices('/').map(|(at, _)| &path[..at.max(1)]);
+        match find(path) {
+            Some(node) => Ok(node),
+            None if !self.behaves_as(Behaviour::V2) => fail(libc::ENOENT),
+            None if SHARED_MEMORY_FOLDER.strip_suffix('/') == Some(path) => {
+                Ok(Node::Folder(path.into()))
+            }
+            None if self.proc_text(path).is_some() => Ok(Node::ProcFile),
+            None if matches!(folders.find_map(find), None | Some(Node::Folder(_))) => {
+                fail(libc::ENOENT)
+            }
+            None => fail(libc::ENOTDIR),
+        }
     }
 
     /// The absolute path that `path` means in `folder`, through any links before its last part, and
@@ -409,17 +488,22 @@ impl Thread {
         path: &str,
         follows_last: bool,
     ) -> Outcome<String> {
-        let real = match &self.program.files.inputs.image {
-            Some(image) => {
-                image.real_path(folder, path, follows_last).ok_or(Stop::Errno(libc::ELOOP))?
-            }
-            None => tree::join(folder, path),
-        };
+        let real = self.state.process.tree.real_path(
+            folder,
+            path,
+            follows_last,
+            &self.program.files.inputs,
+        );
+        let real = real.ok_or(Stop::Errno(libc::ELOOP))?;
         let executable = self.executable.as_ref().filter(|_| follows_last && real == PROGRAM_PATH);
         Ok(executable.cloned().unwrap_or(real))
     }
 
-    fn resolve(&mut self, (folder, address): PathArg, follows_last: bool) -> Outcome<String> {
+    pub(super) fn resolve(
+        &mut self,
+        (folder, address): PathArg,
+        follows_last: bool,
+    ) -> Outcome<String> {
         let path = self.read_path(address)?;
         self.resolve_from(folder, &path, follows_last)
     }
@@ -475,7 +559,7 @@ impl Thread {
 }
 
 /// A topic and a line, if the C library gives other answers in silence when it lacks this file.
-fn missing_system_data(path: &str) -> Option<(&'static str, &'static str)> {
+fn missing_system_data(path: &str, level: Behaviour) -> Option<(&'static str, &'static str)> {
     // A name with an offset in it is a rule, which needs no file.
     let is_named = |zone: &str| {
         !matches!(zone, "UTC" | "GMT" | "Etc/UTC" | "Universal" | "posixrules")
@@ -486,9 +570,8 @@ fn missing_system_data(path: &str) -> Option<(&'static str, &'static str)> {
         return Some(("zone", text));
     }
     let text = "there are no files of locales, so the only one is \"C\"";
-    path.starts_with("/usr/lib/locale/").then_some(("locale", text))
-}
-
-fn is_writable(path: &str) -> bool {
-    path.starts_with(JOB_FOLDER) || path.starts_with(SCRATCH_FOLDER)
+    // Python asks for C.UTF-8 as it starts, and uses UTF-8 without it.
+    let name = path.strip_prefix("/usr/lib/locale/")?;
+    let is_plain = ["locale-archive", "C.", "C/", "UTF-8/"].iter().any(|it| name.starts_with(it));
+    (!is_plain || level < Behaviour::V2).then_some(("locale", text))
 }

@@ -55,8 +55,9 @@ impl Thread {
 
     /// Gives a mutex that is free to the fibre that has waited longest for it, if there is one.
     pub(super) fn hand_mutex_over(&mut self, word: u64, flags: u32) -> Outcome {
+        let shares = self.sharers_of(word);
         let mut others = self.state.process.fibres.others.iter_mut().map(|(fibre, _)| fibre);
-        let Some(heir) = others.find(|it| it.awaits(Awaited::Ownership(word))) else {
+        let Some(heir) = others.find(|it| it.awaits(Awaited::Ownership(word)) && shares(it)) else {
             return Ok(0);
         };
         heir.wait = None;

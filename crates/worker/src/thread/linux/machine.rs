@@ -1,7 +1,7 @@
 //! The machine that a thread believes it is on: one CPU, one name, and a repeatable source of
 //! randomness.
 
-use super::{fail, files::MOST_DESCRIPTORS};
+use super::{USER_ID, fail, files::MOST_DESCRIPTORS};
 use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{Behaviour, EXTENT_SPACE, PAGE_BYTES, ThreadId};
@@ -90,14 +90,17 @@ impl Thread {
     }
 
     /// In all, and free.
-    fn memory_bytes(&self) -> (u64, u64) {
+    pub(super) fn memory_bytes(&self) -> (u64, u64) {
         let total = self.program.job.spec.memory_cap_bytes.unwrap_or(NOMINAL_MEMORY_BYTES);
         (total, total.saturating_sub(self.space.used_bytes()))
     }
 
     /// The soft limit and the hard one.
-    fn limits(&self, resource: u64) -> [u64; 2] {
-        match resource as _ {
+    pub(super) fn limits(&self, resource: u32) -> [u64; 2] {
+        match resource {
+            _ if let Some(set) = self.system.processes.running.settings.limits.get(&resource) => {
+                *set
+            }
             libc::RLIMIT_STACK => {
                 [self.state.process.soft_stack_bytes, self.space.stack_room_bytes()]
             }
@@ -107,17 +110,54 @@ impl Thread {
         }
     }
 
-    /// Only hard limits bind, and they never change. So a program is refused only if it would count on more.
-    pub(super) fn prlimit(&mut self, resource: u64, new: u64, old: u64) -> Outcome {
-        let limits = self.limits(resource);
-        let soft = if new == 0 { limits[0] } else { self.space.words::<1>(new)?[0] };
-        if soft > limits[1] && resource != libc::RLIMIT_CORE as u64 {
-            return self.unsupported("raising a limit", libc::EPERM);
+    /// A limit that is lowered is shown, but only that on descriptors binds.
+    pub(super) fn prlimit(&mut self, id: u64, resource: u32, new: u64, old: u64) -> Outcome {
+        let (process, limits) = (self.find_process(id)?.number, self.limits(resource));
+        if resource > libc::RLIMIT_RTTIME {
+            return fail(libc::EINVAL);
+        } else if process != self.system.processes.running.number {
+            return self.unsupported("`prlimit` on another process", libc::EPERM);
+        } else if new != 0 {
+            let [soft, hard] = self.space.words(new)?;
+            // A program is refused only if it would count on more than there is.
+            let most = if resource == libc::RLIMIT_CORE { hard } else { limits[1] };
+            if soft > hard {
+                return fail(libc::EINVAL);
+            } else if soft > most {
+                return self.unsupported("raising a limit", libc::EPERM);
+            }
+            self.system.processes.running.settings.limits.insert(resource, [soft, hard.min(most)]);
         }
-        self.put_if_wanted(old, &limits)?;
-        if resource == libc::RLIMIT_STACK as u64 {
-            self.state.process.soft_stack_bytes = soft;
+        self.put_if_wanted(old, &limits)
+    }
+
+    /// A niceness is shown, but changes nothing.
+    pub(super) fn priority(&mut self, which: u32, id: u64, new: Option<i32>) -> Outcome {
+        let process = match which {
+            libc::PRIO_USER if id == USER_ID => self.find_process(0)?.number,
+            libc::PRIO_PROCESS | libc::PRIO_PGRP | libc::PRIO_USER => {
+                self.find_process(id).map(|it| it.number).or(self.process_of_fibre(id))?
+            }
+            _ => return fail(libc::EINVAL),
+        };
+        let niceness = &mut self.system.processes.get_mut(process).settings.niceness;
+        *niceness = new.unwrap_or(*niceness).clamp(-20, 19);
+        Ok((20 - *niceness) as u64)
+    }
+
+    pub(super) fn prctl(&mut self, request: i32, value: u64) -> Outcome {
+        match (request, value as i32) {
+            (libc::PR_SET_NAME, _) => {}
+            (libc::PR_SET_TSC, libc::PR_TSC_ENABLE) => self.counter = super::Counter::Native,
+            _ => return fail(libc::EINVAL),
         }
+        Ok(0)
+    }
+
+    pub(super) fn put_user_ids(&mut self, addresses: [u64; 3]) -> Outcome {
+        addresses
+            .into_iter()
+            .try_for_each(|at| self.space.put(at, &(USER_ID as u32).to_le_bytes()))?;
         Ok(0)
     }
 
@@ -127,4 +167,10 @@ impl Thread {
         }
         Ok(0)
     }
+}
+
+/// There is one user and one group, so a call may name only those, or -1 for no change.
+pub(super) fn keep_user(ids: &[u64]) -> Outcome {
+    let is_kept = |id: &u64| [USER_ID as u32, u32::MAX].contains(&(*id as u32));
+    if ids.iter().all(is_kept) { Ok(0) } else { fail(libc::EPERM) }
 }

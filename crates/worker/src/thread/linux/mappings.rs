@@ -7,7 +7,7 @@ use super::{fail, tree::Node};
 use crate::space::Access;
 use crate::thread::{Outcome, Stop, Thread};
 use std::ops::Range;
-use tidewater_model::PAGE_BYTES;
+use tidewater_model::{Behaviour, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 
 const SHARED_AND_WRITABLE: &str = "a shared, writable mapping of a file";
@@ -51,6 +51,14 @@ impl Thread {
         Ok(wanted)
     }
 
+    /// Must come before `mmap` or `mprotect`.
+    pub(super) fn prepare_protection(&mut self, protection: i32, fx: &mut Effects) -> Outcome<()> {
+        if protection & libc::PROT_EXEC != 0 {
+            self.watch_counter();
+        }
+        if Access::new(protection).is_plain() { Ok(()) } else { self.require_mappings(fx) }
+    }
+
     pub(super) fn mmap(
         &mut self,
         address: u64,
@@ -69,10 +77,38 @@ impl Thread {
         if flags & libc::MAP_32BIT != 0 && !fixed {
             return self.unsupported("`MAP_32BIT`", libc::ENOMEM);
         }
-        let source = match flags & libc::MAP_ANONYMOUS {
-            0 => self.open_file(descriptor)?.node.clone(),
-            _ => Node::Zero,
+        let (source, opened_for) = match flags & libc::MAP_ANONYMOUS {
+            0 => self
+                .usable_file(descriptor)
+                .map(|it| (it.node.clone(), it.flags & libc::O_ACCMODE))?,
+            _ => (Node::Zero, libc::O_RDWR),
         };
+        if self.behaves_as(Behaviour::V2) {
+            let may_write = opened_for == libc::O_RDWR;
+            let can_be_block = is_shared && !fixed && protection & libc::PROT_EXEC == 0;
+            let mapped = match source {
+                _ if flags & (libc::MAP_SHARED | libc::MAP_PRIVATE) == 0 => {
+                    return fail(libc::EINVAL);
+                }
+                _ if opened_for == libc::O_WRONLY || is_shared && access.charged && !may_write => {
+                    return fail(libc::EACCES);
+                }
+                Node::Zero if can_be_block && access.charged => {
+                    self.map_shared(None, 0..len, true, fx)?
+                }
+                Node::Written(file) if can_be_block => {
+                    self.map_shared(Some(file), page_range(offset, len)?, may_write, fx)?
+                }
+                _ => None,
+            };
+            match mapped {
+                Some(address) => return Ok(address),
+                None => {
+                    self.system.address_spaces.running.has_unshareable |=
+                        is_shared && source == Node::Zero
+                }
+            }
+        }
         let code = self.shared_code(&source).filter(|_| !access.charged);
         match source {
             Node::Zero => {}
@@ -163,6 +199,7 @@ impl Thread {
     }
 
     pub(super) fn munmap(&mut self, address: u64, len: u64, fx: &mut Effects) -> Outcome {
+        self.unmap_shared(page_range(address, len)?, fx)?;
         self.space.unmap(page_range(address, len)?)?;
         self.settle(fx);
         Ok(0)
@@ -183,7 +220,9 @@ impl Thread {
         if old.is_empty() || new.is_empty() {
             return fail(libc::EINVAL);
         }
-        let access = self.space.layout().access(old.clone()).ok_or(Stop::Errno(libc::EFAULT))?;
+        let shared = self.shared_mapping(&old).map(|_| Access { lasting: true, ..Access::PLAIN });
+        let access =
+            shared.or(self.space.layout().access(old.clone())).ok_or(Stop::Errno(libc::EFAULT))?;
         if new.end <= old.end {
             return self.munmap(new.end, old.end - new.end, fx).and(Ok(address));
         }
@@ -224,12 +263,20 @@ impl Thread {
         {
             return Ok(0);
         }
+        match self.shared_mapping(&range) {
+            Some(mapping) if access.charged && !mapping.may_write => return fail(libc::EACCES),
+            Some(_) if access.protection & libc::PROT_EXEC == 0 => return Ok(0),
+            _ => {}
+        }
         // A loader asks for this when a library has nested procedures.
         if self.executable.is_some()
             && access.protection == Access::PLAIN.protection | libc::PROT_EXEC
-            && self.space.stack().contains(&range.start)
+            && self.stack().contains(&range.start)
         {
-            self.space.make_stack_executable()?;
+            match self.system.address_spaces.running.rooms {
+                Some(_) => self.space.protect(self.stack(), access)?,
+                None => self.space.make_stack_executable()?,
+            }
             return Ok(0);
         }
         let layout = self.space.layout();
@@ -263,6 +310,33 @@ impl Thread {
             libc::MADV_NORMAL..=libc::MADV_POPULATE_WRITE => {}
             _ => return fail(libc::EINVAL),
         }
+        Ok(0)
+    }
+
+    /// No page is ever swapped out or written back, so many calls have only this to do.
+    pub(super) fn check_mapped(&self, address: u64, len: u64) -> Outcome {
+        let range = address..address.saturating_add(len);
+        let is_mapped = self.space.layout().mapped_bytes(range.clone(), |_| true) == len;
+        if is_mapped || self.space.allows(range, libc::PROT_READ) {
+            Ok(0)
+        } else {
+            fail(libc::ENOMEM)
+        }
+    }
+
+    pub(super) fn msync(&self, address: u64, len: u64, flags: i32) -> Outcome {
+        match flags & !libc::MS_INVALIDATE {
+            0 | libc::MS_SYNC | libc::MS_ASYNC => {
+                page_range(address, 0).and(self.check_mapped(address, len))
+            }
+            _ => fail(libc::EINVAL),
+        }
+    }
+
+    /// Every page is said to be in memory, since which ones are would differ in a replay.
+    pub(super) fn mincore(&mut self, address: u64, len: u64, into: u64) -> Outcome {
+        page_range(address, 0).and(self.check_mapped(address, len))?;
+        self.space.bytes_mut(into, len.div_ceil(PAGE_BYTES))?.fill(1);
         Ok(0)
     }
 

@@ -14,8 +14,10 @@ const USUAL_UMASK: u16 = 0o022;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Modes {
     /// `None` until the program sets one.
-    umask: Option<u16>,
+    pub(super) umask: Option<u16>,
     by_node: BTreeMap<Node, Mode>,
+    /// That of the first file or folder that is left has been sent out.
+    pub(super) is_handed_over: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ struct Mode {
     shown: u16,
     /// [`USUAL_UMASK`] is left out of this, since it only stands in for that of the user who fetches.
     delivered: u16,
+    /// How many a file or a FIFO has.
+    names: u32,
 }
 
 impl Modes {
@@ -30,20 +34,12 @@ impl Modes {
         self.by_node.get(node).map(|mode| mode.shown.into())
     }
 
-    pub(super) fn forget(&mut self, node: &Node) {
-        self.by_node.remove(node);
+    pub(super) fn names(&self, node: &Node) -> u32 {
+        self.by_node.get(node).map_or(0, |mode| mode.names)
     }
 
     pub(super) fn follow_rename(&mut self, from: &str, to: &str) {
-        let near = Node::Folder(from.into())..Node::Folder(tree::inside(from).end);
-        for (mut node, mode) in Vec::from_iter(self.by_node.extract_if(near, |_, _| true)) {
-            if let Node::Folder(path) = &mut node
-                && let Some(renamed) = tree::renamed(path, from, to)
-            {
-                *path = renamed;
-            }
-            self.by_node.insert(node, mode);
-        }
+        tree::rename_keys(&mut self.by_node, from, to);
     }
 }
 
@@ -56,25 +52,42 @@ impl Thread {
 
     pub(super) fn set_first_mode(&mut self, node: Node, wanted: u64) {
         let without = |mask: u16| wanted as u16 & 0o7777 & !self.modes.umask.unwrap_or(mask);
-        self.set_mode(node, Mode { shown: without(USUAL_UMASK), delivered: without(0) });
+        self.set_mode(node.clone(), without(USUAL_UMASK), without(0));
+        self.note_modified(node);
+    }
+
+    pub(super) fn count_name(&mut self, node: &Node) {
+        self.modes.by_node.entry(node.clone()).and_modify(|mode| mode.names += 1);
+    }
+
+    /// Says whether it has another.
+    pub(super) fn discount_name(&mut self, node: &Node) -> bool {
+        self.modes.by_node.entry(node.clone()).and_modify(|mode| mode.names -= 1);
+        self.modes.names(node) > 0
+    }
+
+    pub(super) fn forget_attributes(&mut self, node: &Node) {
+        self.modes.by_node.remove(node);
+        self.system.file_times.forget(node);
     }
 
     pub(super) fn change_mode(&mut self, node: Node, wanted: u64) -> Outcome {
         let bits = wanted as u16 & 0o7777;
-        self.set_mode(node, Mode { shown: bits, delivered: bits });
+        self.set_mode(node, bits, bits);
         if self.behaves_as(Behaviour::V2) {
             self.io.note_changed_file();
         }
         Ok(0)
     }
 
-    fn set_mode(&mut self, node: Node, mode: Mode) {
+    fn set_mode(&mut self, node: Node, shown: u16, delivered: u16) {
         let is_own = match &node {
             Node::Folder(path) => self.state.process.tree.made.contains_key(path),
-            other => matches!(other, Node::Written(_)),
+            other => matches!(other, Node::Written(_) | Node::Input(_) | Node::Object(_)),
         };
         if is_own && self.behaves_as(Behaviour::V2) {
-            self.modes.by_node.insert(node, mode);
+            let names = self.modes.names(&node);
+            self.modes.by_node.insert(node, Mode { shown, delivered, names });
         }
     }
 
@@ -86,13 +99,16 @@ impl Thread {
         };
         let usual = match node {
             Node::Folder(_) => OutputFile::USUAL_FOLDER_MODE,
-            _ => OutputFile::USUAL_MODE,
+            Node::Written(_) => OutputFile::USUAL_MODE,
+            _ => return Ok(()),
         };
         let mode = self.modes.by_node.get(node).map_or(usual, |mode| mode.delivered);
-        if let Some(name) = path.strip_prefix(JOB_FOLDER).filter(|_| mode != usual) {
+        if let Some(name) =
+            path.strip_prefix(JOB_FOLDER).filter(|_| mode != usual && !self.modes.is_handed_over)
+        {
             ready(self.io.try_write(&Stream::Mode(name.into(), mode), &[0], fx))?;
         }
-        self.modes.forget(node);
+        self.modes.is_handed_over = true;
         Ok(())
     }
 }

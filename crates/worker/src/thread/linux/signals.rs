@@ -1,64 +1,72 @@
-//! Signals. A thread may set handlers and masks, and reads back what it set, but none of its handlers
-//! ever runs. A signal that it sends itself is kept while it is blocked, for `sigwait`, and otherwise
-//! ends it with a reason.
+//! What a process does with each signal, which its fibres block, and which are pending.
+//!
+//! Invariant: a signal is taken only at the end of a call, at a fault or at the start of a turn. A replay
+//! comes to the same places.
 
-use super::fibres::{Awaited, Fibre, Fibres};
-use super::{USER_ID, fail};
+use super::fibres::Awaited;
+use super::waiting::Timeout;
+use super::{fail, v1};
 use crate::cpu::{Reg, Registers};
-use crate::thread::{Outcome, Stop, Thread, faults::killed};
+use crate::thread::{Outcome, Thread};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use syscalls::Sysno;
 use tidewater_protocol::thread_io::Effects;
 
-/// glibc keeps this one for `pthread_cancel`.
-pub const CANCEL: i32 = 32;
-const SIGNAL_COUNT: i32 = 64;
+pub const SIGNAL_COUNT: i32 = 64;
+pub const UNBLOCKABLE: u64 = bit(libc::SIGKILL) | bit(libc::SIGSTOP);
+pub const STOPPING: u64 =
+    bit(libc::SIGSTOP) | bit(libc::SIGTSTP) | bit(libc::SIGTTIN) | bit(libc::SIGTTOU);
+const HARMLESS: u64 =
+    bit(libc::SIGCHLD) | bit(libc::SIGCONT) | bit(libc::SIGURG) | bit(libc::SIGWINCH);
 
-#[derive(Default, Serialize, Deserialize)]
+/// The kernel's `sigaction`: the handler, flags, where the handler returns to, and a mask.
+pub type Action = [u64; 4];
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Signals {
-    /// The kernel's `sigaction`, whose first word is the handler.
-    actions: BTreeMap<u8, [u64; 4]>,
-    /// Those that were sent to no fibre in particular, and that all block.
-    pending: Pending,
-    /// The kernel's `stack_t`. All zeros says that there is one, which keeps Rust from making its
-    /// own, with a guard page that would cost every thread two more of the worker's mappings.
-    alternate_stack: [u64; 3],
+    pub actions: BTreeMap<u8, Action>,
+    pub v1: v1::Signals,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct FibreSignals {
-    mask: u64,
-    pending: Pending,
-    /// Its registers, while the handler of [`CANCEL`] runs.
-    pub interrupted: Option<Registers>,
+    pub mask: u64,
+    pub v1: v1::FibreSignals,
 }
 
-/// How often each signal has been sent and not taken. As on Linux, only real-time signals count past one.
-#[derive(Default, Serialize, Deserialize)]
-struct Pending(BTreeMap<u8, u64>);
-
-impl Pending {
-    fn set(&self) -> u64 {
-        self.0.keys().map(|&signal| bit(signal.into())).sum()
-    }
-
-    fn add(&mut self, signal: i32) {
-        let count = self.0.entry(signal as u8).or_default();
-        *count = if signal > CANCEL { *count + 1 } else { 1 };
-    }
-
-    /// The lowest signal of the set.
-    fn take(&mut self, set: u64) -> Option<i32> {
-        let (&signal, count) = self.0.iter_mut().find(|(it, _)| set & bit((**it).into()) != 0)?;
-        *count -= 1;
-        self.0.retain(|_, count| *count > 0);
-        Some(signal.into())
-    }
+/// What matters of a `siginfo_t`.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Info {
+    pub signal: i32,
+    pub code: i32,
+    /// The sender, the timer or the address; and then a value or a status.
+    pub fields: [u64; 2],
 }
 
-fn bit(signal: i32) -> u64 {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Disposition {
+    Ignore,
+    Stop,
+    Terminate,
+    Handle(Action),
+}
+
+pub const fn bit(signal: i32) -> u64 {
     1 << (signal - 1)
+}
+
+/// Calls that take a set of signals also take its size.
+pub fn check_set_size(bytes: u64) -> Outcome<()> {
+    if bytes == 8 { Ok(()) } else { fail(libc::EINVAL) }
+}
+
+impl Info {
+    pub fn words(self) -> [u64; 16] {
+        let mut words = [0; 16];
+        words[..2].copy_from_slice(&[self.signal as u64, u64::from(self.code as u32)]);
+        words[2..4].copy_from_slice(&self.fields);
+        words
+    }
 }
 
 impl Signals {
@@ -66,45 +74,43 @@ impl Signals {
     pub fn forget_handlers(&mut self) {
         self.actions.retain(|_, action| action[0] == libc::SIG_IGN as u64);
         self.actions.values_mut().for_each(|action| action[1..].fill(0));
-        self.alternate_stack = [0; 3];
     }
 
-    pub fn action(&self, signal: i32) -> [u64; 4] {
+    pub fn action(&self, signal: i32) -> Action {
         self.actions.get(&(signal as u8)).copied().unwrap_or_default()
+    }
+
+    pub fn disposition(&self, signal: i32) -> Disposition {
+        let action = self.action(signal);
+        match action[0] as usize {
+            libc::SIG_IGN => Disposition::Ignore,
+            libc::SIG_DFL if bit(signal) & HARMLESS != 0 => Disposition::Ignore,
+            libc::SIG_DFL if bit(signal) & STOPPING != 0 => Disposition::Stop,
+            libc::SIG_DFL => Disposition::Terminate,
+            _ => Disposition::Handle(action),
+        }
     }
 }
 
-impl FibreSignals {
-    pub fn inherited(&self) -> Self {
-        Self { mask: self.mask, ..Self::default() }
-    }
-
-    pub fn is_cancelled(&self) -> bool {
-        self.pending.set() & !self.mask & bit(CANCEL) != 0
-    }
-
-    pub fn interrupt(&mut self, registers: Registers) {
-        self.pending.take(bit(CANCEL));
-        self.interrupted = Some(registers);
-    }
+/// The kernel's `stack_t`, for a fibre with these registers.
+pub fn describe_alternate_stack(stack: Option<[u64; 2]>, registers: &Registers) -> [u64; 3] {
+    let [start, len] = stack.unwrap_or_default();
+    let is_on_it = registers[Reg::Rsp].wrapping_sub(start).wrapping_sub(1) < len;
+    let state = if len == 0 { libc::SS_DISABLE } else { libc::SS_ONSTACK * i32::from(is_on_it) };
+    [start, state as u64, len]
 }
 
 impl Thread {
-    pub(super) fn sigaction(&mut self, signal: u64, new: u64, old: u64) -> Outcome {
-        if !(1..=SIGNAL_COUNT).contains(&(signal as i32)) {
+    pub(super) fn sigaction(&mut self, signal: i32, new: u64, old: u64) -> Outcome {
+        if !(1..=SIGNAL_COUNT).contains(&signal) || new != 0 && bit(signal) & UNBLOCKABLE != 0 {
             return fail(libc::EINVAL);
         }
-        let actions = &mut self.state.process.signals.actions;
-        let before = actions.get(&(signal as u8)).copied().unwrap_or_default();
+        let signals = &mut self.state.process.signals;
+        let before = signals.action(signal);
         if new != 0 {
-            actions.insert(signal as u8, self.space.words(new)?);
-        }
-        if new != 0 && actions[&(signal as u8)][0] == libc::SIG_IGN as u64 {
-            let Fibres { running, others, .. } = &mut self.state.process.fibres;
-            let fibres = others.iter_mut().map(|(fibre, _)| fibre).chain([running]);
-            let pending = fibres.map(|fibre| &mut fibre.signals.pending);
-            for pending in pending.chain([&mut self.state.process.signals.pending]) {
-                pending.0.remove(&(signal as u8));
+            signals.actions.insert(signal as u8, self.space.words(new)?);
+            if signals.disposition(signal) == Disposition::Ignore {
+                self.discard_signals(self.system.processes.running.number, bit(signal));
             }
         }
         self.put_if_wanted(old, &before)
@@ -114,120 +120,126 @@ impl Thread {
         let mask = &mut self.state.process.fibres.running.signals.mask;
         let before = *mask;
         if new != 0 {
-            let [set] = self.space.words(new)?;
-            *mask = match how {
-                libc::SIG_BLOCK => before | set,
-                libc::SIG_UNBLOCK => before & !set,
-                libc::SIG_SETMASK => set,
-                _ => return fail(libc::EINVAL),
-            } & !bit(libc::SIGKILL);
-        }
-        let unblocked = !*mask & !bit(CANCEL);
-        while let Some((signal, _)) = self.take_pending(unblocked) {
-            self.act_on(signal)?;
+            *mask = changed_mask(before, how, self.space.words(new)?)? & !UNBLOCKABLE;
         }
         self.put_if_wanted(old, &[before])
     }
 
+    /// Has the mask at `address`, unless that is null, stand in for the usual one until the call ends.
+    pub(super) fn mask_during_call(&mut self, address: u64, bytes: u64) -> Outcome<()> {
+        if address != 0 {
+            check_set_size(bytes)?;
+            let ([mask], fibre) =
+                (self.space.words(address)?, &mut self.state.process.fibres.running);
+            fibre.task.usual_mask.get_or_insert(fibre.signals.mask);
+            fibre.signals.mask = mask & !UNBLOCKABLE;
+        }
+        Ok(())
+    }
+
+    pub(super) fn sigsuspend(&mut self, mask: u64, bytes: u64, fx: &mut Effects) -> Outcome {
+        self.space.bytes(mask, 8)?;
+        self.mask_during_call(mask, bytes)?;
+        self.pause(fx)
+    }
+
     pub(super) fn sigaltstack(&mut self, new: u64, old: u64) -> Outcome {
-        let stack = &mut self.state.process.signals.alternate_stack;
-        let before = *stack;
+        const AUTODISARM: i32 = 1 << 31;
+        let stack = self.task().alternate_stack;
+        let before = match stack {
+            // Zeros say that there is one. That keeps Rust from making its own, with a guard page that
+            // would cost every thread of a static program two more of the worker's mappings.
+            None if self.executable.is_none() => [0; 3],
+            _ => describe_alternate_stack(stack, &self.state.registers),
+        };
         if new != 0 {
-            *stack = self.space.words(new)?;
+            let [start, flags, len] = self.space.words(new)?;
+            self.task().alternate_stack = Some(match flags as i32 & !AUTODISARM {
+                _ if before[1] == libc::SS_ONSTACK as u64 => return fail(libc::EPERM),
+                libc::SS_DISABLE => [0, 0],
+                0 | libc::SS_ONSTACK if len < libc::MINSIGSTKSZ as u64 => {
+                    return fail(libc::ENOMEM);
+                }
+                0 | libc::SS_ONSTACK => [start, len],
+                _ => return fail(libc::EINVAL),
+            });
         }
         self.put_if_wanted(old, &before)
     }
 
     pub(super) fn sigpending(&mut self, into: u64) -> Outcome {
-        let process = &self.state.process;
-        self.put_if_wanted(
-            into,
-            &[process.signals.pending.set() | process.fibres.running.signals.pending.set()],
-        )
-    }
-
-    /// No handler ever ends it, so the old mask is not needed again.
-    pub(super) fn sigsuspend(&mut self, mask: u64, fx: &mut Effects) -> Outcome {
-        self.sigprocmask(libc::SIG_SETMASK, mask, 0)?;
-        self.sleep_for(None, fx)
+        self.space.put_words(into, &[self.pending_signals()])?;
+        Ok(0)
     }
 
     pub(super) fn sigtimedwait(
         &mut self,
         set: u64,
-        info: u64,
+        into: u64,
         timeout: u64,
         fx: &mut Effects,
     ) -> Outcome {
-        let ([set], timeout_ns) = (self.space.words(set)?, self.timeout(timeout)?);
-        if let Some((signal, code)) = self.take_pending(set) {
-            return self
-                .put_if_wanted(info, &self.signal_info(signal, code))
-                .and(Ok(signal as u64));
-        }
-        match self.state.process.fibres.are_several() {
-            true => self.wait_as_fibre(Awaited::Signal, timeout_ns, false, fx),
-            false => self.sleep_for(timeout_ns, fx).and(fail(libc::EAGAIN)),
+        let ([set], timeout) = (self.space.words(set)?, Timeout::from(self.timeout(timeout)?));
+        match self.take_signal(set & !UNBLOCKABLE) {
+            Some(info) => self.put_if_wanted(into, &info.words()).and(Ok(info.signal as u64)),
+            None => self.wait(Awaited::Signal, timeout, libc::EINTR, fx).and(fail(libc::EAGAIN)),
         }
     }
 
-    /// The start of the kernel's `siginfo_t`.
-    pub(super) fn signal_info(&self, signal: i32, code: i32) -> [u64; 3] {
-        [signal as u64, u64::from(code as u32), self.pid() | USER_ID << 32]
+    fn pending(&self) -> impl Iterator<Item = &Info> {
+        let own = &self.state.process.fibres.running.task.pending;
+        own.iter().chain(&self.system.processes.running.pending)
     }
 
-    /// `fibre` is a thread id, if the signal is for one fibre.
-    pub(super) fn kill(&mut self, process: u64, fibre: Option<u64>, signal: i32) -> Outcome {
-        if process as u32 != self.pid() as u32 && process as u32 != 0 {
-            return self.unsupported("a signal to another process", libc::EPERM);
-        } else if !(0..=SIGNAL_COUNT).contains(&signal) {
-            return fail(libc::EINVAL);
+    /// Those that the running fibre could take.
+    pub(super) fn pending_signals(&self) -> u64 {
+        self.pending().fold(0, |set, info| set | bit(info.signal))
+    }
+
+    /// The lowest of the set that is pending for the running fibre.
+    pub(super) fn first_signal(&self, set: u64) -> Option<Info> {
+        self.pending().filter(|it| set & bit(it.signal) != 0).min_by_key(|it| it.signal).copied()
+    }
+
+    pub(super) fn take_signal(&mut self, set: u64) -> Option<Info> {
+        let signal = self.first_signal(set)?.signal;
+        let own = &mut self.state.process.fibres.running.task.pending;
+        let info =
+            [own, &mut self.system.processes.running.pending].into_iter().find_map(|queue| {
+                Some(queue.remove(queue.iter().position(|info| info.signal == signal)?))
+            })?;
+        self.note_overruns(info);
+        Some(info)
+    }
+
+    /// The action for a signal that must cut the call in hand short, if one has come.
+    pub(super) fn next_handler(&mut self) -> Option<Action> {
+        loop {
+            let signal = self.first_signal(!self.state.process.fibres.running.signals.mask)?.signal;
+            match self.state.process.signals.disposition(signal) {
+                Disposition::Ignore => self.take_signal(bit(signal)),
+                _ => return Some(self.state.process.signals.action(signal)),
+            };
         }
-        let number = fibre.map(|id| (id as u32).wrapping_sub(self.pid() as u32));
-        let (fibres, signals) = (&mut self.state.process.fibres, &mut self.state.process.signals);
-        let others = fibres.others.iter_mut().map(|(fibre, registers)| (fibre, Some(registers)));
-        let all = others.chain([(&mut fibres.running, None)]);
-        let mut targets =
-            Vec::from_iter(all.filter(|(it, _)| number.is_none_or(|n| n == it.number)));
-        match &mut targets[..] {
-            [] => return fail(libc::ESRCH),
-            _ if signal == 0 => return Ok(0),
-            [(fibre, Some(registers))] if signal == CANCEL => cancel(fibre, registers),
-            all if all.iter().any(|(fibre, _)| fibre.signals.mask & bit(signal) == 0) => {
-                return self.act_on(signal);
-            }
-            [(fibre, _)] if number.is_some() => fibre.signals.pending.add(signal),
-            _ => signals.pending.add(signal),
-        }
-        fibres.repeat_calls(Awaited::Signal, Sysno::rt_sigtimedwait);
-        Ok(0)
     }
 
-    /// The lowest signal of the set that is kept for the running fibre, and how it was sent.
-    fn take_pending(&mut self, set: u64) -> Option<(i32, i32)> {
-        let process = &mut self.state.process;
-        let own = (&mut process.fibres.running.signals.pending, libc::SI_TKILL);
-        let mut kept = [own, (&mut process.signals.pending, libc::SI_USER)].into_iter();
-        kept.find_map(|(pending, code)| Some((pending.take(set)?, code)))
+    /// Each queue of signals that the process or one of its fibres has.
+    pub(super) fn signal_queues(&mut self, process: u32) -> impl Iterator<Item = &mut Vec<Info>> {
+        let tasks = self.state.process.fibres.all_mut().map(|fibre| &mut fibre.task);
+        let own = tasks.filter(move |task| task.process == process).map(|task| &mut task.pending);
+        own.chain([&mut self.system.processes.get_mut(process).pending])
     }
 
-    fn act_on(&mut self, signal: i32) -> Outcome {
-        let is_ignored = self.state.process.signals.action(signal)[0] == libc::SIG_IGN as u64;
-        let what = match signal {
-            libc::SIGABRT => "aborted".into(),
-            libc::SIGCHLD | libc::SIGCONT | libc::SIGURG | libc::SIGWINCH => return Ok(0),
-            _ if is_ignored && signal != libc::SIGKILL => return Ok(0),
-            _ => format!("it sent itself signal {signal}, and handlers are not run"),
-        };
-        Err(Stop::Exit(killed(signal, format!("{what}, {}", self.whereabouts()))))
+    pub(super) fn discard_signals(&mut self, process: u32, set: u64) {
+        self.signal_queues(process).for_each(|queue| queue.retain(|it| set & bit(it.signal) == 0));
     }
 }
 
-/// A wait for a lock is not cut short, since the fibre would take that for having got the lock.
-fn cancel(fibre: &mut Fibre, registers: &mut Registers) {
-    fibre.signals.pending.add(CANCEL);
-    let is_cut_short = |on| !matches!(on, Awaited::Ownership(_) | Awaited::FileLock);
-    if fibre.signals.is_cancelled() && fibre.wait.take_if(|wait| is_cut_short(wait.on)).is_some() {
-        registers[Reg::Rax] = -libc::EINTR as u64;
+pub fn changed_mask(mask: u64, how: i32, [set]: [u64; 1]) -> Outcome {
+    match how {
+        libc::SIG_BLOCK => Ok(mask | set),
+        libc::SIG_UNBLOCK => Ok(mask & !set),
+        libc::SIG_SETMASK => Ok(set),
+        _ => fail(libc::EINVAL),
     }
 }

@@ -2,14 +2,15 @@
 
 use super::fail;
 use super::tree::{Contents, JOB_FOLDER, Node};
+use crate::space::Block;
 use crate::thread::{Outcome, Stop, Thread, ready};
 use std::ops::Range;
-use tidewater_model::{Exit, PAGE_BYTES};
+use tidewater_model::{Behaviour, Exit, PAGE_BYTES};
 use tidewater_protocol::thread_io::Effects;
 use tidewater_protocol::wire::control::Stream;
 
 /// An address and a length, as in an `iovec`.
-type Buffer = [u64; 2];
+pub(super) type Buffer = [u64; 2];
 
 /// Bounds what one call copies into the worker's own memory, which is not charged.
 const LARGEST_OUTPUT_BYTES: u64 = 1 << 20;
@@ -22,7 +23,45 @@ impl Thread {
         if count > libc::UIO_MAXIOV as u64 {
             return fail(libc::EINVAL);
         }
-        (0..count).map(|nth| Ok(self.space.words(list.wrapping_add(16 * nth))?)).collect()
+        let read = |nth: u64| {
+            let [address, len] = self.space.words(list.wrapping_add(16 * nth))?;
+            Ok([address, self.check_unsigned(len)?])
+        };
+        (0..count).map(read).collect()
+    }
+
+    /// The buffers and the offset of `preadv2` or `pwritev2`.
+    pub(super) fn flagged_transfer(
+        &self,
+        [_, list, count, at, _, flags]: super::Args,
+    ) -> Outcome<(Vec<Buffer>, Option<u64>)> {
+        if flags as i32 & !(libc::RWF_HIPRI | libc::RWF_DSYNC | libc::RWF_SYNC) != 0 {
+            return fail(libc::EOPNOTSUPP);
+        }
+        Ok((self.buffers(list, count)?, Some(at).filter(|&at| at != u64::MAX)))
+    }
+
+    /// Refuses a length or an offset that is negative.
+    fn check_unsigned(&self, value: u64) -> Outcome {
+        if value >> 63 == 1 && self.behaves_as(Behaviour::V2) {
+            fail(libc::EINVAL)
+        } else {
+            Ok(value)
+        }
+    }
+
+    /// Files are memory, so there is nothing to do but check the call.
+    pub(super) fn advise_on_file(
+        &mut self,
+        descriptor: u64,
+        is_valid: bool,
+        errno_for_pipe: i32,
+    ) -> Outcome {
+        match self.usable_file(descriptor)?.node.clone() {
+            _ if !is_valid => fail(libc::EINVAL),
+            Node::Object(_) => fail(errno_for_pipe),
+            _ => Ok(0),
+        }
     }
 
     pub(super) fn read(
@@ -30,14 +69,18 @@ impl Thread {
         descriptor: u64,
         buffers: Vec<Buffer>,
         at: Option<u64>,
+        fx: &mut Effects,
     ) -> Outcome {
-        let file = self.open_file(descriptor)?;
+        self.check_unsigned(at.unwrap_or(0))?;
+        let file = self.usable_file(descriptor)?;
         if file.flags & libc::O_ACCMODE == libc::O_WRONLY {
             return fail(libc::EBADF);
         }
-        let (node, start) = (file.node.clone(), at.unwrap_or(file.position));
+        let (node, flags, start) = (file.node.clone(), file.flags, at.unwrap_or(file.position));
         if at.is_some() && self.is_pipe(&node) {
             return fail(libc::ESPIPE);
+        } else if let Node::Object(id) = node {
+            return self.read_object(id, flags, limit(buffers, LARGEST_TRANSFER_BYTES), fx);
         }
         let mut done = 0;
         for [address, len] in limit(buffers, LARGEST_TRANSFER_BYTES) {
@@ -91,7 +134,13 @@ impl Thread {
                     address += piece.end - piece.start;
                 }
             }
-            Node::Stdin | Node::Stdout | Node::Stderr | Node::Null | Node::Link { .. } => {}
+            Node::Stdin
+            | Node::Stdout
+            | Node::Stderr
+            | Node::Null
+            | Node::Link { .. }
+            | Node::Object(_)
+            | Node::ProcFile => {}
         }
         Ok(range.end - range.start)
     }
@@ -126,11 +175,15 @@ impl Thread {
         at: Option<u64>,
         fx: &mut Effects,
     ) -> Outcome {
-        let open = self.open_file(descriptor)?;
+        self.check_unsigned(at.unwrap_or(0))?;
+        let open = self.usable_file(descriptor)?;
         let (flags, position) = (open.flags, open.position);
         match open.node {
             _ if flags & libc::O_ACCMODE == libc::O_RDONLY => fail(libc::EBADF),
-            Node::Stdout | Node::Stderr if at.is_some() => fail(libc::ESPIPE),
+            Node::Stdout | Node::Stderr | Node::Object(_) if at.is_some() => fail(libc::ESPIPE),
+            Node::Object(id) => {
+                self.write_object(id, flags, limit(buffers, LARGEST_TRANSFER_BYTES), fx)
+            }
             Node::Stdout => self.write_stream(&Stream::Stdout, buffers, fx),
             Node::Stderr => self.write_stream(&Stream::Stderr, buffers, fx),
             Node::Written(file) => {
@@ -190,6 +243,7 @@ impl Thread {
             offset += len;
         }
         self.io.note_changed_file();
+        self.note_modified(Node::Written(file));
         Ok(end - start)
     }
 
@@ -203,14 +257,16 @@ impl Thread {
     }
 
     pub(super) fn set_len(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome {
-        if len < self.contents(file).len {
+        if self.check_unsigned(len)? < self.contents(file).len {
             self.warn_if_mapped(file);
         }
-        self.resize(file, len, fx).and(Ok(0))
+        self.resize(file, len, fx)?;
+        self.note_modified(Node::Written(file));
+        Ok(0)
     }
 
     pub(super) fn ftruncate(&mut self, descriptor: u64, len: u64, fx: &mut Effects) -> Outcome {
-        match *self.open_file(descriptor)? {
+        match *self.usable_file(descriptor)? {
             super::files::OpenFile { node: Node::Written(file), flags, .. }
                 if flags & libc::O_ACCMODE != libc::O_RDONLY =>
             {
@@ -220,41 +276,87 @@ impl Thread {
         }
     }
 
-    pub(super) fn fallocate(&mut self, descriptor: u64, end: u64, fx: &mut Effects) -> Outcome {
+    pub(super) fn fallocate(
+        &mut self,
+        descriptor: u64,
+        mode: i32,
+        start: u64,
+        len: u64,
+        fx: &mut Effects,
+    ) -> Outcome {
+        const PUNCH_HOLE: i32 = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+        let open = self.usable_file(descriptor)?.clone();
+        let end = self.check_unsigned(start)? + self.check_unsigned(len)?;
+        match (open.node, mode) {
+            _ if len == 0 => fail(libc::EINVAL),
+            _ if open.flags & libc::O_ACCMODE == libc::O_RDONLY => fail(libc::EBADF),
+            (Node::Written(_), 0) => self.extend_file(descriptor, end, fx),
+            (Node::Written(_), libc::FALLOC_FL_KEEP_SIZE) => Ok(0),
+            (Node::Written(file), PUNCH_HOLE) => {
+                self.fill_with_zeros(file, start..end);
+                self.extend_file(descriptor, 0, fx)
+            }
+            (Node::Written(_), _) => fail(libc::EOPNOTSUPP),
+            (node, _) => fail(if self.is_pipe(&node) { libc::ESPIPE } else { libc::ENODEV }),
+        }
+    }
+
+    pub(super) fn extend_file(&mut self, descriptor: u64, end: u64, fx: &mut Effects) -> Outcome {
         let node = self.open_file(descriptor)?.node.clone();
         self.ftruncate(descriptor, end.max(self.node_len(&node)), fx)
     }
 
     /// Blocks only when the file grows.
     pub(super) fn resize(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome<()> {
-        let (old_len, mut capacity) = (self.contents(file).len, self.contents(file).capacity());
+        let (old_len, capacity) = (self.contents(file).len, self.contents(file).capacity());
         if len > LARGEST_FILE_BYTES {
             return fail(libc::EFBIG);
         }
         if len > capacity {
             let block_bytes =
                 (len - capacity).max(growth_bytes(capacity)).next_multiple_of(PAGE_BYTES);
-            let room = self.afford(block_bytes, fx).and_then(|()| self.find_room(block_bytes, fx));
-            let room = room.map_err(|stop| {
+            let block = self.new_block(block_bytes, fx).map_err(|stop| {
                 if let Stop::Errno(_) = stop { Stop::Errno(libc::ENOSPC) } else { stop }
             })?;
-            let block = self.space.take_block(room)?;
             self.contents(file).blocks.push(block);
         } else if len < old_len {
-            while let Some(block) =
-                self.contents(file).blocks.pop_if(|last| capacity - last.len() >= len)
-            {
-                capacity -= block.len();
-                self.space.free_block(block)?;
-            }
-            for (block, piece) in self.state.process.tree.contents[&file].pieces(len..old_len) {
-                self.space.block_mut(block)[piece.start as usize..piece.end as usize].fill(0);
-            }
-            self.settle(fx);
+            self.free_blocks(file, len, fx)?;
+            self.fill_with_zeros(file, len..old_len);
         }
         self.contents(file).len = len;
         self.io.note_changed_file();
         Ok(())
+    }
+
+    pub(super) fn new_block(&mut self, len: u64, fx: &mut Effects) -> Outcome<Block> {
+        self.afford(len, fx)?;
+        let room = self.find_room(len, fx)?;
+        Ok(self.space.take_block(room)?)
+    }
+
+    /// Frees those that a file of `len` does not need.
+    pub(super) fn free_blocks(&mut self, file: u64, len: u64, fx: &mut Effects) -> Outcome<()> {
+        let mut capacity = self.contents(file).capacity();
+        if capacity == 0 {
+            return Ok(());
+        }
+        let (mut blocks, spaces) =
+            (std::mem::take(&mut self.contents(file).blocks), &self.system.address_spaces);
+        while let Some(block) =
+            blocks.pop_if(|last| capacity - last.len() >= len && !spaces.has_mapped(last))
+        {
+            capacity -= block.len();
+            self.space.free_block(block)?;
+        }
+        self.contents(file).blocks = blocks;
+        self.settle(fx);
+        Ok(())
+    }
+
+    fn fill_with_zeros(&mut self, file: u64, range: Range<u64>) {
+        for (block, piece) in self.state.process.tree.contents[&file].pieces(range) {
+            self.space.block_mut(block)[piece.start as usize..piece.end as usize].fill(0);
+        }
     }
 
     /// Sends out what the thread leaves in the job's folder, file after file.
@@ -277,7 +379,7 @@ impl Thread {
                 }
             }
             tree.made.pop_first();
-            tree.handed_over_bytes = 0;
+            (tree.handed_over_bytes, self.modes.is_handed_over) = (0, false);
         }
     }
 
@@ -297,7 +399,7 @@ fn growth_bytes(capacity_bytes: u64) -> u64 {
 }
 
 /// Shortens the buffers to `most_bytes` in all.
-fn limit(mut buffers: Vec<Buffer>, mut most_bytes: u64) -> Vec<Buffer> {
+pub(super) fn limit(mut buffers: Vec<Buffer>, mut most_bytes: u64) -> Vec<Buffer> {
     for [_, len] in &mut buffers {
         *len = most_bytes.min(*len);
         most_bytes -= *len;
@@ -306,7 +408,7 @@ fn limit(mut buffers: Vec<Buffer>, mut most_bytes: u64) -> Vec<Buffer> {
 }
 
 /// Leaves out the first `bytes` of the buffers.
-fn skip(mut buffers: Vec<Buffer>, mut bytes: u64) -> Vec<Buffer> {
+pub(super) fn skip(mut buffers: Vec<Buffer>, mut bytes: u64) -> Vec<Buffer> {
     for [address, len] in &mut buffers {
         let skipped = bytes.min(*len);
         (*address, *len, bytes) = (*address + skipped, *len - skipped, bytes - skipped);
@@ -314,6 +416,6 @@ fn skip(mut buffers: Vec<Buffer>, mut bytes: u64) -> Vec<Buffer> {
     buffers
 }
 
-fn total(buffers: &[Buffer]) -> u64 {
+pub(super) fn total(buffers: &[Buffer]) -> u64 {
     buffers.iter().map(|[_, len]| len).sum()
 }

@@ -3,8 +3,8 @@
 //! ```text
 //! /job   where it starts: the job's inputs, and what it writes, which leaves when it exits
 //! /tmp   scratch, which does not
-//! /dev   null, zero, random, urandom, and the standard streams
-//! /proc  only self/exe, the program
+//! /dev   null, zero, random, urandom, shm, and the standard streams
+//! /proc  self/exe, the program, and a few descriptions
 //! /…     the job's image, if it has one, wherever none of those has the name
 //! ```
 //!
@@ -17,11 +17,13 @@ use crate::space::Block;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use tidewater_model::image::Entry;
+use tidewater_model::image::{Entry, MOST_LINKS};
 
 pub const JOB_FOLDER: &str = "/job/";
 pub const PROGRAM_PATH: &str = "/proc/self/exe";
 pub const SCRATCH_FOLDER: &str = "/tmp/";
+/// It is scratch too.
+pub const SHARED_MEMORY_FOLDER: &str = "/dev/shm/";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Node {
@@ -39,11 +41,15 @@ pub enum Node {
     Folder(String),
     /// The user has a standard input that was not sent, so it must not be shown as empty.
     UnsentStdin,
-    /// A symbolic link of the job's image. It is never open.
+    /// A symbolic link.
     Link {
         path: Box<str>,
         target: Box<str>,
     },
+    /// By its id among the [objects](super::objects).
+    Object(u64),
+    /// One of the [files of `/proc`](super::proc_files). Only a copy of it is ever open.
+    ProcFile,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +78,19 @@ pub struct Contents {
     pub named: bool,
     /// A mapping of it is a copy, so the program must be told if it expects one to follow a write.
     pub was_mapped: bool,
+}
+
+impl Node {
+    /// What it is once `from` has been renamed.
+    fn renamed(self, from: &str, to: &str) -> Self {
+        match self {
+            Self::Folder(path) => Self::Folder(renamed(&path, from, to).unwrap_or(path)),
+            Self::Link { path, target } => {
+                Self::Link { path: renamed(&path, from, to).map_or(path, Box::from), target }
+            }
+            other => other,
+        }
+    }
 }
 
 impl Contents {
@@ -136,6 +155,22 @@ impl Tree {
         })
     }
 
+    /// The absolute path that `path` means in `folder`, with no link before its last part. If
+    /// `follows_last`, that is none either. `None` if links go round in a circle.
+    pub fn real_path(
+        &self,
+        folder: &str,
+        path: &str,
+        follows_last: bool,
+        inputs: &Inputs,
+    ) -> Option<String> {
+        follow_links(folder, path, follows_last, |real| match self.made.get(real) {
+            Some(Node::Link { target, .. }) => Some(target),
+            Some(_) => None,
+            None => inputs.image.as_ref()?.link_at(real),
+        })
+    }
+
     /// The names in a folder, in order.
     pub fn list(&self, folder: &str, inputs: &Inputs) -> BTreeSet<String> {
         let prefix = format!("{}/", folder.trim_end_matches('/'));
@@ -171,7 +206,7 @@ impl Tree {
         moving.extend(self.made.remove_entry(from));
         for (old, node) in moving {
             let path = renamed(&old, from, to).expect("it lies in what is renamed");
-            let node = if let Node::Folder(_) = node { Node::Folder(path.clone()) } else { node };
+            let node = node.renamed(from, to);
             self.made.insert(path, node);
         }
         if let Some(path) = renamed(&self.current_folder, from, to) {
@@ -188,11 +223,10 @@ impl Tree {
         }
     }
 
-    pub fn create(&mut self, path: String) -> Node {
+    pub fn create_nameless(&mut self) -> u64 {
         self.files_made += 1;
-        self.contents.insert(self.files_made, Contents { named: true, ..Contents::default() });
-        self.made.insert(path, Node::Written(self.files_made));
-        Node::Written(self.files_made)
+        self.contents.insert(self.files_made, Contents::default());
+        self.files_made
     }
 }
 
@@ -200,6 +234,13 @@ impl Tree {
 pub fn renamed(path: &str, from: &str, to: &str) -> Option<String> {
     let rest = path.strip_prefix(from).filter(|rest| rest.is_empty() || rest.starts_with('/'))?;
     Some(format!("{to}{rest}"))
+}
+
+pub fn rename_keys<T>(map: &mut BTreeMap<Node, T>, from: &str, to: &str) {
+    let moving = map
+        .extract_if(Node::Folder(from.into()).., |node, _| node.clone().renamed(from, to) != *node);
+    let moved = Vec::from_iter(moving.map(|(node, value)| (node.renamed(from, to), value)));
+    map.extend(moved);
 }
 
 /// Every path inside a folder, since `0` is the character after `/`.
@@ -221,9 +262,58 @@ pub fn join(folder: &str, path: &str) -> String {
     format!("/{}", parts.join("/"))
 }
 
+fn follow_links<'a>(
+    folder: &'a str,
+    path: &'a str,
+    follows_last: bool,
+    link_at: impl Fn(&str) -> Option<&'a str>,
+) -> Option<String> {
+    let start = if path.starts_with('/') { "" } else { folder };
+    let mut ahead = Vec::from_iter(path.rsplit('/').chain(start.rsplit('/')));
+    let (mut real, mut links) = (String::new(), 0);
+    while let Some(part) = ahead.pop() {
+        let folder_len = real.len();
+        match part {
+            "" | "." => continue,
+            ".." => real.truncate(real.rfind('/').unwrap_or(0)),
+            name => real.extend(["/", name]),
+        }
+        if let Some(target) = link_at(&real)
+            && (follows_last || !ahead.is_empty())
+        {
+            links += 1;
+            if links > MOST_LINKS || target.len() > libc::PATH_MAX as usize {
+                return None;
+            }
+            real.truncate(if target.starts_with('/') { 0 } else { folder_len });
+            ahead.extend(target.rsplit('/'));
+        }
+    }
+    Some(if real.is_empty() { "/".into() } else { real })
+}
+
 #[cfg(test)]
 mod tests {
-    use super::join;
+    use super::*;
+
+    #[test]
+    fn links_are_followed_as_linux_follows_them() {
+        let links = BTreeMap::from([("/lib", "usr/lib"), ("/top", "/"), ("/loop", "./loop")]);
+        for (path, follows_last, real) in [
+            ("../lib/a", false, Some("/usr/lib/a")),
+            ("/lib/../a", true, Some("/usr/a")),
+            ("/top/top/lib", false, Some("/lib")),
+            ("/lib/", false, Some("/usr/lib")),
+            ("/top/..", true, Some("/")),
+            ("/loop", true, None),
+        ] {
+            assert_eq!(
+                follow_links("/job", path, follows_last, |at| links.get(at).copied()).as_deref(),
+                real,
+                "{path}"
+            );
+        }
+    }
 
     #[test]
     fn every_spelling_of_a_path_comes_to_one() {

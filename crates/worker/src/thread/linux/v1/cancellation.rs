@@ -7,19 +7,13 @@
 //! The handler usually ends the fibre, by unwinding through this frame. If it returns, the fibre's
 //! registers come back from the record and not from the frame.
 
-use super::fail;
-use super::fibres::SYSCALL_INSTRUCTION_BYTES;
+use super::super::fail;
+use super::super::fibres::SYSCALL_INSTRUCTION_BYTES;
+use super::super::handlers::{CONTEXT, FRAME_WORDS, INFO, REGISTERS};
 use super::signals::CANCEL;
 use crate::cpu::Reg;
-use crate::thread::{Next, Outcome, Thread};
+use crate::thread::{Next, Outcome, Thread, faults::RED_ZONE_BYTES};
 use tidewater_protocol::thread_io::Effects;
-
-/// Places in the frame, in words.
-const CONTEXT: usize = 1;
-const REGISTERS: usize = CONTEXT + 5;
-const INFO: usize = CONTEXT + 38;
-const FRAME_WORDS: usize = INFO + 16;
-const RED_ZONE_BYTES: u64 = 128;
 
 impl Thread {
     pub(in crate::thread) fn enter_cancel_handler(&mut self, fx: &mut Effects) -> Outcome<()> {
@@ -39,7 +33,7 @@ impl Thread {
         self.space.put_words(at, &frame)?;
 
         let registers = &mut self.state.registers;
-        self.state.process.fibres.running.signals.interrupt(registers.clone());
+        self.state.process.fibres.running.begin_cancellation(registers.clone());
         (registers[Reg::Rip], registers[Reg::Rsp]) = (handler, at);
         (registers[Reg::Rdi], registers[Reg::Rsi], registers[Reg::Rdx]) =
             (CANCEL as u64, at + 8 * INFO as u64, at + 8 * CONTEXT as u64);
@@ -47,8 +41,9 @@ impl Thread {
         Ok(())
     }
 
-    pub(super) fn sigreturn(&mut self) -> Outcome {
-        let Some(registers) = self.state.process.fibres.running.signals.interrupted.take() else {
+    pub(super) fn v1_sigreturn(&mut self) -> Outcome {
+        let Some(registers) = self.state.process.fibres.running.signals.v1.interrupted.take()
+        else {
             return fail(libc::EINVAL);
         };
         self.state.registers = registers;

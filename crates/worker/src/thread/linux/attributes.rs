@@ -1,0 +1,165 @@
+//! What `stat` and its kin tell of a file.
+
+use super::file_times::Time;
+use super::folders::PathArg;
+use super::objects::Object;
+use super::tree::{self, Node};
+use super::{USER_ID, fail, machine::keep_user};
+use crate::thread::{Outcome, Thread};
+use tidewater_model::{Behaviour, image::Attributes};
+
+const DEVICE: u64 = 1;
+const BLOCK_BYTES: u64 = 4096;
+
+struct Status {
+    inode: u64,
+    mode: u64,
+    links: u64,
+    len: u64,
+    times: [Time; 3],
+}
+
+impl Thread {
+    pub(super) fn stat(&mut self, path: PathArg, into: u64, flags: i32) -> Outcome {
+        let node = self.lookup(path, flags & !libc::AT_NO_AUTOMOUNT)?;
+        self.put_stat(&node, into)
+    }
+
+    pub(super) fn fstat(&mut self, descriptor: u64, into: u64) -> Outcome {
+        let node = self.open_file(descriptor)?.node.clone();
+        self.put_stat(&node, into)
+    }
+
+    fn put_stat(&mut self, node: &Node, into: u64) -> Outcome {
+        let Status { inode, mode, links, len, times } = self.status(node);
+        let mut stat = [0; size_of::<libc::stat>() / 8];
+        let head = [
+            DEVICE,
+            inode,
+            links,
+            mode | USER_ID << 32,
+            USER_ID,
+            0,
+            len,
+            BLOCK_BYTES,
+            len.div_ceil(512),
+        ];
+        stat[..head.len()].copy_from_slice(&head);
+        stat[head.len()..][..6].copy_from_slice(times.as_flattened());
+        self.space.put_words(into, &stat)?;
+        Ok(0)
+    }
+
+    pub(super) fn statx(&mut self, path: PathArg, flags: i32, mask: u32, into: u64) -> Outcome {
+        if mask & libc::STATX__RESERVED as u32 != 0 {
+            return fail(libc::EINVAL);
+        }
+        let node =
+            self.lookup(path, flags & !(libc::AT_NO_AUTOMOUNT | libc::AT_STATX_SYNC_TYPE))?;
+        let Status { inode, mode, links, len, times: [accessed, modified, changed] } =
+            self.status(&node);
+        let mut statx = [0; size_of::<libc::statx>() / 8];
+        let known = [
+            [u64::from(libc::STATX_BASIC_STATS) | BLOCK_BYTES << 32, 0],
+            [links | USER_ID << 32, USER_ID | mode << 32],
+            [inode, len],
+            [len.div_ceil(512), 0],
+            accessed,
+            [0, 0],
+            changed,
+            modified,
+            [0, DEVICE << 32],
+        ];
+        statx[..2 * known.len()].copy_from_slice(known.as_flattened());
+        self.space.put_words(into, &statx)?;
+        Ok(0)
+    }
+
+    fn status(&self, node: &Node) -> Status {
+        let node = if self.is_piped_input(node) { &Node::Stdin } else { node };
+        let (inode, mut mode) = identify(node);
+        if matches!(node, Node::Object(id) if !matches!(self.system.objects.get(*id), Object::Pipe(_)))
+        {
+            mode &= !libc::S_IFMT;
+        }
+        let mode = self.permissions(node).map_or(mode, |shown| mode & libc::S_IFMT | shown).into();
+        let links = match node {
+            Node::Written(_) if self.behaves_as(Behaviour::V2) => self.modes.names(node),
+            _ => self.modes.names(node).max(1),
+        };
+        Status {
+            inode,
+            mode,
+            links: links.into(),
+            len: self.node_len(node),
+            times: self.times_of(node),
+        }
+    }
+
+    pub(super) fn access(&mut self, path: PathArg, mode: i32, flags: i32) -> Outcome {
+        self.check_flags(mode, libc::R_OK | libc::W_OK | libc::X_OK)?;
+        match self.lookup(path, flags & !libc::AT_EACCESS)? {
+            Node::Input(_) if mode & libc::W_OK != 0 => fail(libc::EACCES),
+            node @ (Node::Input(_) | Node::Written(_))
+                if mode & libc::X_OK != 0 && !self.may_execute(&node) =>
+            {
+                fail(libc::EACCES)
+            }
+            _ => Ok(0),
+        }
+    }
+
+    pub(super) fn chmod(&mut self, path: PathArg, mode: u64, flags: i32) -> Outcome {
+        match self.lookup(path, flags)? {
+            Node::Input(_) if !self.behaves_as(Behaviour::V2) => fail(libc::EACCES),
+            Node::Link { .. } => fail(libc::EOPNOTSUPP),
+            node => self.change_mode(node, mode),
+        }
+    }
+
+    /// Every file is the one user's.
+    pub(super) fn chown(&mut self, path: PathArg, ids: [u64; 2], flags: i32) -> Outcome {
+        self.lookup(path, flags).and(keep_user(&ids))
+    }
+
+    /// `None` unless it is an input, or a file of the job's image.
+    pub(super) fn attributes(&self, node: &Node) -> Option<Attributes> {
+        let inputs = &self.program.files.inputs;
+        match node {
+            Node::Input(nth) => inputs.attributes(*nth),
+            Node::Folder(path) => {
+                inputs.folder_attributes.get(path.strip_prefix(tree::JOB_FOLDER)?).copied()
+            }
+            _ => None,
+        }
+    }
+
+    fn permissions(&self, node: &Node) -> Option<u32> {
+        self.modes.shown(node).or_else(|| Some(self.attributes(node)?.mode))
+    }
+
+    /// An input that came with no permissions may be.
+    pub(super) fn may_execute(&self, node: &Node) -> bool {
+        self.permissions(node).is_none_or(|mode| mode & 0o111 != 0)
+    }
+}
+
+/// A node's inode number and mode. Fortran tells its units apart by the former.
+pub fn identify(node: &Node) -> (u64, u32) {
+    let (pipe, device) = (libc::S_IFIFO | 0o600, libc::S_IFCHR | 0o666);
+    let by_path = |path: &str| 1 << 62 | xxhash_rust::xxh3::xxh3_64(path.as_bytes()) >> 2;
+    match node {
+        Node::Stdin | Node::UnsentStdin => (1, pipe),
+        Node::Stdout => (2, pipe),
+        Node::Stderr => (3, pipe),
+        Node::Null => (4, device),
+        Node::Zero => (5, device),
+        Node::Random => (6, device),
+        Node::ProcFile => (7, libc::S_IFREG | 0o444),
+        Node::Input(nth) => (1 << 32 | *nth as u64, libc::S_IFREG | 0o444),
+        Node::Written(file) => (1 << 48 | file, libc::S_IFREG | 0o644),
+        Node::Object(id) => (1 << 56 | id, pipe),
+        Node::Folder(path) => (by_path(path), libc::S_IFDIR | 0o755),
+        Node::Link { path, .. } => (by_path(path), libc::S_IFLNK | 0o777),
+    }
+}

@@ -1,0 +1,124 @@
+//! The times of the files and folders that a thread changes. They are shown, but not delivered.
+//!
+//! Reading the clock is logged. So a change gets its time only at the next call that does more than move
+//! bytes, which any call that could show it does.
+
+use super::fail;
+use super::folders::PathArg;
+use super::timers::SECOND_NS;
+use super::tree::{self, Node};
+use crate::thread::{Outcome, Thread};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use syscalls::Sysno;
+use tidewater_model::Behaviour;
+use tidewater_protocol::thread_io::Effects;
+
+/// Seconds and nanoseconds.
+pub(super) type Time = [u64; 2];
+
+const NOW: Time = [0, libc::UTIME_NOW as u64];
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct FileTimes {
+    /// Of the last access, modification and change. Reading is not counted as an access.
+    pub by_node: BTreeMap<Node, [Time; 3]>,
+    untimed: BTreeSet<Node>,
+}
+
+impl FileTimes {
+    pub fn forget(&mut self, node: &Node) {
+        self.by_node.remove(node);
+        self.untimed.remove(node);
+    }
+}
+
+impl Thread {
+    pub(super) fn note_modified(&mut self, node: Node) {
+        if self.behaves_as(Behaviour::V2) {
+            self.system.file_times.untimed.insert(node);
+        }
+    }
+
+    /// It has been made or removed.
+    pub(super) fn note_changed_name(&mut self, path: &str) {
+        self.note_modified(Node::Folder(tree::join(path, "..")));
+    }
+
+    pub(super) fn time_changes_before(&mut self, call: Sysno, fx: &mut Effects) -> Outcome<()> {
+        use Sysno::{lseek, pread64, pwrite64, read, readv, write, writev};
+        if self.system.file_times.untimed.is_empty()
+            || matches!(call, read | readv | pread64 | write | writev | pwrite64 | lseek)
+        {
+            return Ok(());
+        }
+        let (now, times) = (super::timers::timespec(self.now_ns(fx)?), &mut self.system.file_times);
+        for node in std::mem::take(&mut times.untimed) {
+            times.by_node.entry(node).or_insert([now; 3])[1..].fill(now);
+        }
+        Ok(())
+    }
+
+    pub(super) fn utime(&mut self, path: PathArg, given: u64, fx: &mut Effects) -> Outcome {
+        let times = if given == 0 {
+            [NOW; 2]
+        } else {
+            self.space.words(given)?.map(|seconds| [seconds, 0])
+        };
+        self.set_times(path, times, 0, fx)
+    }
+
+    pub(super) fn utimes(&mut self, path: PathArg, given: u64, fx: &mut Effects) -> Outcome {
+        self.set_times(path, self.read_times(given, 1000)?, 0, fx)
+    }
+
+    pub(super) fn utimensat(
+        &mut self,
+        path: PathArg,
+        given: u64,
+        flags: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
+        self.set_times(path, self.read_times(given, 1)?, flags, fx)
+    }
+
+    fn read_times(&self, address: u64, unit_ns: u64) -> Outcome<[Time; 2]> {
+        if address == 0 {
+            return Ok([NOW; 2]);
+        }
+        let [a, b, c, d] = self.space.words(address)?;
+        Ok([[a, b], [c, d]].map(|[seconds, part]| [seconds, part.saturating_mul(unit_ns)]))
+    }
+
+    fn set_times(
+        &mut self,
+        path: PathArg,
+        wanted: [Time; 2],
+        flags: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
+        let is_special = |ns| [libc::UTIME_NOW, libc::UTIME_OMIT].contains(&(ns as i64));
+        if wanted.iter().any(|&[_, ns]| ns >= SECOND_NS && !is_special(ns)) {
+            return fail(libc::EINVAL);
+        }
+        let is_descriptor = path.1 == 0 && path.0 as i32 != libc::AT_FDCWD;
+        let node =
+            self.lookup(path, flags | if is_descriptor { libc::AT_EMPTY_PATH } else { 0 })?;
+        let (now, mut times) = (super::timers::timespec(self.now_ns(fx)?), self.times_of(&node));
+        for (time, wanted) in times.iter_mut().zip(wanted.into_iter().chain([NOW])) {
+            match wanted[1] as i64 {
+                libc::UTIME_OMIT => {}
+                libc::UTIME_NOW => *time = now,
+                _ => *time = wanted,
+            }
+        }
+        self.system.file_times.by_node.insert(node, times);
+        Ok(0)
+    }
+
+    pub(super) fn times_of(&self, node: &Node) -> [Time; 3] {
+        let given =
+            || self.attributes(node).map(|it| [[it.modified_s as u64, it.modified_ns.into()]; 3]);
+        self.system.file_times.by_node.get(node).copied().or_else(given).unwrap_or_default()
+    }
+}

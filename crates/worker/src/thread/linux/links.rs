@@ -1,0 +1,115 @@
+//! Further names for a thread's own files: hard links, symbolic links and FIFOs.
+
+use super::folders::PathArg;
+use super::{fail, objects::Object, tree::Node};
+use crate::thread::{Outcome, Thread};
+use libc::{AT_EMPTY_PATH, AT_SYMLINK_FOLLOW, AT_SYMLINK_NOFOLLOW};
+use tidewater_protocol::thread_io::Effects;
+
+impl Thread {
+    pub(super) fn link(
+        &mut self,
+        from: PathArg,
+        to: PathArg,
+        flags: i32,
+        fx: &mut Effects,
+    ) -> Outcome {
+        self.check_flags(flags, AT_SYMLINK_FOLLOW | AT_EMPTY_PATH)?;
+        let last = if flags & AT_SYMLINK_FOLLOW == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
+        let node = self.lookup(from, flags & AT_EMPTY_PATH | last)?;
+        let path = self.new_name(to, fx)?;
+        match node {
+            Node::Folder(_) => fail(libc::EPERM),
+            Node::Link { target, .. } => {
+                self.add_name(path.clone(), Node::Link { path: path.into(), target })
+            }
+            Node::Written(_) => self.add_name(path, node),
+            Node::Object(_) if self.modes.names(&node) > 0 => self.add_name(path, node),
+            // Programs then make a copy.
+            _ => fail(libc::EXDEV),
+        }
+    }
+
+    pub(super) fn symlink(&mut self, target: u64, path: PathArg, fx: &mut Effects) -> Outcome {
+        let (target, path) = (self.read_path(target)?.into(), self.new_name(path, fx)?);
+        self.add_name(path.clone(), Node::Link { path: path.into(), target })
+    }
+
+    pub(super) fn mknod(&mut self, path: PathArg, mode: u64, fx: &mut Effects) -> Outcome {
+        let is_fifo = match mode as u32 & libc::S_IFMT {
+            0 | libc::S_IFREG => false,
+            libc::S_IFIFO => true,
+            libc::S_IFCHR | libc::S_IFBLK | libc::S_IFDIR => return fail(libc::EPERM),
+            libc::S_IFSOCK => return self.unsupported("a socket", libc::EPERM),
+            _ => return fail(libc::EINVAL),
+        };
+        let path = self.new_name(path, fx)?;
+        let node = match is_fifo {
+            true => Node::Object(self.system.objects.add(Object::Pipe(Default::default()))),
+            false => Node::Written(self.state.process.tree.create_nameless()),
+        };
+        self.set_first_mode(node.clone(), mode);
+        self.add_name(path, node)
+    }
+
+    pub(super) fn renameat2(
+        &mut self,
+        from: PathArg,
+        to: PathArg,
+        flags: u32,
+        fx: &mut Effects,
+    ) -> Outcome {
+        match flags {
+            0 => {}
+            libc::RENAME_EXCHANGE => return self.exchange_names(from, to, fx),
+            libc::RENAME_NOREPLACE if self.lookup(to, AT_SYMLINK_NOFOLLOW).is_err() => {}
+            libc::RENAME_NOREPLACE => {
+                return self.lookup(from, AT_SYMLINK_NOFOLLOW).and(fail(libc::EEXIST));
+            }
+            _ => return fail(libc::EINVAL),
+        }
+        self.rename(from, to, fx)
+    }
+
+    fn exchange_names(&mut self, one: PathArg, other: PathArg, fx: &mut Effects) -> Outcome {
+        /// No path has two slashes together.
+        const ASIDE: &str = "//";
+        let (one, other) = (self.resolve(one, false)?, self.resolve(other, false)?);
+        for (path, second) in [(&one, &other), (&other, &one)] {
+            self.find(path)?;
+            self.record_files_in(path, fx)?;
+            if !self.state.process.tree.made.contains_key(path) {
+                return self.unsupported("renaming an input", libc::EACCES);
+            } else if second.starts_with(&format!("{path}/")) {
+                return fail(libc::EINVAL);
+            }
+        }
+        self.io.note_changed_file();
+        for (from, to) in [(&one[..], ASIDE), (&other, &one), (ASIDE, &other)] {
+            self.move_name(from, to);
+        }
+        self.note_changed_name(&one);
+        self.note_changed_name(&other);
+        Ok(0)
+    }
+
+    /// The absolute path, once it is known that something can be made there.
+    pub(super) fn new_name(&mut self, path: PathArg, fx: &mut Effects) -> Outcome<String> {
+        let path = self.resolve(path, false)?;
+        if self.find(&path).is_ok() {
+            return fail(libc::EEXIST);
+        }
+        self.check_can_make(&path, fx).and(Ok(path))
+    }
+
+    pub(super) fn add_name(&mut self, path: String, node: Node) -> Outcome {
+        self.io.note_changed_file();
+        self.note_changed_name(&path);
+        self.count_name(&node);
+        if let Node::Written(file) = node {
+            self.contents(file).named = true;
+        }
+        self.state.process.tree.made.insert(path, node);
+        Ok(0)
+    }
+}

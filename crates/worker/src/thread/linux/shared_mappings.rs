@@ -1,0 +1,135 @@
+//! Shared mappings of written files. Shared anonymous memory is a file with no name.
+//!
+//! Such a mapping is the file's own block. So it is at one address in every process, and agrees with `read`
+//! and `write`. But it cannot be placed or protected.
+//!
+//! Invariant: a block is neither moved nor freed while any process has mapped a part of it.
+
+use super::address_spaces::AddressSpaces;
+use super::{fail, tree::Node};
+use crate::space::Block;
+use crate::thread::{Outcome, Thread};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use tidewater_model::PageSet;
+use tidewater_protocol::thread_io::Effects;
+
+/// For each process. They are in the record.
+const MOST_MAPPINGS: usize = 4096;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SharedMapping {
+    range: Range<u64>,
+    file: u64,
+    /// Its descriptor was open for writing.
+    pub may_write: bool,
+}
+
+impl AddressSpaces {
+    pub(super) fn has_mapped(&self, block: &Block) -> bool {
+        let Range { start, end } = block.addresses();
+        self.all().flat_map(|it| &it.shared).any(|it| it.range.start < end && start < it.range.end)
+    }
+}
+
+impl Thread {
+    /// Returns the address of `part` of the file, or of new zeros if there is no file. `None` if that would
+    /// take moving what is mapped already.
+    pub(super) fn map_shared(
+        &mut self,
+        file: Option<u64>,
+        part: Range<u64>,
+        may_write: bool,
+        fx: &mut Effects,
+    ) -> Outcome<Option<u64>> {
+        self.require(0, u64::MAX)?;
+        if self.system.address_spaces.running.shared.len() >= MOST_MAPPINGS {
+            return fail(libc::ENOMEM);
+        }
+        let blocks = file.map_or(&[][..], |file| &self.state.process.tree.contents[&file].blocks);
+        // The blocks that `part` touches, and what they hold of the file.
+        let (mut touched, mut held) = (0..0, 0..0);
+        for block in blocks {
+            if held.end < part.end {
+                (touched.end, held.end) = (touched.end + 1, held.end + block.len());
+            }
+            if held.end <= part.start {
+                (touched.start, held.start) = (touched.end, held.end);
+            }
+        }
+        let file = match file {
+            Some(file) if touched.len() == 1 && part.end <= held.end => file,
+            _ if blocks[touched.clone()]
+                .iter()
+                .any(|it| self.system.address_spaces.has_mapped(it)) =>
+            {
+                return Ok(None);
+            }
+            _ => {
+                self.afford(part.end.saturating_sub(held.end), fx)?;
+                let room = self.find_room(part.end.max(held.end) - held.start, fx)?;
+                let file = file.unwrap_or_else(|| self.state.process.tree.create_nameless());
+                let parts = self.contents(file).blocks.drain(touched.clone()).collect();
+                let joined = self.space.join_blocks(parts, room)?;
+                self.contents(file).blocks.insert(touched.start, joined);
+                file
+            }
+        };
+        let block = self.contents(file).blocks[touched.start].addresses();
+        let range = block.start + (part.start - held.start)..block.start + (part.end - held.start);
+        let mapping = SharedMapping { range: range.clone(), file, may_write };
+        self.system.address_spaces.running.shared.push(mapping);
+        self.list_shared_mappings();
+        Ok(Some(range.start))
+    }
+
+    /// The mapping that holds all of `range`, if there is one.
+    pub(super) fn shared_mapping(&self, range: &Range<u64>) -> Option<&SharedMapping> {
+        let all = self.system.address_spaces.running.shared.iter();
+        let holding = all.filter(|it| it.range.start <= range.start && range.end <= it.range.end);
+        holding.max_by_key(|it| it.may_write)
+    }
+
+    /// What has been mapped twice must be unmapped twice.
+    pub(super) fn unmap_shared(&mut self, range: Range<u64>, fx: &mut Effects) -> Outcome<()> {
+        let overlaps =
+            |it: &SharedMapping| it.range.start < range.end && range.start < it.range.end;
+        if !self.system.address_spaces.running.shared.iter().any(overlaps) {
+            return Ok(());
+        }
+        self.require_files()?;
+        let shared = &mut self.system.address_spaces.running.shared;
+        let mut touched = Vec::from_iter(shared.extract_if(.., |it| overlaps(it)));
+        touched.sort_by_key(|it| it.range != range);
+        let mut left = PageSet::from_iter([range]);
+        for mapping in &touched {
+            let own = PageSet::from_iter([mapping.range.clone()]);
+            for rest in own.difference(&left).runs() {
+                shared.push(SharedMapping { range: rest.clone(), ..*mapping });
+            }
+            left.remove(&own);
+        }
+        self.list_shared_mappings();
+        self.free_unmapped_files(touched, fx)
+    }
+
+    pub(super) fn free_unmapped_files(
+        &mut self,
+        gone: Vec<SharedMapping>,
+        fx: &mut Effects,
+    ) -> Outcome<()> {
+        gone.into_iter().try_for_each(|it| self.free_if_unreachable(&Node::Written(it.file), fx))
+    }
+
+    pub(super) fn list_shared_mappings(&mut self) {
+        let shared = &self.system.address_spaces.running.shared;
+        self.space.set_shared(shared.iter().map(|it| it.range.clone()).collect());
+    }
+
+    /// A call is over, so the process may store to its files before it makes the next.
+    pub(in crate::thread) fn expect_stores_to_files(&mut self) {
+        if self.system.address_spaces.running.shared.iter().any(|it| it.may_write) {
+            self.io.note_changed_file();
+        }
+    }
+}
